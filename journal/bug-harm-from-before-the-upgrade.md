@@ -31,6 +31,26 @@ through the same ones. And the first node to be upgraded need not stay out: it c
 **What remains.** While a harmed node still runs 0.4.0, it answers as 0.4.0 does. If it fills a second replica meanwhile, the two outvote the
 sound one, which is then rebuilt. 0.4.0 keeps no record of which replica is a copy of which.
 
+**No rule can repair one harmed replica and also refuse two.** Take a group whose third replica holds some reports that the other two lack. In one run, those
+were never committed, and a lost segment revived them on the third. In the other, they were acknowledged, an old checkpoint made the first skip them, and the
+first then filled the second. Once the logs have moved on, the disks are the same in both runs. The first run must be repaired by rebuilding the third, so the
+second is too. And if the harm has reached all three, nothing differs at all.
+
+| Tried or weighed | What came of it |
+|---|---|
+| Trusting a replica only once every voter agrees | It was built. The harm of two was no longer served. But a group with one harmed replica stopped for good, and so did a sound one with a voter down: five tests of `inherited::` failed. A node on 0.4.0 gives no digest, so each upgrade would also end in an outage. |
+| Stopping only when the third is found to differ | It stops the group for one harmed replica too. The operator could only choose the majority, and the two have served by then, since the third is upgraded last. |
+| Believing the replica that holds more reports | In the first run above, that is the harmed one. |
+| Discounting a replica that a node on 0.4.0 filled during the upgrade | A node that restarts under load is often filled so. One harmed replica could then not be outvoted, and harm that spread earlier would still pass. |
+
+**Two later faults of the comparison,** both found by a model from reading the code. One late answer made a comparison begin anew at a later entry, so a digest that took longer than the
+time between two late answers never finished. It now keeps its entry. And an inherited replica on a full disk lent no entries, so after a power cut its partners waited until it had room. That
+refusal is gone, since the same replica would send the same entries if it could win an election. The tests are `inherited::a_long_digest_is_not_begun_anew_when_a_partner_answers_late` and
+`disks::so_they_do_if_the_last_release_wrote_that_log`, and each fails without its fix.
+
+**None of this waits for format 5,** although new messages and layouts usually must, since it is needed before the format rises. The case `way-back-after-a-comparison` has upgraded nodes compare and
+lend beside a real 0.4.0, go back to it, and come forward again. Every total is exact, no replica is rebuilt, and each then agrees with another.
+
 **Cost.** The first upgraded node of a triple leads nothing until the second is upgraded. If all are restarted together, a shard is down until
 two replicas have read their IDs. A group can [wait for a voter that is down](bug-inherited-replica-waits.md), although a majority runs.
  Applying a chunk of entries takes one more uncontended lock.

@@ -9,7 +9,7 @@ was released as 101 reports and then as 100. Old copies of control's former vote
 
 **Fix.** Each node keeps a *witness* beside its keys, with each replica's last committed entry. A disk that is behind it has a proven loss,
 and the rule for marks does the rest: the replica catches up, or its group halts if no disk reaches that entry. The witness is synced before a
-batch's result or a term's first entry is applied, and otherwise each 10 s, at a stop and before a deletion.
+proposal is answered, before a batch's result or a term's first entry is applied, and otherwise each 10 s, at a stop and before a deletion.
 
 It goes by a replica's identity, and not by its group. Otherwise `recover`, or a group's number that is used again, would leave a witness
 ahead of a sound disk.
@@ -29,11 +29,25 @@ that is not restored can tell them apart:
 | The files' inode numbers or birth times | A snapshot of a disk keeps them. And they change just the same when current data is copied to new disks, which must go on working. |
 | A counter in hardware, or an outside service | A node cannot count on having one, and a virtual machine's is restored with it. |
 
-**The last 10 s could be noticed, but not saved.** A copy of a running node can be made at any moment, so noticing it would take a write outside `data_dir`
-before every acknowledgement. That is two more syncs in a row, and every upload would then depend on the disk of `keys_dir`. The reports would be gone all
-the same, so the group could only halt until `recover` gave them up. It was not built. A shorter period only narrows the gap.
+**Copies of running nodes** at first passed for current if they lacked only the last 10 s before a crash. A copy can be made at any moment, so only a
+write outside `data_dir` between each commit and its acknowledgement can show it. A leader now makes that write. The reports are gone all the same, but the
+group halts instead of releasing a total without them.
 
-**Cost.** Two syncs in `keys_dir` each 10 s on a busy node, and two more before each result and after each election.
+That had been judged too costly, at two more syncs in a row. The witness now has two slots that are written over in turn, so it is one sync, which all
+of a node's groups share. It comes after the entry is applied, and so holds up no later entry.
 
-**Tests.** `witness::` in `multiraft`'s `hosts`, where `nor_do_they_serve_if_the_witnesses_are_restored_with_them` and
-`nor_do_copies_that_lack_only_the_last_seconds_before_a_crash` are expected to fail. The case `old-disks-after-reboot` shows the fix on real processes.
+| Also weighed | Why not |
+|---|---|
+| Writing it beside the log's own sync | A power cut between the two would look like an old disk. |
+| Writing it without a sync | It would not outlast a power cut. |
+| A shorter period | It only narrows the gap. |
+
+If `keys_dir` cannot be written, or it or the leader's own log hangs for 5 s, the leader answers without it. That takes a second fault to matter.
+
+**Cost.** One sync in `keys_dir` before each answer to a proposal. The answer also waits for the leader's own log, so two quick followers no longer
+hide a leader's slow disk. With debug builds on a busy 32-core machine and `splitsum bench --rate 3000`, the median upload took 10.9 to 13.5 ms in four runs, against 10.2 to 14.0 ms
+without it. A report's CPU was 390 to 396 µs in the last two, against 350 to 425 µs. The first two took a fifth more CPU than their controls, when each
+waiting proposal woke the witness's thread. The highest rate could not be told from the noise.
+
+**Tests.** `witness::` in `multiraft`'s `hosts`, where `nor_do_they_serve_if_the_witnesses_are_restored_with_them` is expected to fail. The cases
+`old-disks-after-reboot` and `hot-copies-after-a-crash` show the fix on real processes. Without it, the second gives 100 of 101 reports.

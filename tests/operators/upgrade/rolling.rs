@@ -125,6 +125,12 @@ fn a_checkpoint_that_was_harmed_under_the_last_release_changes_no_total() {
 
 #[test]
 #[ignore = "builds the last release"]
+fn comparisons_and_loans_leave_the_replicas_alike_and_the_way_back_open() {
+    assert_case_passes("way-back-after-a-comparison", "released");
+}
+
+#[test]
+#[ignore = "builds the last release"]
 fn a_repair_of_collect_early_is_never_left_to_a_node_of_the_last_release() {
     assert_case_passes("old-node-ignores-a-repair", "released");
 }

@@ -1,15 +1,20 @@
 //! The witness: a file outside the data directory which says how far each replica is known to have committed.
 //!
-//! A mark proves that a disk is an old copy only until the next reboot. The witness is synced, so it outlasts one, but for
-//! that reason it is written seldom: every few seconds, at a stop, before a replica is deleted, and before an entry is applied
-//! that begins a term or is [irrevocable](crate::Machines::is_irrevocable). It only ever lags, so an old copy of it, or none, accuses no
-//! disk wrongly. For the same reason nothing stops if it cannot be written.
+//! A mark proves that a disk is an old copy only until the next reboot. The witness is synced, so it outlasts one. A leader
+//! writes it before it answers a proposal. Any replica does every few seconds, at a stop, before it is deleted, and before it applies
+//! an entry that begins a term or is [irrevocable](crate::Machines::is_irrevocable). It only ever lags, so an old copy of it, or none,
+//! accuses no disk wrongly. For the same reason nothing stops if it cannot be written.
+//!
+//! The file has two *slots*, which are written over in turn. So a write costs one sync, and one that is torn leaves the last.
 
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, IoSlice};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use super::{Cipher, Disk, Pool, files};
 use crate::api::GroupId;
@@ -17,74 +22,141 @@ use crate::raft::{LogId, ReplicaId};
 
 /// The most replicas that it tells of. Deleted ones stay until then, since an old copy of the disk still holds them.
 const MAX_REPLICAS: usize = 4096;
+/// Where the second slot starts. A replica takes at most 45 bytes, and what a slot does not use is a hole in the file.
+const SLOT_BYTES: usize = 64 * MAX_REPLICAS;
+/// What a slot's encryption is bound to.
+const LABEL: &[u8] = b"witness";
 
 /// One node's witness.
 pub(crate) struct Witness {
     path: PathBuf,
     /// It is on another disk, if the operator has one, and must not hold up the data's threads.
     thread: Pool,
+    /// Held by the caller whose write is under way, so that the others wait without waking that thread.
+    turn: tokio::sync::Mutex<()>,
     state: Mutex<State>,
 }
 
-struct State {
+/// What a slot holds, after its length.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Record {
+    /// How many were written before it. That also says in which slot it lies.
+    number: u64,
     /// The latest to have moved on is last.
     replicas: Vec<(GroupId, ReplicaId, LogId)>,
-    is_saved: bool,
+}
+
+struct State {
+    /// The next to be written.
+    record: Record,
+    /// How often that has changed, or failed to be written.
+    changes: u64,
+    /// How many of those changes the last write included.
+    written: u64,
+    last_write: Instant,
     /// Whether the last write failed, so that a run of failures is logged once.
     is_failing: bool,
+}
+
+impl Record {
+    /// `None` if the slot is unused, torn or under another key.
+    fn read(cipher: &Cipher, slot: &mut [u8]) -> Option<Self> {
+        let (length, rest) = slot.split_first_chunk_mut()?;
+        let encrypted = rest.get_mut(..u32::from_le_bytes(*length) as usize)?;
+        let length = cipher.decrypt_in_place(LABEL, encrypted).ok()?;
+        files::decode(&encrypted[..length]).ok()
+    }
+
+    fn write(&self, disk: &Disk) -> io::Result<()> {
+        let path = &disk.witness.path;
+        let file = match File::options().write(true).open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let file = disk.storage.create(path)?;
+                disk.storage.sync_dir(path.parent().expect("a file in a folder"))?;
+                file
+            }
+            file => file?,
+        };
+        let mut bytes = files::encode(self);
+        let trailer = disk.cipher.encrypt_in_place(LABEL, &mut bytes);
+        let length = ((bytes.len() + trailer.len()) as u32).to_le_bytes();
+        let parts = &mut [&length[..], &bytes, &trailer].map(IoSlice::new);
+        disk.storage.write(&file, self.number % 2 * SLOT_BYTES as u64, parts)?;
+        disk.storage.sync(&file)
+    }
 }
 
 impl Witness {
     /// One that cannot be read is as good as none.
     pub(super) fn open(cipher: &Cipher, path: PathBuf) -> io::Result<Self> {
-        let replicas = files::patiently(|| files::read(cipher, &path)).unwrap_or_default();
-        let state = Mutex::new(State { replicas, is_saved: true, is_failing: false });
-        Ok(Self { path, thread: Pool::new("disk-witness", 1, 0)?, state })
+        let mut bytes = files::patiently(|| fs::read(&path)).unwrap_or_default();
+        let records = bytes.chunks_mut(SLOT_BYTES).filter_map(|slot| Record::read(cipher, slot));
+        let last = records.max_by_key(|record| record.number);
+        let record = last.map(|last| Record { number: last.number + 1, ..last }).unwrap_or_default();
+        let state = State { record, changes: 0, written: 0, last_write: Instant::now(), is_failing: false };
+        Ok(Self {
+            path,
+            thread: Pool::new("disk-witness", 1, 0)?,
+            turn: Default::default(),
+            state: state.into(),
+        })
     }
 
     /// The last committed entry that this very replica is known to have had.
     pub(crate) fn committed(&self, group: GroupId, id: ReplicaId) -> Option<LogId> {
-        self.state.lock().replicas.iter().find(|it| (it.0, it.1) == (group, id)).map(|it| it.2)
+        self.state.lock().record.replicas.iter().find(|it| (it.0, it.1) == (group, id)).map(|it| it.2)
     }
 
     /// Notes an entry that is committed, and that the replica has synced.
     pub(crate) fn note(&self, group: GroupId, id: ReplicaId, committed: Option<LogId>) {
         let Some(committed) = committed else { return };
-        let mut state = self.state.lock();
-        let known = state.replicas.iter().rposition(|it| (it.0, it.1) == (group, id));
-        if known.is_some_and(|at| state.replicas[at].2 >= committed) {
+        let State { record: Record { replicas, .. }, changes, .. } = &mut *self.state.lock();
+        let known = replicas.iter().rposition(|it| (it.0, it.1) == (group, id));
+        if known.is_some_and(|at| replicas[at].2 >= committed) {
             return;
         }
-        if let Some(at) = known.or((state.replicas.len() >= MAX_REPLICAS).then_some(0)) {
-            state.replicas.remove(at);
+        if let Some(at) = known.or((replicas.len() >= MAX_REPLICAS).then_some(0)) {
+            replicas.remove(at);
         }
-        state.replicas.push((group, id, committed));
-        state.is_saved = false;
+        replicas.push((group, id, committed));
+        *changes += 1;
     }
 
-    /// Syncs what has been noted. It gives up after the disk's timeout.
+    /// Syncs what has been noted. Callers that wait together share one write. It gives up after the disk's timeout.
     pub(crate) async fn save(disk: &Arc<Disk>) {
-        if disk.witness.thread.longest_running() >= disk.timeout {
-            return;
-        }
-        let owner = disk.clone();
-        let write = move || {
-            let Self { path, state, .. } = &owner.witness;
-            let replicas = {
-                let mut state = state.lock();
-                if std::mem::replace(&mut state.is_saved, true) {
-                    return Ok(());
-                }
-                state.replicas.clone()
-            };
-            let result = files::replace(&owner, path, &replicas);
-            let mut state = state.lock();
-            state.is_saved &= result.is_ok();
-            if let (false, Err(error)) = (std::mem::replace(&mut state.is_failing, result.is_err()), result) {
-                tracing::warn!(%error, "cannot write the witness, so old copies of every disk may go unnoticed");
+        let Self { thread, turn, state, .. } = &disk.witness;
+        let wanted = state.lock().changes;
+        let save = async {
+            let _turn = turn.lock().await;
+            if state.lock().written < wanted && thread.longest_running() < disk.timeout {
+                let owner = disk.clone();
+                _ = thread.run(move || Self::write(&owner)).await;
             }
-            Ok(())
         };
-        _ = tokio::time::timeout(disk.timeout, disk.witness.thread.run(write)).await;
+        _ = tokio::time::timeout(disk.timeout, save).await;
+    }
+
+    /// Writes the next slot. Blocks.
+    fn write(disk: &Disk) -> io::Result<()> {
+        let state = &disk.witness.state;
+        let last_write = state.lock().last_write;
+        // It may share the data's disk, and so its ration of operations.
+        std::thread::sleep(disk.gap().saturating_sub(last_write.elapsed()));
+        let (record, changes) = {
+            let mut state = state.lock();
+            state.last_write = Instant::now();
+            (state.record.clone(), state.changes)
+        };
+        let result = record.write(disk);
+        let mut state = state.lock();
+        state.written = changes;
+        match &result {
+            Ok(()) => state.record.number += 1,
+            Err(_) => state.changes += 1,
+        }
+        if let (false, Err(error)) = (std::mem::replace(&mut state.is_failing, result.is_err()), &result) {
+            tracing::warn!(%error, "cannot write the witness, so old copies of every disk may go unnoticed");
+        }
+        result
     }
 }

@@ -98,8 +98,8 @@ pub(crate) async fn lend(
     after: Option<LogId>,
     committed: Option<LogId>,
 ) -> Result<Packet, Refusal> {
-    // One that can write will stand for election.
-    if context.disk.works() || !replica.is_trusted() {
+    // One that can write will stand for election. An inherited one would send these same entries if it won, so it lends too.
+    if context.disk.works() {
         return Err(Refusal::Unavailable);
     }
     let before = replica.log.position();

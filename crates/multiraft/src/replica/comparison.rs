@@ -162,9 +162,10 @@ async fn is_only_copy(context: &Context, replica: &Replica, comparisons: &[Compa
 }
 
 impl Comparison {
-    /// Asks both sides once. If either has no answer, or has forgotten the entry, the comparison begins anew.
+    /// Asks both sides once. Only if either has forgotten the entry does the comparison begin anew, since a digest may
+    /// take far longer than the time between two late answers.
     async fn advance(&mut self, context: &Context, replica: &Replica) {
-        let index = self.index.take();
+        let index = self.index;
         self.outcome = Outcome::Unknown;
         // Unless this machine stands still, a busy one is past any entry that the other may name.
         let _pause = if index.is_none() { Some(replica.applier.pause.lock().await) } else { None };
@@ -174,6 +175,7 @@ impl Comparison {
         let Ok(Ok(theirs)) = tokio::time::timeout(ANSWER_TICKS * context.timing.tick, call).await else {
             return;
         };
+        self.index = None;
         let Ok(own) = replica.account(theirs.index).await else { return };
         if own.index == theirs.index {
             (self.index, self.outcome) = (Some(own.index), Outcome::of(&own, &theirs));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use openraft::{EntryPayload, LogIdOptionExt, ReadPolicy};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::liveness::Follower;
 use super::{Raft, Replica, snapshot};
@@ -102,7 +102,13 @@ impl Replica {
             .map_err(|_| Refusal::Failed("the group is overloaded".into()))?;
         loop {
             match timeout_at(deadline, self.standby.hedge(raft.client_write(entry.clone()))).await {
-                Ok(Ok(response)) => return Ok(response.data),
+                Ok(Ok(response)) => {
+                    // Otherwise copies of every disk from just before this entry would pass for current after a crash.
+                    // A majority has the entry, so a disk that fails or hangs does not change the answer.
+                    let witnessed = timeout(self.timing.disk_timeout, self.log.witness(response.log_id));
+                    let late = |_| Refusal::Unknown("the entry was not witnessed in time".into());
+                    return timeout_at(deadline, witnessed).await.map(|_| response.data).map_err(late);
+                }
                 // Raft says this only of an entry that it never appended. One that it appended and then cut off
                 // may live on in another log, and gets another error.
                 Ok(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(forward)))) => {

@@ -391,10 +391,22 @@ fn a_replica_with_an_unreadable_file_is_deleted_from_a_disk_that_has_not_a_byte_
     assert_votes(&mut rig, 1, "kept");
 }
 
-/// Only node 1 has the last entry, and the others cannot tell that they never acknowledged it.
 #[test]
 #[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
 fn two_sound_nodes_recover_from_a_power_cut_even_if_the_full_ones_log_is_the_longest() {
+    recover_beside_the_longest_log_on_a_full_disk(|_| {});
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn so_they_do_if_the_last_release_wrote_that_log() {
+    recover_beside_the_longest_log_on_a_full_disk(|config| {
+        multiraft::rewrite_as_last_release(config, GROUP).unwrap()
+    });
+}
+
+/// Only node 1 has the last entry, and the others cannot tell that they never acknowledged it.
+fn recover_beside_the_longest_log_on_a_full_disk(while_off: fn(&Config)) {
     let (mut rig, small) = rig_with_a_small_disk(timing());
     let appended = |rig: &Rig| rig.host(1).appended().entries;
     until("the leader alone has an entry", || {
@@ -407,6 +419,7 @@ fn two_sound_nodes_recover_from_a_power_cut_even_if_the_full_ones_log_is_the_lon
         appended(&rig) > before
     });
     (1..=3).for_each(|node| rig.kill(node));
+    rig.configs.values().for_each(while_off);
     (1..=3).for_each(|node| rig.clear_marks(node));
     rig.cut(&[]);
     fill(&small);

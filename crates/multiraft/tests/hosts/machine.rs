@@ -1,7 +1,8 @@
 //! The state machine that these tests replicate. It remembers the head of every entry.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::path::Path;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -18,11 +19,14 @@ pub struct Diaries;
 /// `publish` is irrevocable.
 ///
 /// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up, and `blind` skips it.
-#[derive(Default, Hash, Serialize, Deserialize)]
+/// `huge` holds up its digests, and is given the heads of the last one that was begun.
+#[derive(Default, Serialize, Deserialize)]
 struct Diary {
     heads: Vec<String>,
     held: Option<u64>,
     attached: bool,
+    #[serde(skip)]
+    huge: PathBuf,
 }
 
 fn attachment() -> Vec<u8> {
@@ -38,9 +42,10 @@ impl Machines for Diaries {
     ) -> io::Result<Box<dyn Machine>> {
         assert_eq!(fs::read_dir(work_dir)?.count(), 0);
         fs::write(work_dir.join("litter"), "")?;
-        let Some((state, files)) = from else { return Ok(Box::new(Diary::default())) };
+        let huge = work_dir.with_file_name("huge");
+        let Some((state, files)) = from else { return Ok(Box::new(Diary { huge, ..Diary::default() })) };
         self.verify(group, state, files)?;
-        Ok(Box::new(postcard::from_bytes::<Diary>(state).unwrap()))
+        Ok(Box::new(Diary { huge, ..postcard::from_bytes(state).unwrap() }))
     }
 
     fn verify(&self, _: GroupId, state: &[u8], files: &Path) -> io::Result<()> {
@@ -92,8 +97,17 @@ impl Machine for Diary {
 
     fn digest(&self) -> Digester {
         let mut hasher = DefaultHasher::new();
-        self.hash(&mut hasher);
-        Box::new(move || Ok(hasher.finish()))
+        (&self.heads, self.held, self.attached).hash(&mut hasher);
+        let huge = self.huge.clone();
+        if let Ok(mut file) = fs::File::options().write(true).open(&huge) {
+            file.write_all(self.heads.join(" ").as_bytes()).unwrap();
+        }
+        Box::new(move || {
+            while huge.exists() {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+            }
+            Ok(hasher.finish())
+        })
     }
 
     fn wants_checkpoint(&self) -> bool {

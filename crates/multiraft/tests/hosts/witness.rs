@@ -122,9 +122,21 @@ fn nor_do_copies_of_stopped_nodes_however_soon_the_crash_follows() {
     assert_halts(&rig);
 }
 
-/// A known issue. These copies are of running nodes.
 #[test]
-#[should_panic(expected = "the past is served")]
+fn a_torn_write_of_the_witness_leaves_the_one_before() {
+    for slot in [0, 256 << 10] {
+        let mut rig = backed_up(3, slow());
+        ["first", "second"].into_iter().for_each(|head| _ = rig.propose(1, head));
+        (1..=3).for_each(|node| rig.kill(node));
+        flip_byte(&rig.configs[&1].witness_file, slot + 9);
+        (2..=3).for_each(|node| fs::remove_file(&rig.configs[&node].witness_file).unwrap());
+        boot_from_backups(&mut rig);
+        assert_halts(&rig);
+    }
+}
+
+/// These copies are of running nodes.
+#[test]
 fn nor_do_copies_that_lack_only_the_last_seconds_before_a_crash() {
     let mut rig = backed_up(3, slow());
     rig.propose(1, "copied");
