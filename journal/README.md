@@ -227,7 +227,7 @@ still open.
 | [bug-killed-collect-leaves-its-request](bug-killed-collect-leaves-its-request.md) | A killed `collect` left its request |
 | [bug-killed-follower-repeats-into-a-pipe](bug-killed-follower-repeats-into-a-pipe.md) | A killed follower repeated a batch into a pipe (partly open) |
 | [bug-lapsed-token-gets-503](bug-lapsed-token-gets-503.md) | After an outage, a follower kept showing a lapsed token for ten minutes |
-| [bug-largest-loads-fall-short](bug-largest-loads-fall-short.md) | A thousand nodes with one connection each took less than in 0.3.0 (open) |
+| [bug-largest-loads-fall-short](bug-largest-loads-fall-short.md) | A thousand nodes with one connection each took less than in 0.3.0 |
 | [bug-lasting-clock-step-seals-early](bug-lasting-clock-step-seals-early.md) | A step of the Leader's clocks that lasted ten minutes released a running bucket |
 | [bug-late-rotation-after-recover](bug-late-rotation-after-recover.md) | After `recover control`, a late token rotation locked its user out |
 | [bug-late-rotation-locks-out](bug-late-rotation-locks-out.md) | A rotation that arrived late replaced the token of a later one |
