@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{Entry, NodeId, Timing};
 
-/// The leader's lease, as Raft itself enforces it.
-const LEASE_TICKS: u64 = 3;
+/// The leader's lease, as Raft itself enforces it. Raft takes no write over links whose round trip is longer, so it is as
+/// long as it can be without delaying an election, which may begin just over five ticks after a leader's last word.
+const LEASE_TICKS: f64 = 4.5;
 
 openraft::declare_raft_types!(
     pub(crate) Types:
@@ -122,7 +123,7 @@ pub(crate) fn weight(entry: &LogEntry) -> usize {
 /// heartbeat. The election timeout still serves as the leader's lease, within which a follower backs no other
 /// candidate.
 pub(crate) fn config(timing: &Timing) -> openraft::Config {
-    let lease_ms = (LEASE_TICKS * timing.tick.as_millis() as u64).max(3);
+    let lease_ms = (timing.tick.mul_f64(LEASE_TICKS).as_millis() as u64).max(3);
     openraft::Config {
         election_timeout_max: lease_ms,
         election_timeout_min: lease_ms - 1,

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::NodeId;
 
-/// A call is late after this many ticks. At three, Raft's lease lapses before it can be renewed.
+/// A call is late after this many ticks. At about twice that, Raft's lease lapses before it can be renewed.
 const LATE_TICKS: u32 = 2;
 /// Calls are slow once they have been late for this many more ticks than they were not, and until that is paid off.
 const SLOW_DEBT_TICKS: u32 = 15;

@@ -22,7 +22,7 @@ use crate::core::Core;
 pub(crate) const CALL_TAG: u8 = b'm';
 /// A member that has not answered by then is silent.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-/// An answer is late after this many ticks, as a leader's lease lapses before it can be renewed over such a link.
+/// An answer is late after this many ticks, as a leader's lease can barely be renewed over such a link.
 const LATE_TICKS: u32 = 3;
 /// A member is distant once this many of its answers in a row were late.
 const DISTANT_AFTER_ANSWERS: u32 = 2;

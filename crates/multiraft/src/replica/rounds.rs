@@ -20,7 +20,7 @@ use crate::message::Refusal;
 
 /// The window is a tick divided by this, for each node that is expected.
 const TICK_A_SENDER: u32 = 200;
-/// It grows no further beyond this many nodes. It must be short beside the leader's lease, which is three ticks.
+/// It grows no further beyond this many nodes. It must be short beside the leader's lease of a few ticks.
 const MOST_SENDERS: usize = 20;
 
 /// An entry, its deadline, and who waits for its outcome.

@@ -51,13 +51,22 @@ fn a_node_that_can_call_no_member_of_a_group_reaches_it_through_a_partner() {
     assert_eq!(rig.read(4), "around");
 }
 
-/// A known issue: Raft's lease of three ticks lapses before it can be renewed.
-#[test]
-#[should_panic(expected = "nothing commits")]
-fn a_group_commits_although_all_its_links_take_over_three_ticks() {
+fn assert_commits_over_links_of(ticks: f64) {
     let rig = Rig::grown(3, Timing::default());
     rig.propose(1, "near");
-    rig.delay(Timing::default().tick * 7 / 2);
+    rig.delay(Timing::default().tick.mul_f64(ticks));
     std::thread::sleep(A_WHILE);
     assert!(rig.try_propose(1, "far", Vec::new(), 4 * A_WHILE).is_ok(), "nothing commits");
+}
+
+#[test]
+fn a_group_commits_although_all_its_links_take_over_three_ticks() {
+    assert_commits_over_links_of(3.5);
+}
+
+/// A known issue: Raft's lease lapses before it can be renewed.
+#[test]
+#[should_panic(expected = "nothing commits")]
+fn a_group_commits_although_all_its_links_take_over_five_ticks() {
+    assert_commits_over_links_of(5.5);
 }
