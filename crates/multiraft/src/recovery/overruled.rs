@@ -20,7 +20,7 @@ pub(crate) async fn wait_until_none(context: &Context, replica: &Replica) {
 
 /// Returns once a node is found to hold more.
 pub(crate) async fn wait_for_one(context: &Context, replica: &Replica) {
-    while !replica.presumed.lock().nodes().is_empty() {
+    while !replica.presumed.lock().watched().is_empty() {
         context.timing.sleep(LOOK_TICKS).await;
         if look(context, replica).await {
             return;
@@ -32,7 +32,7 @@ pub(crate) async fn wait_for_one(context: &Context, replica: &Replica) {
 /// Asks each of the nodes once, and returns whether any is known to hold more.
 async fn look(context: &Context, replica: &Replica) -> bool {
     let (group, before) = (replica.group, replica.presumed.lock().clone());
-    let removed = &before.nodes() & &context.directory.get().removed;
+    let removed = &before.watched() & &context.directory.get().removed;
     let ask = async |node| {
         let held =
             timeout(LOOK_TICKS * context.timing.tick, holding(&context.net, context.node, node, group));
@@ -42,7 +42,7 @@ async fn look(context: &Context, replica: &Replica) -> bool {
         };
         Some((node, end))
     };
-    let answers = join_all((&before.nodes() - &removed).into_iter().map(ask)).await;
+    let answers = join_all((&before.watched() - &removed).into_iter().map(ask)).await;
     let mut after = before.clone();
     removed.into_iter().for_each(|node| after.give_up(node));
     let own = LogEnd::from(&replica.recovery_status());

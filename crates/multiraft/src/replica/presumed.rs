@@ -2,6 +2,7 @@
 //!
 //! Such a node may only have been stopped or hidden, and may hold entries that the group gave up. So it is neither rebuilt
 //! nor told to delete its replica until it has shown that it holds none. If it does hold some, the group halts.
+//! It is watched until that replica is gone, since two such replicas can still elect a leader and commit.
 //! `recovery::overruled` does the asking.
 //!
 //! The record is a file in the replica's folder, which each new learner inherits. Older releases ignore it.
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{GroupId, NodeId};
 use crate::disk::{Disk, files};
 use crate::message::RecoveryStatus;
-use crate::raft::{LogId, ReplicaId, members};
+use crate::raft::{LogId, ReplicaId, members, term_of, times_forced};
 
 /// One replica's record.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -27,8 +28,17 @@ pub(crate) struct Presumed {
 struct Presumption {
     /// The last entry that the group kept when it was first forced without the node.
     kept: LogId,
-    /// Whether the node has been found to hold later entries.
-    holds_more: bool,
+    holds: Holds,
+}
+
+/// What the node was last found to hold of the history that the group left.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Holds {
+    Unknown,
+    /// Entries after the one that was kept.
+    More,
+    /// A replica that may be deleted.
+    NoMore,
 }
 
 /// Where a replica's log ends, and the replicas that it names there, itself included.
@@ -66,7 +76,8 @@ impl Presumed {
 
     /// Notes that the group is forced to go on from the entry `kept`, without these nodes.
     pub(crate) fn add(&mut self, nodes: &BTreeSet<NodeId>, kept: LogId) {
-        let new = Presumption { kept, holds_more: false };
+        self.nodes.retain(|node, it| it.holds != Holds::NoMore || !nodes.contains(node));
+        let new = Presumption { kept, holds: Holds::Unknown };
         nodes.iter().for_each(|&node| _ = self.nodes.entry(node).or_insert(new));
     }
 
@@ -82,26 +93,37 @@ impl Presumed {
     pub(crate) fn hear(&mut self, node: NodeId, theirs: &LogEnd, own: &LogEnd) {
         let Some(presumption) = self.nodes.get_mut(&node) else { return };
         let is_past_fork = |log: &LogEnd| log.last > Some(presumption.kept);
-        if !is_past_fork(theirs) || is_past_fork(own) && !theirs.replicas.is_disjoint(&own.replicas) {
+        let era = |id: LogId| times_forced(term_of(&id));
+        let is_rebuilt = presumption.holds == Holds::NoMore
+            && theirs.last.map(era) > Some(era(presumption.kept))
+            || is_past_fork(theirs) && is_past_fork(own) && !theirs.replicas.is_disjoint(&own.replicas);
+        if theirs.last.is_none() || is_rebuilt {
             self.give_up(node);
+        } else if !is_past_fork(theirs) {
+            presumption.holds = Holds::NoMore;
         } else if is_past_fork(own) {
-            presumption.holds_more = true;
+            presumption.holds = Holds::More;
         }
     }
 
     /// The nodes that have yet to show that they hold nothing more.
     pub(crate) fn nodes(&self) -> BTreeSet<NodeId> {
+        self.nodes.iter().filter(|(_, it)| it.holds != Holds::NoMore).map(|(&node, _)| node).collect()
+    }
+
+    /// Those, and the nodes that may still have a replica of the history that the group left.
+    pub(crate) fn watched(&self) -> BTreeSet<NodeId> {
         self.nodes.keys().copied().collect()
     }
 
     /// A node that has been found to hold more, if there is one.
     pub(crate) fn overruled(&self) -> Option<NodeId> {
-        self.nodes.iter().find(|(_, it)| it.holds_more).map(|(&node, _)| node)
+        self.nodes.iter().find(|(_, it)| it.holds == Holds::More).map(|(&node, _)| node)
     }
 
     /// Where the history of `node` and this one part, if it has been found to hold more.
     pub(crate) fn fork_with(&self, node: NodeId) -> Option<LogId> {
-        self.nodes.get(&node).filter(|it| it.holds_more).map(|it| it.kept)
+        self.nodes.get(&node).filter(|it| it.holds == Holds::More).map(|it| it.kept)
     }
 
     /// What the operator is told while the replica stands still for such a node.

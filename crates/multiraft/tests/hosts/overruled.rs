@@ -110,3 +110,38 @@ fn those_that_hold_no_more_are_rebuilt() {
         rig.await_state(node, "next");
     }
 }
+
+#[test]
+fn it_halts_if_two_that_held_no_more_go_on_together_before_they_are_rebuilt() {
+    let mut rig = Rig::grown(4, timing());
+    rig.propose(1, "shared");
+    (2..=3).for_each(|node| rig.await_state(node, "shared"));
+    rig.cut(&[(1, 2), (1, 3), (2, 3)]);
+    (1..=3).for_each(|node| rig.kill(node));
+    force(&rig, 3, &Lost { presumed: [1, 2].map(NodeId).into(), ..Lost::default() });
+    // The directory wants neither back, and neither can call a member to learn that it was removed.
+    let unheard = [(1, 3), (1, 4), (2, 3), (2, 4)];
+    rig.cut_calls(&[&unheard[..], &[(1, 2), (2, 1)]].concat());
+    rig.start(3);
+    rig.place(&[3, 4]);
+    (1..=2).for_each(|node| rig.start(node));
+    rig.propose(3, "new");
+    std::thread::sleep(A_WHILE);
+    assert!(rig.status(3).unwrap().halted.is_none(), "neither holds more yet");
+
+    rig.cut_calls(&unheard);
+    rig.propose(1, "old");
+    until("the forced replica halts", || {
+        rig.status(3).is_some_and(|it| it.recovering && it.halted.is_some())
+    });
+}
+
+#[test]
+fn it_halts_for_one_that_went_on_alone_and_has_rebooted() {
+    let mut rig = overruled(3);
+    force(&rig, 2, &Lost::default());
+    rig.clear_marks(2);
+    (2..=3).for_each(|node| rig.start(node));
+    await_halt(&rig, 3);
+    assert!(rig.host(2).is_stranded(GROUP));
+}
