@@ -180,7 +180,7 @@ impl Rig {
         self.cuts.send_replace(pairs.iter().copied().collect());
     }
 
-    /// Every reply between nodes is held up for at least this long.
+    /// Every reply between nodes is held up for this long.
     pub fn delay(&self, delay: Duration) {
         self.delay.send_replace(delay);
     }
@@ -383,21 +383,29 @@ async fn run_relay(
                 tokio::io::copy(&mut calls, &mut to_callee).await?;
                 to_callee.shutdown().await
             };
-            let back = async {
-                let mut bytes = vec![0; 8 << 10];
+            // Replies wait side by side, as on a long link, so that their delays do not add up.
+            let (hold, mut held) = tokio::sync::mpsc::channel(64);
+            let read = async {
+                let (hold, mut bytes) = (hold, vec![0; 8 << 10]);
                 while let length @ 1.. = replies.read(&mut bytes).await? {
-                    let delay = *delay.borrow();
-                    if !delay.is_zero() {
-                        tokio::time::sleep(delay).await;
+                    let due = Instant::now() + *delay.borrow();
+                    _ = hold.send((due, bytes[..length].to_vec())).await;
+                }
+                Ok(())
+            };
+            let back = async {
+                while let Some((due, bytes)) = held.recv().await {
+                    if due > Instant::now() {
+                        tokio::time::sleep_until(due.into()).await;
                     }
-                    to_caller.write_all(&bytes[..length]).await?;
+                    to_caller.write_all(&bytes).await?;
                 }
                 to_caller.shutdown().await
             };
             tokio::select! {
                 biased;
                 _ = cuts.wait_for(|cuts| cuts.contains(&pair)) => {}
-                ended = futures::future::try_join(there, back) => return ended.map(drop),
+                ended = futures::future::try_join3(there, read, back) => return ended.map(drop),
             }
             // A cut is silent.
             _ = cuts.wait_for(|cuts| !cuts.contains(&pair)).await;
