@@ -10,7 +10,7 @@ leader with C. The hour was released with 200 of 300 reports.
 
 **Fix.** On the other machine A had no mark, so it had to ask every member. That makes them all witnesses. Each start without a mark
 takes a higher *incarnation* number, and every Raft message, inquiry and answer carries all the numbers that its sender knows. A
-superseded incarnation is refused, and recovers as soon as it hears that it is one.
+superseded incarnation is refused, and recovers once it has heard that it is one, and [has been called](bug-two-incarnations-depose-each-other.md).
 
 | Also weighed | Why not |
 |---|---|

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
@@ -34,6 +35,8 @@ pub(crate) struct Context {
     pub reach: Mutex<Reach>,
     /// The nodes that have lately refused a call, as one does that does not know this node.
     pub refusers: Mutex<BTreeSet<NodeId>>,
+    /// How many calls of other members have reached this node.
+    pub calls: AtomicU64,
     pub replicas: ReplicaTable,
     /// Notified when any replica applies a leader's first entry.
     pub new_term: Arc<Notify>,
@@ -58,6 +61,7 @@ impl Context {
             directory: DirectoryCache::default(),
             reach: Reach::new(node).into(),
             refusers: Mutex::default(),
+            calls: AtomicU64::default(),
             replicas: ReplicaTable::default(),
             new_term: Arc::default(),
         }

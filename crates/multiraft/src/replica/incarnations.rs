@@ -6,7 +6,8 @@
 //! But there it had no mark, so it had to ask every other member before it took part. So each start without a mark is a new
 //! *incarnation*, with a higher number, and each of Raft's messages, inquiries and answers carries all the numbers that its
 //! sender knows. A replica refuses the messages of an incarnation that it knows to be superseded, and says what it
-//! knows. One that learns that of itself opens again, as if it had no mark.
+//! knows. One that learns that of itself closes. It opens again, as if it had no mark, once a
+//! member's call shows that the node's address leads to this machine.
 //!
 //! The numbers are kept beside the mark. A reboot may clear them, since the replica then hears them all again as it recovers.
 

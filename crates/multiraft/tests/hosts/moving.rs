@@ -78,3 +78,25 @@ fn a_leader_that_one_follower_knows_to_be_superseded_is_told_so_and_recovers() {
     rig.await_state(2, "missed");
     rig.await_voters(&[1, 2, 3]);
 }
+
+/// The second machine can call the others, but has not got node 1's address.
+#[test]
+fn a_second_machine_that_nobody_can_call_does_not_depose_the_first_again_and_again() {
+    let mut rig = Rig::grown(3, timing());
+    rig.stop(1);
+    let (data_dir, mark_dir) = move_away(&mut rig);
+    rig.await_leader(1);
+    let config = rig.configs[&1].clone();
+    let (listen, witness_file) = ((config.listen.ip(), 0).into(), rig.root.path().join("old-witness"));
+    let old = Config { data_dir, mark_dir, listen, witness_file, ..config };
+    let _old = rig.runtime.block_on(Host::start(old, std::sync::Arc::new(crate::machine::Diaries))).unwrap();
+    until("the first keeps its place", || {
+        let since = std::time::Instant::now();
+        while rig.status(1).is_some_and(|it| !it.recovering) && since.elapsed() < 2 * A_WHILE {
+            std::thread::sleep(timing().tick / 10);
+        }
+        since.elapsed() >= 2 * A_WHILE
+    });
+    rig.kill(3);
+    rig.propose(2, "on");
+}
