@@ -12,7 +12,9 @@ before it can drain.
 
 **What remains.** A disk that fails between the two steps leaves only the way forward. That is how two-phase commit blocks. A node could take its
 mark back only on a record in control's log that the attempt is void, and 0.4.0 could not read a log that held one. Marking only after the rise
-would let 0.4.0 start on a node that already holds newer data.
+would let 0.4.0 start on a node that already holds newer data. Taking marks back on the leader's word alone fails too: a late message could undo the mark of a
+later attempt that succeeds, and a marked node may already have written what 0.4.0 cannot read. No node marks until all have agreed, so the way back would have closed
+at that moment had the disk held. The same goes for a node of 0.4.0 that joins between the two steps: the version stays until it is upgraded or removed.
 
 **Cost.** None.
 

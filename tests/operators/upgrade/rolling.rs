@@ -148,6 +148,12 @@ fn the_join_of_the_last_release_is_refused_once_the_format_is_raised() {
 }
 
 #[test]
+#[ignore = "builds the last release"]
+fn the_join_of_the_last_release_is_refused_if_the_format_is_raised_while_it_is_under_way() {
+    assert_case_passes("old-join-is-refused", "during");
+}
+
+#[test]
 #[ignore = "builds the last release, and takes a minute"]
 fn a_node_that_was_presumed_lost_keeps_its_replicas_beside_the_last_release() {
     assert_case_passes("presumed-in-a-mixed-cluster", "released");

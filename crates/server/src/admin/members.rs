@@ -52,13 +52,7 @@ impl Session<'_> {
 
     pub(super) async fn join(&self, api::Join { member, keys, format }: api::Join) -> Outcome<api::Joined> {
         let metadata = &self.cache.metadata;
-        // Such a node would be given a place, or another machine's, and then be shut out.
-        if format.unwrap_or(Format::V4.into()) < metadata.format.into() {
-            let needed = u8::from(metadata.format);
-            let cause =
-                format!("the cluster is at format {needed}: join with the release that its nodes run");
-            return Err(control::Declined(cause).into());
-        }
+        check_format(format, metadata.format)?;
         let request =
             CertificateRequest::new(&member, &metadata.identity.url, &keys).map_err(ApiError::invalid)?;
         let others = metadata.members.values().filter(|other| other.address != member.address);
@@ -86,9 +80,23 @@ impl Session<'_> {
         tracing::info!(name, id = id.0, "a node joined");
         let certificates = request.sign(&metadata.authority, id, now).map_err(ApiError::invalid)?;
         // The others learn the key from this node's directory, should control go down before they have read it.
-        _ = self.node.refresh().await;
+        if let Ok(cache) = self.node.refresh().await {
+            // The format may have been raised meanwhile. Joining again with a newer release takes this member's place.
+            check_format(format, cache.metadata.format)?;
+        }
         let mut pins = metadata.pins.clone();
         pins.extend((metadata.format > Format::V1).then_some((id, key)));
         Ok(api::Joined { id, certificates, seeds, pins })
     }
+}
+
+/// Refuses a node that cannot read the cluster's format. It would be given a place, or another machine's, and then be shut out.
+fn check_format(newest_read: Option<u8>, format: Format) -> Result<(), control::Declined> {
+    let needed = u8::from(format);
+    if newest_read.unwrap_or(Format::V4.into()) >= needed {
+        return Ok(());
+    }
+    Err(control::Declined(format!(
+        "the cluster is at format {needed}: join with the release that its nodes run"
+    )))
 }
