@@ -58,8 +58,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let called_lost = args.lost.into_iter().map(NodeId).collect();
     let survivors =
         multiraft::ask_survivors(&config.cluster()?, &server::env::Machines, &asked, &called_lost).await;
-    let Survivors { members, lost, presumed, silent, version, times_forced, objections } =
-        survivors.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
+    let survivors = survivors.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
+    let Survivors { members, lost, presumed, silent, version, times_forced, objections, .. } = &survivors;
     let name = |node: &NodeId| format!("node {node} ({})", members[node]);
     let list = |nodes: Vec<&NodeId>| {
         let names = Vec::from_iter(nodes.into_iter().map(name));
@@ -73,13 +73,16 @@ pub(crate) async fn run(args: Args) -> Result<()> {
             list(silent.iter().collect())
         );
     }
-    let lost = Lost { named: called_lost, presumed };
+    let lost = Lost { named: called_lost, presumed: presumed.clone() };
     for group in groups.into_iter().filter(|group| !objections.contains_key(&multiraft::GroupId(group.0))) {
         // Nodes hold what control decided, under versions that it must not use again.
-        let (era, index) = split_version(if group == GroupId::CONTROL { version } else { 0 });
+        let (era, index) = split_version(if group == GroupId::CONTROL { *version } else { 0 });
         let id = multiraft::GroupId(group.0);
         let traces = Traces { times_forced: times_forced[&id].max(era.into()), index };
-        let forced = multiraft::force_beyond(&config.cluster()?, id, traces, &lost);
+        let cluster = config.cluster()?;
+        let noted =
+            if group == GroupId::CONTROL { server::env::note_members(&cluster, &survivors) } else { Ok(()) };
+        let forced = noted.and_then(|()| multiraft::force_beyond(&cluster, id, traces, &lost));
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
         print::text(format!(
             "{group} goes on from entry {} of term {}",
@@ -89,7 +92,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     if objections.len() < asked.len() {
         print::text(format!("Now start the node:\n  splitsum node --config {}", args.config.display()))?;
     }
-    let left = Vec::from_iter(objections.into_iter().map(|(group, objection)| match objection {
+    let left = Vec::from_iter(objections.iter().map(|(group, &objection)| match objection {
         Objection::IsUp => format!("{} is not down", GroupId(group.0)),
         Objection::IsFurtherOn(node) => {
             format!("node {node} holds more of {}: recover it there", GroupId(group.0))

@@ -1,17 +1,27 @@
 //! Whether a process runs at an address, as far as one attempt to connect shows.
+//!
+//! A firewall can reset a connection just as a machine does on which nothing listens. But resets are TCP's alone, so a node
+//! also answers a *knock*: one fixed datagram to the same port. The answer proves nothing, and so only withdraws the claim
+//! that nothing runs there.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
 use futures::future::join_all;
 use rustix::net::{RecvFlags, recv};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream, UdpSocket, lookup_host};
 use tokio::time::timeout;
 
 use super::Net;
 use crate::api::NodeId;
+
+/// A knock, and its answer. They differ, so that two nodes cannot be set to answer each other, and the answer is no longer.
+const KNOCK: &[u8] = b"splitsum?";
+const ANSWER: &[u8] = b"splitsum!";
+/// A knock that gets no answer is made this many times in all.
+const KNOCKS: u32 = 3;
 
 /// What is known of a node, from the least sign of life to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +41,7 @@ impl Net {
         let look = async |target| {
             let mut socket = match timeout(patience, connect(target)).await {
                 Ok(Ok(Some(socket))) => socket,
+                Ok(Ok(None)) if knock(target, patience).await.is_ok() => return Presence::Silent,
                 Ok(Ok(None)) => return Presence::Absent,
                 _ => return Presence::Silent,
             };
@@ -61,5 +72,37 @@ async fn connect(target: SocketAddr) -> io::Result<Option<TcpStream>> {
     match socket.connect(target).await {
         Err(error) if error.kind() == io::ErrorKind::ConnectionRefused && !has_icmp() => Ok(None),
         outcome => outcome.map(Some),
+    }
+}
+
+/// Succeeds if a node at `target` answers within `patience`.
+async fn knock(target: SocketAddr, patience: Duration) -> io::Result<()> {
+    let any: IpAddr =
+        if target.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = UdpSocket::bind((any, 0)).await?;
+    socket.connect(target).await?;
+    let mut heard = [0; ANSWER.len() + 1];
+    for _ in 0..KNOCKS {
+        socket.send(KNOCK).await?;
+        if let Ok(length) = timeout(patience / KNOCKS, socket.recv(&mut heard)).await
+            && heard[..length?] == *ANSWER
+        {
+            return Ok(());
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
+}
+
+/// Answers knocks at `address` until it is dropped. A node that cannot do so works all the same.
+pub(crate) async fn answer_knocks(address: SocketAddr) {
+    let socket = match UdpSocket::bind(address).await {
+        Ok(socket) => socket,
+        Err(error) => return tracing::warn!(%error, "cannot listen for `recover` on UDP port {address}"),
+    };
+    let mut heard = [0; KNOCK.len() + 1];
+    while let Ok((length, from)) = socket.recv_from(&mut heard).await {
+        if heard[..length] == *KNOCK {
+            _ = socket.send_to(ANSWER, from).await;
+        }
     }
 }

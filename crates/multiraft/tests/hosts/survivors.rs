@@ -192,6 +192,31 @@ fn a_survivor_that_the_network_hides_is_not_taken_for_lost() {
     assert!(ask_naming(&rig, 3, &[1, 2]).unwrap().objections.is_empty());
 }
 
+/// A firewall's resets are just like those of a machine on which nothing runs. Here only datagrams reach node 2.
+#[test]
+fn a_survivor_whose_connections_are_reset_is_not_taken_for_lost_if_it_answers_a_datagram() {
+    let mut rig = Rig::grown_presuming(3, timing());
+    rig.kill(1);
+    rig.cut(&[(2, 3)]);
+    let (refusing, address, survivor) =
+        (rig.configs[&1].listen, unused_address(&rig), rig.configs[&2].listen);
+    stop_misled(&mut rig, &[(1, refusing), (2, address)]);
+    let firewall = rig.runtime.block_on(tokio::net::UdpSocket::bind(address)).unwrap();
+    rig.runtime.spawn(async move {
+        let (mut bytes, mut asker) = ([0; 64], survivor);
+        while let Ok((length, from)) = firewall.recv_from(&mut bytes).await {
+            let to = if from == survivor { asker } else { survivor };
+            asker = if from == survivor { asker } else { from };
+            _ = firewall.send_to(&bytes[..length], to).await;
+        }
+    });
+    let survivors = ask_naming(&rig, 3, &[]).unwrap();
+    assert_eq!(survivors.lost, [NodeId(1)].into(), "it is taken for lost");
+    assert_eq!(survivors.objections[&GROUP], Objection::IsSilent(NodeId(2)));
+    rig.kill(2);
+    assert!(ask_naming(&rig, 3, &[]).unwrap().objections.is_empty());
+}
+
 #[test]
 fn a_proxy_that_hangs_up_does_not_show_that_its_node_is_lost() {
     let mut rig = Rig::grown(3, timing());

@@ -5,4 +5,7 @@ pub(crate) mod groups;
 mod machines;
 pub(crate) mod platform;
 
-pub use self::{groups::directory, machines::Machines};
+pub use self::{
+    groups::{directory, note_members},
+    machines::Machines,
+};

@@ -1,6 +1,6 @@
 //! The cluster's nodes, and how one joins and leaves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ requests! {
 requests! {
     since V5;
     208: Command RemoveReleased => Result<(), Declined>;
+    160: Command KeepMembers => ();
 }
 
 /// The operator's certificate authority, which signs each node's certificates.
@@ -106,6 +107,19 @@ pub struct RemoveReleased {
     pub by: BTreeSet<GroupId>,
 }
 
+/// Each member with its key. Every node stores this outside control's log too.
+pub type Roster = BTreeMap<NodeId, (Member, KeyPin)>;
+
+/// Tells a control that has been recovered of the joins that it has forgotten. Groups may have moved onto those nodes, and
+/// would lose their majority if the nodes were shut out.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeepMembers {
+    /// The newest that `recover` found. It may be older than control's own.
+    pub roster: Roster,
+    /// The members that answered `recover`, and so still hold the keys that the roster gives them.
+    pub running: BTreeSet<NodeId>,
+}
+
 /// Moves every group off some nodes, or with `undo` lets them hold groups again.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Drain {
@@ -116,6 +130,12 @@ pub struct Drain {
 }
 
 impl ClusterMetadata {
+    /// The members that have a key, as all do from format 2 on.
+    pub fn roster(&self) -> Roster {
+        let entry = |(&id, member): (&NodeId, &Member)| Some((id, (member.clone(), *self.pins.get(&id)?)));
+        self.members.iter().filter_map(entry).collect()
+    }
+
     /// The nodes that were members once, and whose certificates are therefore refused.
     pub fn removed(&self) -> impl Iterator<Item = NodeId> {
         (1..=self.last_node.0).map(NodeId).filter(|node| !self.members.contains_key(node))
@@ -161,6 +181,22 @@ impl Founded {
             metadata.pins.remove(&node);
             metadata.placement.draining.remove(&node);
             Ok(())
+        }
+    }
+
+    /// A node that control knows to have been removed stays so, and one whose ID it gave to another stays out.
+    pub(super) fn keep_members(&mut self, KeepMembers { roster, running }: KeepMembers) {
+        for (id, (member, key)) in roster {
+            let known = &self.metadata;
+            let has_joined_again = running.contains(&id)
+                && known.members.get(&id) == Some(&member)
+                && known.pins.get(&id) != Some(&key);
+            if id > known.last_node || has_joined_again {
+                let metadata = self.change_metadata();
+                metadata.last_node = metadata.last_node.max(id);
+                metadata.members.insert(id, member);
+                metadata.pins.insert(id, key);
+            }
         }
     }
 

@@ -2,7 +2,8 @@ use dap::Secret;
 
 use super::{plan::MAX_MOVING, *};
 use crate::control::{
-    Authority, BeginEra, Control, Drain, Found, Identity, Member, Remove, RemoveReleased, TokenHash,
+    Authority, BeginEra, Control, Drain, Found, Identity, KeepMembers, KeyPin, Member, Remove,
+    RemoveReleased, TokenHash,
 };
 
 /// A Leader's control group, with node `n` in zone `n % 3`.
@@ -266,6 +267,37 @@ fn a_control_that_was_recovered_uses_no_number_of_the_entries_that_it_lost() {
     recovered.state.begin_era(BeginEra(1));
     let later = numbers(&mut recovered, 10);
     assert!(later.0 > lost.0 && later.1 > lost.1 && later.2.first() > lost.2.last());
+}
+
+#[test]
+fn a_control_that_was_recovered_keeps_the_members_that_it_had_forgotten_and_no_others() {
+    let mut cluster = Cluster::of(5);
+    let (old, new) = (KeyPin([1; 32]), KeyPin([2; 32]));
+    let metadata = &mut cluster.state.metadata;
+    (metadata.last_node, metadata.pins) = (NodeId(5), (1..=5).map(|id| (NodeId(id), old)).collect());
+    cluster.state.remove(Remove(NodeId(4))).unwrap();
+    // Nodes 1 and 2 joined again, 5 is another node than control knows, 6 has come and gone, and 7 is new.
+    let entry = |(id, number)| (NodeId(id), (member(number), new));
+    let roster = [(1, 1), (2, 2), (4, 4), (5, 50), (7, 7)].map(entry).into();
+    cluster.state.keep_members(KeepMembers { roster, running: ids([1, 4, 5]) });
+    let expected = [(1, new), (2, old), (3, old), (5, old), (7, new)];
+    let expected = expected.map(|(id, key)| (NodeId(id), (member(id), key)));
+    assert_eq!(cluster.state.metadata.roster(), expected.into());
+    assert_eq!(BTreeSet::from_iter(cluster.state.metadata.removed()), ids([4, 6]));
+}
+
+#[test]
+fn a_group_whose_order_is_returned_is_scrapped_at_once_unless_it_serves() {
+    let mut cluster = Cluster::of(3);
+    cluster.state.metadata.members.extend((4..=6).map(|number| (NodeId(number), member(number))));
+    let arrange = Arrange { now: Time(1000), silent: ids([]), lost: ids([]) };
+    cluster.state.arrange(arrange.clone());
+    let placement = cluster.placement().clone();
+    let group = *placement.groups.keys().find(|&&id| !placement.serves(id)).unwrap();
+    assert!(cluster.state.take_order(TakeOrder { group, node: placement.nodes(group)[0] }));
+    placement.groups.keys().for_each(|&id| cluster.state.return_order(ReturnOrder(id)));
+    cluster.state.arrange(arrange);
+    assert_eq!(cluster.placement().scrapped, [group].into());
 }
 
 #[test]

@@ -1,0 +1,27 @@
+# `recover` on control shut out the nodes that had joined since
+
+**Found by** a model tester of the halt for presumed losses.
+
+**How it showed.** `recover` presumed a node lost, two nodes joined, and the groups grew onto them. The presumed node came back with more, and the operator
+went on from it, as `status` advised. The new nodes were shut out, and the groups that had not halted lost their majority.
+
+**Cause.** Control went back to before the joins, and only its log said who the members were. The same held for any `recover` on a voter that lagged.
+The next node to join also got a forgotten one's ID.
+
+**Fix.** From format 5, each node's directory holds the members' names, zones and addresses beside their keys. `recover` already looks for the newest directory.
+It leaves that one's members with control's replica, and control takes them in before it begins its new era (`KeepMembers`). It adds those whose IDs it has never given out.
+It takes a new key for a known member only if that member answered `recover`, since the directory may also be older than control's log.
+
+| Also weighed | Why not |
+|---|---|
+| Asking running nodes for their cached metadata | A node that has restarted while control was down has none. |
+| Reading the node's live directory when the era begins | Control's first change may already have replaced it. |
+| Refusing to take control back | The operator could then never keep the returned node's tasks and results. |
+
+**What it does not do.** Control still forgets whatever else it had decided, as `recover` warns: removals, drains, and the lanes of a triple that was made since.
+If both histories gave one ID to different nodes, the one that control knows keeps it.
+
+**Cost.** About 130 bytes for each member in the directory, which any holder of a node's certificate can read.
+
+**Tests.** The case `remedy-after-a-join`, which failed before, and `a_control_that_was_recovered_keeps_the_members_that_it_had_forgotten_and_no_others`. By script, the
+case also passed with a second triple, and with a power cut before the second `recover`.
