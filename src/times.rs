@@ -53,13 +53,13 @@ fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
     Ok(Time(timestamp.as_second().try_into().ok().context("the time is before 1970")?))
 }
 
-/// Whether a time with an offset also reads as a range, as `2027-01-05 09:00-10:00` does. ISO 8601's form, with a `T`,
-/// does so only if no zone has its offset. So does one that has seconds on the left alone. One with a zone's name never does.
+/// Whether a time with a negative offset also reads as a range, as `2027-01-05T09:00-10:00` does. One that has seconds on the
+/// left alone, as in RFC 3339, does so only if no zone has its offset. One with a zone's name never does.
 fn may_be_range(text: &str) -> bool {
     let range = text.split_once([' ', 'T', 't']).and_then(|(_, clock)| clock.split_once('-'));
     let Some((from, to)) = range.filter(|(_, to)| !to.contains('[')) else { return false };
-    let has_seconds = |clock: &str| clock.matches(':').count() == 2;
-    to.get(..2) > Some("12") || text.contains(' ') && (!has_seconds(from) || has_seconds(to))
+    let has_seconds = |clock: &str| clock.chars().filter(char::is_ascii_digit).count() >= 6;
+    to.get(..2) > Some("12") || !has_seconds(from) || has_seconds(to)
 }
 
 /// The bucket that starts at `time`. Collecting closes a batch for good, so no edge is guessed.
@@ -142,6 +142,12 @@ mod tests {
             "2027-01-05 09:00-10:00",
             "2027-01-05 22:00-06:00",
             "2027-01-05T14:00-15:00",
+            "2027-01-05T14:00:00-15:00",
+            "2027-01-05T09:00-10:00",
+            "2027-01-05T22:00-06:00",
+            "2027-01-05T09-10",
+            "20270105T0900-1000",
+            "2027-01-05T09:00:00-10:00:00",
             "2027-01-05 09:00:00-10:00:00",
             "2027-01-05 14-15",
             "2027-01-05 14:00-15",
@@ -153,9 +159,18 @@ mod tests {
         ] {
             assert!(parse_at(text, TWO_PM).is_err(), "{text}");
         }
-        for text in ["2027-01-05 04:00:00-10:00", "2027-01-05T09:00-05:00", "2027-01-05T04:00-10:00"] {
+        for text in [
+            "2027-01-05 04:00:00-10:00",
+            "2027-01-05T04:00:00-10:00",
+            "2027-01-05T09:00:00.000-05:00",
+            "20270105T090000-0500",
+            "2027-01-05T15:00+01:00",
+            "2027-01-05T09:00-05:00[America/Bogota]",
+        ] {
             assert_eq!(parse_at(text, TWO_PM).unwrap(), TWO_PM, "{text}");
         }
+        let message = parse_at("2027-01-05T09:00-10:00", TWO_PM).unwrap_err().to_string();
+        assert!(message.contains("could be a range"), "{message}");
         assert_eq!(parse_at("0", TWO_PM).unwrap(), Time(0));
     }
 
