@@ -14,13 +14,22 @@ one request in seven failed, the size sank to one report and stayed there.
 size can look the same. But such a limit does not spare some requests of one size. So the client now remembers the largest that got
 through, and a failure of one that is no larger changes nothing, until six come in a row or they have taken 10 s.
 
-**Cost.** A limit that appears in the middle of an upload takes five more tries to find.
+**A third fix.** A model tester had a proxy answer 502 to two requests in three. Six failures in a row then come often, and the size never climbed back: 100,000 lines
+reached 1,338 to 15,446 in 90 s. Now a request that gets through at a size that has just failed undoes every cut that a quick failure made. And a sender's failures
+count afresh whenever another's request has proved the size.
+
+| 100,000 lines, two in three requests failing, on a busy machine | Requests | Time |
+|---|--:|--:|
+| 503, which never cuts the size (3 runs) | 650 to 700 | 40 to 75 s |
+| 502 (2 runs) | 780 | 48 and 57 s |
+| 502 (2 more, stopped at 90 s with 92,057 and 99,916 stored) | 780 and 890 | |
+
+The time is mostly the waits after long runs of failures. Restoring only what the last success's speed would carry was tried first, and did too little, since a small request's time is all latency.
+
+**Cost.** A limit that appears in the middle of an upload takes five more tries to find. Behind a real limit, each failure by chance costs up to five tries to find it again.
 
 **Tests.** `bulk_requests_keep_their_size_while_the_leader_is_unavailable`,
-`bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size` and
-`bulk_requests_shrink_below_a_size_that_has_got_through_if_a_limit_comes_later`. The tester's two scripts measure speed, and so need
-an idle machine. They are not among the cases.
-
-**What remains (open).** A model tester had a proxy answer 502 to two requests in three. In 90 s, 6,817 and 1,338 of 100,000 lines were stored, and with 503 all were in 65 s. At
-one in two it passed. By reading, six failures in a row then happen often, and the size never climbs back. No fix has been tried: a quick failure of a lone report could
-restore the earlier size. Test: the case `bulk-upload-crawls-behind-502s`, which may fail.
+`bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size`,
+`bulk_requests_shrink_below_a_size_that_has_got_through_if_a_limit_comes_later`,
+`bulk_requests_regain_their_size_once_a_small_one_has_failed_and_then_got_through` and `requests_stay_large_when_two_in_three_fail_whatever_their_size`.
+The testers' scripts measure time under random failures, and so are not among the cases.

@@ -5,6 +5,8 @@
 //! smaller, and quick successes bring the size back. A direct 429 or 503, or a connection that was not made, is not one.
 //!
 //! Most such failures have other causes, though. So a size that has got through is kept, unless it fails again and again.
+//! And one that gets through just after it has failed shows that failures are blind to size, so the cuts that quick
+//! failures made are undone.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -31,18 +33,33 @@ pub(crate) struct BulkSize {
     size: AtomicUsize,
     /// The largest request that has got through, since the path last seemed to change.
     proven: AtomicUsize,
+    /// What the size would be if only slow failures had cut it.
+    by_speed: AtomicUsize,
+    /// How many requests of the proven size or more have got through.
+    proofs: AtomicUsize,
 }
 
-/// The failures that one sender has had since its last answer.
+/// The failures that one sender has had since its last answer, and since another's proved the size again.
 #[derive(Default)]
 pub(crate) struct Streak {
     failures: u32,
     took: Duration,
+    /// The size of the last request that failed.
+    last_bytes: Option<usize>,
+    /// [`BulkSize::proofs`] at that failure.
+    proofs: usize,
+}
+
+impl Streak {
+    /// Takes in a failure of a lone report, which no cut would help.
+    pub(crate) fn note_lone_failure(&mut self, bytes: usize) {
+        self.last_bytes = Some(bytes);
+    }
 }
 
 impl BulkSize {
     pub(crate) fn new() -> Self {
-        Self { size: MAX_BYTES.into(), proven: 0.into() }
+        Self { size: MAX_BYTES.into(), proven: 0.into(), by_speed: MAX_BYTES.into(), proofs: 0.into() }
     }
 
     /// How many reports of this length the next request holds.
@@ -52,9 +69,19 @@ impl BulkSize {
 
     /// Takes in a request of this many `bytes` that has failed. Those that fail together cut the size once.
     pub(crate) fn note_failure(&self, bytes: usize, took: Duration, streak: &mut Streak) {
-        (streak.failures, streak.took) = (streak.failures + 1, streak.took + took);
+        let proofs = self.proofs.load(Relaxed);
+        let earlier = if streak.proofs == proofs { std::mem::take(streak) } else { Streak::default() };
+        *streak = Streak {
+            failures: earlier.failures + 1,
+            took: earlier.took + took,
+            last_bytes: Some(bytes),
+            proofs,
+        };
         if streak.failures >= STREAK_FAILURES || streak.took >= STREAK_TIME {
             self.proven.store(0, Relaxed);
+        }
+        if took >= QUICK {
+            self.by_speed.fetch_min(bytes / SLOW_CUT, Relaxed);
         }
         if bytes > self.proven.load(Relaxed) {
             self.size.fetch_min(bytes / if took < QUICK { CUT } else { SLOW_CUT }, Relaxed);
@@ -62,11 +89,58 @@ impl BulkSize {
     }
 
     /// Takes in one that was answered. The size grows by a quarter, so a fixed limit costs about one request in seven.
-    pub(crate) fn note_success(&self, bytes: usize, took: Duration) {
-        self.proven.fetch_max(bytes, Relaxed);
+    pub(crate) fn note_success(&self, bytes: usize, took: Duration, streak: &Streak) {
+        if self.proven.fetch_max(bytes, Relaxed) <= bytes {
+            self.proofs.fetch_add(1, Relaxed);
+        }
         if took < QUICK {
-            let grow = |size: usize| Some((size.max(bytes) * 5 / 4).min(MAX_BYTES));
-            _ = self.size.fetch_update(Relaxed, Relaxed, grow);
+            let grow = |size: usize| (size.max(bytes) * 5 / 4).min(MAX_BYTES);
+            _ = self.size.fetch_update(Relaxed, Relaxed, |size| Some(grow(size)));
+            self.by_speed.fetch_max(grow(bytes), Relaxed);
+            if streak.last_bytes.is_some_and(|failed| failed <= bytes) {
+                self.size.fetch_max(self.by_speed.load(Relaxed), Relaxed);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn requests_stay_large_when_two_in_three_fail_whatever_their_size() {
+        for senders in [1, 8] {
+            let (size, mut random) = (BulkSize::new(), StdRng::seed_from_u64(0));
+            let mut streaks = Vec::from_iter((0..senders).map(|_| Streak::default()));
+            let mut passed = Vec::new();
+            for turn in 0..30_000 {
+                let (bytes, streak) = (1024 * size.reports(1024), &mut streaks[turn % senders]);
+                match random.random_range(0..3) {
+                    0 => {
+                        size.note_success(bytes, Duration::ZERO, &std::mem::take(streak));
+                        passed.push(bytes);
+                    }
+                    _ if bytes == 1024 => streak.note_lone_failure(bytes),
+                    _ => size.note_failure(bytes, Duration::ZERO, streak),
+                }
+            }
+            let mean = passed.iter().sum::<usize>() / passed.len();
+            assert!(mean > MAX_BYTES / 2, "{senders} senders: {mean} bytes");
+        }
+    }
+
+    #[test]
+    fn a_failure_by_chance_undoes_the_cuts_of_quick_failures_but_not_of_slow_ones() {
+        for (took, regained) in [(Duration::ZERO, MAX_BYTES), (QUICK, MAX_BYTES / SLOW_CUT)] {
+            let (size, mut streak) = (BulkSize::new(), Streak::default());
+            size.note_failure(MAX_BYTES, took, &mut streak);
+            size.note_failure(4000, Duration::ZERO, &mut streak);
+            streak.note_lone_failure(1000);
+            size.note_success(1000, Duration::ZERO, &streak);
+            assert_eq!(size.reports(1), regained);
         }
     }
 }

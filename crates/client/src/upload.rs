@@ -404,6 +404,8 @@ impl Client {
                         self.bulk_size.note_failure(body.len(), began.elapsed(), &mut streak);
                     } else if sent.len() == 1 && began.elapsed() >= timeout {
                         timeout += Duration::from_secs((body.len() / SLOW_BYTES_PER_SEC) as u64);
+                    } else if !signs.is_unavailable {
+                        streak.note_lone_failure(body.len());
                     }
                     if backoff.wait(error).await {
                         continue;
@@ -422,7 +424,7 @@ impl Client {
                     self.bulk_size.note_failure(body.len(), began.elapsed(), &mut streak);
                     continue;
                 }
-                _ => self.bulk_size.note_success(body.len(), began.elapsed()),
+                _ => self.bulk_size.note_success(body.len(), began.elapsed(), &streak),
             }
             outcomes.extend(sent.iter().zip(deliveries).map(|(report, delivery)| {
                 match delivery.outcome(&reply, report.id) {

@@ -323,6 +323,17 @@ async fn bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size()
 }
 
 #[tokio::test]
+async fn bulk_requests_regain_their_size_once_a_small_one_has_failed_and_then_got_through() {
+    // Three failures cut the size to one report, and the fourth shows that size is not their cause.
+    let server = StandIn::start(|n, _| reply(if n < 4 { 502 } else { 200 }, "")).await;
+    let client = client(&server, Draft::V18);
+    let reports = client.seal(&[SLOW_PAGE; 40], Time(0)).await.unwrap();
+    assert!(client.send(&reports).await.iter().all(Result::is_ok));
+    let sizes = Vec::from_iter(server.bodies().iter().map(|body| body.len() / reports[0].bytes.len()));
+    assert_eq!(sizes, [40, 10, 2, 1, 1, 39]);
+}
+
+#[tokio::test]
 async fn bulk_requests_shrink_below_a_size_that_has_got_through_if_a_limit_comes_later() {
     let server =
         StandIn::start(|n, request| reply(if n > 0 && request.body().len() > 4000 { 502 } else { 200 }, ""))
