@@ -27,6 +27,11 @@ use crate::{
     readiness::is_at_reserve,
 };
 
+/// Fails if an operator has paused the task.
+pub(super) fn check_not_paused(task: &KnownTask) -> Result<(), Failure> {
+    if task.standing.is_paused { Err(Failure::Paused("an operator has paused it".into())) } else { Ok(()) }
+}
+
 /// The outcome of the Helper's last test, for a task that is not paused.
 pub(super) struct Preflight<'a> {
     attempt: &'a Attempt,
@@ -37,9 +42,7 @@ pub(super) struct Preflight<'a> {
 impl<'a> Preflight<'a> {
     /// Tests the Helper, unless an earlier test stands. It fails if the task is paused, so that no job is made.
     pub(super) async fn test_helper(attempt: &'a Attempt, task: &'a Arc<KnownTask>) -> Result<Self, Failure> {
-        if task.standing.is_paused {
-            return Err(Failure::Paused("an operator has paused it".into()));
-        }
+        check_not_paused(task)?;
         let contact = attempt.context.contacts.of(task);
         match contact.finding(attempt.prober(task)?).await {
             Ok(Finding { agreement: Agreement::Differs(difference), .. })

@@ -180,9 +180,14 @@ impl Contact {
         }
     }
 
+    /// Whether this node knows that the Helper has accepted a report, and so can no longer be repaired.
+    pub(crate) fn is_working(&self) -> bool {
+        self.knowledge.lock().is_working
+    }
+
     /// Whether no job may be sent. A task that already works is stopped only by a difference that fails every report.
     pub(crate) fn pauses_for(&self, difference: &Difference) -> bool {
-        difference.harm == Harm::Total || !self.knowledge.lock().is_working
+        difference.harm == Harm::Total || !self.is_working()
     }
 
     /// The last test's outcome, if it will do for a caller that has waited since `asked`.
