@@ -5,7 +5,7 @@ use admin::{
     setup::{base_url, helper_address, task_name},
 };
 use anyhow::{Context, Result};
-use dap::{Role, Time};
+use dap::{Role, Task, Time};
 use http::StatusCode;
 use state::{
     Capability, TaskKey,
@@ -202,9 +202,29 @@ impl Session<'_> {
         self.node.undisputed_time().await?.ok_or_else(|| ApiError(StatusCode::CONFLICT, cause.into()))
     }
 
+    /// Fails if the start `at`, which by default is the next bucket's edge, is further ahead than that edge would be without
+    /// a step of the clocks that is still in doubt. Should the step be wrong, the buckets until then would be lost.
+    fn check_no_step_forward(&self, task: &Task, at: Option<Time>) -> Outcome<()> {
+        let bounds = self.node.time_bounds()?;
+        let [steady, stepped] =
+            [bounds.earliest, bounds.now].map(|time| task.start_of(task.bucket_of(time).next()));
+        if stepped == steady || at.is_some_and(|at| at <= steady) {
+            return Ok(());
+        }
+        let cause = format!(
+            "the clocks have stepped forward by {} s, or the cluster has been down for that long, so the next bucket \
+             is in doubt: check them, and run this again in ten minutes. A Leader must also have reached a Helper",
+            bounds.now.0 - bounds.earliest.0
+        );
+        Err(ApiError(StatusCode::CONFLICT, cause))
+    }
+
     pub(super) async fn start_task(&self, call: api::StartTask) -> Outcome<()> {
         let api::StartTask { task, at, may_expire } = call;
         let (task, record) = self.task(&task)?;
+        if may_expire {
+            self.check_no_step_forward(&record.settings.task, Some(at))?;
+        }
         let start = StartTask { settings: record.settings.clone(), at, may_expire, now: self.now()? };
         self.propose_as_admin(&start).await??;
         if may_expire { self.spread_start(task).await } else { Ok(()) }
@@ -262,6 +282,10 @@ impl Session<'_> {
                 self.require(Capability::ImportGuards)?;
             }
             let now = self.undisputed_time().await?;
+            // Control gives a new task no start before the next edge, whatever its file says.
+            if start.may_expire || self.cache.task(&id).is_none() && start.at <= Some(now) {
+                self.check_no_step_forward(&settings.task, None)?;
+            }
             let import = || control::ImportTask { settings: settings.clone(), start, now };
             self.decide(|metadata| check(metadata).map(|()| import())).await??;
         }

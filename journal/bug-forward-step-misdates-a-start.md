@@ -1,0 +1,17 @@
+# An import during a step forward of the clocks expired the buckets to come
+
+**Found by** a model tester of the operator's commands, and by a model from an earlier tester's lead.
+
+**How it showed.** The Leader's clocks were a day ahead for 4 s, and `task import --expire-earlier` ran just then. Every upload was refused for the next day, and no command
+could undo it. A new task got a start that was as late.
+
+**Cause.** A start is the next bucket's edge, by a time that allowed for a step back but believed a step forward at once.
+
+**Fix.** While a step forward is in doubt and changes that edge, a node refuses an import that would take its start from the clocks, any import with
+`--expire-earlier`, and `task start --expire-earlier` to a time that only the step has brought near. Going by the earlier time instead would open buckets that another server
+may have released, if the step is right.
+
+**Cost.** A cluster that has been down for over two minutes, across a bucket's edge, looks the same. It refuses those commands for ten minutes, and a Leader until it has also
+reached a Helper. A new task can still be imported with a `starts_at` in the future.
+
+**Test.** The case `import-in-a-step-forward`.
