@@ -7,18 +7,25 @@ printed nothing more. `status` showed no problem.
 
 **Cause.** A follower joins an hour once the Leader calls it `short`, which took an instant with no report pending. A lone report is pending for over a second.
 
-**Fix.** The node that is polled also calls an interval short once its reports have kept ending for 30 s, none has counted, and none has
-waited 10 s. It needs format 5. The last rule keeps an outage of the Helper from passing for that, since duplicates end without the Helper. Having the follower join after a time
-limit was the other way, but it would then have merged the hours of every long outage.
+**A first fix.** The node that is polled also called an interval short once its reports had kept ending for 30 s, none had counted, and none had
+waited 10 s. A second model tester showed that this missed valid reports which had just come amid the junk. A follower then joined an hour that was about
+to fill or, if the next was in another batch, named it as skipped.
+
+**Fix.** After those 30 s the node holds the poll until every report that was pending at its arrival has ended, and says `short` only if none of them has counted.
+So `short` means the same with junk as without: no report that was acknowledged before the poll still waits. The limit of 10 s is gone, and no two
+clocks are compared. It needs format 5.
+
+| Also weighed | Why not |
+|---|---|
+| The follower joins after a time limit | It would merge the hours of every long outage. |
+| A mark on this kind of `short`, on which no follower skips | Junk would again hold a follower for good at a short hour before another's batch. |
+| Judging the reports that were pending at an earlier poll | Polls can go to any node, so that one may be older than the request. |
 
 **As designed.** The joined batch is still held for up to ten minutes, since the repeats look like a rush. Valid late reports still keep the hour `filling`,
 until they have filled it.
 
-**Cost.** Each poll of such an interval also lists the task's runs and jobs in every lane.
+**Cost.** Such a poll is held for up to 8 s, and lists the task's runs and jobs in every lane five times a second meanwhile. If reports take longer than that,
+the stage stays `filling`. It also does for an attended job, which would lapse during the hold, and which only prints the stage.
 
-**What remains.** A second model tester showed that valid reports which arrive amid the junk are missed until they have counted, or waited 10 s. A follower may then
-join an hour that would just have filled or, if the next is in another batch, name it as skipped. The hour stays open. A follower could refuse to skip on this kind of
-`short`, if the Leader told it apart. That was not tried.
-
-**Test.** `waiting::a_report_that_is_repeated_without_end_does_not_hide_that_its_batch_is_short_unless_others_are_held_up` in the simulator.
-`waiting::valid_reports_that_have_just_come_amid_repeats_keep_their_batch_from_being_called_short` is expected to fail.
+**Tests.** In the simulator's `waiting`: `a_report_that_is_repeated_without_end_does_not_hide_that_its_batch_is_short_unless_others_are_held_up` and
+`valid_reports_that_have_just_come_amid_repeats_keep_their_batch_from_being_called_short`.

@@ -68,7 +68,16 @@ struct Trust {
     /// How many tries have met a certificate that it does not trust.
     failures: AtomicUsize,
     /// A reply has named a [`Stage`], promised receipts or worded a refusal as only a splitsum Leader's does.
+    was_splitsum: AtomicBool,
+    /// No poll has been answered without a stage since. The task may move to other software, under the same ID and URL.
     is_splitsum: AtomicBool,
+}
+
+impl Trust {
+    fn note_splitsum(&self) {
+        self.was_splitsum.store(true, Relaxed);
+        self.is_splitsum.store(true, Relaxed);
+    }
 }
 
 /// The request of [`Collector::collect`], which its caller never sees, and so cannot withdraw if it drops the call.
@@ -280,6 +289,12 @@ impl Collector {
         if progress.as_ref().map_or_else(is_settled, |progress| matches!(progress, Progress::Ready(_))) {
             job.stands = Some(false);
         }
+        // The other batch may give way, but a job keeps its answer until it is made again.
+        if job.stage == Some(Stage::Closed)
+            && matches!(&progress, Err(Error::Refused(problem)) if problem.is(ProblemType::BatchOverlap))
+        {
+            job.path = None;
+        }
         progress
     }
 
@@ -348,6 +363,7 @@ impl Collector {
                 .map_err(|fault| if is_claimed { Error::reply(fault) } else { Error::page("the result") })?;
             return self.decrypt_result(job, collection).map(Progress::Ready);
         }
+        self.trust.is_splitsum.fetch_and(job.stage.is_some(), Relaxed);
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
     }
@@ -360,32 +376,34 @@ impl Collector {
         Ok((!may_ask).then_some(left.min(MAX_OUTAGE_WAIT)))
     }
 
-    /// Whether the Leader is splitsum. Unless that [is known](Self::is_leader_splitsum), it asks for the keys of a task that
+    /// Whether the Leader is splitsum. Unless its latest replies show that, it asks for the keys of a task that
     /// nobody has. The refusal's words show any release, even behind a proxy that hides headers.
     pub async fn finds_leader_splitsum(&self) -> Result<bool, Error> {
-        if !self.is_leader_splitsum() {
+        if !self.trust.is_splitsum.load(Relaxed) {
             let keys = self.leader.path(&format!("hpke_config?task_id={}", TaskId(rand::random())));
             match self.send(Request::builder(), &keys, Bytes::new(), &mut None).await {
                 Err(Failure { error: Error::Refused(problem), .. }) => {
-                    let is_ours = problem.is(ProblemType::UnrecognizedTask) && problem.detail == NO_SUCH_TASK;
-                    self.trust.is_splitsum.fetch_or(is_ours, Relaxed);
+                    if problem.is(ProblemType::UnrecognizedTask) && problem.detail == NO_SUCH_TASK {
+                        self.trust.note_splitsum();
+                    }
                 }
                 outcome => drop(outcome.map_err(judge)?),
             }
         }
-        Ok(self.is_leader_splitsum())
+        Ok(self.trust.is_splitsum.load(Relaxed))
     }
 
-    /// Whether the Leader is known to be splitsum, which keeps a result when its job is withdrawn.
+    /// Whether the Leader is presumed to be splitsum, by the task's ID or an earlier reply. A task can move, so what another
+    /// Leader would not undo needs [`Self::finds_leader_splitsum`].
     pub fn is_leader_splitsum(&self) -> bool {
-        self.task.id.is_bound() || self.trust.is_splitsum.load(Relaxed)
+        self.task.id.is_bound() || self.trust.was_splitsum.load(Relaxed)
     }
 
     /// Whether a Leader that may be of other software has finished the job. It never makes a request.
     async fn holds_only_result(&self, job: &CollectionJob) -> Result<bool, Error> {
         let is_named = self.task.draft.rules().job_naming == JobNaming::ByRequester;
         let path = job.path.clone().or_else(|| is_named.then(|| self.usual_path(job)));
-        let Some(path) = path.filter(|_| !self.is_leader_splitsum()) else { return Ok(false) };
+        let Some(path) = path.filter(|_| !self.trust.is_splitsum.load(Relaxed)) else { return Ok(false) };
         match self.fetch(self.poll_method(), &path, &mut None).await {
             Ok(response) => Ok(Collection::decode(&self.task, response.body()).is_ok()),
             Err(Failure { error: Error::Refused(_), .. }) => Ok(false),
@@ -513,11 +531,13 @@ impl Collector {
         body: Bytes,
         stage: &mut Option<Stage>,
     ) -> Result<Response<Bytes>, Failure> {
-        let Trust { is_proven, failures, is_splitsum } = &*self.trust;
+        let Trust { is_proven, failures, .. } = &*self.trust;
         let inspect = |headers: &_| {
             is_proven.store(true, Relaxed);
             *stage = Stage::of(headers);
-            is_splitsum.fetch_or(stage.is_some() || headers.contains_key(PROMISE_HEADER), Relaxed);
+            if stage.is_some() || headers.contains_key(PROMISE_HEADER) {
+                self.trust.note_splitsum();
+            }
         };
         match self.leader.send_inspecting(head, path, body, REQUEST_TIMEOUT, inspect).await {
             // Waiting cures an outage, but not a wrong authority.

@@ -82,9 +82,14 @@ impl Closed {
         self.sealed.get(&interval.start).is_some_and(|sealed| sealed.end >= interval.end)
     }
 
+    /// Whether any bucket of `interval` belongs to a batch that has a result.
+    pub fn any_collected(&self, interval: Interval) -> bool {
+        self.collected.overlaps(&interval.range())
+    }
+
     /// Whether any bucket of `interval` is collected or expired.
     pub(crate) fn any_final(&self, interval: Interval) -> bool {
-        interval.start < self.expired_before || self.collected.overlaps(&interval.range())
+        interval.start < self.expired_before || self.any_collected(interval)
     }
 
     pub(crate) fn expired_before(&self) -> Bucket {

@@ -10,12 +10,12 @@ use http::HeaderMap;
 pub enum Stage {
     /// The interval has not ended.
     Open,
-    /// It has ended, is below the minimum size, and has no report that waits to be verified, or only a stream of uploads that
-    /// never count.
+    /// It has ended, is below the minimum size, and no report that was acknowledged before this poll waits to be verified.
     Short,
     /// It has ended, and some of its reports wait to be verified, or late ones are still arriving.
     Filling,
-    /// It has enough reports and takes no more. Its result will follow.
+    /// It has enough reports and takes no more. Its result will follow. With a refusal, this says that the refusal
+    /// is not final.
     Closed,
 }
 

@@ -180,6 +180,7 @@ impl Asker<'_> {
                 _ if stage == Some(Stage::Closed) && is(ProblemType::InvalidBatchSize) => {
                     return Ok(Answer::TooSmallForHelper(error.to_string()));
                 }
+                // So it does for an overlap with a batch that may yet give way.
                 Error::Refused(_) if stage == Some(Stage::Closed) => {
                     return Ok(Answer::Waiting(error.to_string(), Some(Duration::from_secs(1))));
                 }

@@ -151,7 +151,7 @@ impl Follower<'_> {
 
     /// The first request from `start` on that overlaps nothing, given that `start` is part of a longer closed batch.
     ///
-    /// DAP tells no batch's edges, so they are tried. A request that begins inside a closed batch can close nothing.
+    /// DAP tells no batch's edges, so they are tried. A request that begins inside a batch with a result can close nothing.
     async fn find_next(&mut self, start: Bucket) -> Result<Interval> {
         // Mostly the batch begins right here, and has ended.
         let latest = self.leader.task().bucket_of(client::now());

@@ -295,6 +295,19 @@ async fn giving_up_leaves_a_job_that_another_leader_finishes_just_after_the_last
 }
 
 #[tokio::test]
+async fn giving_up_leaves_a_job_of_a_task_that_has_moved_to_another_leader() {
+    let replies =
+        vec![reply(201, ""), waiting(202, "splitsum-stage", "filling"), reply(202, ""), reply(202, "")];
+    let (server, collector) = leader(Draft::V09, replies, 10).await;
+    let mut job = CollectionJob::new(HOUR);
+    for _ in 0..2 {
+        collector.poll(&mut job).await.unwrap();
+    }
+    assert!(collector.give_up(&mut job).await.is_err() && job.may_stand());
+    assert!(!request_lines(&server).iter().any(|line| line.starts_with("DELETE")));
+}
+
+#[tokio::test]
 async fn only_a_splitsum_leader_is_asked_for_an_interval_that_is_still_running() {
     let (server, collector) = leader(Draft::V09, vec![reply(201, ""), reply(202, "")], 10).await;
     let running = Interval::of(collector.task().bucket_of(splitsum_client::now().plus(600)));

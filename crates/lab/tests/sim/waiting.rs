@@ -148,9 +148,7 @@ fn a_report_that_is_repeated_without_end_does_not_hide_that_its_batch_is_short_u
     });
 }
 
-/// A known issue. Until they have waited for some seconds, nothing tells them from the repeats.
 #[test]
-#[should_panic(expected = "valid reports wait, and it is called short")]
 fn valid_reports_that_have_just_come_amid_repeats_keep_their_batch_from_being_called_short() {
     let wants_five = |task: &mut TaskSpec| task.min_batch_size = 5;
     each_draft_with(wants_five, async |sim, task| {
@@ -166,10 +164,15 @@ fn valid_reports_that_have_just_come_amid_repeats_keep_their_batch_from_being_ca
         let watch = async {
             let mut job = sim.collection(task, batch);
             sim.keeps_waiting(&mut job, secs(75)).await;
+            assert_eq!(job.stage, Some(Stage::Short));
             sim.wire.script(|_| Act::Lose);
             sim.store(task, time, 5).await;
-            sim.keeps_waiting(&mut job, secs(3)).await;
-            assert_ne!(job.stage, Some(Stage::Short), "valid reports wait, and it is called short");
+            for _ in 0..5 {
+                assert!(sim.poll(&mut job).await.is_none());
+                assert_eq!(job.stage, Some(Stage::Filling), "valid reports wait");
+            }
+            sim.heal();
+            assert_eq!(sim.wait(&mut job).await.unwrap().count, 6);
         };
         tokio::select! {
             biased;

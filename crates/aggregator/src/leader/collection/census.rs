@@ -14,9 +14,9 @@ use futures::future::{join_all, try_join_all};
 use state::{
     Capability, GroupId, TaskKey,
     aggregates::{Fill, ReadFills, ReadLedger},
-    lane::{ReadWaiting, Stretch, Waiting},
+    lane::{ReadWaiting, Run, Waiting},
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     core::{Core, metadata::KnownTask},
@@ -73,20 +73,25 @@ impl Census {
         fill.pending == 0 && fill.aggregated < task.dap().min_batch_size
     }
 
-    /// Since when the oldest run or job has waited that may hold reports of `interval`. It fails before format 5.
-    pub(crate) async fn waiting_since(
+    /// Returns once every report of `interval` that is pending now has ended, whatever comes meanwhile. The caller sets a
+    /// limit. It fails before format 5.
+    pub(crate) async fn outlast_pending(
         &self,
         core: &Core,
         task: TaskKey,
         interval: Interval,
-    ) -> Result<Option<Time>, TransientError> {
-        let query = ReadWaiting(task);
-        let lists = try_join_all(self.lanes.iter().map(|&lane| core.read(lane, &query))).await?;
-        let stretches = lists.iter().flatten().flat_map(|waiting| match waiting {
-            Waiting::Run(stretch) => std::slice::from_ref(stretch),
-            Waiting::Job(job) => &job.stretches,
-        });
-        Ok(stretches.filter(|it| it.buckets.overlaps(&interval)).map(Stretch::waiting_since).min())
+    ) -> Result<(), TransientError> {
+        let outlast = |lane| async move {
+            let mut runs = pending_runs(core, lane, task, interval).await?;
+            let last = runs.iter().map(|run| run.last).max().unwrap_or(0);
+            // A run that was moved no longer shows where its reports were first stored.
+            while runs.iter().any(|run| run.first <= last || run.moved) {
+                sleep(CENSUS_GAP).await;
+                runs = pending_runs(core, lane, task, interval).await?;
+            }
+            Ok(())
+        };
+        try_join_all(self.lanes.iter().copied().map(outlast)).await.map(drop)
     }
 
     /// Checks that no lane is missing, not even one that this node had not heard of. Only then can it show that an
@@ -97,6 +102,21 @@ impl Census {
             None => Ok(()),
         }
     }
+}
+
+/// A lane's runs, queued or in jobs, that may hold reports of `interval`.
+async fn pending_runs(
+    core: &Core,
+    lane: GroupId,
+    task: TaskKey,
+    interval: Interval,
+) -> Result<Vec<Run>, TransientError> {
+    let stretches =
+        core.read(lane, &ReadWaiting(task)).await?.into_iter().flat_map(|waiting| match waiting {
+            Waiting::Run(stretch) => vec![stretch],
+            Waiting::Job(job) => job.stretches,
+        });
+    Ok(stretches.filter(|it| it.buckets.overlaps(&interval)).map(|it| it.run).collect())
 }
 
 /// What the callers that want a census of one task share.

@@ -1,8 +1,9 @@
 //! Whether an interval is kept busy only by uploads that never count. This has no clock or I/O.
 //!
 //! An interval is called short when none of its reports is pending. Anybody can see to it that one always is, by repeating a
-//! single report. So it is short too once uploads have come and gone for a while, and none of them has counted. Like the other
-//! rule, this goes by no number that a collector could use to measure the batch.
+//! single report. So once uploads have come and gone for a while, and none of them has counted, a poll waits for those that are
+//! pending as it arrives. If none of those counts either, the interval is short. Like the other rule, this goes by no number that a
+//! collector could use to measure the batch.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -12,8 +13,6 @@ use tokio::time::Instant;
 
 /// How long no report must have counted. An interval that is not looked at for this long is forgotten.
 const WATCH: Duration = Duration::from_secs(30);
-/// A report that has waited this long is held up, as by an outage, and may well count.
-pub(super) const HELD_UP_SECS: u64 = 10;
 
 /// What one node has seen of the intervals that are polled through it.
 #[derive(Default)]

@@ -27,6 +27,9 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
         CollectionState::HelperRefuses(cause) => {
             refusal(task, cause, ", says the Helper, which the Leader goes on asking", Stage::Closed)
         }
+        CollectionState::OverlapsForNow => {
+            refusal(task, BatchError::Overlap, ", which has no result so far", Stage::Closed)
+        }
     }
 }
 

@@ -235,8 +235,8 @@ impl DapEndpoint {
         let (body, _memory) =
             self.read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized).await?;
         if let Some(id) = id {
-            leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
-            return Ok(empty(StatusCode::CREATED));
+            let state = leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
+            return Ok(state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state)));
         }
         let (id, state) = leader.collection_jobs.create(task, &body, is_attended).await.map_err(refusal)?;
         Ok(located(
