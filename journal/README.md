@@ -143,6 +143,7 @@ still open.
 | [bug-allow-list-hides-the-end](bug-allow-list-hides-the-end.md) | A proxy that hid a test's headers hid the Helper's end |
 | [bug-asked-again-is-not-recorded](bug-asked-again-is-not-recorded.md) | Expiry could dissolve a batch that the Helper had released |
 | [bug-bad-sector-is-never-repaired](bug-bad-sector-is-never-repaired.md) | A sector that could not be read was never repaired |
+| [bug-bound-task-at-another-leader](bug-bound-task-at-another-leader.md) | `collect` took any Leader of a proposed task for splitsum |
 | [bug-cached-poll-holds-collect](bug-cached-poll-holds-collect.md) | A caching proxy stored DAP-18 polls |
 | [bug-callers-add-up-their-patience](bug-callers-add-up-their-patience.md) | Callers of one `Client` added up their patience |
 | [bug-cancelled-job-counts-after-all](bug-cancelled-job-counts-after-all.md) | A cancelled job counted after all, and its earlier hour was lost |
@@ -199,9 +200,11 @@ still open.
 | [bug-follower-judges-expiry-by-age](bug-follower-judges-expiry-by-age.md) | A follower judged an expiry by the bucket's age |
 | [bug-follower-repeats-in-unreadable-file](bug-follower-repeats-in-unreadable-file.md) | A killed follower repeated a batch in a file that it could not read |
 | [bug-follower-stops-at-a-move](bug-follower-stops-at-a-move.md) | A follower stopped at every move of a live task |
+| [bug-follower-trusts-an-unfinished-batch](bug-follower-trusts-an-unfinished-batch.md) | A follower skipped or merged hours beside a batch that never got a result |
 | [bug-follower-waits-on-a-dead-batch](bug-follower-waits-on-a-dead-batch.md) | A follower waited for good on a batch that had expired at the Helper |
 | [bug-follower-waits-on-helpers-minimum](bug-follower-waits-on-helpers-minimum.md) | A follower waited for ever on the Helper's larger minimum |
 | [bug-forgotten-ids-stay-on-disk](bug-forgotten-ids-stay-on-disk.md) | Forgotten IDs stayed on disk while they were a small part of a file |
+| [bug-forward-step-misdates-a-start](bug-forward-step-misdates-a-start.md) | An import during a step forward of the clocks expired the buckets to come |
 | [bug-full-disk-keeps-a-damaged-replica](bug-full-disk-keeps-a-damaged-replica.md) | A full disk never got rid of a damaged replica |
 | [bug-full-disk-stops-recovery](bug-full-disk-stops-recovery.md) | One full disk and a power cut stopped two sound nodes |
 | [bug-full-node-agrees-to-a-format](bug-full-node-agrees-to-a-format.md) | A node with no room agreed to a format that it could not record |
@@ -221,6 +224,7 @@ still open.
 | [bug-import-again-changes-nothing](bug-import-again-changes-nothing.md) | Importing an edited task said that it had, and changed nothing |
 | [bug-imported-sum-can-overflow](bug-imported-sum-can-overflow.md) | An imported DAP-18 sum could pass 64 bits |
 | [bug-inherited-replica-waits](bug-inherited-replica-waits.md) | During an upgrade, one lost disk and one lagging node stopped a triple |
+| [bug-job-follows-a-pause](bug-job-follows-a-pause.md) | A job was sent after `task pause` had returned |
 | [bug-join-over-a-hung-disk](bug-join-over-a-hung-disk.md) | `join` took the name of a running member whose disk hung |
 | [bug-junk-makes-quiet-task-unhealthy](bug-junk-makes-quiet-task-unhealthy.md) | Five junk uploads made a quiet task unhealthy |
 | [bug-key-dated-by-the-watermark](bug-key-dated-by-the-watermark.md) | After a stop, keys were dated by the lagging watermark |
