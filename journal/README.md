@@ -274,6 +274,7 @@ still open.
 | [bug-paused-task-keeps-old-reports](bug-paused-task-keeps-old-reports.md) | A paused task's old reports stayed queued |
 | [bug-peer-error-logs-token](bug-peer-error-logs-token.md) | A gateway's error put the Helper's token into logs |
 | [bug-planned-end-passes-in-an-outage](bug-planned-end-passes-in-an-outage.md) | A planned end that passed in an outage took effect late |
+| [bug-power-cut-while-founding](bug-power-cut-while-founding.md) | A power cut while groups were founded cost two minutes |
 | [bug-proposal-makes-the-collectors-key](bug-proposal-makes-the-collectors-key.md) | `task propose` made the collector's private key on the Leader |
 | [bug-propose-again-changes-nothing](bug-propose-again-changes-nothing.md) | Proposing or accepting a task again with a new token said that it had, and changed nothing |
 | [bug-proxies-were-overcharged](bug-proxies-were-overcharged.md) | Ordinary proxies were charged until the port was full |
@@ -286,6 +287,7 @@ still open.
 | [bug-recover-as-root](bug-recover-as-root.md) | `recover` as root left a node that could not start |
 | [bug-recover-asks-too-few-nodes](bug-recover-asks-too-few-nodes.md) | `recover` asked too few nodes |
 | [bug-recover-forces-a-damaged-replica](bug-recover-forces-a-damaged-replica.md) | `recover` on a damaged survivor deleted the sound one |
+| [bug-recover-forgets-joins](bug-recover-forgets-joins.md) | `recover` on control shut out the nodes that had joined since |
 | [bug-recover-overrules-a-stranded-survivor](bug-recover-overrules-a-stranded-survivor.md) | `recover` overruled a survivor that had gone on alone and rebooted |
 | [bug-recovered-control-reuses-numbers](bug-recovered-control-reuses-numbers.md) | A recovered control used its numbers again |
 | [bug-recovery-waits-for-a-removed-learner](bug-recovery-waits-for-a-removed-learner.md) | A recovery waited for a learner that would never answer |
@@ -335,6 +337,7 @@ still open.
 | [bug-token-replaced-before-first-poll](bug-token-replaced-before-first-poll.md) | A follower exited if its token was replaced before its first poll |
 | [bug-truncated-input-sends-half-a-line](bug-truncated-input-sends-half-a-line.md) | A file that was cut short during an upload gave half a line |
 | [bug-two-followers-on-one-position](bug-two-followers-on-one-position.md) | Two followers on one position wrote each batch twice |
+| [bug-two-incarnations-depose-each-other](bug-two-incarnations-depose-each-other.md) | A superseded machine that still ran deposed its replacement without end |
 | [bug-two-names-share-their-files](bug-two-names-share-their-files.md) | Two tasks shared their files and credential |
 | [bug-two-voters-stay-in-one-zone](bug-two-voters-stay-in-one-zone.md) | After a zone's outage, groups kept two voters in one zone |
 | [bug-unseen-difference-rejects-all](bug-unseen-difference-rejects-all.md) | A difference that no test showed got every report rejected |
