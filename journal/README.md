@@ -159,6 +159,7 @@ still open.
 | [bug-collect-ignores-to](bug-collect-ignores-to.md) | `collect --last 2h --to T` closed other hours |
 | [bug-collection-leaves-its-request](bug-collection-leaves-its-request.md) | A collection that gave up left its request |
 | [bug-collector-pads-a-short-batch](bug-collector-pads-a-short-batch.md) | A collector can pad a short batch, and read it |
+| [bug-commands-believe-a-cut-node](bug-commands-believe-a-cut-node.md) | Commands went by the cache of a node that was cut off |
 | [bug-confirming-loses-a-once-given-share](bug-confirming-loses-a-once-given-share.md) | Waiting to confirm a share lost it, if the Helper gave it only once |
 | [bug-control-keeps-every-result](bug-control-keeps-every-result.md) | Control's memory grows with every result (open) |
 | [bug-control-leader-misses-a-triple](bug-control-leader-misses-a-triple.md) | No batch was released while control's leader could not call another triple |
@@ -326,6 +327,7 @@ still open.
 | [bug-small-size-limit-stops-upload](bug-small-size-limit-stops-upload.md) | `upload` did not get past a proxy's limit below 512 KB |
 | [bug-stale-node-refuses-lifted-start](bug-stale-node-refuses-lifted-start.md) | A node refused uploads for a start that had been lifted |
 | [bug-starved-leader-stops-accepting](bug-starved-leader-stops-accepting.md) | An overloaded Leader stored uploads only for senders that had left |
+| [bug-status-is-healthy-beside-a-laggard](bug-status-is-healthy-beside-a-laggard.md) | `status` was healthy while a restarted node was far behind |
 | [bug-step-misdates-an-overlap](bug-step-misdates-an-overlap.md) | A step of the clocks misdated a token's overlap and a task's end |
 | [bug-stop-cuts-a-slow-upload](bug-stop-cuts-a-slow-upload.md) | SIGTERM cut off a slow upload |
 | [bug-stopped-collect-deletes-a-foreign-result](bug-stopped-collect-deletes-a-foreign-result.md) | Stopping `collect` destroyed a batch at a Janus Leader |

@@ -69,7 +69,7 @@ impl Operator {
     ) -> Result<Vec<api::MemberInfo>> {
         /// A profile lists at most this many members besides `urls`, which is plenty to find one that is up.
         const ENOUGH: usize = 9;
-        let members = admin.call(&api::Describe {}).await?.members;
+        let members = describe(admin).await?.members;
         let staying = members.iter().filter(|info| matches!(info.duty, api::Duty::Placed | api::Duty::Spare));
         for api::MemberInfo { member, .. } in staying.take(ENOUGH) {
             if !urls.contains(&member.admin_url) {
@@ -83,4 +83,13 @@ impl Operator {
         }
         Ok(members)
     }
+}
+
+/// The cluster, for a command that only shows it. It warns if no node could read control.
+async fn describe(admin: &Admin) -> Result<api::Cluster> {
+    let cluster = admin.describe_even_in_an_outage().await?;
+    if !cluster.fresh {
+        print::say!("warning: no node can reach a majority of control, so this comes from a cache");
+    }
+    Ok(cluster)
 }

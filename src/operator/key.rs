@@ -110,7 +110,7 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
 
 async fn list(operator: &Operator) -> Result<()> {
     let api::Cluster { keys, rotate_keys_every_secs: every, rotation_waits_for, .. } =
-        operator.admin()?.call(&api::Describe {}).await?;
+        super::describe(&operator.admin()?).await?;
     let listed =
         json!({ "keys": keys, "rotate_every_secs": every, "rotation_waits_for": rotation_waits_for });
     operator.report(&listed, |_| {

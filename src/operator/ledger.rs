@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt::Display};
 
 use admin::{
     Admin,
-    api::{Describe, LedgerPage, LedgerRow},
+    api::{LedgerPage, LedgerRow},
     status::NodeStatus,
 };
 use anyhow::Result;
@@ -62,7 +62,7 @@ async fn read_rows(admin: &Admin, task: &str) -> Result<Vec<LedgerRow>> {
 
 /// Why a Leader's ledger may lack refusals. Each node counts its own in memory, until it can write them.
 async fn find_gaps(admin: &Admin) -> Result<Vec<String>> {
-    let cluster = admin.call(&Describe {}).await?;
+    let cluster = admin.describe_even_in_an_outage().await?;
     if cluster.role != Role::Leader {
         return Ok(Vec::new());
     }

@@ -139,7 +139,7 @@ async fn wait_until_drained(admin: &Admin, names: &[String]) -> Result<()> {
     let bar = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     let mut moved_at = Instant::now();
     loop {
-        let cluster = admin.call(&api::Describe {}).await?;
+        let cluster = admin.describe_even_in_an_outage().await?;
         let members = cluster.members.iter().filter(|info| names.contains(&info.member.name));
         let left: Vec<_> = members.filter(|info| info.duty != api::Duty::Drained).collect();
         if let Some(info) = left.iter().find(|info| cluster.fresh && info.duty != api::Duty::Draining) {

@@ -131,7 +131,7 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
 }
 
 async fn list(operator: &Operator) -> Result<()> {
-    let tasks = operator.admin()?.call(&api::Describe {}).await?.tasks;
+    let tasks = super::describe(&operator.admin()?).await?.tasks;
     operator.report(&tasks, |tasks| {
         let rows =
             tasks.iter().map(|api::TaskInfo { task, fingerprint, starts_at, ends_at, paused, .. }| {
@@ -349,7 +349,7 @@ pub(crate) struct PolicyArgs {
 
 async fn policy(operator: &Operator, args: PolicyArgs) -> Result<()> {
     let admin = operator.admin()?;
-    let mut cluster = admin.call(&api::Describe {}).await?;
+    let mut cluster = super::describe(&admin).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper has a policy");
     let secs = |span: Option<Duration>| span.map(|span| span.as_secs());
     let change = ChangePolicy {

@@ -25,12 +25,29 @@ pub const PREFIX: &str = "/v1/";
 /// The error with which a node answers every call until it has read its cluster's metadata.
 pub const OUT_OF_TOUCH: &str = "the node has not yet reached its cluster's control group";
 
+/// What a node says of a call that needs control, while it cannot read that.
+pub const NO_CONTROL: &str = "the node cannot reach a majority of the control group";
+
 /// A request to the admin endpoint. The value is the request's body.
 pub trait Call: Serialize + DeserializeOwned {
     /// The last segment of the call's path.
     const NAME: &str;
     /// The body of a successful reply.
     type Reply: Serialize + DeserializeOwned;
+
+    /// Whether a reply came from the cache of a node that cannot reach control.
+    fn is_stale(_: &Self::Reply) -> bool {
+        false
+    }
+}
+
+impl Call for Describe {
+    const NAME: &str = "describe";
+    type Reply = Cluster;
+
+    fn is_stale(cluster: &Cluster) -> bool {
+        !cluster.fresh
+    }
 }
 
 macro_rules! calls {
@@ -43,7 +60,6 @@ macro_rules! calls {
 }
 
 calls! {
-    "describe": Describe => Cluster;
     "health": ReadHealth => Health;
     "backlog": ReadBacklog => Vec<LaneBacklog>;
     "recent": ReadRecent => Vec<Sample>;

@@ -12,12 +12,13 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use dap::Secret;
+use futures::future::select_ok;
 use http::{HeaderValue, Request, StatusCode, header};
 use serde::{Deserialize, Serialize};
 use transport::http::Http;
 
 use crate::{
-    api::{Call, Describe, Failure, PREFIX},
+    api::{Call, Cluster, Describe, Failure, NO_CONTROL, PREFIX},
     files::{self, Access, LockedDir},
     url::base_url,
 };
@@ -113,8 +114,35 @@ impl Admin {
         &self.profile
     }
 
-    /// Tries each node in turn until one gives a final answer. Every call can safely be repeated.
+    /// Tries each node in turn until one gives a final answer, which no [stale](Call::is_stale) one is. Every call can safely
+    /// be repeated.
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        self.call_past(call, C::is_stale).await
+    }
+
+    /// The cluster as the first node that answers knows it, which may be from its cache.
+    pub(crate) async fn describe_by_any_node(&self) -> Result<Cluster> {
+        self.call_past(&Describe {}, |_| false).await
+    }
+
+    /// The cluster as control has it or, only if no node can read that, as one has it in its cache. It is for showing, and no
+    /// change may rest on it.
+    pub async fn describe_even_in_an_outage(&self) -> Result<Cluster> {
+        let cluster = self.describe_by_any_node().await?;
+        if cluster.fresh {
+            return Ok(cluster);
+        }
+        let ask = async |(at, url): (usize, &String)| {
+            let cluster = self.call_node(url, &Describe {}).await?;
+            ensure!(cluster.fresh, NO_CONTROL);
+            self.first.store(at, Relaxed);
+            Ok(cluster)
+        };
+        let fresh = select_ok(self.profile.urls.iter().enumerate().map(|node| Box::pin(ask(node)))).await;
+        Ok(fresh.map_or(cluster, |(fresh, _)| fresh))
+    }
+
+    async fn call_past<C: Call>(&self, call: &C, is_stale: fn(&C::Reply) -> bool) -> Result<C::Reply> {
         let started = Instant::now();
         let mut later = None;
         loop {
@@ -122,6 +150,7 @@ impl Admin {
             let urls = &self.profile.urls;
             for (at, url) in urls.iter().enumerate().cycle().skip(self.first.load(Relaxed)).take(urls.len()) {
                 match self.attempt(url, call, ATTEMPT_TIMEOUT).await {
+                    Ok(reply) if is_stale(&reply) => later = Some(NO_CONTROL.into()),
                     Ok(reply) => {
                         self.first.store(at, Relaxed);
                         return Ok(reply);
@@ -144,9 +173,9 @@ impl Admin {
 
     /// Whether control holds this client's token. An error means that the cluster cannot say now.
     pub async fn is_admitted(&self) -> Result<bool> {
-        match self.call(&Describe {}).await {
+        match self.describe_even_in_an_outage().await {
             Ok(cluster) if cluster.fresh => Ok(true),
-            Ok(_) => Err(anyhow!("the node cannot reach a majority of the control group")),
+            Ok(_) => Err(anyhow!(NO_CONTROL)),
             Err(error) if error.is::<NotAdmitted>() => Ok(false),
             Err(error) => Err(error),
         }

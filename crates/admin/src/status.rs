@@ -65,7 +65,7 @@ pub struct GroupStatus {
     pub info: api::GroupInfo,
     /// The leader of the highest term that any replica reports.
     pub leader: Option<NodeId>,
-    /// The nodes that answered, and whose replicas are full members that hear from the leader, if any.
+    /// The nodes that answered, and whose replicas are full members that hear from the leader, if any, and keep up with it.
     pub in_service: Vec<NodeId>,
 }
 
@@ -98,7 +98,7 @@ impl api::Call for ReadOverview {
 impl Status {
     /// Asks one node to describe the cluster, and then every member about itself.
     pub async fn gather(admin: &Admin) -> Result<Self> {
-        let mut cluster = admin.call(&api::Describe {}).await?;
+        let mut cluster = admin.describe_by_any_node().await?;
         let members = std::mem::take(&mut cluster.members);
         let (nodes, backlog) =
             join(NodeStatus::ask_all(admin, members), admin.call(&api::ReadBacklog {})).await;
@@ -120,6 +120,7 @@ impl Status {
             ));
         }
         problems.extend(nodes.iter().flat_map(NodeStatus::problems));
+        problems.extend(nodes.iter().filter_map(|node| node.lag(&nodes)));
         let replicas =
             nodes.iter().filter_map(|node| node.health.as_ref()).flat_map(|health| &health.replicas);
         let awaited: Vec<_> = replicas.flat_map(|replica| &replica.awaited).map(|id| NodeId(id.0)).collect();
@@ -223,6 +224,15 @@ impl NodeStatus {
         stream::iter(members).map(ask).buffered(NODES_AT_ONCE).collect().await
     }
 
+    /// Names the groups in which this node, although it answers, is behind its leader.
+    fn lag(&self, nodes: &[NodeStatus]) -> Option<String> {
+        let replicas = nodes.iter().flat_map(|node| &node.health).flat_map(|health| &health.replicas);
+        let lagging = replicas.filter(|replica| replica.behind.iter().any(|id| id.0 == self.info.id.0));
+        let names = Vec::from_iter(lagging.map(|replica| state::GroupId(replica.group.0).to_string()));
+        (self.health.is_some() && !names.is_empty())
+            .then(|| format!("{}: it has yet to catch up in {}", self.info.member.name, names.join(" ")))
+    }
+
     /// Says for whom this node's replicas wait, if they cannot finish their recovery.
     fn wait_after_reboot(&self, nodes: &[NodeStatus]) -> Option<String> {
         let silent =
@@ -280,7 +290,10 @@ impl GroupStatus {
         });
         let newest = replicas.clone().filter_map(|(_, replica)| Some((replica.term, replica.leader?))).max();
         // A node that is cut off from its peers may still answer here.
+        let behind =
+            Vec::from_iter(replicas.clone().flat_map(|(_, replica)| &replica.behind).map(|id| NodeId(id.0)));
         let in_service = replicas
+            .filter(|(node, _)| !behind.contains(node))
             .filter(|(_, replica)| !replica.recovering && replica.leader.is_some() == newest.is_some())
             .map(|(node, _)| node)
             .collect();

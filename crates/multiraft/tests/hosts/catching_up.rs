@@ -28,6 +28,17 @@ fn a_follower_that_is_stuck_in_an_append_does_not_hold_a_large_log() {
 }
 
 #[test]
+fn a_leader_names_a_follower_that_answers_but_is_behind_until_it_has_caught_up() {
+    let rig = Rig::grown(3, patient(8_000_000));
+    let release = stall(&rig, 3);
+    rig.propose(1, "missed");
+    let behind = || Vec::from_iter((1..=3).flat_map(|node| rig.status(node).unwrap().behind).map(|id| id.0));
+    until("it is named", || behind() == [3]);
+    release();
+    until("it is no longer named", || behind().is_empty());
+}
+
+#[test]
 fn a_node_that_returns_skips_the_entries_that_nothing_needs() {
     let mut rig = Rig::grown(3, patient(8_000_000));
     rig.kill(3);

@@ -261,9 +261,7 @@ impl<'a> Session<'a> {
     }
 
     fn require_fresh(&self) -> Outcome<()> {
-        self.is_fresh
-            .then_some(())
-            .ok_or_else(|| ApiError::unavailable("the node cannot reach a majority of the control group"))
+        self.is_fresh.then_some(()).ok_or_else(|| ApiError::unavailable(api::NO_CONTROL))
     }
 
     fn now(&self) -> Outcome<dap::Time> {
