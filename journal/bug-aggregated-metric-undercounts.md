@@ -1,16 +1,16 @@
-# A metric misses jobs (open)
+# A metric missed jobs
 
 **Found by** a model tester, from reading the code.
 
-**How it shows.** `reports_aggregated_total` falls short of the ledger after a pause.
+**How it showed.** `reports_aggregated_total` fell short of the ledger after a pause.
 
-**Cause.** A node counts a job when it hears that its entry has finished it. If that reply is lost, the node finds only that
-the job is no longer open.
+**Cause.** A node counted a job when it heard that its entry had finished it. If that reply was lost, the node found only that
+the job was no longer open. The Helper had the same fault.
 
-**Why it is open.** The lane does not record whose entry finished a job, and the next leader may have sent the same job. So
-counting a job that is found closed would count some twice, and not counting it misses some. Having one replica export
-the lane's own total would miss every job while that node is down, which is more. Recording the node in the lane needs a
-new layout, and a counter in memory would still miss the jobs of a node that crashes. The ledger is exact.
+**Fix.** A node counts the job whether or not it hears. The metrics were already documented to count a retried job twice, and now that is their only error.
 
-**Test.** `losses::the_metric_of_aggregated_reports_includes_a_job_whose_commit_went_unheard` in the simulator, which is
-expected to fail.
+**Turned down.** An exact count needs the lane to record whose entry finished a job, and a counter in memory would still forget at a crash. The ledger is exact.
+
+**Cost.** A job whose entry is lost is counted again when it is retried.
+
+**Test.** `losses::the_metric_of_aggregated_reports_includes_a_job_whose_commit_went_unheard` in the simulator.

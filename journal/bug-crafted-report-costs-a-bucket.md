@@ -11,7 +11,8 @@ Leader's last. The counts then differ, and the batch is withheld.
 joint randomness only by accepting the report, and so counting it. It cannot undo that, because DAP has no request that
 takes a report out of a sum, and the Helper's output share is secret. It could count the report too, but a client could
 then choose the weights of its own proof, and soundness would fall to about 2^64 work. The loss can only be confined to
-the report's bucket, by collecting the other buckets in other intervals.
+the report's bucket, by collecting the other buckets in other intervals. So the Leader
+[asks for no wider interval](bug-asking-closes-sound-buckets.md) with that bucket. Waiting for an operator would change none of this.
 
 **Cost.** None.
 

@@ -11,9 +11,9 @@ the task. 15 s later, 300 of 300 uploads were acknowledged, and all were then re
 uploads from that end on with 503. It is not a refusal, since only control's record is final. The node forgets the end once control
 has been back for 30 s.
 
-**Left.** Only a Helper that vouches is asked, since test jobs from every node would fill another's ledger. With a Helper of 0.4.0 this
-is a form of [the end that goes unheard](bug-helpers-end-goes-unheard.md).
+At first only a Helper that vouches was asked, since test jobs from every node would fill another's ledger. But 0.4.0 stores nothing for a test, and
+shows itself by its digest of spans. So it now gets a test job whenever that digest changes.
 
-**Cost.** While control is down, the nodes together poll each Helper up to 48 times a second, and each makes one inquiry for each task.
+**Cost.** While control is down, the nodes together poll each Helper up to 48 times a second, and each makes one inquiry or test for each task.
 
-**Test.** The case `end-unheard-without-control`.
+**Test.** The case `end-unheard-without-control`, also with `released`.

@@ -11,7 +11,7 @@ before its cluster was raised to format 5.
 
 **Fix.** A Helper gives receipts only from format 5 on, and gives one for a test job too. So the first test shows that it
 vouches, and a reply with a wrong receipt is never believed. Refused jobs would then have waited for an operator behind such
-a proxy, so an inquiry that fails is sent again to `aggregation_jobs`, where the Helper knows it by its first bytes.
+a proxy, so an inquiry that fails is sent again to `aggregation_jobs`, where the Helper knows it by its last bytes.
 
 **Two more holes of the kind,** both first shown in the simulator. A job that was made while the Helper could not be
 tested stayed a job for other software: a refusal took its send out of doubt, and it could be split while that send was
@@ -27,7 +27,14 @@ under the verify key, and a Helper that vouches adds a second answer to its repl
 test job. The greeting is taken as proof and not as a hint, or one lost inquiry would bring back the rules for other software.
 
 **Cost.** A Helper of 0.4.0 refuses one more small request with each test. Behind such a proxy each inquiry takes two requests. A job that was made in an outage takes one more lane entry.
-A proxy that passes the greeting but no inquiry in either form now stops an imported task, until it is mended.
+
+**A proxy that checks DAP's framing** passed the greeting but no inquiry in either form, and so stopped the task. An inquiry is now a well-formed job, and its
+answer a well-formed reply, so it passes wherever a job of one report does. `a_proxy_that_passes_only_well_formed_dap_stops_no_task` pins it. A proxy that picks
+inquiries out all the same still stops the task, with an alarm. Going on without them would let it change a job.
+
+**A Helper that was upgraded after its Leader** was never tested again behind such a proxy, as a model tester found, and so never known to vouch. A Helper
+that does not vouch is now tested once a minute, which other software counts as a rejected report.
+`a_helper_that_begins_to_vouch_behind_a_proxy_that_hides_it_is_found_out` pins it.
 
 **Test.** The cases `hidden-inquiries-split-counted-job` and `bare-dap-proxy-spoils-job`, each in all its modes. In the simulator,
 `a_proxy_that_has_always_hidden_inquiries_splits_no_counted_job_and_stops_none`,

@@ -25,15 +25,33 @@ also asks once a minute, and after a link to other addresses.
 **Turned down.** A random first ID leaves one move in 256 unmended, and tells the Leader nothing of the Helper's key. Exporting
 private keys is a new way to leak them, and helps only an operator who knows to use it.
 
-**What is left.** Reports that the Leader acknowledges before it has reached the new Helper are lost. No Leader can avoid that
-and still take uploads while its Helper is down, since it cannot tell an outage from a move. Nor is a new Helper of other software
-asked. Clients that never fetch keys lose their reports as before, refused for a week and rejected after that.
+**Fix, before the Leader has reached the new Helper** (`leader/peer/move_watch.rs`). A move often looks unlike an outage: the link meets
+a certificate from another authority, or the URL that clients use gives keys that are all new. On either sign control marks the known keys
+as in doubt, and their uploads get 503 until a review over the link has settled them. Asking for the lost keys at the clients' URL was
+turned down: it sends the token where the operator has not linked, and the old Helper may still be there.
+
+**Fix, for other software under DAP-09.** A model tester moved a task from a real Janus, which gives each task its own key and answers a poll
+that names no task with 400. The Leader had never learned that key, and 180 of 180 reports were rejected. It now fetches the task's own keys once a
+minute. It also tests each ID that such a Helper has stopped advertising, and refuses one that gets `hpke_unknown_config_id`.
+
+**What is left, and why.**
+
+- A move with neither sign, while the Leader can reach or trust no address of the new Helper, is an outage by all that the Leader can see. The only
+  answer would be 503 in every outage, and browsers never retry, so each outage would then lose all of its reports.
+- Each sign takes a poll to see: a second, ten for other software, and a minute behind a cache. The default start usually covers that.
+- If new software gives its key an old key's ID, reports for the two look alike, and only splitsum can be asked to rotate. Under DAP-18 a lost
+  key gives the same verdict as junk, so a test of the ID alone shows nothing.
+- Clients that never fetch keys lose their reports as before, refused for a week and rejected after that.
 
 **Cost.** One more X25519 for each upload in an imported task's first week. In one run of a test build on a busy machine, storing
 a report took the Leader 13 µs against 10 in bulk, and 133 against 98 in a request of its own. Each task takes an inquiry a
 minute, and a write to control at each of the Helper's rotations. Uploads are refused from when a Leader finds a shared ID until the Helper
 has rotated: some seconds, or up to two minutes if a Helper's node is silent. Format 5 has two more commands.
 
-**Tests.** The case `moved-task-loses-cached-keys`, also with `--helper --cached`. It is expected to fail only with `--helper --unlinked`. In the simulator,
-`a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters` and
-`a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_them`.
+A Helper that changes its authority without notice, or rotates its key while only the link is down, now gets uploads a 503 until it is reached.
+
+**Tests.** The case `moved-task-loses-cached-keys`, also with `--helper` and `--cached`, `--unlinked` or `--untrusted`. It is expected to fail only with
+`--helper --unseen`. In the simulator, `a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters`,
+`a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_them`,
+`uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_only_then` and
+`an_earlier_helpers_key_is_refused_if_other_software_with_keys_for_each_task_lacks_its_id`.

@@ -5,11 +5,18 @@
 **How it showed.** Reports from before the Helper's start are dropped when their IDs expire, unless that start is
 lifted. A Leader of other software that abandons a counted job loses that job's buckets.
 
-**Cause.** Both are the other operator's decision, and DAP has no request that undoes either.
+A Janus Leader also abandons a job that it cannot send within its own timeout. And an earlier Leader that goes on sending
+jobs after a move spoils the new one's buckets, which a run on real processes confirmed.
 
-**Fix.** None. The first shows in the ledger, for queued reports and for open jobs alike.
+**Cause.** Each is another server's decision, and DAP has no request that undoes it.
 
-**Cost.** None.
+**Why there is no fix.**
 
-**Test.** `held_reports_show_in_the_ledger_once_their_ids_expire`, in `crates/lab/tests/sim/starts.rs`.
-`a_job_that_a_foreign_leader_abandons_spares_its_bucket`, in `foreign_helper/proxies.rs`, is expected to fail.
+- Only the Leader has the other share of an abandoned job, so the Helper cannot count for it. Nor can it leave the job out: nothing tells it which
+  job was abandoned, and a Leader that could choose among its jobs could take the difference of two sums.
+- The Helper already reads a job for as long as it keeps arriving. A sender's timeout is the sender's.
+- Reports from before the Helper's start cannot wait for ever. Once their IDs are forgotten, no Helper can tell them from replays. They show in the ledger.
+- Two Leaders with one token are one Leader to the Helper. `key rotate-peer --overlap 0s` shuts the earlier one out.
+
+**Test.** `held_reports_show_in_the_ledger_once_their_ids_expire`, in `crates/lab/tests/sim/starts.rs`. In `foreign_helper/proxies.rs`,
+`a_job_that_a_foreign_leader_abandons_spares_its_bucket` and `nor_does_a_job_that_it_gives_up_halfway_cost_its_reports` are expected to fail.

@@ -49,5 +49,20 @@ no send can get through by then, the path must be mended. Having every old job w
 job that the path always refuses. Keeping all three words would more than double what a Helper stores for each job.
 `no_reply_changes_a_counted_job_though_its_ids_have_expired` pins it.
 
-**What remains.** DAP gives a Leader no way to ask another Helper whether it has counted a job.
+**Other Helpers, under DAP-09.** This file used to say that DAP gives no way to ask them. But that draft's Leader names each job, and Janus
+and 0.4.0 answer a second body for a name with 409. So before it changes a job, the Leader sends one junk report under its ID
+(`aggregation/fence.rs`). A 409 shows that the job has arrived, and it then waits for the proxy to be mended. Otherwise the job can never count.
+An attempt that stops between the fence and the split leaves a job that gets 409 for good, so its reports then go into a new one. Two seeds
+hung until that also worked for a Helper that had begun to vouch meanwhile. Each split costs a request, and a rejected report in the Helper's ledger.
+`a_lasting_refusal_splits_no_job_that_a_helper_with_unique_job_ids_has_counted` pins it.
+
+**What remains, and why.**
+
+- Under DAP-18 a job is named by its body, so there is no name to take. Sending a part of it shows a replay, but only by counting that part if
+  there is none. A proxy that also calls the fence invalid looks like a Helper that refuses every junk report, so it is believed too.
+- Waiting for the operator in place of the half minute is no fix. Such a Helper may refuse a whole job for one report, which anybody can upload.
+  Each would stop its batch until an operator split the job down to it, with no more evidence than the Leader has.
+- The same holds for a reply that stays wrong for three minutes, since one [crafted report](bug-crafted-report-costs-a-bucket.md) gives just that.
+- A damaged request is a sound job to a Helper that checks no digest.
+
 `a_lasting_refusal_splits_no_job_that_a_foreign_helper_has_counted` is expected to fail.

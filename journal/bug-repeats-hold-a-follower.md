@@ -21,6 +21,10 @@ clocks are compared. It needs format 5.
 | A mark on this kind of `short`, on which no follower skips | Junk would again hold a follower for good at a short hour before another's batch. |
 | Judging the reports that were pending at an earlier poll | Polls can go to any node, so that one may be older than the request. |
 
+**Each node watches for itself.** That can give no false `short`, since the watch only starts the wait, and both go by the lanes' counts. Nor do a new leader or junk at
+other nodes change those. But a node forgot an interval after 30 s, so polls that a balancer spread over many nodes never completed a watch. It now remembers for an hour.
+`a_node_that_gets_one_poll_in_many_minutes_sees_junk_too` pins it.
+
 **As designed.** The joined batch is still held for up to ten minutes, since the repeats look like a rush. Valid late reports still keep the hour `filling`,
 until they have filled it.
 

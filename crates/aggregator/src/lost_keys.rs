@@ -41,12 +41,15 @@ pub(crate) fn revise(
     is_lost: impl Fn(&HelperKey) -> bool,
     now: Time,
 ) -> Vec<HelperKey> {
-    let judge =
-        |key: &HelperKey| HelperKey { lost_at: is_lost(key).then(|| key.lost_at.unwrap_or(now)), ..*key };
+    let judge = |key: &HelperKey| HelperKey {
+        name: key.name,
+        lost_at: is_lost(key).then(|| key.lost_at.unwrap_or(now)),
+        is_in_doubt: false,
+    };
     let mut keys = Vec::from_iter(known.iter().map(judge));
     for &name in advertised.iter().take(HelperKey::MOST / 2) {
         if keys.iter().all(|key| key.name != name) {
-            keys.push(HelperKey { name, lost_at: None });
+            keys.push(HelperKey { name, lost_at: None, is_in_doubt: false });
         }
     }
     keys.split_off(keys.len().saturating_sub(HelperKey::MOST))

@@ -6,7 +6,10 @@
 
 use std::time::UNIX_EPOCH;
 
-use dap::Time;
+use dap::{
+    Ciphertext, Metadata, ReportId, ReportShare, Task, Time,
+    job::{Init, encode_request},
+};
 use http::{HeaderMap, HeaderValue, header::DATE};
 use serde::{Deserialize, Serialize};
 use state::control::{ClusterMetadata, Phase, TaskRecord, TaskSettings};
@@ -28,6 +31,24 @@ pub const SPANS_HEADER: &str = "splitsum-spans";
 pub const NOT_STARTED_HEADER: &str = "splitsum-not-started-before";
 /// The headers of a reply that can change a report's fate, which its [receipt](crate::vouching::receipt) covers.
 pub(crate) const DECISIVE_HEADERS: [&str; 4] = [NOT_STARTED_HEADER, TEST_HEADER, START_HEADER, END_HEADER];
+
+/// A well-formed job of one report that cannot be decrypted. It ends with `verifier_share`, and the same arguments always
+/// give the same bytes.
+pub(crate) fn of_junk(task: &Task, id: ReportId, time: Time, verifier_share: &[u8]) -> Vec<u8> {
+    /// The type of the ping-pong message that a Leader sends.
+    const INITIALIZE: u8 = 0;
+    let mut bytes = Vec::new();
+    Metadata::encode(task, id, time, &mut bytes);
+    let metadata = Metadata { id, time, has_extensions: false, bytes: &bytes };
+    let ciphertext = Ciphertext { config_id: 0, enc: &[0], payload: &[0] };
+    let share = ReportShare { metadata, public_share: &[], ciphertext };
+    encode_request(task.draft, &[Init { share, message: &ping_pong(INITIALIZE, verifier_share) }])
+}
+
+/// A ping-pong message of this `kind`, with one field.
+pub(crate) fn ping_pong(kind: u8, field: &[u8]) -> Vec<u8> {
+    [&[kind][..], &(field.len() as u32).to_be_bytes(), field].concat()
+}
 /// How far apart the operators' times may be. It is well within the five minutes by which a report may be early.
 const MAX_SKEW_SECS: u64 = 60;
 

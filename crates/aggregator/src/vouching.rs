@@ -17,7 +17,10 @@
 use aws_lc_rs::digest::{SHA256, digest};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use dap::{JobId, ReportId, Time, job::Init};
+use dap::{
+    JobId, ReportId, Task, Time,
+    job::{Answer, Init, decode_response, encode_response},
+};
 use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
@@ -26,7 +29,7 @@ use state::{
     shard::Decided,
 };
 
-use crate::test_job::DECISIVE_HEADERS;
+use crate::test_job::{self, DECISIVE_HEADERS};
 
 /// On a request, the SHA-256 of its body, as RFC 9530 writes it.
 pub const DIGEST_HEADER: &str = "content-digest";
@@ -34,8 +37,12 @@ pub const DIGEST_HEADER: &str = "content-digest";
 pub const RECEIPT_HEADER: &str = "splitsum-receipt";
 /// The resource below a task to which an [`Inquiry`] is posted.
 pub const INQUIRY_RESOURCE: &str = "splitsum_inquiries";
-/// How each inquiry begins, and no job does. So one can be sent as a job, past a proxy that knows only DAP's resources.
-const INQUIRY_PREFIX: &[u8] = b"splitsum inquiry";
+/// How each inquiry ends, and no job does. So one can be sent as a job, past a proxy that knows only DAP's resources.
+const INQUIRY_MARK: &[u8] = b"splitsum inquiry";
+/// How much of its own digest an inquiry carries, so that the Helper acts on no damaged one.
+const CHECK_BYTES: usize = 16;
+/// The type of the ping-pong message that a Helper sends.
+const FINISH: u8 = 2;
 /// The parameter of a request's media type that repeats its digest, in hexadecimal.
 const DIGEST_PARAMETER: &str = "sha-256=";
 
@@ -110,24 +117,28 @@ pub enum Inquiry {
 }
 
 impl Inquiry {
-    /// The body of the request. It ends with its own digest, so the Helper acts on no damaged one.
+    /// The body of the request. It is a well-formed job, so that it can pass wherever jobs do. The verifier share of its one
+    /// report holds the inquiry, its length, the start of its digest and the [mark](Self::is).
     ///
     /// The `nonce` is random, so that no earlier answer fits. Sent as a job, it then also repeats no job with another answer.
-    pub fn encode(&self, nonce: [u8; 16]) -> Vec<u8> {
-        let mut body = format::append(&(nonce, self), INQUIRY_PREFIX.into());
-        body.extend(Digest::of(&body).0);
-        body
+    pub fn encode(&self, task: &Task, nonce: [u8; 16]) -> Vec<u8> {
+        let inquiry = format::append(self, Vec::new());
+        let (length, digest) = ((inquiry.len() as u32).to_be_bytes(), Digest::of(&inquiry));
+        let share = [&inquiry[..], &length, &digest.0[..CHECK_BYTES], INQUIRY_MARK].concat();
+        test_job::of_junk(task, ReportId(nonce), Time(0), &share)
     }
 
-    /// Whether `body` is meant as one.
+    /// Whether `body` is meant as one. A real job ends with a verifier share, whose bytes no client can choose.
     pub fn is(body: &[u8]) -> bool {
-        body.starts_with(INQUIRY_PREFIX)
+        body.ends_with(INQUIRY_MARK)
     }
 
-    /// Reads what [`Self::encode`] made, and nothing else.
+    /// Reads what [`Self::encode`] made, unless the inquiry in it is damaged.
     pub fn decode(body: &[u8]) -> Option<Self> {
-        let (rest, _) = body.split_last_chunk().filter(|(rest, given)| Digest::of(rest).0 == **given)?;
-        format::decode::<([u8; 16], _)>(rest.strip_prefix(INQUIRY_PREFIX)?).ok().map(|(_, inquiry)| inquiry)
+        let (rest, check) = body.strip_suffix(INQUIRY_MARK)?.split_last_chunk::<CHECK_BYTES>()?;
+        let (rest, length) = rest.split_last_chunk()?;
+        let inquiry = &rest[rest.len().checked_sub(u32::from_be_bytes(*length) as usize)?..];
+        Digest::of(inquiry).0.starts_with(check).then(|| format::decode(inquiry).ok())?
     }
 }
 
@@ -179,15 +190,21 @@ pub enum Outcome {
     Forgotten,
 }
 
-/// The body of the reply that gives `answer` to the inquiry that has this digest.
-pub fn seal(settings: &TaskSettings, inquiry: Digest, answer: &impl Serialize) -> Vec<u8> {
-    let mut body = format::append(answer, Vec::new());
-    body.extend(mac(settings, inquiry, &[&body]).as_bytes());
-    body
+/// The body of the reply that gives `answer` to the inquiry that has this digest, and whose report has this ID. It is a
+/// well-formed answer to that job.
+pub fn seal(settings: &TaskSettings, (inquiry, id): (Digest, ReportId), answer: &impl Serialize) -> Vec<u8> {
+    let mut sealed = format::append(answer, Vec::new());
+    sealed.extend(mac(settings, inquiry, &[&sealed]).as_bytes());
+    encode_response(settings.task.draft, [(id, Answer::Continue(&test_job::ping_pong(FINISH, &sealed)))])
 }
 
 /// Reads what [`seal`] made, and nothing else.
 pub fn open<T: DeserializeOwned>(settings: &TaskSettings, inquiry: Digest, body: &[u8]) -> Option<T> {
-    let (answer, given) = body.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+    let [(_, Answer::Continue([FINISH, _, _, _, _, sealed @ ..]))] =
+        decode_response(settings.task.draft, body).ok()?[..]
+    else {
+        return None;
+    };
+    let (answer, given) = sealed.split_last_chunk::<{ blake3::OUT_LEN }>()?;
     (mac(settings, inquiry, &[answer]) == *given).then(|| format::decode(answer).ok())?
 }

@@ -159,6 +159,12 @@ fn a_node_that_was_presumed_lost_keeps_its_replicas_beside_the_last_release() {
     assert_case_passes("presumed-in-a-mixed-cluster", "released");
 }
 
+#[test]
+#[ignore = "builds the last release, and takes a minute"]
+fn a_leader_without_control_hears_the_end_of_a_helper_of_the_last_release() {
+    assert_case_passes("end-unheard-without-control", "released");
+}
+
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);

@@ -79,21 +79,22 @@ impl Helper {
             );
         }
         let settings = &task.settings;
+        let name = (digest, dap::job::decode_request(task.dap(), body)?[0].share.metadata.id);
         Ok(match Inquiry::decode(body).ok_or_else(|| Problem::plain(400, "this is no sound inquiry"))? {
             Inquiry::Job(job, ask) => {
-                seal(settings, digest, &self.aggregation_jobs.answer_inquiry(&cache, task, job, ask).await?)
+                seal(settings, name, &self.aggregation_jobs.answer_inquiry(&cache, task, job, ask).await?)
             }
             Inquiry::Task => {
                 // The Leader acts on this for all its nodes, so it must not come from a stale cache.
                 let cache = self.core.refresh().await?;
                 let record = cache.metadata.tasks.get(&task.key);
                 let record = record.ok_or(TransientError::Busy("the task has just been repaired"))?;
-                seal(settings, digest, &Description::of(record))
+                seal(settings, name, &Description::of(record))
             }
             Inquiry::Share(request) => {
-                seal(settings, digest, &self.aggregate_share(task, &request).await?.body)
+                seal(settings, name, &self.aggregate_share(task, &request).await?.body)
             }
-            Inquiry::Keys(seen) => seal(settings, digest, &keys::answer_inquiry(&self.core, &seen).await?),
+            Inquiry::Keys(seen) => seal(settings, name, &keys::answer_inquiry(&self.core, &seen).await?),
         })
     }
 

@@ -8,6 +8,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use dap::Time;
 use futures::future::join_all;
 use state::control::Phase;
+use tokio::time::{Instant, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::peer::{
     client::{HelperClient, addresses_of},
@@ -22,12 +24,17 @@ use crate::{
 const ASK_EVERY: Duration = Duration::from_secs(5);
 /// The longest wait in a large one. An answer must not run out before the next.
 const ASK_AT_LEAST_EVERY: Duration = Duration::from_secs(30);
-/// How long each of a Helper's addresses has to answer.
+/// How long a caller waits for an answer, and how long each of a quick Helper's addresses has to give one.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// That time doubles with each failure, this often, and then begins again so that the end of an outage is soon seen.
+const DOUBLINGS: u32 = 6;
+/// An answer that nobody has fetched for this long is dropped.
+const ANSWER_LASTS: Duration = Duration::from_secs(60);
 
 /// Gives the node's clock the latest of the Helpers' times, whenever it wants one.
 pub(crate) async fn ask_while_in_doubt(client: Arc<HelperClient>) {
     let core = &client.core;
+    let mut questions = BTreeMap::<Vec<String>, TimeQuestion>::new();
     loop {
         if let Some(cache) = core.cache() {
             let tasks = || cache.tasks().filter(|task| task.standing.phase != Phase::Withdrawn);
@@ -41,8 +48,13 @@ pub(crate) async fn ask_while_in_doubt(client: Arc<HelperClient>) {
                 let mut by_helper = BTreeMap::<_, Vec<_>>::new();
                 tasks().for_each(|task| by_helper.entry(addresses_of(task)).or_default().push(task));
                 let turn = u128::from_le_bytes(core.env.platform.random()) as usize;
+                questions = by_helper
+                    .keys()
+                    .map(|&urls| (urls.to_vec(), questions.remove(urls).unwrap_or_default()))
+                    .collect();
+                let asks = questions.values_mut().zip(by_helper.values());
                 let asks =
-                    by_helper.values().map(|tasks| helper_time(&client, tasks[turn % tasks.len()], now));
+                    asks.map(|(question, tasks)| question.ask(&client, tasks[turn % tasks.len()], now));
                 if let Some(time) = join_all(asks).await.into_iter().flatten().max() {
                     core.clock.hear_witness(time);
                     core.read_clocks().await;
@@ -53,9 +65,37 @@ pub(crate) async fn ask_while_in_doubt(client: Arc<HelperClient>) {
     }
 }
 
-/// The time of the task's Helper, if it answers a test job and gives one.
-pub(super) async fn helper_time(client: &HelperClient, task: &KnownTask, now: Time) -> Option<Time> {
-    let prober = Prober { client, task, now, timeout: TIMEOUT, is_patient: false };
-    let (called, _) = client.at_any_address(task, |base| prober.examine(base)).await;
-    called.outcome.ok()?.helper_time
+/// Asks one Helper for its time, by a test job. A slow Helper's test runs on, and a later call fetches its answer.
+#[derive(Default)]
+pub(super) struct TimeQuestion {
+    /// The test that is under way. It gives the Helper's time, and when that came.
+    test: Option<AbortOnDropHandle<Option<(Time, Instant)>>>,
+    /// How often the timeout has doubled.
+    doublings: u32,
+}
+
+impl TimeQuestion {
+    /// The Helper's time, if it has given one by the end of the [`TIMEOUT`].
+    pub(super) async fn ask(
+        &mut self,
+        client: &Arc<HelperClient>,
+        task: &Arc<KnownTask>,
+        now: Time,
+    ) -> Option<Time> {
+        let test = self.test.get_or_insert_with(|| {
+            let (client, task, timeout) = (client.clone(), task.clone(), TIMEOUT * (1 << self.doublings));
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                let prober = Prober { client: &client, task: &task, now, timeout, is_patient: true };
+                let (called, _) = client.at_any_address(&task, |base| prober.examine(base)).await;
+                Some((called.outcome.ok()?.helper_time?, Instant::now()))
+            }))
+        });
+        let answer = timeout(TIMEOUT, test).await.ok()?;
+        self.test = None;
+        let Ok(Some((time, at))) = answer else {
+            self.doublings = (self.doublings + 1) % (DOUBLINGS + 1);
+            return None;
+        };
+        (at.elapsed() < ANSWER_LASTS).then(|| time.plus(at.elapsed().as_secs()))
+    }
 }

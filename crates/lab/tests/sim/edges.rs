@@ -145,3 +145,39 @@ fn an_expiry_at_a_foreign_helper_is_final() {
         assert_eq!(job.stage, None, "a follower waits at a batch that is dead");
     });
 }
+
+/// Demands that the Leader refuses the two buckets with the one before them, without asking, and then collects the two.
+async fn refuses_unasked(sim: &Sim, task: &Arc<TaskInfo>, sound: Interval, kind: ProblemType) {
+    let asks = sim.wire.always(|| Act::Pass);
+    let wider = Interval { start: dap::Bucket(sound.start.0 - 1), ..sound };
+    let outcome = sim.collect(task, wider).await;
+    assert_eq!(asks(), 0, "the Helper closes the sound buckets with the other");
+    assert!(outcome.unwrap_err().is(kind));
+    assert_eq!(sim.collect(task, sound).await.unwrap().count, 5);
+}
+
+#[test]
+fn other_software_is_not_asked_for_an_interval_that_reaches_back_before_the_start() {
+    scenario(Setup::new([]), async |sim| {
+        sim.make_helper_foreign().await;
+        let task = sim.import_task(&TaskSpec::new(dap::Draft::V09), sim.leader.time().minus(9000)).await;
+        let [sound, _] = two_buckets(sim, &task, 8900).await;
+        let first = task.dap.bucket_of(sim.leader.metadata().tasks[&task.key].starts_at.unwrap());
+        refuses_unasked(sim, &task, Interval { start: first, ..sound }, ProblemType::BatchInvalid).await;
+    });
+}
+
+#[test]
+fn nor_for_one_with_a_bucket_in_which_it_has_counted_what_the_leader_rejects() {
+    each_draft(async |sim, task| {
+        sim.make_helper_foreign().await;
+        let ([sound, _], draft) = (two_buckets(sim, task, 9000).await, task.dap.draft);
+        sim.wire.script(move |sent| {
+            let answer = (sent.reports[0], dap::job::Answer::Continue(b"another seed"));
+            Act::Rewrite(Box::new(move |_| dap::job::encode_response(draft, [answer]).into()))
+        });
+        sim.store(task, task.dap.start_of(sound.start).minus(1), 1).await;
+        sim.drain(task).await;
+        refuses_unasked(sim, task, sound, ProblemType::BatchMismatch).await;
+    });
+}

@@ -1,11 +1,13 @@
 //! HPKE keys that clients have built in, over days of cluster time.
 
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
 use crypto::{Measurement, Sharder, hpke::PrivateKey};
-use dap::{Draft, Media, ProblemType, Reason, ReportId, Task};
+use dap::{Draft, HpkeConfig, Media, ProblemType, Reason, ReportId, Task};
 use futures::future::join_all;
 use http::Method;
 use state::{
-    Format, NodeId,
+    Format, GroupId, NodeId,
     control::{
         CloseKey, HelperKey, ImportKey, KeyName, KeyState, NoteHelperKeys, PauseTask, ReopenKey, StartTask,
     },
@@ -147,11 +149,42 @@ fn a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parame
 }
 
 #[test]
+fn an_earlier_leaders_key_is_refused_for_a_week_from_the_import_whatever_the_start() {
+    scenario(Setup::new([]), async |sim| {
+        let start = sim.leader.time().minus(30 * DAY_SECS);
+        let task = sim.import_task(&TaskSpec::new(Draft::V09), start).await;
+        sim.leader.order(&PauseTask { task: task.key, is_paused: true }).await.unwrap();
+        sleep(secs(3)).await;
+        assert!(!is_stored(sim, &task, &task.dap, [&PrivateKey::generate(), &sim.helper.key]).await);
+    });
+}
+
+/// This is open: reports for two keys with one ID look alike to the Leader.
+#[test]
+#[should_panic(expected = "the new Helper's own key is refused")]
+fn a_new_helpers_first_key_is_taken_though_an_earlier_helpers_had_its_id() {
+    each_draft(async |sim, task| {
+        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        until("the Leader has seen the Helper's key", async || known().len() == 1).await;
+        let new = vec![HelperKey { name: KeyName { id: 1, digest: [0; 8] }, ..known()[0] }];
+        assert!(sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new }).await);
+        until("the Leader has seen a free ID", async || known().last().unwrap().name.id == 2).await;
+        sleep(secs(3)).await;
+        let keys = [&sim.leader.key, &sim.helper.key];
+        assert!(is_stored(sim, task, &task.dap, keys).await, "the new Helper's own key is refused");
+    });
+}
+
+#[test]
 fn a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_them() {
     each_draft(async |sim, task| {
         let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
-        let earlier = [1, 2].map(|id| HelperKey { name: KeyName { id, digest: [0; 8] }, lost_at: None });
+        let earlier = [1, 2].map(|id| HelperKey {
+            name: KeyName { id, digest: [0; 8] },
+            lost_at: None,
+            is_in_doubt: false,
+        });
         assert!(
             sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new: earlier.into() }).await
         );
@@ -173,7 +206,7 @@ fn an_earlier_helpers_key_is_taken_again_once_the_helper_has_imported_it() {
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
         let key = PrivateKey::generate();
         let name = aggregator::lost_keys::name_of(&key.config(77));
-        let new = [vec![HelperKey { name, lost_at: None }], known()].concat();
+        let new = [vec![HelperKey { name, lost_at: None, is_in_doubt: false }], known()].concat();
         assert!(sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new }).await);
         until("the key is lost", async || known()[0].lost_at.is_some()).await;
         let (settings, now) = (task.settings.clone(), sim.helper.time());
@@ -182,6 +215,64 @@ fn an_earlier_helpers_key_is_taken_again_once_the_helper_has_imported_it() {
         sleep(secs(10)).await;
         sim.helper.order(&ImportKey { id: 77, secret: key.to_secret(), replace: false, now }).await.unwrap();
         until("the key is no longer refused", async || known()[0].lost_at.is_none()).await;
+    });
+}
+
+/// Whether the Leader acknowledges an upload for the Helper's present key. Otherwise it must ask for a retry.
+async fn takes_an_upload(sim: &Sim, task: &Arc<TaskInfo>) -> bool {
+    let outcome = sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 1)).await;
+    assert!(matches!(outcome[..], [Upload::Stored | Upload::Unknown]), "{outcome:?}");
+    outcome == [Upload::Stored]
+}
+
+#[test]
+fn uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_only_then() {
+    for (is_untrusted, is_foreign) in [(false, false), (false, true), (true, false), (true, true)] {
+        each_draft(async |sim, task| {
+            if is_foreign {
+                sim.make_helper_foreign().await;
+            }
+            let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+            until("the Leader has seen the Helper's key", async || known().len() == 1).await;
+            let list = |key: &PrivateKey| Some(HpkeConfig::encode_list(&[key.config(1)]).into());
+            *sim.wire.link_fails.lock() = Some("refused");
+            for keys in [None, list(&sim.helper.key), Some("a page of a proxy".into())] {
+                *sim.wire.keys_for_clients.lock() = keys;
+                sleep(secs(15)).await;
+                assert!(takes_an_upload(sim, task).await);
+            }
+            if is_untrusted {
+                *sim.wire.link_fails.lock() = Some(transport::http::UNTRUSTED);
+            } else {
+                *sim.wire.keys_for_clients.lock() = list(&PrivateKey::generate());
+            }
+            sleep(secs(4)).await;
+            assert!(!takes_an_upload(sim, task).await, "an upload is taken that may never count");
+            *sim.wire.link_fails.lock() = None;
+            sleep(secs(5)).await;
+            assert!(takes_an_upload(sim, task).await);
+            sim.drain(task).await;
+            assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 4);
+        });
+    }
+}
+
+#[test]
+fn an_earlier_helpers_key_is_refused_if_other_software_with_keys_for_each_task_lacks_its_id() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+        let task = sim.task(0);
+        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        sim.wire.has_keys_by_task.store(true, Relaxed);
+        sim.make_helper_foreign().await;
+        sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+        // The Helper holds its first key still, but no longer advertises it.
+        sim.helper.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
+        until("the Leader has seen the task's new key", async || known().len() == 2).await;
+        let earlier = HelperKey { name: KeyName { id: 77, digest: [0; 8] }, ..known()[0] };
+        let new = vec![earlier, known()[0]];
+        assert!(sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new }).await);
+        until("the Leader has looked again", async || known().len() == 3).await;
+        assert_eq!(Vec::from_iter(known().iter().map(|key| key.lost_at.is_some())), [true, false, false]);
     });
 }
 

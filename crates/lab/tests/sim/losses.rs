@@ -215,16 +215,17 @@ fn control_that_cannot_be_read_raises_an_alarm_once_that_has_lasted() {
     });
 }
 
-/// This is open: a node counts a job's reports when it hears that the job is finished.
 #[test]
-#[should_panic(expected = "the metric misses a job")]
 fn the_metric_of_aggregated_reports_includes_a_job_whose_commit_went_unheard() {
     each_draft(async |sim, task| {
         let _unheard = sim.leader.hold::<state::lane::FinishJob>(Leg::BrokenReply, None);
+        let _nor_there = sim.helper.hold_next::<state::shard::Commit>(Leg::BrokenReply);
         sim.store(task, sim.past(task).0, 4).await;
         sim.drain(task).await;
         sleep(secs(30)).await;
-        let counted: u64 = sim.leader.nodes().iter().map(|node| node.reports_aggregated()).sum();
-        assert!(counted >= 4, "the metric misses a job");
+        for cluster in [&sim.leader, &sim.helper] {
+            let counted: u64 = cluster.nodes().iter().map(|node| node.reports_aggregated()).sum();
+            assert!(counted >= 4, "the metric misses a job");
+        }
     });
 }

@@ -73,6 +73,41 @@ fn no_refusal_or_outage_settles_a_share_that_a_helper_that_vouches_has_not_confi
 }
 
 #[test]
+fn no_outage_and_no_refusal_of_everything_settles_another_helpers_share() {
+    for status in [403, 503] {
+        each_draft(async |sim, task| {
+            sim.make_helper_foreign().await;
+            let (time, batch) = sim.past(task);
+            sim.store(task, time, 3).await;
+            sim.drain(task).await;
+            let mut first = Some(damage());
+            sim.wire.proxy(move |sent| {
+                let first = first.take_if(|_| sent.request.uri().path().ends_with("aggregate_shares"));
+                first.unwrap_or(Act::Refuse(Problem::plain(status, "no")))
+            });
+            let mut job = sim.collection(task, batch);
+            sim.keeps_waiting(&mut job, secs(700)).await;
+            sim.heal();
+            assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
+        });
+    }
+}
+
+#[test]
+fn a_share_that_a_slow_helper_must_vouch_for_is_waited_for() {
+    for strips in [None, Some("splitsum")] {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            sim.store(task, time, 3).await;
+            sim.drain(task).await;
+            *sim.wire.strips.lock() = strips;
+            sim.wire.proxy(|_| Act::Delay(secs(30)));
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+        });
+    }
+}
+
+#[test]
 fn a_helper_that_gives_its_share_only_once_is_believed_whatever_it_then_says_and_across_a_restart() {
     let overlap = Problem::new(Draft::V09, ProblemType::BatchOverlap, "again");
     for second in [overlap, Problem::plain(409, "again"), Problem::plain(500, "again")] {

@@ -43,7 +43,20 @@ requests! {
     since V5;
     231: Command AskHelper => bool;
     236: Command KeepShare => ();
+    249: Command NoteSpoiled => ();
 }
+
+/// Adds to a task's [spoiled](super::TaskRecord::spoiled) buckets.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteSpoiled {
+    /// The buckets' task.
+    pub task: TaskKey,
+    /// The buckets, in any order.
+    pub buckets: Vec<Bucket>,
+}
+
+/// How many spoiled buckets are kept for a task. Clients can add to them, and every node holds a copy.
+const MOST_SPOILED: usize = 1024;
 
 /// Keeps the first copy of the Helper's share until the batch has a result, since some Helpers give no second.
 #[derive(Debug, Serialize, Deserialize)]
@@ -439,6 +452,14 @@ impl Founded {
         {
             *batch = Batch::Asked { lanes: std::mem::take(lanes), share: Some(share) };
         }
+    }
+
+    pub(super) fn note_spoiled(&mut self, NoteSpoiled { task, buckets }: NoteSpoiled) {
+        let Some(record) = self.metadata.tasks.get(&task) else { return };
+        let all = BTreeSet::from_iter(record.spoiled.iter().copied().chain(buckets));
+        let mut all =
+            Vec::from_iter(all.into_iter().filter(|&it| !record.closed.any_final(Interval::of(it))));
+        self.change_task(task).spoiled = all.split_off(all.len().saturating_sub(MOST_SPOILED));
     }
 
     pub(super) fn ask_helper(&mut self, AskHelper { task, interval }: AskHelper) -> bool {

@@ -31,6 +31,8 @@ pub struct HelperKey {
     pub name: KeyName,
     /// When the Helper first said that it lacks this key.
     pub lost_at: Option<Time>,
+    /// There is a sign that the Helper has moved, and it has not been reached since. Uploads under this ID get 503.
+    pub is_in_doubt: bool,
 }
 
 impl HelperKey {

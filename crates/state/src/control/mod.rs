@@ -33,8 +33,8 @@ pub(crate) use self::batches::Batches;
 pub use self::{
     batches::{
         AskHelper, Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished,
-        GiveUp, IsJobAging, KeepShare, PendingCollections, Progress, ReadBatch, ReadPendingCollections,
-        ReadProgress, RenewJob, Seal,
+        GiveUp, IsJobAging, KeepShare, NoteSpoiled, PendingCollections, Progress, ReadBatch,
+        ReadPendingCollections, ReadProgress, RenewJob, Seal,
     },
     condition::IfUnchanged,
     era::{BeginEra, split_version},
@@ -243,6 +243,7 @@ impl Machine for Control {
             FixTask::TAG => message.answer(|command| state.fix_task(command)),
             NoteTest::TAG => message.answer(|command| state.note_test(command)),
             NoteHelperVouches::TAG => message.answer(|command| state.note_helper_vouches(command)),
+            NoteSpoiled::TAG => message.answer(|command| state.note_spoiled(command)),
             NoteHelperKeys::TAG => message.answer(|command| state.note_helper_keys(command)),
             NoteHelperEnd::TAG => message.answer(|command| state.note_helper_end(command)),
             PauseTask::TAG => message.answer(|command| state.pause_task(command)),

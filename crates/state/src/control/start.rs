@@ -104,7 +104,7 @@ impl Founded {
         let now = self.no_earlier_than_watermark(now);
         let next_edge = edge_after(&settings.task, now);
         let asked = at.map(|at| round_up(&settings.task, at, now)).transpose()?;
-        let (key, is_new) = self.find_or_insert_task(settings)?;
+        let (key, is_new) = self.find_or_import_task(settings, now)?;
         if !self.metadata.format.has(Capability::ImportGuards) {
             return self.import_task_v3(key, is_new, asked, may_expire, now);
         }
@@ -135,12 +135,25 @@ impl Founded {
         let StartTask { settings, at, may_expire, now } = command;
         let now = self.no_earlier_than_watermark(now);
         let to = round_up(&settings.task, at, now)?;
-        let (key, is_new) = self.find_or_insert_task(settings)?;
+        let (key, is_new) = self.find_or_import_task(settings, now)?;
         if !is_new && to > self.metadata.tasks[&key].starts_at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE) {
             return self.put_off(key, to, may_expire, now);
         }
         self.change_task(key).starts_at = Some(to);
         Ok(())
+    }
+
+    /// Like [`Self::find_or_insert_task`], and records when a new task has come.
+    fn find_or_import_task(
+        &mut self,
+        settings: TaskSettings,
+        now: Time,
+    ) -> Result<(TaskKey, bool), Declined> {
+        let (key, is_new) = self.find_or_insert_task(settings)?;
+        if is_new && self.metadata.format.has(Capability::HelperKeys) {
+            self.change_task(key).imported_at = Some(now);
+        }
+        Ok((key, is_new))
     }
 
     /// Moves a start later. A node that has yet to hear of it may still take earlier reports, so the log must keep
@@ -223,7 +236,7 @@ impl Founded {
     }
 
     /// A task that exists, for a change that nodes must hear of.
-    fn change_task(&mut self, key: TaskKey) -> &mut TaskRecord {
+    pub(super) fn change_task(&mut self, key: TaskKey) -> &mut TaskRecord {
         self.change_metadata().tasks.get_mut(&key).expect("the task was just added or found")
     }
 

@@ -223,6 +223,10 @@ pub struct TaskRecord {
     pub helper_vouches: bool,
     /// On the Leader, the latest keys that the Helper has advertised, the oldest first.
     pub helper_keys: Vec<super::HelperKey>,
+    /// On the Leader, the latest buckets in which the Helper may have counted a report that the Leader has rejected.
+    pub spoiled: Vec<dap::Bucket>,
+    /// When it was imported, if that was at format 5. Until then clients may have got keys from an earlier server.
+    pub imported_at: Option<Time>,
     /// Whether it is in use, in dispute, paused or withdrawn.
     pub standing: Standing,
 }
@@ -293,6 +297,8 @@ impl Founded {
                 helper_ends_at: None,
                 helper_vouches: false,
                 helper_keys: Vec::new(),
+                spoiled: Vec::new(),
+                imported_at: None,
                 standing,
             },
         );

@@ -92,14 +92,14 @@ impl Attempt {
         self.context.lanes.open_job(Replica::Current, self.lane, self.id).await
     }
 
-    /// Records the job's outcome in the lane, and counts it if this attempt was the first to do so.
+    /// Records the job's outcome in the lane. It is counted first, since this node may never hear of the commit. So the
+    /// metrics miss no job, and count one twice only if it is retried.
     pub(super) async fn finish(&self, outcome: FinishJob) -> Result<(), Failure> {
-        if self.context.lanes.finish_job(self.lane, &outcome).await? {
-            if outcome.aggregated() > 0 || outcome.rejected().next().is_some() {
-                self.context.resends.renew(self.lane, self.task);
-            }
-            self.core.metrics.jobs_finished.inc();
-            self.core.losses.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
+        self.core.metrics.jobs_finished.inc();
+        self.core.losses.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
+        let has_verdicts = outcome.aggregated() > 0 || outcome.rejected().next().is_some();
+        if self.context.lanes.finish_job(self.lane, &outcome).await? && has_verdicts {
+            self.context.resends.renew(self.lane, self.task);
         }
         Ok(())
     }
@@ -217,6 +217,8 @@ pub(super) enum Failure {
         "it is too large to reach the Helper, which may have counted an earlier send (see `task split`): {0}"
     )]
     TooLargeInDoubt(PeerError),
+    #[error("it is refused, but the Helper already has a job with its ID. Mend the proxy before the Helper")]
+    Counted,
 }
 
 impl Failure {
@@ -241,6 +243,7 @@ impl Failure {
                 | Self::WrongReply(_)
                 | Self::Unconfirmed { .. }
                 | Self::TooLargeInDoubt(_)
+                | Self::Counted
         )
     }
 }

@@ -101,6 +101,11 @@ impl PreparedJob {
         self.sent.iter().map(|&(at, id)| (id, self.members[at].time))
     }
 
+    /// The timestamp of the report at this place.
+    pub(super) fn time_of(&self, at: usize) -> Time {
+        self.members[at].time
+    }
+
     /// Has the reports that the Helper rejected as being from before its `start` sent again, like those that are too early.
     pub(super) fn retry_before(&self, start: Time, verdicts: &mut Verdicts) {
         for (at, reason) in &mut verdicts.rejected {
@@ -185,7 +190,14 @@ pub(super) struct Verdicts {
     pub rejected: Vec<(usize, Reason)>,
 }
 
-/// The verdicts in `response`, and how many of its answers are missing, extra or impossible. A report without a
+/// The answers in a reply that are missing, extra or impossible.
+pub(super) struct Faults {
+    pub count: usize,
+    /// The places of the reports that have no possible answer. The Helper may have counted them.
+    pub unanswered: Vec<usize>,
+}
+
+/// The verdicts in `response`, and its [`Faults`]. A report without a
 /// possible answer is listed as rejected. Answers that come in another order than the request's are as good.
 pub(super) fn read_verdicts(
     draft: Draft,
@@ -193,7 +205,7 @@ pub(super) fn read_verdicts(
     sent: &[(usize, ReportId)],
     filler: Option<ReportId>,
     response: &[u8],
-) -> Result<(Verdicts, usize), PeerError> {
+) -> Result<(Verdicts, Faults), PeerError> {
     let mut answers = dap::job::decode_response(draft, response).map_err(PeerError::unavailable)?;
     if let Some(filler) = filler {
         // Its rejection is expected. Any other answer for it counts as an extra one.
@@ -207,7 +219,7 @@ pub(super) fn read_verdicts(
         return Err(PeerError::unavailable("its reply names none of the job's reports"));
     }
     let mut verdicts = Verdicts::default();
-    let mut faults = answers.len().saturating_sub(sent.len());
+    let mut faults = Faults { count: answers.len().saturating_sub(sent.len()), unanswered: Vec::new() };
     for (place, &(at, id)) in sent.iter().enumerate() {
         let answer = by_id.as_ref().map_or_else(|| Some(answers[place].1), |by_id| by_id.get(&id).copied());
         match answer {
@@ -217,7 +229,8 @@ pub(super) fn read_verdicts(
             other => {
                 let reason = if other.is_some() { Reason::VdafVerifyError } else { Reason::ReportDropped };
                 verdicts.rejected.push((at, reason));
-                faults += 1;
+                faults.count += 1;
+                faults.unanswered.push(at);
             }
         }
     }

@@ -16,7 +16,7 @@ use crate::core::metadata::KnownTask;
 
 /// How long the Helper must have given the same refusal before collectors hear of it.
 const REFUSAL_LASTS: Duration = Duration::from_secs(10);
-/// How long a Helper that has given one copy of its share may be unavailable for another. It outlasts a restart.
+/// How long requests for another copy of a share must have failed in other ways, before the Helper is tested.
 const OUTAGE_LASTS: Duration = Duration::from_secs(600);
 /// How many copies of a share are compared. With fewer, one that was replaced whole would look like a fresh encryption.
 const COPIES_COMPARED: usize = 3;
@@ -28,8 +28,20 @@ pub(super) struct Answers {
     copies: Vec<Bytes>,
     /// The refusal that every answer has been since this moment.
     refusal: Option<(BatchError, Instant)>,
-    /// When the latest copy is taken as it is, if no other has come by then.
-    settle_at: Option<Instant>,
+    /// When the Helper is tested, if no other copy has come by then.
+    test_at: Option<Instant>,
+    /// That test has shown other software at work.
+    is_at_work: bool,
+}
+
+/// What follows when a request for a further copy has failed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Next {
+    AskAgain,
+    /// Find out whether the Helper, or the path to it, is just out of order.
+    TestHelper,
+    /// Store the latest copy as it is.
+    Settle,
 }
 
 impl Answers {
@@ -38,7 +50,7 @@ impl Answers {
     /// That is so once it has come twice. Some Helpers encrypt afresh for each reply, and their copies have nothing in
     /// common. Those cannot confirm each other, so the last is taken as it is.
     pub(super) fn note_share(&mut self, share: Bytes) -> Option<Bytes> {
-        (self.refusal, self.settle_at) = (None, None);
+        (self.refusal, self.test_at, self.is_at_work) = (None, None, false);
         if self.copies.contains(&share) {
             return Some(share);
         }
@@ -75,12 +87,20 @@ impl Answers {
         self.copies.last().cloned()
     }
 
-    /// Notes that a request for a further copy has failed, and returns the latest copy once that has lasted. It is all
-    /// that there will be from a Helper that gives its share only once, however it words its refusal.
-    pub(super) fn note_no_further_copy(&mut self, is_refused: bool, now: Instant) -> Option<Bytes> {
+    /// Notes that a request for a further copy has failed. A Helper may give its share only once, however it words its
+    /// refusal. That is believed if the failures last, and go on just after a test has passed. An outage is waited out.
+    pub(super) fn note_no_further_copy(&mut self, is_refused: bool, now: Instant) -> Next {
+        if self.is_at_work {
+            return Next::Settle;
+        }
         let at = now + if is_refused { REFUSAL_LASTS } else { OUTAGE_LASTS };
-        let settle_at = *self.settle_at.insert(self.settle_at.map_or(at, |earlier| earlier.min(at)));
-        self.copies.last().filter(|_| now >= settle_at).cloned()
+        let test_at = *self.test_at.insert(self.test_at.map_or(at, |earlier| earlier.min(at)));
+        if now >= test_at { Next::TestHelper } else { Next::AskAgain }
+    }
+
+    /// Notes whether the test has shown other software at work. If not, the wait begins again.
+    pub(super) fn note_test(&mut self, is_at_work: bool) {
+        (self.test_at, self.is_at_work) = (None, is_at_work);
     }
 }
 

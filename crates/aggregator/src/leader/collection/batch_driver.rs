@@ -22,14 +22,17 @@ use tokio::{
 };
 
 use super::{
-    answers::{Answers, is_borne_out},
+    answers::{Answers, Next, is_borne_out},
     census::Censuses,
 };
 use crate::{
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
     failure_watch::FailureWatch,
-    leader::peer::client::{Call, HelperClient, PeerError, Receipt},
+    leader::peer::{
+        client::{Call, HelperClient, PeerError, Receipt},
+        prober::Prober,
+    },
     settings::FULL_RATE_POLLERS,
     share::{encrypt_share, read_sums, spread_seals},
     vouching::Inquiry,
@@ -48,12 +51,13 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// How much longer than its plaintext the Helper's encrypted share may be.
 const SHARE_SLACK_BYTES: usize = 4096;
 /// How long each of the Helper's addresses has to give its share, at first. That time doubles whenever it runs out, since
-/// other software may take long and drop its work when the Leader hangs up. splitsum's Helper only reads stored sums, so
-/// there a longer wait would just prolong an outage.
+/// a Helper or its link may always take longer.
 const FIRST_SHARE_TIMEOUT: Duration = Duration::from_secs(20);
 /// From this long on, it doubles only if the Helper still gives its keys, so that an outage does not lengthen it further.
+/// splitsum's Helper only reads stored sums, so there that holds from the start.
 const LONG_SHARE_TIMEOUT: Duration = Duration::from_secs(640);
-/// A long request may have been lost. So after each such time another is made beside it, with the first timeout.
+/// A long request may have been lost. So after each such time another is made beside it, with the first timeout. That
+/// costs a Helper that vouches little, so there the gap is only as long as that timeout.
 const ASK_BESIDE_EVERY: Duration = Duration::from_secs(90);
 /// The wait before a Helper that has refused the batch is asked again.
 const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
@@ -118,6 +122,8 @@ pub(super) struct BatchDriver {
     since: Instant,
     /// Whether control knows that the Helper is being asked.
     is_asked: bool,
+    /// A test has shown that the Helper is not splitsum.
+    has_other_software: bool,
     answers: Answers,
     /// How long each of the Helper's addresses has to give its share.
     share_timeout: Duration,
@@ -149,6 +155,7 @@ impl BatchDriver {
             lanes: None,
             since: Instant::now(),
             is_asked: false,
+            has_other_software: false,
             answers: Answers::default(),
             share_timeout: FIRST_SHARE_TIMEOUT,
             alarm: None,
@@ -190,6 +197,9 @@ impl BatchDriver {
             _ => return Ok(Step::Draining),
         };
         drop(lane_step);
+        if let Some(wait) = self.withhold_if_risky().await? {
+            return Ok(Step::HelperFailed(wait));
+        }
         if !self.may_ask_helper().await? {
             return Ok(Step::Stalled);
         }
@@ -225,6 +235,7 @@ impl BatchDriver {
             core.propose(GroupId::CONTROL, &Seal { task, interval, aggregated, now }).await?;
             batch = core.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
         }
+        self.is_asked |= matches!(batch, Ok(Some(Batch::Asked { .. })));
         if let Ok(Some(Batch::Asked { share: Some(share), .. })) = &batch
             && !self.answers.has_copy()
         {
@@ -236,6 +247,35 @@ impl BatchDriver {
         spread_seals(core, &lanes, task).await?;
         self.since = Instant::now();
         Ok(Some(lanes))
+    }
+
+    /// Fails the batch unasked if the Helper may well hold other reports of some of its buckets, and runs other software. That
+    /// closes all of an interval before it compares, so asking would lose the sound buckets too. Returns when to look again.
+    async fn withhold_if_risky(&mut self) -> Result<Option<Duration>, TransientError> {
+        let (core, interval) = (&self.context.core, self.interval);
+        let task = core.task(self.task).await?;
+        let is_one_bucket = interval == Interval::of(interval.start);
+        if self.is_asked || is_one_bucket || task.helper_vouches || !core.can(Capability::LooseEdges) {
+            return Ok(None);
+        }
+        let cache = core.refresh().await?;
+        let record = cache.metadata.tasks.get(&self.task).ok_or(TransientError::Starting)?;
+        let cause = if record.starts_at > Some(task.dap().start_of(interval.start)) {
+            BatchError::Expired
+        } else if record.spoiled.iter().any(|&bucket| interval.contains(bucket)) {
+            BatchError::Mismatch
+        } else {
+            return Ok(None);
+        };
+        if !self.has_other_software {
+            match self.runs_other_software(&task).await? {
+                Some(true) => self.has_other_software = true,
+                Some(false) => return Ok(None),
+                None => return Ok(Some(ASK_AGAIN_AFTER)),
+            }
+        }
+        core.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
+        Ok(Some(ASK_REFUSED_AFTER))
     }
 
     /// Has control record that the Helper may release the batch from now on. It is false if the batch has been dissolved.
@@ -293,9 +333,8 @@ impl BatchDriver {
                 Ok(Fetched::Vouched(share)) => return Ok(Ok(share)),
                 Ok(Fetched::Bare(share)) => share,
                 Err(error) => {
-                    if !task.helper_vouches
-                        && asked_at.elapsed() >= self.share_timeout
-                        && (self.share_timeout < LONG_SHARE_TIMEOUT
+                    if asked_at.elapsed() >= self.share_timeout
+                        && (!task.helper_vouches && self.share_timeout < LONG_SHARE_TIMEOUT
                             || self.context.helper.is_up(task, FIRST_SHARE_TIMEOUT).await)
                     {
                         self.share_timeout *= 2;
@@ -306,7 +345,7 @@ impl BatchDriver {
             };
             let is_first = !self.answers.has_copy();
             if let Some(share) = self.answers.note_share(share.clone()) {
-                return Ok(Ok(self.inquire(task, request, false).await.unwrap_or(share)));
+                return Ok(Ok(self.inquire(task, request, false, self.share_timeout).await.unwrap_or(share)));
             }
             if is_first && can_keep {
                 let keep = KeepShare { task: self.task, interval: self.interval, share };
@@ -316,9 +355,14 @@ impl BatchDriver {
         if let Some(error) = failure.as_ref().filter(|_| self.answers.has_copy() && !task.helper_vouches) {
             let is_refused = !matches!(error, PeerError::Unavailable { .. });
             // Before format 5 only this driver has the copy, so it does not wait for a refusal to last.
-            let settled = self.answers.note_no_further_copy(is_refused, Instant::now());
-            if let Some(share) = settled.or(self.answers.last_copy().filter(|_| is_refused && !can_keep)) {
-                return Ok(Ok(self.inquire(task, request, false).await.unwrap_or(share)));
+            let next = self.answers.note_no_further_copy(is_refused, Instant::now());
+            if let Some(share) =
+                self.answers.last_copy().filter(|_| next == Next::Settle || is_refused && !can_keep)
+            {
+                return Ok(Ok(self.inquire(task, request, false, self.share_timeout).await.unwrap_or(share)));
+            }
+            if next == Next::TestHelper {
+                self.answers.note_test(self.runs_other_software(task).await? == Some(true));
             }
         }
         let error = failure.unwrap_or_else(|| {
@@ -350,36 +394,55 @@ impl BatchDriver {
         Ok(Err(ASK_REFUSED_AFTER))
     }
 
-    /// One copy of the share. A Helper that is known to vouch, or that has given a receipt, must vouch for it.
+    /// If the Helper answers a test job, whether it does so unlike any release of splitsum.
+    async fn runs_other_software(&self, task: &KnownTask) -> Result<Option<bool>, TransientError> {
+        let (client, (_, now)) = (&*self.context.helper, self.context.core.metadata_and_time()?);
+        let prober = Prober { client, task, now, timeout: self.share_timeout, is_patient: true };
+        let (called, _) = client.at_any_address(task, |base| prober.examine(base)).await;
+        Ok(called.outcome.ok().map(|finding| !finding.knows_span))
+    }
+
+    /// One copy of the share, from a request that has all the time that it may need, or from a brief one beside it.
     async fn fetch_share(&self, task: &KnownTask, request: &ShareRequest) -> Result<Fetched, PeerError> {
+        let beside = async {
+            loop {
+                sleep(if task.helper_vouches { FIRST_SHARE_TIMEOUT } else { ASK_BESIDE_EVERY }).await;
+                let outcome = self.fetch_within(task, request, FIRST_SHARE_TIMEOUT, false).await;
+                if let Ok(_) | Err(PeerError::Expired(_)) = outcome {
+                    return outcome;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = self.fetch_within(task, request, self.share_timeout, true) => outcome,
+            outcome = beside => outcome,
+        }
+    }
+
+    /// A Helper that is known to vouch, or that has given a receipt, must vouch for the copy.
+    async fn fetch_within(
+        &self,
+        task: &KnownTask,
+        request: &ShareRequest,
+        timeout: Duration,
+        is_patient: bool,
+    ) -> Result<Fetched, PeerError> {
         let call = Call {
             task,
             method: Method::POST,
             resource: "aggregate_shares".into(),
             media: Media::ShareRequest,
             body: request.encode(task.dap()).into(),
-            timeout: self.share_timeout,
-            is_patient: true,
+            timeout,
+            is_patient,
             vouches: task.helper_vouches,
         };
-        let brief = Call { timeout: FIRST_SHARE_TIMEOUT, is_patient: false, ..call.clone() };
-        let beside = async {
-            loop {
-                sleep(ASK_BESIDE_EVERY).await;
-                if let Ok(reply) = brief.send(&self.context.helper).await {
-                    return reply;
-                }
-            }
-        };
-        let reply = tokio::select! {
-            biased;
-            outcome = call.send(&self.context.helper) => outcome?,
-            reply = beside => reply,
-        };
+        let reply = call.send(&self.context.helper).await?;
         match reply.extensions().get() {
             Some(Receipt::Right) => checked(task, reply.into_body()).map(Fetched::Vouched),
             None if !task.helper_vouches => checked(task, reply.into_body()).map(Fetched::Bare),
-            Some(Receipt::Wrong) | None => self.inquire(task, request, true).await.map(Fetched::Vouched).map_err(|error| {
+            Some(Receipt::Wrong) | None => self.inquire(task, request, true, timeout).await.map(Fetched::Vouched).map_err(|error| {
                 PeerError::unavailable(format!(
                     "its share has no valid receipt, and an inquiry fails: {error}. Mend the proxy before the Helper or, \
                      if other software has taken the Helper's place, run `task link`"
@@ -394,12 +457,10 @@ impl BatchDriver {
         task: &KnownTask,
         request: &ShareRequest,
         is_splitsum: bool,
+        timeout: Duration,
     ) -> Result<Bytes, PeerError> {
         let inquiry = Inquiry::Share(request.encode(task.dap()).into());
-        checked(
-            task,
-            self.context.helper.inquire_anywhere(task, &inquiry, is_splitsum, FIRST_SHARE_TIMEOUT).await?,
-        )
+        checked(task, self.context.helper.inquire_anywhere(task, &inquiry, is_splitsum, timeout).await?)
     }
 }
 

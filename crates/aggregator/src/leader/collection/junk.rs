@@ -11,8 +11,10 @@ use dap::Interval;
 use state::{TaskKey, aggregates::Fill};
 use tokio::time::Instant;
 
-/// How long no report must have counted. An interval that is not looked at for this long is forgotten.
+/// How long no report must have counted.
 const WATCH: Duration = Duration::from_secs(30);
+/// An interval that is not looked at for this long is forgotten. A balancer may spread its polls over a thousand nodes.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(3600);
 
 /// What one node has seen of the intervals that are polled through it.
 #[derive(Default)]
@@ -28,7 +30,7 @@ struct Watched {
 impl JunkWatch {
     /// Notes an interval's fill. Returns whether it has had pending reports at every look, and those that ended all failed to count.
     pub(super) fn see(&mut self, task: TaskKey, interval: Interval, fill: Fill, now: Instant) -> bool {
-        let goes_on = |watched: &Watched| now - watched.seen_at < WATCH;
+        let goes_on = |watched: &Watched| now - watched.seen_at < FORGOTTEN_AFTER;
         let earlier = self.0.remove(&(task, interval)).filter(goes_on);
         if earlier.is_none() && self.0.len().is_power_of_two() {
             self.0.retain(|_, watched| goes_on(watched));
@@ -45,5 +47,25 @@ impl JunkWatch {
     /// Begins an interval's watch anew at the next look.
     pub(super) fn forget(&mut self, task: TaskKey, interval: Interval) {
         self.0.remove(&(task, interval));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_gets_one_poll_in_many_minutes_sees_junk_too() {
+        let (mut watch, start) = (JunkWatch::default(), Instant::now());
+        let mut see = |stored, aggregated, minutes: u32| {
+            let fill = Fill { stored, aggregated, pending: 1 };
+            watch.see(
+                TaskKey(1),
+                Interval::of(dap::Bucket(0)),
+                fill,
+                start + Duration::from_secs(60) * minutes,
+            )
+        };
+        assert_eq!([see(5, 2, 0), see(50, 2, 10), see(90, 3, 20)], [false, true, false]);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use dap::{HpkeConfig, Time};
 use futures::future::join_all;
 use state::{
@@ -9,9 +10,13 @@ use state::{
     control::{HelperKey, KeyName, NoteHelperKeys},
 };
 
-use super::client::{HelperClient, addresses_of};
+use super::{
+    client::{CallResult, HelperClient, PeerError, addresses_of},
+    prober::Prober,
+};
 use crate::{
     core::metadata::KnownTask,
+    error::TransientError,
     lost_keys::{self, Answer},
     vouching::Inquiry,
 };
@@ -31,9 +36,10 @@ pub(super) struct Polled {
 }
 
 impl Polled {
-    /// Takes in a reply. If it `confirms` keys that are new, it asks each address for them.
+    /// Takes in a reply from `resource`. If it `confirms` keys that are new, it asks each address for them.
     pub(super) async fn note(
         &mut self,
+        resource: &str,
         reply: &[u8],
         confirms: bool,
         (client, task, timeout): (&HelperClient, &KnownTask, Duration),
@@ -44,7 +50,7 @@ impl Polled {
         if confirms && !self.is_confirmed && !self.keys.is_empty() {
             let ask = |base: &'_ String| {
                 let base = base.clone();
-                async move { client.get(task, &base, "hpke_config", timeout).await.map(|it| names_in(it.body())) }
+                async move { client.get(task, &base, resource, timeout).await.map(|it| names_in(it.body())) }
             };
             let replies = join_all(Vec::from_iter(addresses_of(task).iter().map(ask))).await;
             let has_all = |given: Vec<KeyName>| self.keys.iter().all(|name| given.contains(name));
@@ -53,7 +59,8 @@ impl Polled {
     }
 }
 
-fn names_in(reply: &[u8]) -> Vec<KeyName> {
+/// The keys in a reply from `hpke_config`, or none if it is no list of keys.
+pub(super) fn names_in(reply: &[u8]) -> Vec<KeyName> {
     HpkeConfig::decode_list(reply).unwrap_or_default().iter().map(lost_keys::name_of).collect()
 }
 
@@ -63,18 +70,22 @@ pub(super) struct Review {
     polled: Polled,
     known: Vec<HelperKey>,
     vouches: bool,
+    /// The Helper runs other software under DAP-09, so each task may have its own keys, and a test shows an unknown ID.
+    is_other_under_09: bool,
     /// The time, in steps of the gap between two inquiries.
     round: u64,
 }
 
 impl Review {
-    pub(super) fn new(task: &KnownTask, polled: &Polled, now: Time) -> Self {
-        let refuses = task.helper_keys.iter().any(|key| key.may_spoil(key.name.id, now));
+    pub(super) fn new(task: &KnownTask, polled: &Polled, gives_digest: bool, now: Time) -> Self {
+        let is_urgent = |key: &HelperKey| key.is_in_doubt || key.may_spoil(key.name.id, now);
+        let gap = if task.helper_keys.iter().any(is_urgent) { ASK_AGAIN_SECS } else { ASK_ANYWAY_SECS };
         Self {
             polled: polled.clone(),
             known: task.helper_keys.clone(),
             vouches: task.helper_vouches,
-            round: now.0 / if refuses { ASK_AGAIN_SECS } else { ASK_ANYWAY_SECS },
+            is_other_under_09: !gives_digest && task.dap().draft.rules().key_request_names_task,
+            round: now.0 / gap,
         }
     }
 
@@ -85,17 +96,14 @@ impl Review {
         task: &KnownTask,
         timeout: Duration,
     ) -> Option<Self> {
-        let Self { polled, known, .. } = &self;
-        let seen = Vec::from_iter(known.iter().map(|key| key.name));
-        let (lost, advertised) = if self.vouches {
-            let Answer { lost, advertised } =
-                client.inquire_anywhere(task, &Inquiry::Keys(seen), true, timeout).await.ok()?;
-            (lost, advertised)
+        let known = &self.known;
+        let Answer { lost, advertised } = if self.vouches {
+            let seen = Inquiry::Keys(known.iter().map(|key| key.name).collect());
+            client.inquire_anywhere(task, &seen, true, timeout).await.ok()?
+        } else if let Some(answer) = self.without_inquiry(client, task, timeout).await.ok()? {
+            answer
         } else {
-            // Other software cannot be asked to leave an ID, so refusing one that it advertises would stop every upload.
-            let lost = known.iter().filter(|key| key.lost_at.is_some()).map(|key| key.name);
-            let lost = lost.filter(|name| polled.keys.iter().all(|other| other.id != name.id));
-            (lost.collect(), if polled.is_confirmed { polled.keys.clone() } else { Vec::new() })
+            return Some(self);
         };
         let now = client.core.now()?;
         let new = lost_keys::revise(known, &advertised, |key| lost.contains(&key.name), now);
@@ -105,5 +113,51 @@ impl Review {
             client.core.propose(GroupId::CONTROL, &note).await.ok().filter(|&is_noted| is_noted)?;
         }
         (!is_blocked).then_some(self)
+    }
+
+    /// What can be found out of a Helper that does not vouch, unless it gives no keys and no doubt needs an end.
+    async fn without_inquiry(
+        &self,
+        client: &HelperClient,
+        task: &KnownTask,
+        timeout: Duration,
+    ) -> anyhow::Result<Option<Answer>> {
+        let (known, mut polled) = (&self.known, self.polled.clone());
+        let is_in_doubt = known.iter().any(|key| key.is_in_doubt);
+        if is_in_doubt {
+            // The test that led here may only just have told control that an inquiry can settle this.
+            let cache = client.core.refresh().await?;
+            ensure!(cache.task_by_key(task.key).is_some_and(|task| !task.helper_vouches));
+        }
+        if self.is_other_under_09 {
+            let resource = task.dap().hpke_config_resource();
+            let fetch = async |base| {
+                let outcome =
+                    client.get(task, base, &resource, timeout).await.map_err(PeerError::unavailable);
+                CallResult { outcome, may_have_acted: false, connection_failed: false }
+            };
+            let reply = client.at_any_address(task, fetch).await.0.outcome?;
+            polled = Polled::default();
+            polled.note(&resource, reply.body(), true, (client, task, timeout)).await;
+        }
+        if polled.keys.is_empty() && !is_in_doubt {
+            return Ok(None);
+        }
+        let now = client.core.now().ok_or(TransientError::Starting)?;
+        let prober = Prober { client, task, now, timeout, is_patient: false };
+        let has_changed = polled.keys.iter().any(|name| known.iter().all(|key| key.name != *name));
+        let mut lost = Vec::new();
+        // Other software cannot be asked to leave an ID, so refusing one that it advertises would stop every upload.
+        for key in known.iter().filter(|key| polled.keys.iter().all(|name| name.id != key.name.id)) {
+            // Each test leaves a row in the Helper's ledger, so a key is tested only while there is cause.
+            let has_cause = has_changed || is_in_doubt || key.may_spoil(key.name.id, now);
+            let is_lost = if self.is_other_under_09 && has_cause {
+                client.at_any_address(task, |base| prober.lacks_key(base, key.name.id)).await.0.outcome?
+            } else {
+                key.lost_at.is_some()
+            };
+            lost.extend(is_lost.then_some(key.name));
+        }
+        Ok(Some(Answer { lost, advertised: if polled.is_confirmed { polled.keys } else { Vec::new() } }))
     }
 }

@@ -1,8 +1,8 @@
 //! Learns of a Helper's ends while this node cannot read control, whose leader [usually does that](super::span).
 //!
 //! Such a node still takes uploads, and would acknowledge reports that cannot count. So it asks the Helper itself, and
-//! [keeps](crate::core::metadata::UnrecordedEnd) each end that it hears of until control has had time to record it. Only a
-//! Helper that vouches is asked, since an inquiry leaves nothing in its ledger, however many nodes make one.
+//! [keeps](crate::core::metadata::UnrecordedEnd) each end that it hears of until control has had time to record it. Only
+//! splitsum is asked, by an inquiry or else a test job, which leave nothing in its ledger however many nodes send them.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::{
     client::{CallResult, HelperClient, PeerError},
+    prober::Prober,
     span::{POLL_EVERY, Route, TESTS_AT_ONCE, TIMEOUT, route_of, watched_tasks},
 };
 use crate::{
@@ -44,7 +45,7 @@ pub(crate) async fn watch_without_control(client: Arc<HelperClient>) {
             continue;
         }
         let mut by_route = BTreeMap::<_, Vec<_>>::new();
-        for task in watched_tasks(&cache).filter(|task| task.helper_vouches) {
+        for task in watched_tasks(&cache) {
             by_route.entry(route_of(task)).or_default().push(task.clone());
         }
         let (client, last) = (&client, &settled);
@@ -74,10 +75,24 @@ async fn ask(
     if digest.is_some() && digest.as_ref() == settled {
         return digest;
     }
+    let gives_digest = digest.is_some();
     let inquire = |task: Arc<KnownTask>| async move {
+        if !task.helper_vouches {
+            return gives_digest && test(client, &task).await.is_some();
+        }
         let answer = client.inquire_anywhere::<Description>(&task, &Inquiry::Task, true, TIMEOUT).await;
         answer.map(|Description { span: [_, end], .. }| task.unrecorded_end.set(end)).is_ok()
     };
     let outcomes: Vec<_> = stream::iter(tasks).map(inquire).buffer_unordered(TESTS_AT_ONCE).collect().await;
     digest.filter(|_| !outcomes.contains(&false))
+}
+
+/// Keeps the end that a test job shows, if it is answered.
+async fn test(client: &HelperClient, task: &KnownTask) -> Option<()> {
+    let prober = Prober { client, task, now: client.core.now()?, timeout: TIMEOUT, is_patient: false };
+    let finding = client.at_any_address(task, |base| prober.examine(base)).await.0.outcome.ok()?;
+    if finding.knows_span {
+        task.unrecorded_end.set(finding.helper_end);
+    }
+    Some(())
 }

@@ -321,6 +321,16 @@ impl Prober<'_> {
         CallResult { outcome: test.await, may_have_acted: false, connection_failed: false }
     }
 
+    /// Whether the Helper says that it has no key with this ID. Only DAP-09 tells that from a share that does not decrypt.
+    pub(super) async fn lacks_key(self, base: &str, id: u8) -> CallResult<bool> {
+        let job = self.make(Some(PrivateKey::generate().config(id)), 0).await;
+        let outcome = self.send_unless_shunned(base, &job).await.and_then(|reply| {
+            let answer = reply.as_ref().map(|reply| self.answer(&job, reply)).transpose()?;
+            Ok(answer == Some(Answer::Reject(Reason::HpkeUnknownConfigId)))
+        });
+        CallResult { outcome, may_have_acted: false, connection_failed: false }
+    }
+
     /// Sends a test job that is padded to `bytes`, and succeeds if the Helper answers it.
     pub async fn send_padded(self, base: &str, bytes: usize) -> CallResult<()> {
         let job = self.make(None, bytes).await;

@@ -8,7 +8,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -19,8 +22,9 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    client::{CallResult, HelperClient, PeerError, addresses_of, link_of},
+    client::{CallResult, HelperClient, PeerError, addresses_of, is_untrusted, link_of},
     keys::{Polled, Review},
+    move_watch,
     prober::Prober,
 };
 use crate::{
@@ -40,12 +44,20 @@ const POLL_OTHERS_EVERY: Duration = Duration::from_secs(10);
 const TEST_BLIND_EVERY: Duration = Duration::from_secs(3);
 /// A Helper that has yet to import the task is asked again after a tenth of the time so far, but at least this often.
 const LONGEST_GAP: Duration = Duration::from_secs(30);
+/// How often a Helper that does not vouch is tested again. It may have been upgraded, behind a proxy that hides the signs.
+const TEST_OTHERS_EVERY: Duration = Duration::from_secs(60);
 /// How long each request to a quick Helper may take. An operator's command waits for the first test.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
+/// How long each may take while uploads wait for a [doubt](move_watch) to be settled. No Helper that gets jobs done is slower.
+const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(80);
 /// A Helper whose polls have failed for this long raises an alarm.
 const DOWN_AFTER: Duration = Duration::from_secs(10);
 /// How many of one Helper's tasks are tested at once.
 pub(super) const TESTS_AT_ONCE: usize = 32;
+
+fn timeout_for(task: &KnownTask, usual: Duration) -> Duration {
+    if task.helper_keys.iter().any(|key| key.is_in_doubt) { TIMEOUT_IN_DOUBT } else { usual }
+}
 
 fn is_start_unknown(task: &KnownTask) -> bool {
     task.starts_at.is_some() && task.standing.helper_starts_at.is_none() && task.ends_at.is_none()
@@ -116,6 +128,8 @@ pub(crate) async fn watch_helpers(client: Arc<HelperClient>) {
                     patience: Patience::default(),
                     outage: None,
                     polled: Polled::default(),
+                    is_untrusted: false,
+                    look_for_move: None,
                 };
                 AbortOnDropHandle::new(tokio::spawn(watcher.run()))
             });
@@ -131,6 +145,10 @@ struct Watcher {
     /// Since when every poll has failed, and how many have.
     outage: Option<(Instant, u32)>,
     polled: Polled,
+    /// The last poll has met a certificate from another authority.
+    is_untrusted: bool,
+    /// The last [look](move_watch::look), which runs apart so that it delays no poll.
+    look_for_move: Option<AbortOnDropHandle<()>>,
 }
 
 /// What a test is made under: the Helper's digest if it gives one, and this cluster's format version, which decides
@@ -143,7 +161,9 @@ struct Tested {
     /// When those circumstances began.
     since: Instant,
     last: Option<Instant>,
-    /// A test has been answered under them, so another would add nothing.
+    /// A test has been answered under them.
+    is_answered: bool,
+    /// That answer was whole, so another would add nothing.
     is_settled: bool,
     /// The Helper has described the task. No later reply undoes that, since a proxy may have stripped it.
     is_splitsum: bool,
@@ -153,11 +173,26 @@ struct Tested {
 
 impl Tested {
     fn new(under: Circumstances, now: Instant) -> Self {
-        Self { under, since: now, last: None, is_settled: false, is_splitsum: false, reviewed: None }
+        Self {
+            under,
+            since: now,
+            last: None,
+            is_answered: false,
+            is_settled: false,
+            is_splitsum: false,
+            reviewed: None,
+        }
     }
 
-    /// Whether to test now. A task that `awaits_start` is tested now and then, whatever has been settled.
-    fn is_due(&mut self, under: &Circumstances, awaits_start: bool, now: Instant) -> bool {
+    /// Whether to test now. A task that `awaits_start` is tested now and then, whatever has been settled, and so is one
+    /// whose Helper `may_begin_to_vouch`.
+    fn is_due(
+        &mut self,
+        under: &Circumstances,
+        awaits_start: bool,
+        may_begin_to_vouch: bool,
+        now: Instant,
+    ) -> bool {
         if self.under != *under {
             *self = Self { is_splitsum: self.is_splitsum, ..Self::new(under.clone(), now) };
         }
@@ -165,6 +200,7 @@ impl Tested {
         let gap = match (self.is_splitsum, self.is_settled) {
             (true, false) => gap.min(TEST_BLIND_EVERY),
             (true, true) if under.0.is_none() => TEST_BLIND_EVERY,
+            (_, true) if !awaits_start && may_begin_to_vouch => TEST_OTHERS_EVERY,
             (_, true) if !awaits_start => return false,
             _ => gap,
         };
@@ -172,6 +208,7 @@ impl Tested {
     }
 
     fn note(&mut self, is_described: Option<bool>) {
+        self.is_answered |= is_described.is_some();
         self.is_splitsum |= is_described == Some(true);
         self.is_settled |= is_described == Some(self.is_splitsum || self.under.0.is_some());
     }
@@ -203,6 +240,7 @@ impl Watcher {
                     }
                     digest = answer;
                 }
+                self.watch_for_move(&tasks);
             }
             let (under, now) = ((digest.clone(), cache.metadata.format), Instant::now());
             let timeout = self.patience.timeout(now, TIMEOUT, 0);
@@ -211,10 +249,14 @@ impl Watcher {
                 let tested = tested.entry(task.key).or_insert_with(|| Tested::new(under.clone(), now));
                 tested.is_splitsum |= task.helper_vouches;
                 let awaits_start = is_start_unknown(task) || may_hold_reports(&cache, task);
-                if tested.is_due(&under, awaits_start, now) && (awaits_start || self.outage.is_none()) {
+                let may_begin_to_vouch = !task.helper_vouches && under.1.has(Capability::Vouching);
+                if tested.is_due(&under, awaits_start, may_begin_to_vouch, now)
+                    && (awaits_start || self.outage.is_none())
+                {
                     tested.last = Some(now);
                     let (client, task) = (self.client.clone(), task.clone());
                     let is_blind = under.0.is_none();
+                    let timeout = if self.outage.is_none() { timeout_for(&task, timeout) } else { timeout };
                     due.push(async move { (task.key, test(&client, &task, timeout, is_blind).await) });
                 }
             }
@@ -227,6 +269,17 @@ impl Watcher {
         }
     }
 
+    /// Has a move looked for, for as long as polls fail.
+    fn watch_for_move(&mut self, tasks: &[&Arc<KnownTask>]) {
+        if self.outage.is_none() {
+            self.look_for_move = None;
+        } else if self.look_for_move.as_ref().is_none_or(|look| look.is_finished()) {
+            let tasks = tasks.iter().copied().cloned().collect();
+            let look = move_watch::look(self.client.clone(), tasks, self.is_untrusted);
+            self.look_for_move = Some(AbortOnDropHandle::new(tokio::spawn(look)));
+        }
+    }
+
     /// Reviews the keys of each task that needs it. Only a Helper that has answered a task's test is taken to be its Helper.
     async fn review_keys(
         &self,
@@ -234,19 +287,17 @@ impl Watcher {
         tested: &mut BTreeMap<TaskKey, Tested>,
         timeout: Duration,
     ) {
-        if self.outage.is_some()
-            || self.polled.keys.is_empty()
-            || !self.client.core.can(Capability::HelperKeys)
-        {
+        if self.outage.is_some() || !self.client.core.can(Capability::HelperKeys) {
             return;
         }
         let Some(now) = self.client.core.now() else { return };
         let mut due = Vec::new();
         for &task in tasks {
-            let (review, Tested { is_settled, reviewed, .. }) =
-                (Review::new(task, &self.polled, now), &tested[&task.key]);
-            if *is_settled && reviewed.as_ref() != Some(&review) {
+            let Tested { under: (digest, _), is_answered, reviewed, .. } = &tested[&task.key];
+            let review = Review::new(task, &self.polled, digest.is_some(), now);
+            if *is_answered && reviewed.as_ref() != Some(&review) {
                 let (client, task) = (self.client.clone(), task.clone());
+                let timeout = timeout_for(&task, timeout);
                 due.push(async move { (task.key, review.run(&client, &task, timeout).await) });
             }
         }
@@ -266,22 +317,29 @@ impl Watcher {
         let (since, failures) = self.outage.unwrap_or((Instant::now(), 0));
         // Timeouts grow only so far that the end of an outage is soon seen.
         let timeout = self.patience.timeout(Instant::now(), TIMEOUT, failures % 4);
-        let client = &self.client;
+        let (client, was_untrusted) = (&self.client, AtomicBool::new(false));
         let ask = async |base| {
             let began = Instant::now();
             let outcome = match client.get(task, base, "hpke_config", timeout).await {
                 Ok(reply) if reply.status().is_server_error() => Err(PeerError::unavailable(reply.status())),
                 Ok(reply) => Ok((reply, began.elapsed())),
-                Err(error) => Err(PeerError::unavailable(error)),
+                Err(error) => {
+                    was_untrusted.fetch_or(error.downcast_ref().is_some_and(is_untrusted), Relaxed);
+                    Err(PeerError::unavailable(error))
+                }
             };
             CallResult { outcome, may_have_acted: false, connection_failed: false }
         };
         let outcome = client.at_any_address(task, ask).await.0.outcome;
         self.outage = outcome.is_err().then_some((since, failures + 1));
+        self.is_untrusted = was_untrusted.into_inner();
         match &outcome {
             Err(error) if is_needed && since.elapsed() >= DOWN_AFTER => {
                 let (name, address) = (&task.dap().name, &self.route.0[0]);
-                let detail = format!("the Helper of {name} at {address} does not give its keys: {error}");
+                let mut detail = format!("the Helper of {name} at {address} does not give its keys: {error}");
+                if task.helper_keys.iter().any(|key| key.is_in_doubt) {
+                    detail += ". It may have moved, so uploads get 503 until `splitsum task link` reaches it";
+                }
                 client.core.alarms.raise_for(
                     AlarmKind::HelperUnavailable,
                     None,
@@ -293,7 +351,7 @@ impl Watcher {
         }
         let (reply, took) = outcome.ok()?;
         self.patience.note_answer(Instant::now(), took);
-        self.polled.note(reply.body(), confirms_keys, (client, task, timeout)).await;
+        self.polled.note("hpke_config", reply.body(), confirms_keys, (client, task, timeout)).await;
         Some(reply.headers().get(SPANS_HEADER).cloned())
     }
 

@@ -269,7 +269,96 @@ fn a_report_that_only_the_leader_finds_invalid_spares_its_batch_at_a_foreign_hel
     });
 }
 
-/// Only a Helper that vouches can tell the Leader that it has counted a job.
+/// Runs a DAP-09 scenario with other software. That refuses a second body for a job's ID, as DAP-09 demands and Janus does.
+fn with_unique_job_ids(story: impl AsyncFn(&Arc<Sim>, &Arc<TaskInfo>)) {
+    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+        sim.make_helper_foreign().await;
+        story(sim, &sim.task(0)).await;
+    });
+}
+
+#[test]
+fn a_lasting_refusal_splits_no_job_that_a_helper_with_unique_job_ids_has_counted() {
+    for refusal in [invalid_message(), too_large()] {
+        with_unique_job_ids(async |sim, task| {
+            let ((time, batch), refusal) = (sim.past(task), refusal.clone());
+            let mut has_begun = false;
+            sim.wire.proxy(move |sent| {
+                has_begun |= sent.reports.len() > 1;
+                let is_hit = has_begun && sent.request.body().len() > 2000;
+                if is_hit { Act::Overrule(refusal.clone()) } else { Act::Pass }
+            });
+            sim.upload(NodeId(1), &sim.reports(task, time, 8)).await;
+            sleep(secs(600)).await;
+            assert!(sim.leader.has_alarm(AlarmKind::JobRefused));
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
+        });
+    }
+}
+
+#[test]
+fn such_a_helper_has_a_job_split_that_never_arrived_and_one_made_anew_that_is_stuck_behind_its_fence() {
+    for is_stuck in [false, true] {
+        with_unique_job_ids(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            let split = is_stuck.then(|| sim.leader.hold::<SplitJob>(Leg::Request, None));
+            sim.wire.script(
+                |sent| if sent.reports.len() > 2 { Act::Refuse(invalid_message()) } else { Act::Pass },
+            );
+            sim.upload(NodeId(1), &sim.reports(task, time, 4)).await;
+            if let Some(split) = &split {
+                split.caught().await;
+                sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+                sim.heal();
+            }
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+            assert_eq!(sim.leader.committed::<SplitJob>().is_empty(), is_stuck);
+        });
+    }
+}
+
+#[test]
+fn a_proxy_that_passes_only_well_formed_dap_stops_no_task() {
+    each_draft(async |sim, task| {
+        sim.wire.hides_inquiries.store(true, Relaxed);
+        *sim.wire.strips.lock() = Some("splitsum");
+        sim.wire.proxy(|sent| {
+            let dap = sent.task.dap.clone();
+            if !sent.request.uri().path().contains("aggregation_jobs") {
+                Act::Pass
+            } else if dap::job::decode_request(&dap, sent.request.body()).is_err() {
+                Act::Refuse(invalid_message())
+            } else {
+                let is_sound = move |body: &Bytes| decode_response(dap.draft, body).is_ok();
+                Act::Rewrite(Box::new(move |body| {
+                    Some(body).filter(is_sound).unwrap_or("an error page".into())
+                }))
+            }
+        });
+        sim.link_anew().await;
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 4).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        assert!(sim.leader.metadata().tasks[&task.key].helper_vouches);
+    });
+}
+
+#[test]
+fn a_helper_that_begins_to_vouch_behind_a_proxy_that_hides_it_is_found_out() {
+    each_draft(async |sim, task| {
+        sim.wire.hides_inquiries.store(true, Relaxed);
+        *sim.wire.strips.lock() = Some("splitsum");
+        sim.make_helper_foreign().await;
+        sim.leader.restart(sim.leader.leader_of(state::GroupId::CONTROL));
+        sleep(secs(600)).await;
+        sim.wire.is_foreign.store(false, Relaxed);
+        sleep(secs(70)).await;
+        assert!(sim.leader.metadata().tasks[&task.key].helper_vouches);
+    });
+}
+
+/// Under DAP-18 a job is named by its body, so only a Helper that vouches can tell the Leader that it has counted one.
 #[test]
 #[should_panic(expected = "is in a second job, though the Helper may have counted the first")]
 fn a_lasting_refusal_splits_no_job_that_a_foreign_helper_has_counted() {
@@ -308,6 +397,20 @@ fn a_job_that_a_foreign_leader_abandons_spares_its_bucket() {
         let (_, kept) = leader.aggregate(&sim.reports(task, time, 4)).await;
         leader.aggregate(&sim.reports(task, time, 2)).await;
         assert!(leader.totals(batch, &kept).await.is_ok(), "an abandoned job costs its bucket");
+    });
+}
+
+/// The Leader has acknowledged those reports, and only it has their other shares.
+#[test]
+#[should_panic(expected = "the job's reports are in no result")]
+fn nor_does_a_job_that_it_gives_up_halfway_cost_its_reports() {
+    each_draft(async |sim, task| {
+        let (leader, (time, batch)) = (ForeignLeader::new(sim, task), sim.past(task));
+        let reports = sim.reports(task, time, 6);
+        let (_, kept) = leader.aggregate(&reports[..4]).await;
+        leader.send(&leader.job(&reports[4..]).request.map(|body| body.slice(..body.len() / 2))).await;
+        let totals = leader.totals(batch, &kept).await.unwrap();
+        assert_eq!(totals, leader.truth(&reports), "the job's reports are in no result");
     });
 }
 

@@ -24,7 +24,7 @@ use state::{NodeId, TaskKey, control::TaskSettings, shard::Decided};
 use super::{
     Env, Mark, Report, Sent, TaskInfo,
     refusals::HeardRefusal,
-    wire::{is_inquiry, is_test},
+    wire::{is_fence, is_inquiry, is_test},
 };
 
 /// Cluster time is read within a second and counted in whole seconds, so it may trail by this.
@@ -71,7 +71,7 @@ struct Job {
     reply: Option<Bytes>,
     /// The Helper has given its verdicts, in a reply or to an inquiry.
     is_decided: bool,
-    /// It has said that it has cancelled the job.
+    /// It has said that it has cancelled the job, or has taken its fence.
     is_cancelled: bool,
 }
 
@@ -84,6 +84,8 @@ pub struct Record {
     cancellations: Vec<JobName>,
     /// The reports that the Leader has made itself, to see whether the Helper takes a job that is not marked as a test.
     witnesses: BTreeSet<ReportId>,
+    /// The paths of the jobs that the Leader has sent a fence for.
+    fences: BTreeSet<String>,
     /// Under DAP-09, the body that went to each job's path.
     bodies: BTreeMap<String, Bytes>,
     shares: BTreeMap<(TaskKey, Interval), Bytes>,
@@ -188,6 +190,9 @@ impl History {
             let ShareRequest { count, .. } = ShareRequest::decode(&task.dap, share_request).unwrap();
             assert!(count >= task.dap.min_batch_size, "P3: the Leader asks for a share of {count} reports");
         }
+        if is_fence(&request) {
+            record.fences.insert(path.clone());
+        }
         if share_request.is_some() || is_test(&request) || is_inquiry(&request) {
             return Sent { task, reports: Vec::new(), request };
         }
@@ -253,6 +258,16 @@ impl History {
     pub fn helper_answered(&self, sent: &Sent, now: Time, reply: &Response<Bytes>) {
         if reply.status().is_server_error() {
             return;
+        }
+        if reply.status() == 409 && self.record.lock().fences.contains(sent.request.uri().path()) {
+            return self.helper_refused(sent);
+        }
+        if is_fence(&sent.request) && reply.status().is_success() {
+            let path = sent.request.uri().path();
+            for (_, job) in self.record.lock().jobs.iter_mut().filter(|(key, _)| key.0 == path) {
+                assert!(!job.is_decided, "R5: the Helper takes the fence of a job that it has decided");
+                job.is_cancelled = true;
+            }
         }
         if is_inquiry(&sent.request) {
             return self.inquiry_answered(sent, now, reply);

@@ -147,6 +147,18 @@ impl Sim {
         task
     }
 
+    /// Like [`Self::add_task`], for one that has run on another Leader until `start`.
+    pub async fn import_task(&self, spec: &TaskSpec, start: dap::Time) -> Arc<TaskInfo> {
+        let key = TaskKey(self.tasks().len() as u32 + 1);
+        let task = Arc::new(TaskInfo::new(&self.env, key, spec, &self.leader, &self.helper));
+        self.history.record.lock().tasks.push(task.clone());
+        self.helper.order(&AddTask(task.settings.clone())).await.unwrap();
+        let (settings, now) = (task.leader_settings(&self.helper), self.leader.time());
+        let import = state::control::StartTask { settings, at: start, may_expire: false, now };
+        self.leader.order(&import).await.unwrap();
+        task
+    }
+
     /// Puts other software in the Helper's place, before any job. The Leader's operator then links each task anew.
     pub async fn make_helper_foreign(&self) {
         self.wire.is_foreign.store(true, std::sync::atomic::Ordering::Relaxed);

@@ -35,7 +35,12 @@ const TEST_HEADER: &str = "splitsum-test";
 
 /// Whether the Leader sends this to test the Helper.
 pub fn is_test(request: &Request<Bytes>) -> bool {
-    request.headers().contains_key(TEST_HEADER)
+    request.headers().contains_key(TEST_HEADER) || is_fence(request)
+}
+
+/// Whether this is the junk that the Leader puts under a DAP-09 job's ID. No real job is as short.
+pub(super) fn is_fence(request: &Request<Bytes>) -> bool {
+    request.method() == Method::PUT && (1..64).contains(&request.body().len())
 }
 
 /// Whether the Leader sends this to ask about a job.
@@ -98,6 +103,12 @@ pub struct Wire {
     pub poison: Mutex<BTreeSet<ReportId>>,
     /// A proxy gives this status to each request for the Helper's keys.
     pub status_of_keys: Mutex<Option<StatusCode>>,
+    /// No connection can be made to the link's addresses, for this reason.
+    pub link_fails: Mutex<Option<&'static str>>,
+    /// The keys that the task's `helper_url` gives. Otherwise the Leader cannot reach it.
+    pub keys_for_clients: Mutex<Option<Bytes>>,
+    /// The Helper gives its keys only to a request that names a task.
+    pub has_keys_by_task: AtomicBool,
     /// This one of the Leader's nodes gets no reply to anything.
     pub cut_off: Mutex<Option<NodeId>>,
     /// A proxy strips the headers of replies whose names begin like this.
@@ -135,6 +146,9 @@ impl Wire {
             strips,
             cut_off,
             barred,
+            link_fails: Default::default(),
+            keys_for_clients: Default::default(),
+            has_keys_by_task: Default::default(),
             spares_reads: Default::default(),
             refusing: Default::default(),
             strips_from_requests,
@@ -180,6 +194,13 @@ impl Wire {
         if *self.cut_off.lock() == Some(from) {
             return std::future::pending().await;
         }
+        if request.uri().host() == Some("helper") {
+            let keys = self.keys_for_clients.lock().clone();
+            return keys.map(Response::new).ok_or(Error::Connect("refused".into()));
+        }
+        if let Some(cause) = *self.link_fails.lock() {
+            return Err(Error::Connect(cause.into()));
+        }
         let path = request.uri().path();
         let barred = self.barred.lock().filter(|&(node, _, part)| node == from && path.contains(part));
         let barred = barred.filter(|_| !(self.spares_reads.load(Relaxed) && request.method() == Method::GET));
@@ -215,7 +236,9 @@ impl Wire {
             return Ok(if status == 200 { page } else { refusal(&Problem::plain(status, "no")) });
         }
         if request.uri().path().ends_with("/hpke_config") {
-            if let Some(status) = *self.status_of_keys.lock() {
+            let is_unnamed = self.has_keys_by_task.load(Relaxed) && request.uri().query().is_none();
+            if let Some(status) = self.status_of_keys.lock().or(is_unnamed.then_some(StatusCode::BAD_REQUEST))
+            {
                 return Ok(Response::builder().status(status).body(Bytes::new()).unwrap());
             }
             let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };

@@ -231,6 +231,16 @@ fn a_step_seals_at_once_if_the_helpers_clock_agrees() {
 }
 
 #[test]
+fn so_does_it_if_the_helper_takes_seconds_for_each_answer() {
+    with_this_hour_awaited(async |sim, _| {
+        sim.wire.proxy(|_| Act::Delay(secs(5)));
+        [&sim.leader, &sim.helper].into_iter().for_each(|cluster| sim.set_clocks(cluster, 3 * 3600));
+        sleep(secs(90)).await;
+        assert!(is_sealed(sim));
+    });
+}
+
+#[test]
 fn the_helper_calls_nothing_too_early_just_after_a_suspend() {
     each_draft(async |sim, task| {
         sim.set_clocks(&sim.helper, 3600);

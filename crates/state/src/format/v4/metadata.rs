@@ -56,6 +56,8 @@ impl From<TaskRecordV4> for TaskRecord {
         Self {
             helper_vouches: false,
             helper_keys: Vec::new(),
+            spoiled: Vec::new(),
+            imported_at: None,
             settings,
             closed,
             starts_at,
