@@ -139,9 +139,10 @@ still open.
 |---|---|
 | [bug-abort-at-a-stop](bug-abort-at-a-stop.md) | A node aborted as it stopped |
 | [bug-admin-calls-race](bug-admin-calls-race.md) | Two admin calls at once undid or passed each other |
-| [bug-aggregated-metric-undercounts](bug-aggregated-metric-undercounts.md) | A metric misses jobs (open) |
+| [bug-aggregated-metric-undercounts](bug-aggregated-metric-undercounts.md) | A metric missed jobs |
 | [bug-allow-list-hides-the-end](bug-allow-list-hides-the-end.md) | A proxy that hid a test's headers hid the Helper's end |
 | [bug-asked-again-is-not-recorded](bug-asked-again-is-not-recorded.md) | Expiry could dissolve a batch that the Helper had released |
+| [bug-asking-closes-sound-buckets](bug-asking-closes-sound-buckets.md) | Asking Janus for a batch that did not match lost its sound buckets too |
 | [bug-bad-sector-is-never-repaired](bug-bad-sector-is-never-repaired.md) | A sector that could not be read was never repaired |
 | [bug-bound-task-at-another-leader](bug-bound-task-at-another-leader.md) | `collect` took any Leader of a proposed task for splitsum |
 | [bug-cached-poll-holds-collect](bug-cached-poll-holds-collect.md) | A caching proxy stored DAP-18 polls |
@@ -179,6 +180,7 @@ still open.
 | [bug-drill-misses-a-stall-of-counting](bug-drill-misses-a-stall-of-counting.md) | A drill once passed through a stall of counting |
 | [bug-drills-pass-through-a-stall](bug-drills-pass-through-a-stall.md) | Drills passed through a stall, and with broken proxies |
 | [bug-duplicates-end-a-hold](bug-duplicates-end-a-hold.md) | Duplicates made a rush look calm |
+| [bug-early-start-admits-an-earlier-key](bug-early-start-admits-an-earlier-key.md) | A moved Leader with an early start took reports for the earlier server's key |
 | [bug-empty-post-states-no-length](bug-empty-post-states-no-length.md) | An empty POST stated no length |
 | [bug-end-after-a-step-back](bug-end-after-a-step-back.md) | `task end` after the clocks were put back ended the task hours later |
 | [bug-end-rejects-reports-dated-ahead](bug-end-rejects-reports-dated-ahead.md) | The Helper's end rejected stored reports that were dated a little ahead |
@@ -245,6 +247,7 @@ still open.
 | [bug-moved-node-comes-home](bug-moved-node-comes-home.md) | A node that was moved to another machine and back lost acknowledged reports |
 | [bug-moved-task-loses-cached-keys](bug-moved-task-loses-cached-keys.md) | A task that moved to a new splitsum cluster lost the reports of clients with saved keys |
 | [bug-narrowed-window-resets-go](bug-narrowed-window-resets-go.md) | Go's HTTP/2 client lost an upload when a window narrowed |
+| [bug-new-helpers-first-key-is-refused](bug-new-helpers-first-key-is-refused.md) | A moved Helper's first key is refused if the old one had its ID (open) |
 | [bug-new-proxy-is-closed](bug-new-proxy-is-closed.md) | A busy node closed a new proxy whose requests were whole |
 | [bug-new-task-ignores-its-start](bug-new-task-ignores-its-start.md) | `task import --never-ran-elsewhere` ignored the file's `starts_at` |
 | [bug-new-watcher-ends-a-hold](bug-new-watcher-ends-a-hold.md) | A new watcher sealed a held hour in the middle of a rush |
@@ -262,6 +265,7 @@ still open.
 | [bug-one-bad-header-fails-a-proxy](bug-one-bad-header-fails-a-proxy.md) | One bad header failed every upload on a proxy's connection |
 | [bug-one-connection-stalls-a-node](bug-one-connection-stalls-a-node.md) | One HTTP/2 connection stalled a whole node |
 | [bug-one-empty-share-costs-a-janus-job](bug-one-empty-share-costs-a-janus-job.md) | One empty share cost a Janus Leader's whole job |
+| [bug-one-key-for-both-shares](bug-one-key-for-both-shares.md) | A client encrypted both shares to one key |
 | [bug-one-read-error-drops-the-shared-log](bug-one-read-error-drops-the-shared-log.md) | One failed read at a start dropped the shared log |
 | [bug-one-refusal-is-final](bug-one-refusal-is-final.md) | One passing refusal by the Helper reached collectors as final |
 | [bug-one-refusing-helper-address](bug-one-refusing-helper-address.md) | One address of the Helper's that answered 4xx stopped the counting |
@@ -321,6 +325,8 @@ still open.
 | [bug-silence-timed-afresh-by-each-leader](bug-silence-timed-afresh-by-each-leader.md) | No spare stepped in while control's lead kept changing |
 | [bug-slow-call-outlives-a-reset](bug-slow-call-outlives-a-reset.md) | A call that was under way outlived `key reset-admin` |
 | [bug-slow-helper-collapses](bug-slow-helper-collapses.md) | A slow Helper or a narrow link made the backlog grow without end |
+| [bug-slow-helper-never-gives-its-time](bug-slow-helper-never-gives-its-time.md) | A slow Helper never counted as a witness of the time |
+| [bug-slow-helper-never-vouches-for-its-share](bug-slow-helper-never-vouches-for-its-share.md) | A slow Helper that vouches never got its share through |
 | [bug-slow-share-never-comes](bug-slow-share-never-comes.md) | A share that took the Helper over 20 s never came |
 | [bug-slow-upload-refused-beside-idle-connections](bug-slow-upload-refused-beside-idle-connections.md) | Slow uploads were refused beside idle connections |
 | [bug-slow-witness-keeps-time-behind](bug-slow-witness-keeps-time-behind.md) | A Helper whose clock was behind kept the Leader's time behind for good |
