@@ -289,13 +289,6 @@ impl Client {
         if let Some(sharder) = sharder.as_ref().filter(|sharder| *sharder.keys() == configs) {
             return Ok(sharder.clone());
         }
-        if configs[0].public_key == configs[1].public_key {
-            leader.forget();
-            helper.forget();
-            return Err(Error::input(
-                "both operators give the same key, so either could read the measurement",
-            ));
-        }
         let [leader, helper] = configs;
         let made = Arc::new(Sharder::new(&self.task, leader, helper).map_err(Error::input)?);
         *sharder = Some(made.clone());
