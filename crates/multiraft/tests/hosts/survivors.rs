@@ -219,8 +219,9 @@ fn a_survivor_whose_connections_are_reset_is_not_taken_for_lost_if_it_answers_a_
 
 #[test]
 fn a_proxy_that_hangs_up_does_not_show_that_its_node_is_lost() {
-    let mut rig = Rig::grown(3, timing());
+    let mut rig = Rig::grown_presuming(3, timing());
     (1..=3).for_each(|node| rig.kill(node));
+    assert_eq!(ask_naming(&rig, 3, &[]).unwrap().silent, [1, 2].map(NodeId).into());
     assert_eq!(ask_naming(&rig, 3, &[1]).unwrap().objections[&GROUP], Objection::IsSilent(NodeId(2)));
 }
 
