@@ -23,5 +23,8 @@ calls each ten minutes, and one synced write in `keys_dir` at each start and rev
 **What remains.** A member that has never run beside the node has no pass, and can show nothing that a removed node could not. If all its partners and
 control's voters are such, `status` names the remedy: copy `keys/members.json` from a healthy node.
 
+One way is left, and was not built: a member could sign each newcomer's key, and control keep those signatures for good, so that a chain leads from any old pin to today's. A
+removed node could then sign for strangers too, before any node that has not heard of its removal. That widens trust to spare the copying of one file, and nothing is lost meanwhile.
+
 **Tests.** The case `stale-pins backup`, and in `hosts::access` those with a pass. `a_node_with_old_keys_trusts_a_member_that_it_has_never_run_beside`
 is expected to fail.

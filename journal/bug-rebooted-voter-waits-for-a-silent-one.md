@@ -27,7 +27,9 @@ knows does not do either, since control may have grown onto nodes that joined af
 
 **A staying voter is lost while another is being swapped out.** The newcomer holds a later leader's entries but not the joint membership, so it
 refuses its vote and cannot stand. Letting a learner stand would elect it, but the rules for dropping and removing learners rest on their never
-doing so. The model's check for dead ends excuses this state only if the group heals once the newcomer is rid of those entries. Test:
+doing so. Another rule was tried in the model: a replica that does not know itself as a voter ignores its own log when a candidate's membership is newer than its own. That healed the
+state of the test. But the dead end came back in three steps, once the later leader's entries held a membership too, and the newcomer cannot tell that from having been demoted. So
+Raft's rule for votes was left alone. The model's check for dead ends excuses this state only if the group heals once the newcomer is rid of those entries. Test:
 `recovery_model::clauses::a_group_heals_after_it_loses_a_voter_during_another_voters_swap`.
 
 All three tests are expected to fail.
