@@ -285,11 +285,18 @@ impl Round<'_> {
             let has_stalled = now > since.plus(FOUNDING_SECS) || is_misdated;
             // A new ID helps only once the whole triple is there to take it.
             if id != GroupId::CONTROL && self.is_whole(group.triple) && has_stalled {
-                self.next.groups.remove(&id);
-                self.next.scrapped.insert(id);
-                let new = self.order(id.kind(), (group.triple, group.seat));
-                self.next.shards.iter_mut().filter(|shard| **shard == id).for_each(|shard| *shard = new);
+                self.scrap(id, Some((group.triple, group.seat)));
             }
+        }
+    }
+
+    /// Gives up a group that has never served, and orders another instead if there is a `place` for that.
+    fn scrap(&mut self, id: GroupId, place: Option<(usize, usize)>) {
+        self.next.groups.remove(&id);
+        self.next.scrapped.insert(id);
+        if let Some(place) = place {
+            let new = self.order(id.kind(), place);
+            self.next.shards.iter_mut().filter(|shard| **shard == id).for_each(|shard| *shard = new);
         }
     }
 
@@ -306,11 +313,15 @@ impl Round<'_> {
                 let may_go =
                     stage == Stage::Settled && self.may_move() || stage == Stage::Moving && self.mends();
                 let is_held = id == GroupId::CONTROL && !self.may_move_control;
-                if may_go
-                    && !is_held
+                // It might never be founded, and holds nothing. Other triples have their own lanes.
+                let is_unfounded = self.mends() && id != GroupId::CONTROL && !self.next.serves(id);
+                if (may_go && !is_held || is_unfounded)
                     && let Some(place) = self.place_for(id.kind())
                 {
-                    self.send(id, place, id.kind() == GroupKind::Lane);
+                    match is_unfounded {
+                        true => self.scrap(id, (id.kind() == GroupKind::Shard).then_some(place)),
+                        false => self.send(id, place, id.kind() == GroupKind::Lane),
+                    }
                 }
             }
             if self.next.groups.values().all(|group| group.triple != triple) {

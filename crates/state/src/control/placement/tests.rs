@@ -301,6 +301,25 @@ fn a_group_whose_order_is_returned_is_scrapped_at_once_unless_it_serves() {
 }
 
 #[test]
+fn a_triple_is_dissolved_although_its_groups_can_never_be_founded() {
+    let mut cluster = Cluster::of(3);
+    cluster.state.metadata.identity.shards += 1;
+    cluster.state.metadata.members.extend((4..=6).map(|number| (NodeId(number), member(number))));
+    cluster.arrange();
+    let placement = cluster.placement();
+    let unfounded = BTreeSet::from_iter(placement.groups.keys().copied().filter(|&id| !placement.serves(id)));
+    assert_eq!(unfounded.len(), 4, "three lanes and a shard");
+    // The shards that were on their way there never arrive.
+    cluster.drain([6], false);
+    cluster.state.arrange(Arrange { now: Time(1), silent: ids([6]), lost: ids([]) });
+    assert!(!cluster.placement().is_placed(NodeId(6)), "the drain waits");
+    assert_eq!(cluster.placement().scrapped, unfounded);
+    cluster.settle();
+    assert!(cluster.placement().is_ready(Role::Leader));
+    assert_eq!((cluster.placement().lanes().count(), cluster.placement().shards.len()), (3, 17));
+}
+
+#[test]
 fn control_stays_for_a_drain_while_it_cannot_move_but_not_for_a_loss() {
     for size in [4, 6] {
         let mut cluster = Cluster::of(size);
