@@ -176,6 +176,7 @@ still open.
 | [bug-dead-disk-is-never-replaced](bug-dead-disk-is-never-replaced.md) | A node with a dead disk was never replaced, and a spare with one was chosen |
 | [bug-deferring-helper-never-counts](bug-deferring-helper-never-counts.md) | Nothing counted with a DAP-18 Helper that deferred for long |
 | [bug-drain-never-returns](bug-drain-never-returns.md) | `member drain` never returned |
+| [bug-drain-waits-for-unfounded-lanes](bug-drain-waits-for-unfounded-lanes.md) | A drain waited for lanes that could never be founded |
 | [bug-drained-voter-then-power-cut](bug-drained-voter-then-power-cut.md) | After a lost voter of control was drained, a power cut needed `recover` |
 | [bug-drill-misses-a-stall-of-counting](bug-drill-misses-a-stall-of-counting.md) | A drill once passed through a stall of counting |
 | [bug-drills-pass-through-a-stall](bug-drills-pass-through-a-stall.md) | Drills passed through a stall, and with broken proxies |
