@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use openraft::{EntryPayload, LogIdOptionExt, ReadPolicy};
@@ -95,7 +96,7 @@ impl Replica {
     pub(crate) async fn propose(&self, entry: Entry, deadline: Instant) -> Result<Bytes, Refusal> {
         let disk = &self.applier.resources.disk;
         let can_store = if entry.body.is_empty() { disk.works() } else { disk.healthy() };
-        let raft = self.raft.get().filter(|_| can_store).ok_or_else(|| self.redirect())?;
+        let raft = self.raft_if_leading().filter(|_| can_store).ok_or_else(|| self.redirect())?;
         let room = self.admission.acquire_many(entry.size_bytes().max(PROPOSAL_BYTES) as u32);
         let _room = timeout_at(deadline, room)
             .await
@@ -126,10 +127,17 @@ impl Replica {
 
     /// A linearizable read, by Raft's ReadIndex: a quorum confirms the lead, and then the machine is queried.
     pub(crate) async fn read(&self, query: Bytes, deadline: Instant) -> Result<Bytes, Refusal> {
-        let raft = self.raft.get().ok_or(Refusal::Unavailable)?;
+        self.raft.get().ok_or(Refusal::Unavailable)?;
+        let raft = self.raft_if_leading().ok_or_else(|| self.redirect())?;
         let confirmed = timeout_at(deadline, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await;
         confirmed.ok().and_then(Result::ok).ok_or_else(|| self.redirect())?;
         self.applier.query(query).await.map_err(|error| Refusal::Failed(error.to_string()))
+    }
+
+    /// Raft, if it last said that it leads. A follower's would refuse a request too, but not while it waits for its disk to
+    /// store a vote, and the caller could then try no other node.
+    fn raft_if_leading(&self) -> Option<&Raft> {
+        self.raft.get().filter(|raft| raft.server_metrics().borrow_watched().state.is_leader())
     }
 
     /// Succeeds once a quorum has answered a fresh heartbeat.

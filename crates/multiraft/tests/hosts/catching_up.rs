@@ -27,6 +27,32 @@ fn a_follower_that_is_stuck_in_an_append_does_not_hold_a_large_log() {
     until("the log is purged", || rig.entry(1, missed).is_err());
 }
 
+/// While no leader is known, each node of the group is tried in turn.
+#[test]
+fn a_follower_that_is_stuck_in_a_vote_holds_no_proposal_or_read() {
+    let mut rig = Rig::grown(3, patient(u64::MAX));
+    rig.propose(1, "before");
+    rig.await_state(3, "before");
+    let _release = rig.hang_log(3);
+    rig.place(&[2, 1, 3]);
+    rig.await_leader(2);
+    rig.kill(2);
+    until("no leader is known", || rig.status(1).unwrap().leader.is_none());
+    let host = rig.host(1).clone();
+    let asked = rig.runtime.spawn(async move {
+        let entry = Entry { head: "during".into(), ..Entry::default() };
+        // A read that is held is sent elsewhere just before its own timeout, so that one is longer.
+        let read = tokio::time::timeout(TIMEOUT, host.read(GROUP, Default::default(), 2 * TIMEOUT));
+        tokio::join!(host.propose(GROUP, entry, TIMEOUT), read)
+    });
+    std::thread::sleep(A_WHILE);
+    // Node 1 then leads for good, so that no handover leaves the proposal in doubt.
+    rig.place(&[1, 2, 3]);
+    rig.start(2);
+    let (proposed, read) = rig.runtime.block_on(asked).unwrap();
+    assert!(proposed.is_ok() && matches!(read, Ok(Ok(_))), "{proposed:?}, {read:?}");
+}
+
 #[test]
 fn a_leader_names_a_follower_that_answers_but_is_behind_until_it_has_caught_up() {
     let rig = Rig::grown(3, patient(8_000_000));
