@@ -342,6 +342,7 @@ still open.
 | [bug-strangers-fill-the-log](bug-strangers-fill-the-log.md) | Any client could fill the log |
 | [bug-stripped-header-rejects-held-reports](bug-stripped-header-rejects-held-reports.md) | A stripped header turned held reports into rejected ones |
 | [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's success was taken for the Leader's |
+| [bug-stuck-follower-holds-a-proposal](bug-stuck-follower-holds-a-proposal.md) | A follower whose disk hung held a proposal until its deadline |
 | [bug-tests-that-failed-on-a-busy-machine](bug-tests-that-failed-on-a-busy-machine.md) | Some tests failed now and then |
 | [bug-token-replaced-before-first-poll](bug-token-replaced-before-first-poll.md) | A follower exited if its token was replaced before its first poll |
 | [bug-truncated-input-sends-half-a-line](bug-truncated-input-sends-half-a-line.md) | A file that was cut short during an upload gave half a line |

@@ -29,6 +29,9 @@ Reports drained in 1 of 5 runs, and took 78 KB of 387 KB. No leak could be plant
 of 12 KB a second, planted while nothing drained, failed the test. The other runs lost 78 to 106 KB of the 128 KiB. That is no growth: each minute's
 watermark takes a block in each of 20 logs, which the next checkpoints give back, and a run of 100 s lost about as much as one of 15 s.
 
+It could still have failed wrongly. A trace of one disk showed the watermark's 80 KB, and 16 KB more for each shard whose old checkpoint waited a second for the next look at its log.
+Three of those at once would have reached the limit. An old checkpoint is now deleted as soon as the log is purged: samples a second apart saw 5 of them go in a run of 190 s, and 64 in one of 320 s before. The test is unchanged.
+
 `old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_why` failed 1 run in 3, when node 3's copy held more of a lane
 than node 1's. `recover` rightly left that lane to node 3, so the test now follows that advice. As first written it excused any failure
 that came with advice, and, by reading, would have failed at the second node, where the other groups are up. It now allows no other objection,
@@ -49,7 +52,7 @@ A wrong guess was that the fleet alone starved: with its threads favoured, the t
 operators, and now gives it a step of its own. The test is unchanged.
 
 `everything_survives_a_restart_of_every_node` once failed 1 run in 12, in an earlier release, and its output was not kept. It has since passed 712 of 712 runs: at a load of
-25 to 160, with 16 copies on two cores, and with its process paused at random for up to 0.6 s. **Its cause was not found, and it was not changed.**
+25 to 160, with 16 copies on two cores, and with its process paused at random for up to 0.6 s. It was later made to fail, as told below, and was not changed.
 
 **`triple-waits-for-stranger`** cut the power once `status` was healthy, which it also is while shards still spread. A group that is changing its voters
 waits for every node, as the manual says. In twelve runs on a busy machine, it failed in just the three in which a shard was moving. Its set-up now waits
@@ -57,8 +60,18 @@ until none is, as its description had always claimed.
 
 At a load of about 150 on 32 cores, 2 of 3 runs of the whole `hosts` suite failed. `a_lead_returns_only_to_a_node_that_has_caught_up_in_every_group` twice
 found that node 1 no longer led. Once each, `a_killed_leader_is_replaced_and_gets_the_lead_back` got no answer to a proposal, and
-`a_node_that_returns_skips_the_entries_that_nothing_needs` found an entry that it should have skipped. With ticks of 30 ms, a stall of 180 ms starts an election, which would
-explain all three, but that was not shown. At a load of about 50 the suite passed 3 of 3, and the first of those tests 48 of 48 by itself. **None was changed.**
+`a_node_that_returns_skips_the_entries_that_nothing_needs` found an entry that it should have skipped. At a load of about 50 the suite passed 3 of 3.
+
+A model then ran those three and `everything_survives_a_restart_of_every_node` twenty at a time on two cores, beside six busy loops of a higher priority, and read the logs of the failures.
+
+| Test | Failed | Cause |
+|---|---|---|
+| `a_lead_returns_only…` | 27 of 55 | A starved leader is elected out, or stands back and hands over. Node 3 may then lead, or hang in a vote instead of a purge. Some failures were [a real bug](bug-stuck-follower-holds-a-proposal.md), which is fixed. |
+| `a_node_that_returns_skips…` | 1 of 74 | Node 2 won an election, and still had the entries that node 1 had dropped. |
+| `everything_survives…` | 3 of 117 | Elections during its proposal of 3 MB, before any restart. Its outcome was unknown, or no leader lasted. |
+| `a_killed_leader…` | 0 of 141 | Not repeated. An election during its proposal would fit. |
+
+With ticks of 30 ms, a stall of 180 ms starts an election, and each of these tests takes for granted that there is none but its own. The nodes were right to hold them, so **the tests were not changed,** and they need a machine that is not starved.
 
 **`stalled_streams_are_limited_over_all_connections_and_refuse_no_other_stream`** once had its proxy's connection closed, which led to
 [a bug of the node's](bug-proxy-is-taken-for-a-hoarder.md). Of six copies of it on two cores, one failed because a newcomer waited 6 s.

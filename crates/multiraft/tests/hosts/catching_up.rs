@@ -41,16 +41,16 @@ fn a_follower_that_is_stuck_in_a_vote_holds_no_proposal_or_read() {
     let host = rig.host(1).clone();
     let asked = rig.runtime.spawn(async move {
         let entry = Entry { head: "during".into(), ..Entry::default() };
-        // A read that is held is sent elsewhere just before its own timeout, so that one is longer.
-        let read = tokio::time::timeout(TIMEOUT, host.read(GROUP, Default::default(), 2 * TIMEOUT));
-        tokio::join!(host.propose(GROUP, entry, TIMEOUT), read)
+        // What is held comes back just before its own timeout, so that one is longer.
+        let read = host.read(GROUP, Default::default(), 2 * TIMEOUT);
+        tokio::time::timeout(TIMEOUT, futures::future::join(host.propose(GROUP, entry, 2 * TIMEOUT), read))
+            .await
     });
     std::thread::sleep(A_WHILE);
-    // Node 1 then leads for good, so that no handover leaves the proposal in doubt.
-    rig.place(&[1, 2, 3]);
     rig.start(2);
-    let (proposed, read) = rig.runtime.block_on(asked).unwrap();
-    assert!(proposed.is_ok() && matches!(read, Ok(Ok(_))), "{proposed:?}, {read:?}");
+    let (proposed, read) = rig.runtime.block_on(asked).unwrap().expect("the stuck follower holds them");
+    // A change of leader may leave the proposal in doubt.
+    assert!(!matches!(proposed, Err(Error::Refused(_))) && read.is_ok(), "{proposed:?}, {read:?}");
 }
 
 #[test]

@@ -106,26 +106,28 @@ fn a_sound_one_is_compared_while_its_group_is_busy_and_keeps_its_identity() {
 
 #[test]
 fn a_long_digest_is_not_begun_anew_when_a_partner_answers_late() {
-    let mut rig = inherited(&[]);
-    // Node 2 is trusted from now on, so only node 1 asks.
-    (2..=3).for_each(|node| rig.start(node));
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "before");
+    rig.place(&[2, 3, 1]);
     rig.await_leader(2);
-    rig.kill(3);
+    [1, 3].into_iter().for_each(|node| rig.kill(node));
+    multiraft::rewrite_as_last_release(&rig.configs[&1], GROUP).unwrap();
     let huge = rig.group_dir(1).join("huge");
     fs::write(&huge, "").unwrap();
     rig.start(1);
-    until("the digest has begun", || fs::read_to_string(&huge).unwrap() == ALL);
+    until("the digest has begun", || fs::read_to_string(&huge).unwrap() == "before");
     let await_comparing = |is_so| until("it changes", || rig.status(1).unwrap().recovering == is_so);
     await_comparing(true);
     let paused = rig.pause(2);
     await_comparing(false);
     drop(paused);
     rig.propose(2, "later");
-    rig.await_state(1, &format!("{ALL} later"));
+    rig.await_state(1, "before later");
     await_comparing(true);
     std::thread::sleep(A_WHILE);
-    assert_eq!(fs::read_to_string(&huge).unwrap(), ALL);
+    assert_eq!(fs::read_to_string(&huge).unwrap(), "before");
     fs::remove_file(huge).unwrap();
+    rig.place(&[1, 2, 3]);
     rig.await_leader(1);
 }
 
