@@ -49,15 +49,17 @@ no send can get through by then, the path must be mended. Having every old job w
 job that the path always refuses. Keeping all three words would more than double what a Helper stores for each job.
 `no_reply_changes_a_counted_job_though_its_ids_have_expired` pins it.
 
-**Other Helpers, under DAP-09.** This file used to say that DAP gives no way to ask them. But that draft's Leader names each job, and Janus
-and 0.4.0 answer a second body for a name with 409. So before it changes a job, the Leader sends one junk report under its ID
+**Other software, under DAP-09.** This file used to say that DAP gives no way to ask them. But that draft's Leader names each job, and Janus
+answers a second body for a name with 409. So before it changes a job, the Leader sends one junk report under its ID
 (`aggregation/fence.rs`). A 409 shows that the job has arrived, and it then waits for the proxy to be mended. Otherwise the job can never count.
-An attempt that stops between the fence and the split leaves a job that gets 409 for good, so its reports then go into a new one. Two seeds
-hung until that also worked for a Helper that had begun to vouch meanwhile. Each split costs a request, and a rejected report in the Helper's ledger.
+An attempt that stops between the fence and the split leaves a job that gets 409 for good, so its reports then go into a new one. With a real Janus
+behind a proxy that passed jobs on and refused them for 70 s, the batch used to be withheld, and is now exact. Each split costs a request, and a rejected report in the Helper's ledger.
 `a_lasting_refusal_splits_no_job_that_a_helper_with_unique_job_ids_has_counted` pins it.
 
 **What remains, and why.**
 
+- The fence was tried at 0.4.0 too, and failed in one seed of 1,000. That release claims report IDs before it takes a job's ID, so a slow fence overtook
+  the next send, whose reports were then replays. It cannot be made to free them. Upgrading that Helper is the fix.
 - Under DAP-18 a job is named by its body, so there is no name to take. Sending a part of it shows a replay, but only by counting that part if
   there is none. A proxy that also calls the fence invalid looks like a Helper that refuses every junk report, so it is believed too.
 - Waiting for the operator in place of the half minute is no fix. Such a Helper may refuse a whole job for one report, which anybody can upload.

@@ -25,6 +25,8 @@ pub(super) struct Seen {
     pub connections: usize,
     /// Each fetch gets keys with a new configuration ID.
     pub key_fetches: u8,
+    /// The key that each fetch gets, in place of a new one.
+    pub only_key: Option<crypto::hpke::PrivateKey>,
     /// The headers of each reply with keys.
     pub key_headers: http::HeaderMap,
     /// All other requests.
@@ -89,7 +91,8 @@ impl Seen {
     ) -> Scripted {
         if request.uri().path().ends_with("/hpke_config") {
             self.key_fetches += 1;
-            let usable = crypto::hpke::PrivateKey::generate().config(self.key_fetches);
+            let key = self.only_key.clone().unwrap_or_else(crypto::hpke::PrivateKey::generate);
+            let usable = key.config(self.key_fetches);
             let foreign = HpkeConfig { id: 0, kem_id: 0x10, ..usable.clone() };
             let mut response = Response::new(HpkeConfig::encode_list(&[foreign, usable]).into());
             *response.headers_mut() = self.key_headers.clone();

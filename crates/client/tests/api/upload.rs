@@ -40,6 +40,17 @@ async fn an_upload_without_an_outcome_is_sent_again_byte_for_byte() {
 }
 
 #[tokio::test]
+async fn no_report_is_made_while_both_operators_give_one_key() {
+    let server = StandIn::start(|_, _| reply(201, "")).await;
+    let client = client(&server, Draft::V09);
+    server.seen.lock().unwrap().only_key = Some(crypto::hpke::PrivateKey::generate());
+    assert!(client.upload(&SLOW_PAGE).await.unwrap_err().to_string().contains("the same key"));
+    assert!(server.bodies().is_empty());
+    server.seen.lock().unwrap().only_key = None;
+    client.upload(&SLOW_PAGE).await.unwrap();
+}
+
+#[tokio::test]
 async fn an_outdated_key_is_replaced_once() {
     let server = StandIn::start(|_, _| problem(Draft::V09, ProblemType::OutdatedConfig)).await;
     assert!(client(&server, Draft::V09).upload(&SLOW_PAGE).await.unwrap_err().is_outdated_config());

@@ -1,8 +1,13 @@
-//! Keeps a job from ever counting at a DAP-09 Helper that does not [vouch](crate::vouching), or finds that it has.
+//! Keeps a job from ever counting at a DAP-09 Helper of other software, or finds that it has.
 //!
 //! Under DAP-09 a Helper must refuse a second body for a job's ID. So before the Leader changes a job, it puts a *fence*
 //! under that ID: a small job of one junk report. If the Helper has the real job, it answers 409. If it takes the fence,
-//! it will never take the job. Janus and 0.4.0 keep this rule, but 0.4.0 not for test jobs, so a fence is not marked as one.
+//! it will never take the job.
+//!
+//! 0.4.0 gets no fence. It claims a job's report IDs before it takes the job's own, so a fence that overtook a send would
+//! leave those reports to be called replays.
+
+use std::sync::Arc;
 
 use dap::{JobId, JobNaming, ReportId, job::decode_response};
 use state::lane::{FinishJob, Job, Resend, Retry};
@@ -20,14 +25,14 @@ use crate::{
 /// The fence of one job. Its bytes follow from the stored job, so any attempt can send it again.
 pub(super) struct Fence<'a> {
     pub attempt: &'a Attempt,
-    pub task: &'a KnownTask,
+    pub task: &'a Arc<KnownTask>,
     pub job: &'a Job,
 }
 
 impl Fence<'_> {
     /// Fails unless the job may be changed, as far as a fence can show. A job that the Helper has is put in doubt.
     pub(super) async fn put_up(&self) -> Result<(), Failure> {
-        if !self.is_possible() {
+        if !self.is_possible().await? {
             return Ok(());
         }
         match self.send(0).await {
@@ -44,7 +49,7 @@ impl Fence<'_> {
     /// Follows a 409 for the job itself, as when an attempt has stopped between its fence and its change. If the Helper
     /// takes the fence and no other body, the job's reports go into a new job. Returns whether they have.
     pub(super) async fn get_around(&self) -> Result<bool, Failure> {
-        let is_up = self.is_possible()
+        let is_up = self.is_possible().await?
             && self.send(0).await.is_ok()
             && self.send(1).await.is_err_and(|error| error.is_conflict());
         if is_up {
@@ -58,8 +63,10 @@ impl Fence<'_> {
         Ok(is_up)
     }
 
-    fn is_possible(&self) -> bool {
-        self.task.dap().draft.rules().job_naming == JobNaming::ByRequester
+    async fn is_possible(&self) -> Result<bool, Failure> {
+        let Self { attempt, task, .. } = *self;
+        Ok(task.dap().draft.rules().job_naming == JobNaming::ByRequester
+            && !attempt.context.contacts.of(task).finding(attempt.prober(task)?).await?.knows_span)
     }
 
     async fn send(&self, variant: u8) -> Result<(), PeerError> {
