@@ -17,7 +17,8 @@ outage would be worse. Those reports show in the ledger as rejected.
 second. So it takes them in both, and only the Helper could save them, by counting reports from after its end. It could
 put its end off until the Leader has heard, but then an operator could not stop a task without the other's help, and a
 Leader that stayed away could go on dating reports after it. The Helper does allow
-[five minutes](bug-end-rejects-reports-dated-ahead.md). Later reports are not miscounted: they end as rejected.
+[five minutes](bug-end-rejects-reports-dated-ahead.md). Nor can the Leader ask at the URL that clients use: after a move, the old Helper may be there
+with an end of its own. Later reports are not miscounted: they end as rejected.
 
 **Cost.** Other Helpers get one test of each task from each new leader of control.
 
