@@ -314,6 +314,7 @@ still open.
 | [bug-restarted-node-misses-control](bug-restarted-node-misses-control.md) | A node that starts while it cannot call control's triple held every hour |
 | [bug-resume-keeps-a-closed-key](bug-resume-keeps-a-closed-key.md) | A resumed upload never fetched the new key |
 | [bug-resumed-upload-calls-counted-lines-refused](bug-resumed-upload-calls-counted-lines-refused.md) | A resumed upload called counted lines refused |
+| [bug-root-takes-the-profile](bug-root-takes-the-profile.md) | A command that root ran took `admin.toml` from the node's user |
 | [bug-rotating-again-does-nothing](bug-rotating-again-does-nothing.md) | Rotating again with no overlap did nothing, and said that it had |
 | [bug-rotation-cut-short-twice](bug-rotation-cut-short-twice.md) | A shared credential's rotation, cut short twice, left tasks behind |
 | [bug-rotation-locks-collectors-out](bug-rotation-locks-collectors-out.md) | `key rotate-collector --credential` locked collectors out |
@@ -341,8 +342,8 @@ still open.
 | [bug-stored-address-outlives-its-name](bug-stored-address-outlives-its-name.md) | Nodes at new addresses exited, and a name on loopback formed no cluster |
 | [bug-strangers-fill-the-log](bug-strangers-fill-the-log.md) | Any client could fill the log |
 | [bug-stripped-header-rejects-held-reports](bug-stripped-header-rejects-held-reports.md) | A stripped header turned held reports into rejected ones |
-| [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's success was taken for the Leader's |
 | [bug-stuck-follower-holds-a-proposal](bug-stuck-follower-holds-a-proposal.md) | A follower whose disk hung held a proposal until its deadline |
+| [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's success was taken for the Leader's |
 | [bug-tests-that-failed-on-a-busy-machine](bug-tests-that-failed-on-a-busy-machine.md) | Some tests failed now and then |
 | [bug-token-replaced-before-first-poll](bug-token-replaced-before-first-poll.md) | A follower exited if its token was replaced before its first poll |
 | [bug-truncated-input-sends-half-a-line](bug-truncated-input-sends-half-a-line.md) | A file that was cut short during an upload gave half a line |

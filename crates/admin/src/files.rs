@@ -178,6 +178,7 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>, access: Access) -> Result<
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.as_file().set_permissions(fs::Permissions::from_mode(access as u32))?;
         file.write_all(contents.as_ref())?;
+        keep_owner(file.path(), path)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         fs::File::open(folder)?.sync_all()
@@ -185,9 +186,23 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>, access: Access) -> Result<
     attempt().with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// When root replaces a user's file in that user's folder, gives the `new` one to that user, who could not read it otherwise.
+fn keep_owner(new: &Path, old: &Path) -> std::io::Result<()> {
+    match old.symlink_metadata() {
+        Ok(found)
+            if rustix::process::geteuid().is_root() && found.uid() == folder_of(old)?.metadata()?.uid() =>
+        {
+            std::os::unix::fs::lchown(new, Some(found.uid()), Some(found.gid()))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Gives a file another name in its folder, atomically and durably.
 pub fn rename(from: &Path, to: &Path) -> Result<()> {
-    let renamed = fs::rename(from, to).and_then(|()| fs::File::open(folder_of(to)?)?.sync_all());
+    let renamed = keep_owner(from, to)
+        .and_then(|()| fs::rename(from, to))
+        .and_then(|()| fs::File::open(folder_of(to)?)?.sync_all());
     renamed.with_context(|| format!("cannot rename {} to {}", from.display(), to.display()))
 }
 
