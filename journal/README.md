@@ -315,6 +315,7 @@ still open.
 | [bug-resume-keeps-a-closed-key](bug-resume-keeps-a-closed-key.md) | A resumed upload never fetched the new key |
 | [bug-resumed-upload-calls-counted-lines-refused](bug-resumed-upload-calls-counted-lines-refused.md) | A resumed upload called counted lines refused |
 | [bug-root-takes-the-profile](bug-root-takes-the-profile.md) | A command that root ran took `admin.toml` from the node's user |
+| [bug-roster-read-as-pins](bug-roster-read-as-pins.md) | A directory with a roster and no pins did not survive its encoding |
 | [bug-rotating-again-does-nothing](bug-rotating-again-does-nothing.md) | Rotating again with no overlap did nothing, and said that it had |
 | [bug-rotation-cut-short-twice](bug-rotation-cut-short-twice.md) | A shared credential's rotation, cut short twice, left tasks behind |
 | [bug-rotation-locks-collectors-out](bug-rotation-locks-collectors-out.md) | `key rotate-collector --credential` locked collectors out |
