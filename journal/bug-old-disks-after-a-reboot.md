@@ -42,12 +42,20 @@ of a node's groups share. It comes after the entry is applied, and so holds up n
 | Writing it without a sync | It would not outlast a power cut. |
 | A shorter period | It only narrows the gap. |
 
-If `keys_dir` cannot be written, or it or the leader's own log hangs for 5 s, the leader answers without it. That takes a second fault to matter.
+**A slow `keys_dir` then slowed every upload,** since a leader at first waited up to 5 s for it, and does not step aside for that disk. A model asked about that in review. With syncs of 0.4 s
+the median upload took 3.3 s, and with syncs of 3 s a benchmark of 10 s had not ended after 90. So a leader now waits only while its log and its witness each sync within two ticks, and otherwise witnesses the
+entry after its answer. The medians were then 7 and 8 ms. Stepping aside would not help where all three nodes' keys are on slow storage. So the gap is open again while a disk is that slow or fails, for
+as long as the witness lags.
 
-**Cost.** One sync in `keys_dir` before each answer to a proposal. The answer also waits for the leader's own log, so two quick followers no longer
-hide a leader's slow disk. With debug builds on a busy 32-core machine and `splitsum bench --rate 3000`, the median upload took 10.9 to 13.5 ms in four runs, against 10.2 to 14.0 ms
-without it. A report's CPU was 390 to 396 µs in the last two, against 350 to 425 µs. The first two took a fifth more CPU than their controls, when each
-waiting proposal woke the witness's thread. The highest rate could not be told from the noise.
+**Cost.** One sync in `keys_dir` before each answer to a proposal, after that of the leader's own log. With syncs of 150 ms there, the median upload took 266 ms. The figures below are the ranges of three runs of
+`splitsum bench --task page-load --task errors --rate R --seconds 12` on a quiet 32-core AMD EPYC, before and after this fix and a few others.
+
+| Reports a second | p50, ms | p99, ms | CPU, µs a report |
+|---|---|---|---|
+| 3,000, before | 7.7 to 8.5 | 14 to 16 | |
+| 3,000, after | 8.2 to 8.7 | 17 to 18 | |
+| 60,000, before | 14.0 to 14.7 | 39 to 40 | 83 to 88 |
+| 60,000, after | 15.1 to 17.5 | 38 to 51 | 82 to 93 |
 
 **Tests.** `witness::` in `multiraft`'s `hosts`, where `nor_do_they_serve_if_the_witnesses_are_restored_with_them` is expected to fail. The cases
 `old-disks-after-reboot` and `hot-copies-after-a-crash` show the fix on real processes. Without it, the second gives 100 of 101 reports.

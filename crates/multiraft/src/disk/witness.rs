@@ -1,7 +1,7 @@
 //! The witness: a file outside the data directory which says how far each replica is known to have committed.
 //!
 //! A mark proves that a disk is an old copy only until the next reboot. The witness is synced, so it outlasts one. A leader
-//! writes it before it answers a proposal. Any replica does every few seconds, at a stop, before it is deleted, and before it applies
+//! writes it before it answers a proposal, unless a disk is slow. Any replica does every few seconds, at a stop, before it is deleted, and before it applies
 //! an entry that begins a term or is [irrevocable](crate::Machines::is_irrevocable). It only ever lags, so an old copy of it, or none,
 //! accuses no disk wrongly. For the same reason nothing stops if it cannot be written.
 //!
@@ -11,7 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, IoSlice};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,9 @@ struct State {
     changes: u64,
     /// How many of those changes the last write included.
     written: u64,
+    /// When the last write began, and how long the last that has ended took.
     last_write: Instant,
+    took: Duration,
     /// Whether the last write failed, so that a run of failures is logged once.
     is_failing: bool,
 }
@@ -93,7 +95,14 @@ impl Witness {
         let records = bytes.chunks_mut(SLOT_BYTES).filter_map(|slot| Record::read(cipher, slot));
         let last = records.max_by_key(|record| record.number);
         let record = last.map(|last| Record { number: last.number + 1, ..last }).unwrap_or_default();
-        let state = State { record, changes: 0, written: 0, last_write: Instant::now(), is_failing: false };
+        let state = State {
+            record,
+            changes: 0,
+            written: 0,
+            last_write: Instant::now(),
+            took: Duration::ZERO,
+            is_failing: false,
+        };
         Ok(Self {
             path,
             thread: Pool::new("disk-witness", 1, 0)?,
@@ -120,6 +129,12 @@ impl Witness {
         }
         replicas.push((group, id, committed));
         *changes += 1;
+    }
+
+    /// How long it takes to witness an entry just now, at the slower of its two steps: the log's sync, and this file's.
+    pub(crate) fn delay(disk: &Disk) -> Duration {
+        let own = disk.witness.state.lock().took.max(disk.witness.thread.longest_running());
+        own.max(disk.usual_sync()).max(disk.syncs.longest_running())
     }
 
     /// Syncs what has been noted. Callers that wait together share one write. It gives up after the disk's timeout.
@@ -149,7 +164,7 @@ impl Witness {
         };
         let result = record.write(disk);
         let mut state = state.lock();
-        state.written = changes;
+        (state.written, state.took) = (changes, state.last_write.elapsed());
         match &result {
             Ok(()) => state.record.number += 1,
             Err(_) => state.changes += 1,

@@ -135,6 +135,20 @@ fn a_torn_write_of_the_witness_leaves_the_one_before() {
     }
 }
 
+#[test]
+fn a_witness_that_hangs_holds_up_no_run_of_proposals() {
+    let rig = Rig::grown(3, slow());
+    let witness = &rig.configs[&1].witness_file;
+    // Opening a pipe that nobody reads never returns.
+    let pipe = rig.root.path().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
+    fs::rename(pipe, witness).unwrap();
+    // The first waits for five ticks, and no later one waits at all.
+    for timeout_ticks in [10, 4, 4, 4] {
+        rig.try_propose(1, "acknowledged", Vec::new(), timeout_ticks * slow().tick).unwrap();
+    }
+}
+
 /// These copies are of running nodes.
 #[test]
 fn nor_do_copies_that_lack_only_the_last_seconds_before_a_crash() {
