@@ -57,5 +57,5 @@ as long as the witness lags.
 | 60,000, before | 14.0 to 14.7 | 39 to 40 | 83 to 88 |
 | 60,000, after | 15.1 to 17.5 | 38 to 51 | 82 to 93 |
 
-**Tests.** `witness::` in `multiraft`'s `hosts`, where `nor_do_they_serve_if_the_witnesses_are_restored_with_them` is expected to fail. The cases
+**Tests.** `witness::` in `multiraft`'s `hosts`, where `nor_do_they_serve_if_the_witnesses_are_restored_with_them` and `nor_do_they_if_the_leaders_witness_failed_just_then` are expected to fail. The cases
 `old-disks-after-reboot` and `hot-copies-after-a-crash` show the fix on real processes. Without it, the second gives 100 of 101 reports.

@@ -161,3 +161,25 @@ fn nor_do_copies_that_lack_only_the_last_seconds_before_a_crash() {
     boot_from_backups(&mut rig);
     assert_halts(&rig);
 }
+
+/// A known issue: a leader goes on without a witness that fails or is slow.
+#[test]
+#[should_panic(expected = "the past is served")]
+fn nor_do_they_if_the_leaders_witness_failed_just_then() {
+    let mut rig = backed_up(3, slow());
+    rig.propose(1, "copied");
+    (1..=3).for_each(|node| rig.await_state(node, "old copied"));
+    (1..=3).for_each(|node| rig.back_up(node));
+    // Nothing can be written through a link into a folder that is not there.
+    let aside = |witness: &std::path::Path| witness.with_extension("aside");
+    for Config { witness_file, .. } in rig.configs.values() {
+        fs::hard_link(witness_file, aside(witness_file)).unwrap();
+        std::os::unix::fs::symlink("missing/witness", witness_file.with_extension("link")).unwrap();
+        fs::rename(witness_file.with_extension("link"), witness_file).unwrap();
+    }
+    rig.propose(1, "acknowledged");
+    (1..=3).for_each(|node| rig.kill(node));
+    rig.configs.values().for_each(|it| fs::rename(aside(&it.witness_file), &it.witness_file).unwrap());
+    boot_from_backups(&mut rig);
+    assert_halts(&rig);
+}
