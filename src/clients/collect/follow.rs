@@ -56,8 +56,16 @@ impl Follower<'_> {
         let mut may_grow = true;
         // The buckets before this one were found to give no result, and have been given time since.
         let mut doubted_until = Bucket(0);
+        // A batch beyond hidden buckets. It is kept while those are asked for once more, since it may be hidden too by then.
+        let mut ahead: Option<(Interval, Batch)> = None;
         loop {
             let query @ Interval { start, end } = job.query;
+            if let Some((found, batch)) = ahead.take_if(|(found, _)| found.start <= start)
+                && found.start == start
+            {
+                (job, may_grow) = (self.print(found, &batch)?, true);
+                continue;
+            }
             self.leader.withdraw_if_early(&mut job).await;
             self.position.save(&job)?;
             self.leader.wait_until_due(end).await;
@@ -89,7 +97,7 @@ impl Follower<'_> {
                     format!("{} has expired", self.leader.name(Interval::of(start))),
                     Interval { start: start.next(), end: end.max(start.next().next()) },
                 ),
-                Outcome::Hidden => match self.find_visible(query).await? {
+                Outcome::Hidden => match self.find_visible(query, &mut ahead).await? {
                     Some(found) => {
                         let name = self.leader.name(Interval { start, end: found.start });
                         gap(
@@ -194,7 +202,16 @@ impl Follower<'_> {
     ///
     /// Its answer shows that polls get through, so it is the Leader that hides the others. A Leader that has closed one of
     /// those for its request calls a narrower one an overlap, and then nothing is found.
-    async fn find_visible(&mut self, hidden: Interval) -> Result<Option<Interval>> {
+    ///
+    /// Such a Leader closes the batch that it is asked for. So a result that comes soon is left in `ahead`.
+    async fn find_visible(
+        &mut self,
+        hidden: Interval,
+        ahead: &mut Option<(Interval, Batch)>,
+    ) -> Result<Option<Interval>> {
+        if let Some((found, _)) = ahead {
+            return Ok(Some(*found));
+        }
         let Interval { mut start, mut end } = hidden;
         start = start.next();
         loop {
@@ -202,14 +219,30 @@ impl Follower<'_> {
             if !self.leader.is_due(end) {
                 return Ok(None);
             }
-            match self.leader.probe(Interval { start, end }).await? {
-                Some(Outcome::Hidden | Outcome::Expired) => start = start.next(),
-                Some(Outcome::Stuck(_)) => end = end.next(),
-                Some(Outcome::Overlaps) => return Ok(None),
-                Some(Outcome::Released(_) | Outcome::Lost(_)) | None => {
-                    return Ok(Some(Interval { start, end }));
+            let query = Interval { start, end };
+            let outcome = match self.leader.probe(query).await? {
+                Some(Outcome::Hidden | Outcome::Expired) => {
+                    start = start.next();
+                    continue;
                 }
+                Some(Outcome::Stuck(_)) => {
+                    end = end.next();
+                    continue;
+                }
+                Some(Outcome::Overlaps) => return Ok(None),
+                Some(outcome) => outcome,
+                None => {
+                    let result = self.leader.ask(CollectionJob::new(query), true, |_| Ok(()));
+                    let Ok(outcome) = tokio::time::timeout(REFUSAL_LASTS, result).await else {
+                        return Ok(Some(query));
+                    };
+                    outcome?
+                }
+            };
+            if let Outcome::Released(batch) = outcome {
+                *ahead = Some((query, batch));
             }
+            return Ok(Some(query));
         }
     }
 
