@@ -20,12 +20,15 @@ batches once each after it.
 pipe, and waits until the whole batch fits, so one call writes all of it. It leaves no more unread than a usual pipe holds, or else
 one batch.
 
-**What is left, and why.** A socket or a terminal cannot be given room, nor can a pipe beyond the system's limit, which by default
-holds any batch. There a batch that was cut off is printed again whole. The count would allow going on from the next row. But the
-reader may have dropped a batch that it had only in part, and the writer cannot know: that total would then lack rows for good.
+**A third fix.** This file also said that a socket cannot be given room. It can: the follower now enlarges its send buffer, and waits until it is writable, for a batch of up to 64 KB.
+
+**What is left, and why no fix is possible.** The kernel puts a longer batch into a socket in several steps, and a kill takes effect between them. A terminal takes a few kilobytes at a time, and a
+pipe no more than the system's limit, which by default holds any batch. So there a batch can be cut off, and the next follower must either print it whole or go on from the cut. One reader has kept the start, and
+another has dropped a batch that it had only in part. Both leave the same files behind, so either choice is wrong for one of them. The follower repeats, since a repeated row can be seen and dropped, and a missing one cannot.
 
 **Cost.** One more sync for each batch, one `unsafe` call, and the crate `memmap2`. A reader that dies with the follower loses what
 is in the pipe, which can now be one whole batch of over 64 KB.
 
 **Tests.** `a_follower_that_ends_just_after_a_batch_has_gone_into_a_pipe_goes_on_with_the_next` and
-`a_follower_that_is_killed_repeats_nothing_into_a_pipe`. `a_follower_that_is_killed_repeats_nothing_into_a_socket` is expected to fail.
+`a_follower_that_is_killed_repeats_nothing_into_a_pipe`, and `a_follower_that_is_killed_repeats_no_batch_of_50_kb_into_a_small_socket`.
+`a_follower_that_is_killed_repeats_nothing_into_a_socket` is expected to fail.

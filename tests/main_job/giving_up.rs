@@ -249,13 +249,23 @@ async fn a_follower_that_is_killed_repeats_nothing_into_a_pipe() {
     assert!(rows.eq(expected), "a row is missing, or is printed again");
 }
 
-/// A known issue: a socket cannot be given room for a batch. One that was cut off is printed whole, since nobody can tell
-/// whether its reader has kept the start.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_follower_that_is_killed_repeats_no_batch_of_50_kb_into_a_small_socket() {
+    kill_a_follower_of_a_socket("1000").await;
+}
+
+/// A known issue: no call puts a long batch into a socket in one step. One that was cut off is printed whole, since nobody can
+/// tell whether its reader has kept the start.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
 #[should_panic(expected = "the first row is printed again")]
 async fn a_follower_that_is_killed_repeats_nothing_into_a_socket() {
-    let clusters = Clusters::start(&serving(&TASK.replace("2000", "10000"))).await;
+    kill_a_follower_of_a_socket("10000").await;
+}
+
+async fn kill_a_follower_of_a_socket(rows: &str) {
+    let clusters = Clusters::start(&serving(&TASK.replace("2000", rows))).await;
     for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {
         succeeds(clusters.dir(), &format!("upload --dir . t {values} --at {}", at.0)).await;
     }
@@ -264,6 +274,7 @@ async fn a_follower_that_is_killed_repeats_nothing_into_a_socket() {
         let (mut reader, writer) = tokio::net::UnixStream::pair().unwrap();
         let writer = writer.into_std().unwrap();
         writer.set_nonblocking(false).unwrap();
+        rustix::net::sockopt::set_socket_send_buffer_size(&writer, 4096).unwrap();
         let mut follower = clusters.following().stdout(OwnedFd::from(writer)).spawn().unwrap();
         timeout(PATIENCE, reader.read_exact(&mut start)).await.unwrap().unwrap();
         follower.kill().await.unwrap();

@@ -4,7 +4,7 @@
 //! returns, and here that points into a file's shared pages. So the kernel makes the note, in the same call as the write.
 //!
 //! A write into a full pipe could still be cut off. So the pipe is first given room for the whole text, which then goes in
-//! with that one call, or not at all.
+//! with that one call, or not at all. So is a socket, for a text that the kernel moves in one step.
 
 use std::{
     fs::File,
@@ -18,6 +18,7 @@ use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{MemfdFlags, memfd_create, sendfile},
     io::{Errno, ioctl_fionread},
+    net::sockopt::{set_socket_send_buffer_size, socket_send_buffer_size},
     pipe::{PIPE_BUF, fcntl_getpipe_size, fcntl_setpipe_size},
 };
 
@@ -30,9 +31,22 @@ const SPARE_BYTES: usize = 4 * USUAL_PIPE_BYTES;
 /// How often a pipe that has no room is looked at again. The kernel tells only of room for one page.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
+/// If standard output is a socket, waits until it takes `len` bytes at once, or has lost its reader.
+///
+/// `sendfile` fills a socket through a usual pipe, and a kill takes effect between two loads. So no room helps a longer text.
+fn await_room_in_socket(len: usize) {
+    let out = stdout();
+    let Some(size) = socket_send_buffer_size(&out).ok().filter(|_| len <= USUAL_PIPE_BYTES) else { return };
+    // A socket is writable only while a third of its buffer is free. The kernel doubles the size that is set.
+    if size < 4 * len {
+        _ = set_socket_send_buffer_size(&out, 2 * len);
+    }
+    while poll(&mut [PollFd::new(&out, PollFlags::OUT)], None) == Err(Errno::INTR) {}
+}
+
 /// If standard output is a pipe, waits until it takes `len` bytes at once, or has lost its reader.
 fn await_room(len: usize) {
-    let Ok(size) = fcntl_getpipe_size(stdout()) else { return };
+    let Ok(size) = fcntl_getpipe_size(stdout()) else { return await_room_in_socket(len) };
     let grow = |wanted: usize| size >= wanted || fcntl_setpipe_size(stdout(), wanted).is_ok();
     if len <= PIPE_BUF {
         return;
