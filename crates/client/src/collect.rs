@@ -327,7 +327,8 @@ impl Collector {
             }
             (JobNaming::ByServer, None) => {
                 let jobs = self.jobs_path();
-                let response = self.create(Method::POST, &jobs, job).await?;
+                let target = if job.is_attended() { &format!("{jobs}?{}", attended::QUERY) } else { &jobs };
+                let response = self.create(Method::POST, target, job).await?;
                 if let Some(location) = response.headers().get(LOCATION) {
                     let path = resolve_location(&jobs, location);
                     job.path = Some(path.map_err(|_| Error::page("a collection job"))?);
@@ -499,10 +500,7 @@ impl Collector {
         path: &str,
         job: &mut CollectionJob,
     ) -> Result<Response<Bytes>, Error> {
-        let mut head = self.head(method).header(CONTENT_TYPE, Media::CollectionRequest.name(self.task.draft));
-        if job.is_attended() {
-            head = head.header(attended::HEADER, 1);
-        }
+        let head = self.head(method).header(CONTENT_TYPE, Media::CollectionRequest.name(self.task.draft));
         let body = dap::collect::encode_request(&self.task, job.query).into();
         let stood = job.may_stand();
         // This is set first, since the call may be dropped while the request is under way.

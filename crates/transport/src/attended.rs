@@ -8,8 +8,9 @@ use std::ops::RangeInclusive;
 
 use dap::{Interval, JobId};
 
-/// The header by which a collector asks for an attended job, if the draft has the Leader name it.
-pub const HEADER: &str = "splitsum-attended";
+/// The query by which a collector asks for an attended job, if the draft has the Leader name it. Proxies strip headers that
+/// they do not know, but pass this on.
+pub const QUERY: &str = "splitsum-attended=1";
 /// How the ID of an attended job starts. No [`crate::interval_name`] of this age does, and one random ID in 2^48.
 const MARK: [u8; 6] = *b"attend";
 /// The IDs of attended jobs.

@@ -176,7 +176,9 @@ impl DapEndpoint {
         // The rare actions are boxed, so that an upload's future stays small.
         match action {
             Action::Upload => self.upload(&leader().uploads, request).await,
-            Action::Collect(job) => Box::pin(self.create_collection_job(leader(), job, request)).await,
+            Action::Collect(job) => {
+                Box::pin(self.create_collection_job(leader(), job, route.is_attended, request)).await
+            }
             Action::Poll(job) => {
                 let state = Box::pin(leader().collection_jobs.poll(task, job)).await.map_err(refusal)?;
                 Ok(collection::answer(task, state))
@@ -227,11 +229,11 @@ impl DapEndpoint {
         &self,
         leader: &Leader,
         id: Option<JobId>,
+        is_attended: bool,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
         let task = request.task;
         let refusal = |error| Refusal::of(task.dap().draft, error);
-        let is_attended = request.headers.contains_key(transport::attended::HEADER);
         let (body, _memory) =
             self.read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized).await?;
         if let Some(id) = id {

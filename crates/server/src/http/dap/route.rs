@@ -5,6 +5,7 @@ use std::sync::Arc;
 use aggregator::{KnownTask, MetadataCache, vouching::INQUIRY_RESOURCE};
 use dap::{Draft, JobId, JobNaming, Problem, ProblemType, Role, TaskId, Uploads};
 use http::{Method, Uri};
+use transport::attended;
 
 use super::reply::Refusal;
 
@@ -14,6 +15,8 @@ pub(super) struct Route {
     /// Only `hpke_config` can be without one.
     pub(super) task: Option<TaskId>,
     pub(super) resource: Resource,
+    /// The query asks for an [attended] collection job.
+    pub(super) is_attended: bool,
 }
 
 /// A resource of DAP. One with an ID is a single job or share, and one without is their collection.
@@ -63,7 +66,7 @@ impl Route {
         })
     }
 
-    /// Finds the resource at `path`, from the root. Only `hpke_config` reads the `query`.
+    /// Finds the resource at `path`, from the root.
     fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
         let unknown =
             || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
@@ -71,6 +74,7 @@ impl Route {
         let path = path.strip_prefix('/').ok_or_else(unknown)?.trim_start_matches('/');
         let under = |draft: Draft| Some((draft, path.strip_prefix(draft.path())?.trim_start_matches('/')));
         let (draft, path) = Draft::ALL.into_iter().find_map(under).ok_or_else(unknown)?;
+        let is_attended = query.is_some_and(|query| query.split('&').any(|pair| pair == attended::QUERY));
         let invalid = |error: dap::InvalidId| {
             Problem::new(draft, ProblemType::InvalidMessage, format!("bad ID: {error}"))
         };
@@ -78,7 +82,7 @@ impl Route {
             let named =
                 query.and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("task_id=")));
             let task = named.map(str::parse).transpose().map_err(invalid)?;
-            return Ok(Self { draft, task, resource: Resource::HpkeConfig });
+            return Ok(Self { draft, task, resource: Resource::HpkeConfig, is_attended });
         }
         let (task, path) =
             path.strip_prefix("tasks/").and_then(|path| path.split_once('/')).ok_or_else(unknown)?;
@@ -93,7 +97,7 @@ impl Route {
             INQUIRY_RESOURCE if path == kind => Resource::Inquiries,
             _ => return Err(unknown()),
         };
-        Ok(Self { draft, task, resource })
+        Ok(Self { draft, task, resource, is_attended })
     }
 
     /// What `method` does to this resource, or why it is not allowed.
