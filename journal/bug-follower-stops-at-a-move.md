@@ -13,6 +13,8 @@ either operator's start, and for a short batch if all of it does. Followers alre
 refused batch. It waits for format 5, since before that a refused batch blocks its later buckets too.
 
 **Cost.** `collect` of such an interval gets `batchInvalid`, where it got the Helper's own refusal. The alarm `batch_refused` still gives that.
-A Helper of other software tells no start, so a follower still waits if that is the one that moved.
 
-**Test.** The case `follower-stops-at-a-move`.
+**What is left, and why no fix is possible.** A Helper of other software tells no start, so a follower still waits if that is the one that moved. Its `batchMismatch` is the same bytes as that of a Helper which has yet to finish a job, or of a
+faulty proxy, and those batches are released later. A follower that skipped on it would leave a gap for good.
+
+**Tests.** The case `follower-stops-at-a-move`. `edges::a_mismatch_at_a_foreign_helper_that_has_moved_is_final` is expected to fail.

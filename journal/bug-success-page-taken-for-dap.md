@@ -21,7 +21,8 @@ not from the keys. A constant receipt would pass from a cache. Fetching the keys
 would let a maintenance server's copy of the keys undo it. A promise in `Cache-Control` would pass more proxies, but other
 clients parse that.
 
-**What is left, and why.** With a Leader of other software or at format 4, the true reply and the proxy's are the same bytes.
+**What is left, and why.** With a Leader of other software or at format 4, the true reply and the proxy's are the same bytes, and DAP has no request
+that asks whether a report is stored. So no fix is possible there: a client that doubted the one would never have an upload accepted.
 A client also knows no better if a proxy strips `splitsum-receipts` from the keys, or for up to a day after the upgrade. Other
 clients, and `fleet`, do not look for a receipt. A relayed reply needs none, since the gateway encrypts it.
 

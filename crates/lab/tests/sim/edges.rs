@@ -130,6 +130,22 @@ fn a_batch_that_was_refused_and_then_released_unheard_outlives_its_first_bucket_
     });
 }
 
+/// A new Helper lacks the reports from before the move. Other software tells no start that would explain its refusal.
+#[test]
+#[should_panic(expected = "a follower waits at the bucket of the move")]
+fn a_mismatch_at_a_foreign_helper_that_has_moved_is_final() {
+    each_draft(async |sim, task| {
+        sim.make_helper_foreign().await;
+        let [wide, _] = two_buckets(sim, task, 9000).await;
+        let mismatch = Problem::new(task.dap.draft, ProblemType::BatchMismatch, "it has fewer");
+        sim.wire.script(move |_| Act::Refuse(mismatch.clone()));
+        let mut job = sim.collection(task, wide);
+        sleep(secs(600)).await;
+        sim.wait(&mut job).await.unwrap_err();
+        assert_eq!(job.stage, None, "a follower waits at the bucket of the move");
+    });
+}
+
 /// A proxy could have made the refusal up, and a follower that believed it would skip a sound batch.
 #[test]
 #[should_panic(expected = "a follower waits at a batch that is dead")]
