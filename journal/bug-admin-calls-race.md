@@ -19,12 +19,12 @@ tables.
 **Test.** `two_changes_of_a_link_through_two_nodes_both_hold` and
 `of_two_names_that_look_alike_and_come_at_once_one_is_refused`.
 
-**Still open.** `task withdraw` ends the task in every lane before it looks for waiting reports a last time. If the task's
-first upload arrives in between, the command is refused and the task stays ended. No report is lost, and the error says so.
-The case `refused-withdrawal-ends-the-task` shows it.
+**A withdrawal and an upload.** `task withdraw` ended the task in every lane before it looked for waiting reports a last time. If the task's first upload arrived in
+between, the command was refused and the task stayed ended. Now the lanes first hold the task's uploads back, which their nodes then offer again. The command looks, ends the task only if
+it is empty, and lifts the hold. A hold that nobody lifts lapses after 8 s, which is longer than a call may take.
 
-Without the end, that upload would be acknowledged and then dropped. An end that could be undone was designed and not
-built. The lanes keep it in a revision that only grows, so it needs a new layout for them. It would also still refuse
-uploads for good meanwhile, and stay in force whenever the node or the command stopped half way. A count of
-ends in the revision's top bits would need no new layout, but a recovered control that had forgotten one could then never again
-tell its lanes of a seal. That is worse than this fault.
+An end that could be undone was turned down: it would refuse uploads for good meanwhile, and stay whenever the node stopped half way. The last look stays as a safeguard, for format 4
+and for a hold that a step of the clocks cuts short.
+
+The cost is a new field in each lane, and two more writes to each for a withdrawal. Uploads that share an entry with one of that task's wait as well. The tests are the case
+`refused-withdrawal-ends-the-task` and `an_upload_waits_out_a_hold_and_one_that_nobody_ends_lapses`.

@@ -21,6 +21,8 @@ pub use aggregator::{LedgerRow, metrics::Waiting};
 
 /// The path below which the calls lie.
 pub const PREFIX: &str = "/v1/";
+/// The header that names a [try](state::control::Try), as `CALL-NUMBER`. It is optional.
+pub const TRY_HEADER: &str = "splitsum-try";
 
 /// The error with which a node answers every call until it has read its cluster's metadata.
 pub const OUT_OF_TOUCH: &str = "the node has not yet reached its cluster's control group";

@@ -15,10 +15,11 @@ use dap::Secret;
 use futures::future::select_ok;
 use http::{HeaderValue, Request, StatusCode, header};
 use serde::{Deserialize, Serialize};
+use state::control::Try;
 use transport::http::Http;
 
 use crate::{
-    api::{Call, Cluster, Describe, Failure, NO_CONTROL, PREFIX},
+    api::{Call, Cluster, Describe, Failure, NO_CONTROL, PREFIX, TRY_HEADER},
     files::{self, Access, LockedDir},
     url::base_url,
 };
@@ -115,7 +116,7 @@ impl Admin {
     }
 
     /// Tries each node in turn until one gives a final answer, which no [stale](Call::is_stale) one is. Every call can safely
-    /// be repeated.
+    /// be repeated, and a try that was given up changes nothing once a later one has been served.
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
         self.call_past(call, C::is_stale).await
     }
@@ -145,11 +146,12 @@ impl Admin {
     async fn call_past<C: Call>(&self, call: &C, is_stale: fn(&C::Reply) -> bool) -> Result<C::Reply> {
         let started = Instant::now();
         let mut later = None;
+        let mut this = Try { call: rand::random(), number: 0 };
         loop {
             let mut unreachable = Vec::new();
             let urls = &self.profile.urls;
             for (at, url) in urls.iter().enumerate().cycle().skip(self.first.load(Relaxed)).take(urls.len()) {
-                match self.attempt(url, call, ATTEMPT_TIMEOUT).await {
+                match self.attempt(url, call, Some(this), ATTEMPT_TIMEOUT).await {
                     Ok(reply) if is_stale(&reply) => later = Some(NO_CONTROL.into()),
                     Ok(reply) => {
                         self.first.store(at, Relaxed);
@@ -159,6 +161,7 @@ impl Admin {
                     Err(AttemptError::Later(cause)) => later = Some(cause),
                     Err(AttemptError::Unreachable(cause)) => unreachable.push(format!("{url}: {cause}")),
                 }
+                this.number += 1;
             }
             // A node that was only just started gets a moment, but a cluster that is down is reported quickly.
             let limit = if later.is_some() { self.patience } else { self.patience / 6 };
@@ -197,7 +200,7 @@ impl Admin {
 
     /// Asks one node, once, for something that it knows by itself.
     pub async fn call_node<C: Call>(&self, url: &str, call: &C) -> Result<C::Reply> {
-        self.attempt(url, call, NODE_TIMEOUT).await.map_err(|error| match error {
+        self.attempt(url, call, None, NODE_TIMEOUT).await.map_err(|error| match error {
             AttemptError::Refused(error) => error,
             AttemptError::Later(cause) | AttemptError::Unreachable(cause) => anyhow!(cause),
         })
@@ -207,9 +210,10 @@ impl Admin {
         &self,
         url: &str,
         call: &C,
+        this: Option<Try>,
         timeout: Duration,
     ) -> Result<C::Reply, AttemptError> {
-        let request = self.request(url, call).map_err(AttemptError::Refused)?;
+        let request = self.request(url, call, this).map_err(AttemptError::Refused)?;
         let response = self.http.send(request, timeout).await;
         let response = response.map_err(|error| AttemptError::Unreachable(error.to_string()))?;
         let status = response.status();
@@ -231,10 +235,14 @@ impl Admin {
         }
     }
 
-    fn request<C: Call>(&self, url: &str, call: &C) -> Result<Request<Bytes>> {
+    fn request<C: Call>(&self, url: &str, call: &C, this: Option<Try>) -> Result<Request<Bytes>> {
         let mut bearer = HeaderValue::from_bytes(&[b"Bearer ", self.profile.token.expose()].concat())?;
         bearer.set_sensitive(true);
-        Ok(Request::post(format!("{}{PREFIX}{}", url.trim_end_matches('/'), C::NAME))
+        let mut request = Request::post(format!("{}{PREFIX}{}", url.trim_end_matches('/'), C::NAME));
+        if let Some(Try { call, number }) = this {
+            request = request.header(TRY_HEADER, format!("{call}-{number}"));
+        }
+        Ok(request
             .header(header::AUTHORIZATION, bearer)
             .header(header::CONTENT_TYPE, "application/json")
             .body(serde_json::to_vec(call)?.into())?)

@@ -164,6 +164,12 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             list(operator).await
         }
         Command::Withdraw { named: Named { task }, drop_reports } => {
+            // The name passes to a new task, which a call that is held up on its way must not hit.
+            let tasks = admin.call(&api::Describe {}).await?.tasks;
+            let is_id = tasks.iter().any(|held| held.task.id.to_string() == task);
+            let named =
+                tasks.iter().find(|held| !is_id && admin::setup::task_name::is_same(&held.task.name, &task));
+            let task = named.map_or(task, |held| held.task.id.to_string());
             admin.call(&api::WithdrawTask { task, drop_reports }).await?;
             list(operator).await
         }

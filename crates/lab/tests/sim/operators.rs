@@ -1,8 +1,8 @@
 //! The commands that only an operator sends. The transcript of a format takes them from here.
 
 use dap::{Draft, JobId, Problem, ProblemType, Secret};
-use state::{GroupId, NodeId, Request, control::*};
-use tokio::time::sleep;
+use state::{GroupId, NodeId, Request, control::*, lane::HoldUploads};
+use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
 
@@ -39,6 +39,53 @@ fn the_alarm_of_a_task_that_has_never_reached_its_helper_names_the_way_out() {
             .await;
         sim.leader.order(&WithdrawTask { task: task.key, now: sim.leader.time() }).await.unwrap();
         until("the alarm ends", async || alarms().is_empty()).await;
+    });
+}
+
+#[test]
+fn a_try_of_an_admin_call_changes_nothing_once_a_later_one_has_been_heard_of() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = sim.task(0).key;
+        let pause = async |call, number, is_paused| {
+            let command = PauseTask { task, is_paused }.encode().into();
+            sim.leader.order(&UnlessRetried { made_by: Try { call, number }, command }).await.is_some()
+        };
+        for number in [2, 1] {
+            sim.leader.order(&NoteTry(Try { call: 7, number })).await;
+        }
+        assert!(pause(7, 2, false).await && pause(8, 0, true).await);
+        assert!(!pause(7, 0, false).await && !pause(7, 1, false).await);
+        assert!(sim.leader.metadata().tasks[&task].standing.is_paused);
+    });
+}
+
+#[test]
+fn an_upload_waits_out_a_hold_and_one_that_nobody_ends_lapses() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let (task, node) = (sim.task(0), sim.leader.any_node().unwrap());
+        let time = sim.past(&task).0;
+        sim.store(&task, time, 1).await;
+        let hold = async |since| {
+            for lane in sim.leader.metadata().placement.lanes() {
+                node.propose(lane, &HoldUploads { task: task.key, since }).await.unwrap();
+            }
+        };
+        let upload = async || {
+            assert_eq!(sim.upload(NodeId(1), &sim.reports(&task, time, 1)).await, [Upload::Stored]);
+            Instant::now()
+        };
+        hold(Some(sim.leader.time())).await;
+        let release = async {
+            sleep(secs(3)).await;
+            let began = Instant::now();
+            hold(None).await;
+            began
+        };
+        let (stored_at, released_at) = tokio::join!(upload(), release);
+        assert!(stored_at > released_at);
+        hold(Some(sim.leader.time())).await;
+        sleep(secs(10)).await;
+        upload().await;
     });
 }
 

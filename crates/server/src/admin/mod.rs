@@ -24,7 +24,10 @@ use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use state::{
     Capability, Command, Format, GroupId,
-    control::{AsAdmin, Bearer, ClusterMetadata, Declined, IfUnchanged, ReadMetadata, TokenHash},
+    control::{
+        AsAdmin, Bearer, ClusterMetadata, Declined, IfUnchanged, NoteTry, ReadMetadata, TokenHash, Try,
+        UnlessRetried,
+    },
 };
 use tokio::time::{Instant, timeout};
 
@@ -65,6 +68,8 @@ struct Session<'a> {
     is_fresh: bool,
     /// The hash of the caller's bearer token.
     token: TokenHash,
+    /// Which try of its call this is, if the caller says and control can tell them apart.
+    this_try: Option<Try>,
 }
 
 /// A failed call: its HTTP status, and the reason for the operator.
@@ -149,7 +154,7 @@ impl AdminEndpoint {
         let token = token_hash(bearer);
         let name =
             head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
-        let session = Session::open(self, token).await?;
+        let session = Session::open(self, token, try_of(&head.headers)).await?;
         if name == api::Join::NAME {
             session.check_invitation().await?;
             return answer(body, |call| session.join(call)).await;
@@ -181,18 +186,22 @@ impl AdminEndpoint {
 }
 
 impl<'a> Session<'a> {
-    async fn open(endpoint: &'a AdminEndpoint, token: TokenHash) -> Outcome<Self> {
+    async fn open(endpoint: &'a AdminEndpoint, token: TokenHash, this_try: Option<Try>) -> Outcome<Self> {
         let node = &endpoint.node;
         let fresh = timeout(REFRESH_TIMEOUT, node.refresh()).await.ok().and_then(Result::ok);
         let cache = fresh.clone().or_else(|| node.cache());
         let cache = cache.ok_or_else(|| ApiError::unavailable(endpoint.why_out_of_touch()))?;
-        Ok(Self { endpoint, node, cache, is_fresh: fresh.is_some(), token })
+        let this_try = this_try.filter(|_| node.can(Capability::Tries));
+        Ok(Self { endpoint, node, cache, is_fresh: fresh.is_some(), token, this_try })
     }
 
     /// Routes the calls that change the cluster.
     async fn change(&self, name: &str, body: RequestBody) -> Outcome<Bytes> {
         self.require_fresh()?;
         tracing::info!(call = name, "admin call");
+        if let Some(this) = self.this_try.filter(|this| this.number > 0) {
+            self.propose_as_admin(&NoteTry(this)).await?;
+        }
         match name {
             api::Invite::NAME => answer(body, |call| self.invite(call)).await,
             api::ImportTask::NAME => answer(body, |call| self.import_task(call)).await,
@@ -220,8 +229,17 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Proposes a command to control, which applies it only if the session's token is still in force.
+    /// Proposes a command to control, which applies it only if the session's token is still in force, and its caller has not
+    /// tried again.
     async fn propose_as_admin<C: Command>(&self, command: &C) -> Outcome<C::Reply> {
+        let Some(made_by) = self.this_try else { return self.propose_under_token(command).await };
+        let order = UnlessRetried { made_by, command: self.node.encode(command)?.into() };
+        let is_retried = || ApiError(StatusCode::CONFLICT, "this call has been tried again since".into());
+        C::decode_reply(&self.propose_under_token(&order).await?.ok_or_else(is_retried)?)
+            .map_err(ApiError::unavailable)
+    }
+
+    async fn propose_under_token<C: Command>(&self, command: &C) -> Outcome<C::Reply> {
         let order = AsAdmin { token: self.token, command: self.node.encode(command)?.into() };
         let reply = self.node.propose(GroupId::CONTROL, &order).await?;
         C::decode_reply(&reply.ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))?)
@@ -267,6 +285,12 @@ impl<'a> Session<'a> {
     fn now(&self) -> Outcome<dap::Time> {
         self.node.now().ok_or_else(|| ApiError::unavailable("the node does not know the cluster's time yet"))
     }
+}
+
+/// The try that a request names.
+fn try_of(headers: &http::HeaderMap) -> Option<Try> {
+    let (call, number) = headers.get(api::TRY_HEADER)?.to_str().ok()?.split_once('-')?;
+    Some(Try { call: call.parse().ok()?, number: number.parse().ok()? })
 }
 
 /// Reads a call from `body`, runs its handler, and encodes the reply.

@@ -6,10 +6,12 @@ use admin::{
 };
 use anyhow::{Context, Result};
 use dap::{Role, Task, Time};
+use futures::future::join_all;
 use http::StatusCode;
 use state::{
     Capability, TaskKey,
     control::{self, ClusterMetadata, HelperLink, Phase, Start, StartTask, TaskRecord, TaskSettings},
+    lane::HoldUploads,
 };
 
 use super::{
@@ -124,15 +126,12 @@ impl Session<'_> {
         let (task, _) = self.task(&call.task)?;
         self.check_withdrawal(task, call.drop_reports).await?;
         if !call.drop_reports {
-            // Uploads are taken until the end has spread, and none of those may be lost unasked.
-            let end = control::EndTask { task, at: self.now()? };
-            if self.node.can(Capability::FirmEnds) {
-                self.propose_as_admin(&control::EndTaskNow(end)).await??;
-                self.node.close_lanes(task).await?;
-            } else {
-                self.propose_as_admin(&end).await??;
-                tokio::time::sleep(END_SPREADS_IN).await;
+            let ended = self.end_if_empty(task).await;
+            if self.node.can(Capability::UploadHolds) {
+                _ = tokio::time::timeout(LANES_PATIENCE, self.hold_uploads(task, None)).await;
             }
+            ended?;
+            // Uploads may have been taken until the end had spread, and none of those may be lost unasked.
             self.check_withdrawal(task, false).await.map_err(|ApiError(status, cause)| {
                 ApiError(status, format!("the task has been ended, but is not withdrawn: {cause}"))
             })?;
@@ -140,6 +139,27 @@ impl Session<'_> {
         self.propose_as_admin(&control::WithdrawTask { task, now: self.now()? }).await??;
         self.tell_lanes(task).await;
         Ok(())
+    }
+
+    /// Ends a task that has no report. The lanes hold its uploads back meanwhile, so that none comes between the look and the end.
+    async fn end_if_empty(&self, task: TaskKey) -> Outcome<()> {
+        let at = self.now()?;
+        let end = control::EndTask { task, at };
+        if !self.node.can(Capability::UploadHolds) {
+            self.propose_as_admin(&end).await??;
+            tokio::time::sleep(END_SPREADS_IN).await;
+            return Ok(());
+        }
+        self.hold_uploads(task, Some(at)).await?;
+        self.check_withdrawal(task, false).await?;
+        self.propose_as_admin(&control::EndTaskNow(end)).await??;
+        Ok(self.node.close_lanes(task).await?)
+    }
+
+    async fn hold_uploads(&self, task: TaskKey, since: Option<Time>) -> Outcome<()> {
+        let hold = HoldUploads { task, since };
+        let holds = self.cache.metadata.placement.lanes().map(|lane| self.node.propose(lane, &hold));
+        Ok(join_all(Vec::from_iter(holds)).await.into_iter().collect::<Result<(), _>>()?)
     }
 
     async fn check_withdrawal(&self, task: TaskKey, drop_reports: bool) -> Outcome<()> {

@@ -19,6 +19,7 @@ mod standing;
 mod start;
 mod tasks;
 mod tokens;
+mod tries;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -59,6 +60,7 @@ pub use self::{
         TaskSettings,
     },
     tokens::{AsAdmin, Bearer, RotateToken, RotateTokenUnlessOvertaken},
+    tries::{NoteTry, Try, UnlessRetried},
 };
 use crate::{
     Format, Machine, NodeId, Request, Step, TaskKey,
@@ -190,6 +192,8 @@ pub(crate) struct Founded {
     pub invitations: BTreeMap<TokenHash, Time>,
     /// The [version](ClusterMetadata::version) that each bearer's last rotation made, from format 5 on.
     pub rotated_at: BTreeMap<Bearer, u64>,
+    /// The latest try of each admin call that has had several, the newest first, from format 5 on.
+    pub retried: Vec<Try>,
     /// The nodes that hold the pending key.
     pub key_holders: BTreeSet<NodeId>,
     pub holds: requests::Holds,
@@ -222,6 +226,13 @@ impl Machine for Control {
                     (version == current).then(|| self.apply(index, &command).map(Into::into)).transpose()
                 })
             }
+            UnlessRetried::TAG => {
+                let is_current = !state.is_retried(message.decode::<UnlessRetried>()?.made_by);
+                message.try_answer(|UnlessRetried { command, .. }| {
+                    is_current.then(|| self.apply(index, &command).map(Into::into)).transpose()
+                })
+            }
+            NoteTry::TAG => message.answer(|command| state.note_try(command)),
             Invite::TAG => message.answer(|command| state.invite(command)),
             Join::TAG => message.answer(|command| state.join(command)),
             JoinWithKey::TAG => message.answer(|command| state.join_with_key(command)),
@@ -342,6 +353,7 @@ impl Control {
             batches: Default::default(),
             invitations: BTreeMap::new(),
             rotated_at: BTreeMap::new(),
+            retried: Vec::new(),
             key_holders: BTreeSet::new(),
             holds: BTreeMap::new(),
             index,

@@ -9,7 +9,7 @@ use super::{
     v1::{aggregates::AggregatesV1, control::ControlV1, lane::LaneV1},
     v2::{aggregates::AggregatesV2, lane::LaneV2},
     v3::control::ControlV3,
-    v4::{control::ControlV4, shard::AccountsV4},
+    v4::{control::ControlV4, lane::LaneV4, shard::AccountsV4},
 };
 use crate::{control::Control, lane::Lane, shard::Accounts};
 
@@ -114,7 +114,7 @@ impl Checkpoint for Lane {
     type V1 = LaneV1;
     type V2 = LaneV2;
     type V3 = Self::V4;
-    type V4 = Self;
+    type V4 = LaneV4;
 
     fn format(&self) -> Format {
         self.aggregates.format
@@ -133,11 +133,11 @@ impl Checkpoint for Lane {
     }
 
     fn from_v4(stored: Self::V4) -> Self {
-        stored
+        stored.into()
     }
 
     fn to_v4(&self) -> Self::V4 {
-        self.clone()
+        self.clone().into()
     }
 }
 

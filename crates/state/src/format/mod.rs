@@ -48,6 +48,10 @@ pub enum Capability {
     TaskStanding,
     /// Control can apply a command on the condition that its metadata has not changed.
     Conditions,
+    /// Control refuses an admin call's try once there has been a later one.
+    Tries,
+    /// A lane can hold a task's uploads back for a moment.
+    UploadHolds,
     /// Every node of a Helper records each job's gate, and a Leader's control knows whether its Helper does.
     Vouching,
     /// A Leader's control knows which keys its Helper has advertised, and which of them it has lost.
@@ -98,7 +102,7 @@ impl Format {
             Capability::LooseEdges => Self::V5,
             Capability::KeyTimes => Self::V5,
             Capability::CheapWatching => Self::V5,
-            Capability::Conditions => Self::V5,
+            Capability::Conditions | Capability::Tries | Capability::UploadHolds => Self::V5,
             Capability::Mending => Self::V5,
             Capability::ImportGuards => Self::V4,
             Capability::HelperEnds => Self::V4,

@@ -28,7 +28,7 @@ pub use self::{
     job::Job,
     queue::{BLOCK_BYTES, Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
-    store::{NotStarted, Store},
+    store::{HoldUploads, NotStarted, Store},
     work::{
         Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWaiting, ReadWork, Ready, TaskWork, Urgency,
         Waiting, join_touching,
@@ -74,6 +74,7 @@ requests! {
     217: Query ReadWaiting => Vec<Waiting>;
     237: Command SplitJobUnlessRevised => Option<bool>;
     218: Command GateJob => bool;
+    219: Command HoldUploads => ();
 }
 
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the
@@ -231,6 +232,8 @@ pub struct Lane {
     pub(crate) newest: BTreeMap<TaskKey, Bucket>,
     /// Each task's sealed buckets that had pending reports at its last [`Close`], in order.
     pub(crate) sealed: BTreeMap<TaskKey, Vec<Bucket>>,
+    /// Since when each task's uploads have been [held back](HoldUploads), from format 5 on.
+    pub(crate) held: BTreeMap<TaskKey, Time>,
 }
 
 impl Machine for Lane {
@@ -240,6 +243,7 @@ impl Machine for Lane {
         match message.tag {
             Switch::TAG => message.answer_step(|Switch, _| ()),
             Store::TAG => message.answer(|command| self.store(index, command)),
+            HoldUploads::TAG => message.answer(|command| self.hold_uploads(command)),
             CreateJob::TAG => message.try_answer(|command| self.create_job(command)),
             FinishJob::TAG => message.try_answer(|command| self.finish_job(command)),
             SplitJob::TAG => message.answer(|command| self.split_job(command)),

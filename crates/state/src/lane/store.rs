@@ -22,9 +22,23 @@ pub struct Store {
     pub sections: Vec<Section>,
 }
 
-/// The lane has not yet heard which buckets were sealed before it existed, and stored nothing.
+/// The lane has not yet heard which buckets were sealed before it existed, or [holds back](HoldUploads) one of the entry's
+/// tasks. It stored nothing.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NotStarted;
+
+/// Has the lane store no upload of a task for a moment, while `task withdraw` looks whether it has any. Unlike an end, this
+/// refuses nothing: the uploads' nodes offer them again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HoldUploads {
+    /// The task.
+    pub task: TaskKey,
+    /// Cluster time when the request was made. `None` ends the hold.
+    pub since: Option<Time>,
+}
+
+/// A hold that nobody ends covers the entries that are made within this time of it. It outlasts an admin call.
+const HOLD_SECS: u64 = 8;
 
 /// One entry's sections for one task's late queue.
 #[derive(Default)]
@@ -50,6 +64,11 @@ impl LateSections {
 impl Lane {
     pub(super) fn store(&mut self, index: u64, command: Store) -> Result<Vec<BucketState>, NotStarted> {
         self.aggregates.watermark().ok_or(NotStarted)?;
+        let is_held =
+            |task| self.held.get(task).is_some_and(|since| since.0.abs_diff(command.now.0) < HOLD_SECS);
+        if command.sections.iter().any(|section| is_held(&section.queue.task)) {
+            return Err(NotStarted);
+        }
         // Format 1 has no late queue. While no bucket is the newest, none is late.
         if self.aggregates.format >= Format::V2 {
             command.sections.iter().for_each(|section| self.note_newest(section.queue));
@@ -86,6 +105,13 @@ impl Lane {
             }
         }
         Ok(states)
+    }
+
+    pub(super) fn hold_uploads(&mut self, HoldUploads { task, since }: HoldUploads) {
+        match since {
+            Some(since) => self.held.insert(task, since),
+            None => self.held.remove(&task),
+        };
     }
 
     fn note_newest(&mut self, key: QueueKey) {

@@ -6,10 +6,7 @@ use dap::Bucket;
 use serde::Deserialize;
 
 use super::aggregates::AggregatesV2;
-use crate::{
-    TaskKey,
-    lane::{Lane, PendingReports},
-};
+use crate::{TaskKey, format::v4::lane::LaneV4, lane::PendingReports};
 
 #[derive(Deserialize)]
 pub struct LaneV2 {
@@ -21,7 +18,7 @@ pub struct LaneV2 {
     pub(crate) sealed: BTreeMap<TaskKey, Vec<Bucket>>,
 }
 
-impl From<LaneV2> for Lane {
+impl From<LaneV2> for LaneV4 {
     fn from(LaneV2 { aggregates, pending, accepted, written, newest, sealed }: LaneV2) -> Self {
         Self { aggregates: aggregates.into(), pending, accepted, written, newest, sealed }
     }

@@ -45,6 +45,7 @@ impl From<ControlV4> for Founded {
             batches,
             invitations,
             rotated_at: BTreeMap::new(),
+            retried: Vec::new(),
             key_holders,
             holds,
             index,

@@ -3,5 +3,6 @@
 //! A type that has not changed since is used as it is. Before changing one, copy it into this folder.
 
 pub(super) mod control;
+pub(super) mod lane;
 pub(super) mod metadata;
 pub(super) mod shard;

@@ -1,0 +1,55 @@
+//! Keeps an admin call from taking effect after its command has given up on it, and tried again.
+//!
+//! A node that was paused goes on with a call whose caller has long had its answer from another. That would undo whatever the
+//! operator has done since. So a command numbers its tries, and control refuses one once it has heard of a later.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Founded;
+use crate::message::requests;
+
+/// How many calls that needed a second try are remembered.
+const MAX_RETRIED_CALLS: usize = 1024;
+
+requests! {
+    since V5;
+    238: Command NoteTry => ();
+    239: Command UnlessRetried => Option<Bytes>;
+}
+
+/// One try of an admin call.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Try {
+    /// A random number that all of the call's tries share.
+    pub call: u64,
+    /// How many came before this one.
+    pub number: u32,
+}
+
+/// Ends the earlier tries of a call. It comes before anything else that this one does.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteTry(pub Try);
+
+/// Applies an encoded command, unless its call has been tried again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UnlessRetried {
+    /// The try that has made the command.
+    pub made_by: Try,
+    /// The encoded command. The reply is its reply, or `None` if there has been a later try.
+    pub command: Bytes,
+}
+
+impl Founded {
+    pub(super) fn is_retried(&self, this: Try) -> bool {
+        self.retried.iter().any(|later| later.call == this.call && later.number > this.number)
+    }
+
+    pub(super) fn note_try(&mut self, NoteTry(this): NoteTry) {
+        if !self.is_retried(this) {
+            self.retried.retain(|earlier| earlier.call != this.call);
+            self.retried.truncate(MAX_RETRIED_CALLS - 1);
+            self.retried.insert(0, this);
+        }
+    }
+}
