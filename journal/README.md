@@ -202,6 +202,7 @@ still open.
 | [bug-follower-hangs-without-delete](bug-follower-hangs-without-delete.md) | A follower hung if DELETE was forbidden |
 | [bug-follower-inside-a-long-batch](bug-follower-inside-a-long-batch.md) | A follower that started inside a long batch searched for hours |
 | [bug-follower-judges-expiry-by-age](bug-follower-judges-expiry-by-age.md) | A follower judged an expiry by the bucket's age |
+| [bug-follower-loses-its-probe](bug-follower-loses-its-probe.md) | A follower lost a batch that its own search had closed at a Janus Leader |
 | [bug-follower-repeats-in-unreadable-file](bug-follower-repeats-in-unreadable-file.md) | A killed follower repeated a batch in a file that it could not read |
 | [bug-follower-stops-at-a-move](bug-follower-stops-at-a-move.md) | A follower stopped at every move of a live task |
 | [bug-follower-trusts-an-unfinished-batch](bug-follower-trusts-an-unfinished-batch.md) | A follower skipped or merged hours beside a batch that never got a result |
@@ -237,6 +238,7 @@ still open.
 | [bug-lapsed-token-gets-503](bug-lapsed-token-gets-503.md) | After an outage, a follower kept showing a lapsed token for ten minutes |
 | [bug-largest-loads-fall-short](bug-largest-loads-fall-short.md) | A thousand nodes with one connection each took less than in 0.3.0 |
 | [bug-lasting-clock-step-seals-early](bug-lasting-clock-step-seals-early.md) | A step of the Leader's clocks that lasted ten minutes released a running bucket |
+| [bug-late-admin-call](bug-late-admin-call.md) | A paused node carried out an admin call long after its command had finished |
 | [bug-late-rotation-after-recover](bug-late-rotation-after-recover.md) | After `recover control`, a late token rotation locked its user out |
 | [bug-late-rotation-locks-out](bug-late-rotation-locks-out.md) | A rotation that arrived late replaced the token of a later one |
 | [bug-leftover-file-revives-a-token](bug-leftover-file-revives-a-token.md) | A leftover `.new` file brought back a revoked token |
