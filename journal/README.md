@@ -345,6 +345,7 @@ still open.
 | [bug-stored-address-outlives-its-name](bug-stored-address-outlives-its-name.md) | Nodes at new addresses exited, and a name on loopback formed no cluster |
 | [bug-strangers-fill-the-log](bug-strangers-fill-the-log.md) | Any client could fill the log |
 | [bug-stripped-header-rejects-held-reports](bug-stripped-header-rejects-held-reports.md) | A stripped header turned held reports into rejected ones |
+| [bug-slow-keys-disk-slows-the-cluster](bug-slow-keys-disk-slows-the-cluster.md) | One node's slow `keys_dir` slowed the whole cluster |
 | [bug-stuck-follower-holds-a-proposal](bug-stuck-follower-holds-a-proposal.md) | A follower whose disk hung held a proposal until its deadline |
 | [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's success was taken for the Leader's |
 | [bug-tests-that-failed-on-a-busy-machine](bug-tests-that-failed-on-a-busy-machine.md) | Some tests failed now and then |

@@ -42,10 +42,8 @@ of a node's groups share. It comes after the entry is applied, and so holds up n
 | Writing it without a sync | It would not outlast a power cut. |
 | A shorter period | It only narrows the gap. |
 
-**A slow `keys_dir` then slowed every upload,** since a leader at first waited up to 5 s for it, and does not step aside for that disk. A model asked about that in review. With syncs of 0.4 s
-the median upload took 3.3 s, and with syncs of 3 s a benchmark of 10 s had not ended after 90. So a leader now waits only while its log and its witness each sync within two ticks, and otherwise witnesses the
-entry after its answer. The medians were then 7 and 8 ms. Stepping aside would not help where all three nodes' keys are on slow storage. So the gap is open again while a disk is that slow or fails, for
-as long as the witness lags.
+At first [a slow `keys_dir` slowed every upload](bug-slow-keys-disk-slows-the-cluster.md). A leader now waits only while its log and its witness each sync within two ticks. So the gap is open
+again while a disk is that slow or fails, for as long as the witness lags.
 
 **Cost.** One sync in `keys_dir` before each answer to a proposal, after that of the leader's own log. With syncs of 150 ms there, the median upload took 266 ms. The figures below are the ranges of three runs of
 `splitsum bench --task page-load --task errors --rate R --seconds 12` on a quiet 32-core AMD EPYC, before and after this fix and a few others.
