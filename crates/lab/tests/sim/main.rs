@@ -8,6 +8,7 @@ mod edges;
 mod ending;
 mod foreign_helper;
 mod format;
+mod founding;
 mod harness;
 mod helper;
 mod ids;

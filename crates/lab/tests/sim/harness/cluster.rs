@@ -55,6 +55,7 @@ pub struct Host {
     pub paused_until: Option<Instant>,
     pub clock_error_secs: i64,
     pub disk_is_full: bool,
+    pub cannot_found: bool,
     /// The version at which it keeps the cluster, if any.
     pub holds_format: Option<Format>,
     /// The version that its data directory is marked with.
