@@ -11,7 +11,7 @@ before its cluster was raised to format 5.
 
 **Fix.** A Helper gives receipts only from format 5 on, and gives one for a test job too. So the first test shows that it
 vouches, and a reply with a wrong receipt is never believed. Refused jobs would then have waited for an operator behind such
-a proxy, so an inquiry that fails is sent again to `aggregation_jobs`, where the Helper knows it by its last bytes.
+a proxy, so an inquiry that fails is sent again to `aggregation_jobs`, where the Helper knows it by a MAC at its end.
 
 **Two more holes of the kind,** both first shown in the simulator. A job that was made while the Helper could not be
 tested stayed a job for other software: a refusal took its send out of doubt, and it could be split while that send was
@@ -31,6 +31,10 @@ test job. The greeting is taken as proof and not as a hint, or one lost inquiry 
 **A proxy that checks DAP's framing** passed the greeting but no inquiry in either form, and so stopped the task. An inquiry is now a well-formed job, and its
 answer a well-formed reply, so it passes wherever a job of one report does. `a_proxy_that_passes_only_well_formed_dap_stops_no_task` pins it. A proxy that picks
 inquiries out all the same still stops the task, with an alarm. Going on without them would let it change a job.
+
+The first version knew an inquiry by its last bytes alone, on the wrong guess that no client can choose those of a verifier share. A model tester made the proof's
+polynomials constant, and one such report stopped its job for good. An inquiry now carries a MAC, and anything else is a job.
+`a_job_that_ends_as_an_inquiry_does_is_answered_as_a_job` pins it.
 
 **A Helper that was upgraded after its Leader** was never tested again behind such a proxy, as a model tester found, and so never known to vouch. A Helper
 that does not vouch is now tested once a minute, which other software counts as a rejected report.

@@ -30,6 +30,10 @@ a certificate from another authority, or the URL that clients use gives keys tha
 as in doubt, and their uploads get 503 until a review over the link has settled them. Asking for the lost keys at the clients' URL was
 turned down: it sends the token where the operator has not linked, and the old Helper may still be there.
 
+A model tester found two faults in that. A new Helper that gave its keys but answered nothing for the task, as with another token, was no outage, so nothing
+looked. Now three seconds without a review start the look too. And one stale address with a stranger's certificate turned every outage into 503s. A certificate
+now counts only at an address that has answered before, or if every address has one. A known key at the clients' URL does not outweigh it, since a cache may give that.
+
 **Fix, for other software under DAP-09.** A model tester moved a task from a real Janus, which gives each task its own key and answers a poll
 that names no task with 400. The Leader had never learned that key, and 180 of 180 reports were rejected. It now fetches the task's own keys once a
 minute. It also tests each ID that such a Helper has stopped advertising, and refuses one that gets `hpke_unknown_config_id`.
@@ -53,5 +57,6 @@ A Helper that changes its authority without notice, or rotates its key while onl
 **Tests.** The case `moved-task-loses-cached-keys`, also with `--helper` and `--cached`, `--unlinked` or `--untrusted`. It is expected to fail only with
 `--helper --unseen`. In the simulator, `a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters`,
 `a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_them`,
-`uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_only_then` and
+`uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_only_then`,
+`so_do_they_while_a_helper_with_only_new_keys_answers_nothing_for_the_task`, `an_address_that_has_long_been_a_strangers_stops_no_upload_in_an_outage` and
 `an_earlier_helpers_key_is_refused_if_other_software_with_keys_for_each_task_lacks_its_id`.

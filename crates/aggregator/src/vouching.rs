@@ -14,11 +14,14 @@
 //! A Helper that gives receipts and answers inquiries *vouches*. It does both or neither, so either shows it.
 //! Both operators must encode all of this alike, whichever release each runs.
 
-use aws_lc_rs::digest::{SHA256, digest};
+use aws_lc_rs::{
+    constant_time::verify_slices_are_equal,
+    digest::{SHA256, digest},
+};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
 use dap::{
-    JobId, ReportId, Task, Time,
+    JobId, ReportId, Time,
     job::{Answer, Init, decode_response, encode_response},
 };
 use http::{HeaderMap, HeaderValue, Response, header::CONTENT_TYPE};
@@ -37,10 +40,10 @@ pub const DIGEST_HEADER: &str = "content-digest";
 pub const RECEIPT_HEADER: &str = "splitsum-receipt";
 /// The resource below a task to which an [`Inquiry`] is posted.
 pub const INQUIRY_RESOURCE: &str = "splitsum_inquiries";
-/// How each inquiry ends, and no job does. So one can be sent as a job, past a proxy that knows only DAP's resources.
+/// How each inquiry ends. One can be sent as a job, past a proxy that knows only DAP's resources.
 const INQUIRY_MARK: &[u8] = b"splitsum inquiry";
-/// How much of its own digest an inquiry carries, so that the Helper acts on no damaged one.
-const CHECK_BYTES: usize = 16;
+/// The length of an inquiry's MAC.
+const INQUIRY_MAC_BYTES: usize = 16;
 /// The type of the ping-pong message that a Helper sends.
 const FINISH: u8 = 2;
 /// The parameter of a request's media type that repeats its digest, in hexadecimal.
@@ -118,27 +121,39 @@ pub enum Inquiry {
 
 impl Inquiry {
     /// The body of the request. It is a well-formed job, so that it can pass wherever jobs do. The verifier share of its one
-    /// report holds the inquiry, its length, the start of its digest and the [mark](Self::is).
+    /// report holds the inquiry, its length, its MAC and a mark.
     ///
     /// The `nonce` is random, so that no earlier answer fits. Sent as a job, it then also repeats no job with another answer.
-    pub fn encode(&self, task: &Task, nonce: [u8; 16]) -> Vec<u8> {
+    pub fn encode(&self, settings: &TaskSettings, nonce: [u8; 16]) -> Vec<u8> {
         let inquiry = format::append(self, Vec::new());
-        let (length, digest) = ((inquiry.len() as u32).to_be_bytes(), Digest::of(&inquiry));
-        let share = [&inquiry[..], &length, &digest.0[..CHECK_BYTES], INQUIRY_MARK].concat();
-        test_job::of_junk(task, ReportId(nonce), Time(0), &share)
+        let length = (inquiry.len() as u32).to_be_bytes();
+        let share = [&inquiry[..], &length, &Self::mac(settings, &inquiry), INQUIRY_MARK].concat();
+        test_job::of_junk(&settings.task, ReportId(nonce), Time(0), &share)
     }
 
-    /// Whether `body` is meant as one. A real job ends with a verifier share, whose bytes no client can choose.
-    pub fn is(body: &[u8]) -> bool {
-        body.ends_with(INQUIRY_MARK)
+    /// Whether `body` is one that the Leader has made, and is undamaged. A client can choose how a real job ends, so the
+    /// mark alone proves nothing.
+    pub fn is_genuine(settings: &TaskSettings, body: &[u8]) -> bool {
+        Self::parts(body).is_some_and(|(inquiry, given)| {
+            verify_slices_are_equal(&Self::mac(settings, inquiry), given).is_ok()
+        })
     }
 
-    /// Reads what [`Self::encode`] made, unless the inquiry in it is damaged.
+    /// Reads what [`Self::encode`] made, without checking that it is [genuine](Self::is_genuine).
     pub fn decode(body: &[u8]) -> Option<Self> {
-        let (rest, check) = body.strip_suffix(INQUIRY_MARK)?.split_last_chunk::<CHECK_BYTES>()?;
+        format::decode(Self::parts(body)?.0).ok()
+    }
+
+    /// The encoded inquiry at the end of `body`, and its MAC.
+    fn parts(body: &[u8]) -> Option<(&[u8], &[u8; INQUIRY_MAC_BYTES])> {
+        let (rest, given) = body.strip_suffix(INQUIRY_MARK)?.split_last_chunk()?;
         let (rest, length) = rest.split_last_chunk()?;
-        let inquiry = &rest[rest.len().checked_sub(u32::from_be_bytes(*length) as usize)?..];
-        Digest::of(inquiry).0.starts_with(check).then(|| format::decode(inquiry).ok())?
+        Some((&rest[rest.len().checked_sub(u32::from_be_bytes(*length) as usize)?..], given))
+    }
+
+    /// No request has the digest zero, so this is never a reply's MAC.
+    fn mac(settings: &TaskSettings, inquiry: &[u8]) -> [u8; INQUIRY_MAC_BYTES] {
+        *mac(settings, Digest::default(), &[inquiry]).as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 }
 

@@ -80,7 +80,8 @@ impl Helper {
         }
         let settings = &task.settings;
         let name = (digest, dap::job::decode_request(task.dap(), body)?[0].share.metadata.id);
-        Ok(match Inquiry::decode(body).ok_or_else(|| Problem::plain(400, "this is no sound inquiry"))? {
+        let inquiry = Inquiry::decode(body).filter(|_| Inquiry::is_genuine(settings, body));
+        Ok(match inquiry.ok_or_else(|| Problem::plain(400, "this is no sound inquiry"))? {
             Inquiry::Job(job, ask) => {
                 seal(settings, name, &self.aggregation_jobs.answer_inquiry(&cache, task, job, ask).await?)
             }

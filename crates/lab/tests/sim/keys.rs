@@ -258,6 +258,37 @@ fn uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_on
 }
 
 #[test]
+fn so_do_they_while_a_helper_with_only_new_keys_answers_nothing_for_the_task() {
+    each_draft(async |sim, task| {
+        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        until("the Leader has seen the Helper's key", async || known().len() == 1).await;
+        sim.wire.proxy(|_| Act::Refuse(dap::Problem::plain(403, "another token")));
+        sleep(secs(70)).await;
+        assert!(takes_an_upload(sim, task).await);
+        sim.helper.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
+        sleep(secs(20)).await;
+        assert!(!takes_an_upload(sim, task).await, "an upload is taken that may never count");
+        sim.heal();
+        sleep(secs(5)).await;
+        assert!(takes_an_upload(sim, task).await);
+    });
+}
+
+#[test]
+fn an_address_that_has_long_been_a_strangers_stops_no_upload_in_an_outage() {
+    each_draft(async |sim, task| {
+        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        until("the Leader has seen the Helper's key", async || known().len() == 1).await;
+        *sim.wire.stranger.lock() = Some("helper-3");
+        sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+        sleep(secs(20)).await;
+        *sim.wire.link_fails.lock() = Some("refused");
+        sleep(secs(20)).await;
+        assert!(takes_an_upload(sim, task).await);
+    });
+}
+
+#[test]
 fn an_earlier_helpers_key_is_refused_if_other_software_with_keys_for_each_task_lacks_its_id() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
         let task = sim.task(0);

@@ -1,8 +1,8 @@
-//! Looks for signs that a Helper which is out of reach has moved to a new cluster, and so has [lost](crate::lost_keys) its keys.
+//! Looks for signs that a Helper which is out of reach, or does not answer for a task, has moved to a new cluster, and so has [lost](crate::lost_keys) its keys.
 //!
-//! Uploads go on during an outage, but after a move they would be acknowledged and never count. Two things happen in a move
-//! and not in an outage: the Helper's address shows a certificate from another authority, or the URL that clients use
-//! gives keys that are all new. After either, the known keys are [in doubt](HelperKey::is_in_doubt) until the Helper has
+//! Uploads go on during an outage, but after a move they would be acknowledged and never count. Two things are usual in a move
+//! and rare in an outage: the Helper's address shows a certificate from another authority, or the Helper gives keys that
+//! are all new. After either, the known keys are [in doubt](HelperKey::is_in_doubt) until the Helper has
 //! been reached and a [review](super::keys) has settled them. Neither is proof, so those uploads get 503.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use http::{Request, Response, header::CACHE_CONTROL};
 use state::{
     GroupId,
-    control::{HelperKey, NoteHelperKeys},
+    control::{HelperKey, KeyName, NoteHelperKeys},
 };
 
 use super::{
@@ -22,21 +22,39 @@ use super::{
 };
 use crate::core::{Core, metadata::KnownTask};
 
-/// Looks once at each of the `tasks`, whose link has just failed. It `was_untrusted` if a certificate was the cause.
-pub(super) async fn look(client: Arc<HelperClient>, tasks: Vec<Arc<KnownTask>>, was_untrusted: bool) {
+/// What the last poll over the link has met.
+#[derive(PartialEq)]
+pub(super) enum Link {
+    Down,
+    /// A certificate from another authority.
+    Untrusted,
+    /// A reply with these keys, if any.
+    Gives(Vec<KeyName>),
+}
+
+/// Looks once at each of the `tasks`, whose keys cannot be reviewed.
+pub(super) async fn look(client: Arc<HelperClient>, tasks: Vec<Arc<KnownTask>>, link: Link) {
+    let link = &link;
     let core = &client.core;
     let mut by_url = BTreeMap::<_, Vec<_>>::new();
     for task in tasks.into_iter().filter(|task| task.helper_keys.iter().any(|key| !key.is_in_doubt)) {
         by_url.entry(task.dap().helper_url.clone()).or_default().push(task);
     }
     for (url, tasks) in by_url {
-        let shared = match was_untrusted || addresses_of(&tasks[0]).contains(&url) {
-            true => None,
-            false => get_as_client(core, &tasks[0], "hpke_config").await,
+        let shared = match link {
+            Link::Untrusted => None,
+            Link::Down if addresses_of(&tasks[0]).contains(&url) => None,
+            _ => get_as_client(core, &tasks[0], "hpke_config").await,
         };
         let shared = shared.as_ref();
         let judge = |task: Arc<KnownTask>| async move {
-            if was_untrusted || has_only_new_keys(core, &task, shared).await {
+            let shows_a_move = match link {
+                Link::Down => false,
+                Link::Untrusted => true,
+                // Other software may have further keys for each task.
+                Link::Gives(keys) => task.helper_vouches && are_all_new(&task, keys),
+            };
+            if shows_a_move || has_only_new_keys(core, &task, shared).await {
                 doubt(core, &task).await;
             }
         };
@@ -47,13 +65,17 @@ pub(super) async fn look(client: Arc<HelperClient>, tasks: Vec<Arc<KnownTask>>, 
 /// Whether clients get keys for the task, and the Leader knows none of them. `shared` is the reply that names no task.
 async fn has_only_new_keys(core: &Core, task: &KnownTask, shared: Option<&Response<Bytes>>) -> bool {
     let Some(shared) = shared else { return false };
-    let is_known = |name: &_| task.helper_keys.iter().any(|key| key.name == *name);
     let mut keys = names_in(shared.body());
-    if task.dap().draft.rules().key_request_names_task && !keys.iter().any(is_known) {
+    if task.dap().draft.rules().key_request_names_task && (keys.is_empty() || are_all_new(task, &keys)) {
         let own = get_as_client(core, task, &task.dap().hpke_config_resource()).await;
         keys = own.map_or(Vec::new(), |reply| names_in(reply.body()));
     }
-    !keys.is_empty() && !keys.iter().any(is_known)
+    are_all_new(task, &keys)
+}
+
+/// Whether there are `keys`, and the Leader knows none of them.
+fn are_all_new(task: &KnownTask, keys: &[KeyName]) -> bool {
+    !keys.is_empty() && task.helper_keys.iter().all(|key| !keys.contains(&key.name))
 }
 
 /// The reply from a public resource at the task's `helper_url`, if the Helper is up there. That URL may have a public

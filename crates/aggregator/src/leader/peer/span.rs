@@ -8,10 +8,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -24,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     client::{CallResult, HelperClient, PeerError, addresses_of, is_untrusted, link_of},
     keys::{Polled, Review},
-    move_watch,
+    move_watch::{self, Link},
     prober::Prober,
 };
 use crate::{
@@ -50,6 +47,8 @@ const TEST_OTHERS_EVERY: Duration = Duration::from_secs(60);
 pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long each may take while uploads wait for a [doubt](move_watch) to be settled. No Helper that gets jobs done is slower.
 const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(80);
+/// A Helper that answers polls may have moved if its keys cannot be reviewed for this long.
+const UNREVIEWED_FOR: Duration = Duration::from_secs(3);
 /// A Helper whose polls have failed for this long raises an alarm.
 const DOWN_AFTER: Duration = Duration::from_secs(10);
 /// How many of one Helper's tasks are tested at once.
@@ -129,6 +128,7 @@ pub(crate) async fn watch_helpers(client: Arc<HelperClient>) {
                     outage: None,
                     polled: Polled::default(),
                     is_untrusted: false,
+                    trusted: BTreeSet::new(),
                     look_for_move: None,
                 };
                 AbortOnDropHandle::new(tokio::spawn(watcher.run()))
@@ -145,8 +145,10 @@ struct Watcher {
     /// Since when every poll has failed, and how many have.
     outage: Option<(Instant, u32)>,
     polled: Polled,
-    /// The last poll has met a certificate from another authority.
+    /// The last poll has failed, and has met another authority at every address that it tried, or at a `trusted` one.
     is_untrusted: bool,
+    /// The addresses that have answered a poll. Any other may have long been a stranger's.
+    trusted: BTreeSet<String>,
     /// The last [look](move_watch::look), which runs apart so that it delays no poll.
     look_for_move: Option<AbortOnDropHandle<()>>,
 }
@@ -169,6 +171,8 @@ struct Tested {
     is_splitsum: bool,
     /// The last review of its keys that has ended.
     reviewed: Option<Review>,
+    /// Since when there has been none.
+    unreviewed_since: Option<Instant>,
 }
 
 impl Tested {
@@ -181,6 +185,7 @@ impl Tested {
             is_settled: false,
             is_splitsum: false,
             reviewed: None,
+            unreviewed_since: None,
         }
     }
 
@@ -240,7 +245,6 @@ impl Watcher {
                     }
                     digest = answer;
                 }
-                self.watch_for_move(&tasks);
             }
             let (under, now) = ((digest.clone(), cache.metadata.format), Instant::now());
             let timeout = self.patience.timeout(now, TIMEOUT, 0);
@@ -265,17 +269,32 @@ impl Watcher {
                 tested.entry(task).and_modify(|tested| tested.note(is_described));
             }
             self.review_keys(&tasks, &mut tested, timeout).await;
+            self.watch_for_move(&tasks, &mut tested);
             self.client.core.rest(POLL_EVERY).await;
         }
     }
 
-    /// Has a move looked for, for as long as polls fail.
-    fn watch_for_move(&mut self, tasks: &[&Arc<KnownTask>]) {
-        if self.outage.is_none() {
+    /// Has a move looked for, for as long as polls fail, or a task's keys cannot be reviewed.
+    fn watch_for_move(&mut self, tasks: &[&Arc<KnownTask>], tested: &mut BTreeMap<TaskKey, Tested>) {
+        let mut unsure = Vec::new();
+        for &task in tasks {
+            let Some(Tested { reviewed, unreviewed_since: since, .. }) = tested.get_mut(&task.key) else {
+                continue;
+            };
+            *since = reviewed.is_none().then(|| since.unwrap_or_else(Instant::now));
+            if self.outage.is_some() || since.is_some_and(|since| since.elapsed() >= UNREVIEWED_FOR) {
+                unsure.push(task.clone());
+            }
+        }
+        if unsure.is_empty() {
             self.look_for_move = None;
         } else if self.look_for_move.as_ref().is_none_or(|look| look.is_finished()) {
-            let tasks = tasks.iter().copied().cloned().collect();
-            let look = move_watch::look(self.client.clone(), tasks, self.is_untrusted);
+            let link = match self.outage {
+                None => Link::Gives(self.polled.keys.clone()),
+                Some(_) if self.is_untrusted => Link::Untrusted,
+                Some(_) => Link::Down,
+            };
+            let look = move_watch::look(self.client.clone(), unsure, link);
             self.look_for_move = Some(AbortOnDropHandle::new(tokio::spawn(look)));
         }
     }
@@ -317,22 +336,28 @@ impl Watcher {
         let (since, failures) = self.outage.unwrap_or((Instant::now(), 0));
         // Timeouts grow only so far that the end of an outage is soon seen.
         let timeout = self.patience.timeout(Instant::now(), TIMEOUT, failures % 4);
-        let (client, was_untrusted) = (&self.client, AtomicBool::new(false));
+        // Each address that is tried, and whether its certificate is untrusted.
+        let (client, tried) = (&self.client, parking_lot::Mutex::new(Vec::new()));
         let ask = async |base| {
             let began = Instant::now();
-            let outcome = match client.get(task, base, "hpke_config", timeout).await {
+            let reply = client.get(task, base, "hpke_config", timeout).await;
+            tried
+                .lock()
+                .push((base, reply.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(is_untrusted))));
+            let outcome = match reply {
                 Ok(reply) if reply.status().is_server_error() => Err(PeerError::unavailable(reply.status())),
                 Ok(reply) => Ok((reply, began.elapsed())),
-                Err(error) => {
-                    was_untrusted.fetch_or(error.downcast_ref().is_some_and(is_untrusted), Relaxed);
-                    Err(PeerError::unavailable(error))
-                }
+                Err(error) => Err(PeerError::unavailable(error)),
             };
             CallResult { outcome, may_have_acted: false, connection_failed: false }
         };
-        let outcome = client.at_any_address(task, ask).await.0.outcome;
+        let (CallResult { outcome, .. }, address) = client.at_any_address(task, ask).await;
         self.outage = outcome.is_err().then_some((since, failures + 1));
-        self.is_untrusted = was_untrusted.into_inner();
+        self.trusted.extend(outcome.is_ok().then(|| address.into()));
+        let tried = tried.into_inner();
+        self.is_untrusted = outcome.is_err()
+            && (tried.iter().all(|&(_, is_untrusted)| is_untrusted)
+                || tried.iter().any(|&(base, is_untrusted)| is_untrusted && self.trusted.contains(base)));
         match &outcome {
             Err(error) if is_needed && since.elapsed() >= DOWN_AFTER => {
                 let (name, address) = (&task.dap().name, &self.route.0[0]);

@@ -344,6 +344,24 @@ fn a_proxy_that_passes_only_well_formed_dap_stops_no_task() {
     });
 }
 
+/// A client can choose the last bytes of the Leader's verifier share, and so of a job.
+#[test]
+fn a_job_that_ends_as_an_inquiry_does_is_answered_as_a_job() {
+    each_draft(async |sim, task| {
+        let (leader, time) = (ForeignLeader::new(sim, task), sim.past(task).0);
+        let job = leader.job(&sim.reports(task, time, 2)).request;
+        let mut other = task.settings.clone();
+        other.verify_key = dap::Secret::new(vec![7; other.verify_key.expose().len()]);
+        let (inquiry, mut body) = (Inquiry::Task.encode(&other, [0; 16]), job.body().to_vec());
+        let end = &inquiry[inquiry.len() - 37..];
+        body.splice(body.len() - end.len().., end.iter().copied());
+        assert!(Inquiry::decode(&body).is_some());
+        let reply = leader.send(&job.map(|_| body.into())).await;
+        let answers = decode_response(task.dap.draft, reply.body());
+        assert!(matches!(answers.as_deref(), Ok([(_, Answer::Continue(_)), (_, Answer::Reject(_))])));
+    });
+}
+
 #[test]
 fn a_helper_that_begins_to_vouch_behind_a_proxy_that_hides_it_is_found_out() {
     each_draft(async |sim, task| {

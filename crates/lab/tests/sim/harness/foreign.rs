@@ -77,7 +77,7 @@ impl ForeignLeader {
 
     /// Asks about a job, as a splitsum Leader would.
     pub async fn inquire(&self, inquiry: &Inquiry) -> Outcome {
-        let content = (Media::JobRequest, inquiry.encode(&self.task.dap, self.sim.env.bytes()));
+        let content = (Media::JobRequest, inquiry.encode(&self.task.settings, self.sim.env.bytes()));
         let request = self.task.request(Method::POST, INQUIRY_RESOURCE, Some(LEADER_TOKEN), Some(content));
         let reply = self.send(&request).await;
         vouching::open(&self.task.settings, Digest::of(request.body()), reply.body()).unwrap()

@@ -45,7 +45,7 @@ pub(super) fn is_fence(request: &Request<Bytes>) -> bool {
 
 /// Whether the Leader sends this to ask about a job.
 pub fn is_inquiry(request: &Request<Bytes>) -> bool {
-    Inquiry::is(request.body())
+    Inquiry::decode(request.body()).is_some()
 }
 
 fn refusal(problem: &Problem) -> Response<Bytes> {
@@ -105,6 +105,8 @@ pub struct Wire {
     pub status_of_keys: Mutex<Option<StatusCode>>,
     /// No connection can be made to the link's addresses, for this reason.
     pub link_fails: Mutex<Option<&'static str>>,
+    /// A stranger has this one of the link's addresses.
+    pub stranger: Mutex<Option<&'static str>>,
     /// The keys that the task's `helper_url` gives. Otherwise the Leader cannot reach it.
     pub keys_for_clients: Mutex<Option<Bytes>>,
     /// The Helper gives its keys only to a request that names a task.
@@ -146,6 +148,7 @@ impl Wire {
             strips,
             cut_off,
             barred,
+            stranger: Default::default(),
             link_fails: Default::default(),
             keys_for_clients: Default::default(),
             has_keys_by_task: Default::default(),
@@ -197,6 +200,9 @@ impl Wire {
         if request.uri().host() == Some("helper") {
             let keys = self.keys_for_clients.lock().clone();
             return keys.map(Response::new).ok_or(Error::Connect("refused".into()));
+        }
+        if request.uri().host() == *self.stranger.lock() {
+            return Err(Error::Connect(transport::http::UNTRUSTED.into()));
         }
         if let Some(cause) = *self.link_fails.lock() {
             return Err(Error::Connect(cause.into()));

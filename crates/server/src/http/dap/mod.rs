@@ -270,7 +270,7 @@ impl DapEndpoint {
         };
         let (body, _memory) = self.read_job(request, is_test).await?;
         let digest = body.digest;
-        if Inquiry::is(&body.bytes) {
+        if Inquiry::is_genuine(&task.settings, &body.bytes) {
             return inquiry_reply(helper, task, &body.bytes, digest).await;
         }
         if is_test {
