@@ -296,6 +296,7 @@ still open.
 | [bug-recover-asks-too-few-nodes](bug-recover-asks-too-few-nodes.md) | `recover` asked too few nodes |
 | [bug-recover-forces-a-damaged-replica](bug-recover-forces-a-damaged-replica.md) | `recover` on a damaged survivor deleted the sound one |
 | [bug-recover-forgets-joins](bug-recover-forgets-joins.md) | `recover` on control shut out the nodes that had joined since |
+| [bug-recover-ignores-a-newcomer](bug-recover-ignores-a-newcomer.md) | `recover` overruled a running node that had joined while this one was down |
 | [bug-recover-overrules-a-stranded-survivor](bug-recover-overrules-a-stranded-survivor.md) | `recover` overruled a survivor that had gone on alone and rebooted |
 | [bug-recovered-control-reuses-numbers](bug-recovered-control-reuses-numbers.md) | A recovered control used its numbers again |
 | [bug-recovery-waits-for-a-removed-learner](bug-recovery-waits-for-a-removed-learner.md) | A recovery waited for a learner that would never answer |
