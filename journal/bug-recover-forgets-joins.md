@@ -18,10 +18,17 @@ It takes a new key for a known member only if that member answered `recover`, si
 | Reading the node's live directory when the era begins | Control's first change may already have replaced it. |
 | Refusing to take control back | The operator could then never keep the returned node's tasks and results. |
 
-**What it does not do.** Control still forgets whatever else it had decided, as `recover` warns: removals, drains, and the lanes of a triple that was made since.
+**Two gaps,** found by a model tester of that fix:
+
+- The nodes were kept, but not the lanes of a triple that they had made. The cluster looked whole, and an hour was released without those lanes' reports, or was withheld. The directory
+  now also lists the lanes that serve, and control takes in any that it does not know to serve. They stay on their nodes if those can be a triple, and otherwise move to control's.
+- A node that had been removed came back beside a new one of its name, and `member remove` took both. Control now removes a member that the directory shows to be removed. If groups are still placed
+  on it, it stays, and on a clash is renamed, as in `l3-was-3`.
+
+**What it does not do.** Control still forgets whatever else it had decided, as `recover` warns, such as drains and some removals.
 If both histories gave one ID to different nodes, the one that control knows keeps it.
 
-**Cost.** About 130 bytes for each member in the directory, which any holder of a node's certificate can read.
+**Cost.** About 140 bytes for each member in the directory, which any holder of a node's certificate can read.
 
-**Tests.** The case `remedy-after-a-join`, which failed before, and `a_control_that_was_recovered_keeps_the_members_that_it_had_forgotten_and_no_others`. By script, the
+**Tests.** The case `remedy-after-a-join`, which failed before, and the tests in `placement::tests` that begin `a_control_that_was_recovered_keeps` and `a_control_that_was_recovered_gives`. By script, the
 case also passed with a second triple, and with a power cut before the second `recover`.

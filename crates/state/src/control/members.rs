@@ -107,11 +107,17 @@ pub struct RemoveReleased {
     pub by: BTreeSet<GroupId>,
 }
 
-/// Each member with its key. Every node stores this outside control's log too.
-pub type Roster = BTreeMap<NodeId, (Member, KeyPin)>;
+/// What every node stores of the metadata outside control's log too.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Roster {
+    /// Each member with its key.
+    pub members: BTreeMap<NodeId, (Member, KeyPin)>,
+    /// The [nodes](super::Placement::nodes) of each lane that serves.
+    pub lanes: BTreeMap<GroupId, Vec<NodeId>>,
+}
 
-/// Tells a control that has been recovered of the joins that it has forgotten. Groups may have moved onto those nodes, and
-/// would lose their majority if the nodes were shut out.
+/// Tells a control that has been recovered of the members and lanes that it has forgotten. Groups may have moved onto those
+/// nodes, and would lose their majority if the nodes were shut out. The lanes hold acknowledged reports.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct KeepMembers {
     /// The newest that `recover` found. It may be older than control's own.
@@ -130,10 +136,13 @@ pub struct Drain {
 }
 
 impl ClusterMetadata {
-    /// The members that have a key, as all do from format 2 on.
+    /// It has the members that have a key, as all do from format 2 on.
     pub fn roster(&self) -> Roster {
         let entry = |(&id, member): (&NodeId, &Member)| Some((id, (member.clone(), *self.pins.get(&id)?)));
-        self.members.iter().filter_map(entry).collect()
+        Roster {
+            members: self.members.iter().filter_map(entry).collect(),
+            lanes: self.placement.lanes().map(|lane| (lane, self.placement.nodes(lane))).collect(),
+        }
     }
 
     /// The nodes that were members once, and whose certificates are therefore refused.
@@ -186,7 +195,24 @@ impl Founded {
 
     /// A node that control knows to have been removed stays so, and one whose ID it gave to another stays out.
     pub(super) fn keep_members(&mut self, KeepMembers { roster, running }: KeepMembers) {
-        for (id, (member, key)) in roster {
+        // IDs count up, so a node was removed if the roster has a later one and not it.
+        let last = roster.members.keys().last().copied();
+        let is_removed =
+            |id: &NodeId| Some(*id) < last && !roster.members.contains_key(id) && !running.contains(id);
+        for id in Vec::from_iter(self.metadata.members.keys().copied().filter(is_removed)) {
+            let ClusterMetadata { members, pins, placement, .. } = self.change_metadata();
+            if !placement.is_placed(id) {
+                members.remove(&id);
+                pins.remove(&id);
+                placement.draining.remove(&id);
+            } else if let Some(old) = members.get_mut(&id)
+                && roster.members.values().any(|(new, _)| new.name == old.name)
+            {
+                // It must be drained again first, and commands go by name.
+                old.name = format!("{}-was-{}", old.name, id.0);
+            }
+        }
+        for (id, (member, key)) in roster.members {
             let known = &self.metadata;
             let has_joined_again = running.contains(&id)
                 && known.members.get(&id) == Some(&member)
@@ -197,6 +223,9 @@ impl Founded {
                 metadata.members.insert(id, member);
                 metadata.pins.insert(id, key);
             }
+        }
+        for (lane, nodes) in roster.lanes {
+            self.keep_lane(lane, nodes);
         }
     }
 

@@ -3,7 +3,7 @@ use dap::Secret;
 use super::{plan::MAX_MOVING, *};
 use crate::control::{
     Authority, BeginEra, Control, Drain, Found, Identity, KeepMembers, KeyPin, Member, Remove,
-    RemoveReleased, TokenHash,
+    RemoveReleased, Roster, TokenHash,
 };
 
 /// A Leader's control group, with node `n` in zone `n % 3`.
@@ -278,12 +278,57 @@ fn a_control_that_was_recovered_keeps_the_members_that_it_had_forgotten_and_no_o
     cluster.state.remove(Remove(NodeId(4))).unwrap();
     // Nodes 1 and 2 joined again, 5 is another node than control knows, 6 has come and gone, and 7 is new.
     let entry = |(id, number)| (NodeId(id), (member(number), new));
-    let roster = [(1, 1), (2, 2), (4, 4), (5, 50), (7, 7)].map(entry).into();
+    let members = [(1, 1), (2, 2), (4, 4), (5, 50), (7, 7)].map(entry).into();
+    let roster = Roster { members, ..Roster::default() };
     cluster.state.keep_members(KeepMembers { roster, running: ids([1, 4, 5]) });
     let expected = [(1, new), (2, old), (3, old), (5, old), (7, new)];
     let expected = expected.map(|(id, key)| (NodeId(id), (member(id), key)));
-    assert_eq!(cluster.state.metadata.roster(), expected.into());
+    assert_eq!(cluster.state.metadata.roster().members, expected.into());
     assert_eq!(BTreeSet::from_iter(cluster.state.metadata.removed()), ids([4, 6]));
+}
+
+/// What `recover` finds if every member of `cluster` runs.
+fn found_running(cluster: &mut Cluster) -> KeepMembers {
+    let metadata = &mut cluster.state.metadata;
+    metadata.pins = metadata.members.keys().map(|&id| (id, KeyPin([1; 32]))).collect();
+    KeepMembers { roster: metadata.roster(), running: metadata.members.keys().copied().collect() }
+}
+
+#[test]
+fn a_control_that_was_recovered_keeps_the_lanes_that_it_had_forgotten() {
+    // It knew nothing of the second triple, had only ordered its lanes, or cannot make that triple.
+    for (has_ordered, drained) in [(false, None), (true, None), (false, Some(4))] {
+        let mut later = Cluster::of(3);
+        later.join(4..=6);
+        if let Some(node) = drained {
+            later.down = ids([node]);
+            later.settle();
+        }
+        let mut recovered = Cluster::of(3);
+        if has_ordered {
+            recovered.state.metadata.members.extend((4..=6).map(|number| (NodeId(number), member(number))));
+            recovered.arrange();
+        }
+        recovered.state.metadata.last_node = NodeId(3);
+        recovered.state.keep_members(found_running(&mut later));
+        let lanes = |cluster: &Cluster| Vec::from_iter(cluster.placement().lanes());
+        assert_eq!(lanes(&recovered), lanes(&later), "lanes are forgotten");
+        recovered.state.begin_era(BeginEra(1));
+        recovered.settle();
+        recovered.assert_even_over(1..=6);
+        assert_eq!(lanes(&recovered), lanes(&later));
+    }
+}
+
+#[test]
+fn a_control_that_was_recovered_gives_no_two_members_one_name() {
+    // Nodes 3 and 4 were removed, and 5 and 6 took their names.
+    let (mut recovered, mut later) = (Cluster::of(4), Cluster::of(2));
+    recovered.state.metadata.last_node = NodeId(4);
+    later.state.metadata.members.extend([(NodeId(5), member(3)), (NodeId(6), member(4))]);
+    recovered.state.keep_members(found_running(&mut later));
+    let names = Vec::from_iter(recovered.state.metadata.members.values().map(|it| &*it.name));
+    assert_eq!(names, ["node-1", "node-2", "node-3-was-3", "node-3", "node-4"]);
 }
 
 #[test]
