@@ -22,6 +22,8 @@ It takes a new key for a known member only if that member answered `recover`, si
 
 - The nodes were kept, but not the lanes of a triple that they had made. The cluster looked whole, and an hour was released without those lanes' reports, or was withheld. The directory
   now also lists the lanes that serve, and control takes in any that it does not know to serve. They stay on their nodes if those can be a triple, and otherwise move to control's.
+  The tester's script still failed then, since light traffic goes to one lane that changes each 10 s, and its reports had gone to the lost disks. With the upload timed
+  for a new lane, it failed 2 runs of 2 without this and passed 4 of 4 with it.
 - A node that had been removed came back beside a new one of its name, and `member remove` took both. Control now removes a member that the directory shows to be removed. If groups are still placed
   on it, it stays, and on a clash is renamed, as in `l3-was-3`.
 
