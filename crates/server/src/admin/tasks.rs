@@ -223,7 +223,7 @@ impl Session<'_> {
     }
 
     /// Fails if the start `at`, which by default is the next bucket's edge, is further ahead than that edge would be without
-    /// a step of the clocks that is still in doubt. Should the step be wrong, the buckets until then would be lost.
+    /// a step of the clocks that is still in doubt. Should the step be wrong, the buckets until then would expire for good.
     fn check_no_step_forward(&self, task: &Task, at: Option<Time>) -> Outcome<()> {
         let bounds = self.node.time_bounds()?;
         let [steady, stepped] =
@@ -302,8 +302,7 @@ impl Session<'_> {
                 self.require(Capability::ImportGuards)?;
             }
             let now = self.undisputed_time().await?;
-            // Control gives a new task no start before the next edge, whatever its file says.
-            if start.may_expire || self.cache.task(&id).is_none() && start.at <= Some(now) {
+            if start.may_expire {
                 self.check_no_step_forward(&settings.task, None)?;
             }
             let import = || control::ImportTask { settings: settings.clone(), start, now };
