@@ -8,11 +8,11 @@ and `collect --at now` closed the running bucket.
 **Cause.** A bound ID counted as proof of a splitsum Leader, though it says only who proposed the task. So did any earlier reply, however long a follower had run since.
 
 **Fix.** A DELETE, or a request for an interval that has not ended, needs the Leader's own word: its headers, or its wording of a refusal. A poll that is answered
-without a stage ends that knowledge. The ID and earlier replies still make a bare 404 count as a proxy's, which only delays.
+without a stage ends that knowledge. A second model tester showed that the ID still kept a follower waiting at hours that Janus hides. So a bare 404 for a new job
+has the Leader asked afresh too.
 
-**Cost.** One more request before such a step, if no reply has named a stage. A follower of a bound task waits at an hour that has expired at Janus, as it does for
-[other refusals that it cannot check](bug-follower-waits-on-a-dead-batch.md).
+**Cost.** One more request before such a step, if no reply has named a stage.
 
 **Also tried.** A DAP-18 POST whose reply was lost, at a Leader that showed no sign of splitsum, was sent again and gave the result. The draft has the Leader answer a repeat with the same job.
 
-**Test.** `giving_up_leaves_a_job_of_a_task_that_has_moved_to_another_leader`.
+**Tests.** `giving_up_leaves_a_job_of_a_task_that_has_moved_to_another_leader` and `a_leader_that_was_splitsum_can_hide_a_job_only_once_it_no_longer_is`.

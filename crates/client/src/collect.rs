@@ -316,7 +316,7 @@ impl Collector {
                         return Ok(job.start_again(failure.error.to_string()));
                     }
                     Err(failure) => {
-                        if failure.is(StatusCode::NOT_FOUND) && failure.is_bare && self.is_leader_s(&failure)
+                        if failure.is(StatusCode::NOT_FOUND) && failure.is_bare && self.may_hide_jobs().await
                         {
                             (job.times_hidden, job.is_in_doubt) = (hidden + 1, true);
                         }
@@ -474,6 +474,13 @@ impl Collector {
             }
         }
         Ok(())
+    }
+
+    /// Whether a bare 404 for a job that was just made may be the Leader's own. One that is presumed to be splitsum is asked
+    /// afresh, since the task may have moved.
+    async fn may_hide_jobs(&self) -> bool {
+        self.trust.is_splitsum.store(false, Relaxed);
+        !self.is_leader_splitsum() || self.finds_leader_splitsum().await == Ok(false)
     }
 
     /// Whether a 404 is the Leader's own. Janus gives a bare one for a job that it lacks, which splitsum never does.

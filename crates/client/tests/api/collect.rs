@@ -308,6 +308,22 @@ async fn giving_up_leaves_a_job_of_a_task_that_has_moved_to_another_leader() {
 }
 
 #[tokio::test]
+async fn a_leader_that_was_splitsum_can_hide_a_job_only_once_it_no_longer_is() {
+    for is_still in [false, true] {
+        let replies =
+            vec![reply(201, ""), waiting(202, "splitsum-stage", "filling"), reply(201, ""), reply(404, "")];
+        let (server, collector) = leader(Draft::V09, replies, 10).await;
+        collector.poll(&mut CollectionJob::new(HOUR)).await.unwrap();
+        if is_still {
+            server.seen.lock().unwrap().key_headers.insert(transport::receipt::PROMISE_HEADER, 1.into());
+        }
+        let mut job = CollectionJob::new(HOUR);
+        collector.poll(&mut job).await.unwrap_err();
+        assert_eq!(job.times_hidden(), u32::from(!is_still));
+    }
+}
+
+#[tokio::test]
 async fn only_a_splitsum_leader_is_asked_for_an_interval_that_is_still_running() {
     let (server, collector) = leader(Draft::V09, vec![reply(201, ""), reply(202, "")], 10).await;
     let running = Interval::of(collector.task().bucket_of(splitsum_client::now().plus(600)));
