@@ -24,9 +24,12 @@ count afresh whenever another's request has proved the size.
 | 502 (2 runs) | 780 | 48 and 57 s |
 | 502 (2 more, stopped at 90 s with 92,057 and 99,916 stored) | 780 and 890 | |
 
+At first the size went straight back to 512 KB, and those runs are from then. A model tester showed that this sent a file 12 to 45 times over behind a real limit with frequent
+failures. It now goes no further than four times the largest request that has got through. Two more runs then had 70,752 and 91,197 lines stored at 90 s, in requests of full size at the end.
+
 The time is mostly the waits after long runs of failures. Restoring only what the last success's speed would carry was tried first, and did too little, since a small request's time is all latency.
 
-**Cost.** A limit that appears in the middle of an upload takes five more tries to find. Behind a real limit, each failure by chance costs up to five tries to find it again.
+**Cost.** A limit that appears in the middle of an upload takes five more tries to find. Behind a real limit, each failure by chance costs one more try: with a limit of 20 KB and 30% of requests failing, a file's bytes were sent 4.1 times, against 2.0 before.
 
 **Tests.** `bulk_requests_keep_their_size_while_the_leader_is_unavailable`,
 `bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size`,

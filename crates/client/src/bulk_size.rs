@@ -6,7 +6,7 @@
 //!
 //! Most such failures have other causes, though. So a size that has got through is kept, unless it fails again and again.
 //! And one that gets through just after it has failed shows that failures are blind to size, so the cuts that quick
-//! failures made are undone.
+//! failures made are undone, up to one cut above the largest request that has got through.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -33,8 +33,8 @@ pub(crate) struct BulkSize {
     size: AtomicUsize,
     /// The largest request that has got through, since the path last seemed to change.
     proven: AtomicUsize,
-    /// What the size would be if only slow failures had cut it.
-    by_speed: AtomicUsize,
+    /// What the size returns to after a failure by chance. Only slow failures cut it.
+    regained: AtomicUsize,
     /// How many requests of the proven size or more have got through.
     proofs: AtomicUsize,
 }
@@ -59,7 +59,7 @@ impl Streak {
 
 impl BulkSize {
     pub(crate) fn new() -> Self {
-        Self { size: MAX_BYTES.into(), proven: 0.into(), by_speed: MAX_BYTES.into(), proofs: 0.into() }
+        Self { size: MAX_BYTES.into(), proven: 0.into(), regained: 0.into(), proofs: 0.into() }
     }
 
     /// How many reports of this length the next request holds.
@@ -81,7 +81,7 @@ impl BulkSize {
             self.proven.store(0, Relaxed);
         }
         if took >= QUICK {
-            self.by_speed.fetch_min(bytes / SLOW_CUT, Relaxed);
+            self.regained.fetch_min(bytes / SLOW_CUT, Relaxed);
         }
         if bytes > self.proven.load(Relaxed) {
             self.size.fetch_min(bytes / if took < QUICK { CUT } else { SLOW_CUT }, Relaxed);
@@ -94,11 +94,11 @@ impl BulkSize {
             self.proofs.fetch_add(1, Relaxed);
         }
         if took < QUICK {
-            let grow = |size: usize| (size.max(bytes) * 5 / 4).min(MAX_BYTES);
-            _ = self.size.fetch_update(Relaxed, Relaxed, |size| Some(grow(size)));
-            self.by_speed.fetch_max(grow(bytes), Relaxed);
+            let grow = |size: usize| Some((size.max(bytes) * 5 / 4).min(MAX_BYTES));
+            _ = self.size.fetch_update(Relaxed, Relaxed, grow);
+            self.regained.fetch_max((bytes * CUT).min(MAX_BYTES), Relaxed);
             if streak.last_bytes.is_some_and(|failed| failed <= bytes) {
-                self.size.fetch_max(self.by_speed.load(Relaxed), Relaxed);
+                self.size.fetch_max(self.regained.load(Relaxed), Relaxed);
             }
         }
     }
@@ -133,10 +133,18 @@ mod tests {
     }
 
     #[test]
-    fn a_failure_by_chance_undoes_the_cuts_of_quick_failures_but_not_of_slow_ones() {
-        for (took, regained) in [(Duration::ZERO, MAX_BYTES), (QUICK, MAX_BYTES / SLOW_CUT)] {
+    fn a_failure_by_chance_undoes_the_cuts_of_quick_failures_up_to_one_above_what_has_got_through() {
+        let cases = [
+            (MAX_BYTES, Duration::ZERO, MAX_BYTES),
+            (MAX_BYTES, QUICK, MAX_BYTES / SLOW_CUT),
+            (10_000, Duration::ZERO, 10_000 * CUT),
+        ];
+        for (passed, took, regained) in cases {
             let (size, mut streak) = (BulkSize::new(), Streak::default());
-            size.note_failure(MAX_BYTES, took, &mut streak);
+            size.note_success(passed, Duration::ZERO, &streak);
+            for _ in 0..STREAK_FAILURES {
+                size.note_failure(MAX_BYTES, took, &mut streak);
+            }
             size.note_failure(4000, Duration::ZERO, &mut streak);
             streak.note_lone_failure(1000);
             size.note_success(1000, Duration::ZERO, &streak);
