@@ -268,6 +268,7 @@ still open.
 | [bug-one-bad-header-fails-a-proxy](bug-one-bad-header-fails-a-proxy.md) | One bad header failed every upload on a proxy's connection |
 | [bug-one-connection-stalls-a-node](bug-one-connection-stalls-a-node.md) | One HTTP/2 connection stalled a whole node |
 | [bug-one-empty-share-costs-a-janus-job](bug-one-empty-share-costs-a-janus-job.md) | One empty share cost a Janus Leader's whole job |
+| [bug-one-failing-job-stalls-its-lane](bug-one-failing-job-stalls-its-lane.md) | One job that always gets 500 holds up its task in that lane (open) |
 | [bug-one-key-for-both-shares](bug-one-key-for-both-shares.md) | A client encrypted both shares to one key |
 | [bug-one-read-error-drops-the-shared-log](bug-one-read-error-drops-the-shared-log.md) | One failed read at a start dropped the shared log |
 | [bug-one-refusal-is-final](bug-one-refusal-is-final.md) | One passing refusal by the Helper reached collectors as final |

@@ -432,6 +432,29 @@ fn nor_does_a_job_that_it_gives_up_halfway_cost_its_reports() {
     });
 }
 
+/// This is open: the Leader takes each 500 for an outage, and tries the same job first.
+#[test]
+#[should_panic(expected = "one job holds up its lane")]
+fn a_job_that_always_gets_500_holds_up_no_other() {
+    each_foreign_draft(
+        |_| {},
+        async |sim, task| {
+            let (time, node) = (sim.past(task).0, sim.leader.leader_of(sim.leader.lanes()[0]));
+            let late = sim.reports(task, time.minus(7200), 1);
+            let id = late[0].id;
+            sim.wire.script(move |sent| match sent.reports.contains(&id) {
+                true => Act::Refuse(Problem::plain(500, "no")),
+                false => Act::Pass,
+            });
+            sim.upload(node, &late).await;
+            sleep(secs(30)).await;
+            sim.upload(node, &sim.reports(task, time, 4)).await;
+            sleep(secs(300)).await;
+            assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 4, "one job holds up its lane");
+        },
+    );
+}
+
 #[test]
 fn a_cancelled_job_stays_cancelled_once_its_latest_bucket_is_collected() {
     each_draft(async |sim, task| {
