@@ -21,6 +21,7 @@ pipe, and waits until the whole batch fits, so one call writes all of it. It lea
 one batch.
 
 **A third fix.** This file also said that a socket cannot be given room. It can: the follower now enlarges its send buffer, and waits until it is writable, for a batch of up to 64 KB.
+That matters for TCP. A Unix socket was seen to take that much at once in any case.
 
 **What is left, and why no fix is possible.** The kernel puts a longer batch into a socket in several steps, and a kill takes effect between them. A terminal takes a few kilobytes at a time, and a
 pipe no more than the system's limit, which by default holds any batch. So there a batch can be cut off, and the next follower must either print it whole or go on from the cut. One reader has kept the start, and

@@ -271,9 +271,11 @@ async fn kill_a_follower_of_a_socket(rows: &str) {
     }
     let mut start = [0; 100];
     for _ in 0..2 {
-        let (mut reader, writer) = tokio::net::UnixStream::pair().unwrap();
-        let writer = writer.into_std().unwrap();
-        writer.set_nonblocking(false).unwrap();
+        // A Unix socket takes 64 KB whatever its buffer's size.
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        rustix::net::sockopt::set_socket_recv_buffer_size(&listener, 4096).unwrap();
+        let writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut reader, _) = listener.accept().await.unwrap();
         rustix::net::sockopt::set_socket_send_buffer_size(&writer, 4096).unwrap();
         let mut follower = clusters.following().stdout(OwnedFd::from(writer)).spawn().unwrap();
         timeout(PATIENCE, reader.read_exact(&mut start)).await.unwrap().unwrap();
