@@ -373,8 +373,12 @@ impl Collector {
     /// the rest of its reports. Only a splitsum Leader is known to wait by itself, or to have been told not to.
     async fn wait_before_asking(&self, job: &CollectionJob) -> Result<Option<Duration>, Error> {
         let left = Duration::from_secs(self.task.start_of(job.query.end).minus(crate::now().0).0);
-        let may_ask = left.is_zero() || job.path.is_some() || self.finds_leader_splitsum().await?;
-        Ok((!may_ask).then_some(left.min(MAX_OUTAGE_WAIT)))
+        if left.is_zero() || job.path.is_some() && !job.is_in_doubt {
+            return Ok(None);
+        }
+        // A job is also made again when the task has moved, so no earlier reply counts.
+        self.trust.is_splitsum.store(false, Relaxed);
+        Ok((!self.finds_leader_splitsum().await?).then_some(left.min(MAX_OUTAGE_WAIT)))
     }
 
     /// Whether the Leader is splitsum. Unless its latest replies show that, it asks for the keys of a task that

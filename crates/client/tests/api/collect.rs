@@ -324,6 +324,20 @@ async fn a_leader_that_was_splitsum_can_hide_a_job_only_once_it_no_longer_is() {
 }
 
 #[tokio::test]
+async fn a_job_for_a_running_interval_is_not_made_again_at_a_leader_that_the_task_has_moved_to() {
+    let replies = vec![reply(201, ""), waiting(202, "splitsum-stage", "open"), reply(404, "")];
+    let (server, collector) = leader(Draft::V09, replies, 10).await;
+    let mut job =
+        CollectionJob::new(Interval::of(collector.task().bucket_of(splitsum_client::now().plus(600))));
+    server.seen.lock().unwrap().key_headers.insert(transport::receipt::PROMISE_HEADER, 1.into());
+    collector.poll(&mut job).await.unwrap();
+    server.seen.lock().unwrap().key_headers.clear();
+    collector.poll(&mut job).await.unwrap_err();
+    let third = collector.poll(&mut job).await;
+    assert!(matches!(third, Ok(Progress::Waiting { .. })) && request_lines(&server).len() == 3, "{third:?}");
+}
+
+#[tokio::test]
 async fn only_a_splitsum_leader_is_asked_for_an_interval_that_is_still_running() {
     let (server, collector) = leader(Draft::V09, vec![reply(201, ""), reply(202, "")], 10).await;
     let running = Interval::of(collector.task().bucket_of(splitsum_client::now().plus(600)));
