@@ -35,4 +35,4 @@ The time is mostly the waits after long runs of failures. Restoring only what th
 `bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size`,
 `bulk_requests_shrink_below_a_size_that_has_got_through_if_a_limit_comes_later`,
 `bulk_requests_regain_their_size_once_a_small_one_has_failed_and_then_got_through` and `requests_stay_large_when_two_in_three_fail_whatever_their_size`.
-The testers' scripts measure time under random failures, and so are not among the cases.
+The case `bulk-upload-crawls-behind-502s` allows 90 s, and still fails in some runs.

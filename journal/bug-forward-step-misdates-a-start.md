@@ -15,6 +15,6 @@ may have released, if the step is right.
 reached a Helper.
 
 **A first version** also refused a new task's default start, and so failed a test that imports after a long outage. Such a start is at worst too late. The command prints it, and
-`task start --at` mends it.
+`task start --at` mends it. So that stays open. A model tester twice saw `task end` at a Helper set an end that was as late, which has no test.
 
-**Test.** The case `import-in-a-step-forward`.
+**Test.** The case `import-in-a-step-forward`, which is expected to fail with `--new`.

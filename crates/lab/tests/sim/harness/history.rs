@@ -191,6 +191,7 @@ impl History {
             assert!(count >= task.dap.min_batch_size, "P3: the Leader asks for a share of {count} reports");
         }
         if is_fence(&request) {
+            assert_eq!(task.dap.draft, Draft::V09, "a fence goes under an ID that the Leader chose");
             record.fences.insert(path.clone());
         }
         if share_request.is_some() || is_test(&request) || is_inquiry(&request) {
@@ -259,7 +260,13 @@ impl History {
         if reply.status().is_server_error() {
             return;
         }
-        if reply.status() == 409 && self.record.lock().fences.contains(sent.request.uri().path()) {
+        // A fence and its job shut each other out, but a job that was decided is never refused.
+        let is_shut_out = || {
+            let record = self.record.lock();
+            record.fences.contains(sent.request.uri().path())
+                && (is_fence(&sent.request) || !record.jobs[&job_key(&sent.request)].is_decided)
+        };
+        if reply.status() == 409 && is_shut_out() {
             return self.helper_refused(sent);
         }
         if is_fence(&sent.request) && reply.status().is_success() {

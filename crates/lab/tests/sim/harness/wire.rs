@@ -198,6 +198,11 @@ impl Wire {
             return std::future::pending().await;
         }
         if request.uri().host() == Some("helper") {
+            assert!(
+                request.uri().path().ends_with("/hpke_config")
+                    && !request.headers().contains_key("authorization"),
+                "the Leader uses the addresses that it was given for all but the public keys"
+            );
             let keys = self.keys_for_clients.lock().clone();
             return keys.map(Response::new).ok_or(Error::Connect("refused".into()));
         }
@@ -267,6 +272,7 @@ impl Wire {
             self.history.check_verifier_shares(&liar.task, request.body());
             return if env.transit().await { Ok(liar.answer(&request)) } else { Err(broken()) };
         }
+        assert!(!is_fence(&request) || self.is_foreign.load(Relaxed), "a splitsum Helper is sent a fence");
         let sent = Arc::new(self.history.leader_sent(from, [now, self.helper.time()], request));
         let act = if sent.reports.iter().any(|id| self.poison.lock().contains(id)) {
             Act::Refuse(Problem::new(sent.task.dap.draft, ProblemType::InvalidMessage, "poison"))
