@@ -10,6 +10,8 @@ went on, that batch's empty first hour expired, and Janus never showed the resul
 **Fix.** The follower polls that request for up to 12 s at once, and keeps its result until it has confirmed the hours before it. Janus still hides a batch whose first hour expires before
 the result has been fetched, from any collector.
 
+**A fault in the fix.** A second model tester had the hidden hour released after all. The follower then aborted at the kept batch, since it printed that without having saved its request.
+
 **Cost.** Up to 24 s more to get past expired hours, if the Leader does not finish that batch.
 
-**Test.** The case `follower-at-a-moving-expiry`.
+**Tests.** The cases `follower-at-a-moving-expiry` and `follower-after-a-spell-of-404s`.

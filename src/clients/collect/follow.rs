@@ -63,6 +63,7 @@ impl Follower<'_> {
             if let Some((found, batch)) = ahead.take_if(|(found, _)| found.start <= start)
                 && found.start == start
             {
+                self.position.save(&CollectionJob::new(found))?;
                 (job, may_grow) = (self.print(found, &batch)?, true);
                 continue;
             }
