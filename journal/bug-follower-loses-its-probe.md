@@ -12,6 +12,9 @@ the result has been fetched, from any collector.
 
 **A fault in the fix.** A second model tester had the hidden hour released after all. The follower then aborted at the kept batch, since it printed that without having saved its request.
 
+**What remains (open).** That tester also showed that the batch is still lost if the follower is restarted before it prints it, or Janus takes over 12 s. Keeping the result in the position file, and polling
+through the wait, have not been tried. The case `follower-at-a-moving-expiry --restart` may fail.
+
 **Cost.** Up to 24 s more to get past expired hours, if the Leader does not finish that batch.
 
 **Tests.** The cases `follower-at-a-moving-expiry` and `follower-after-a-spell-of-404s`.

@@ -13,7 +13,8 @@ an earlier one. That covers every call that changes control. `task withdraw` als
 **What was turned down.** A deadline needs a clock that runs while a machine is suspended. Refusing a call if any other has come since its command began would have commands that run at once
 starve each other.
 
-**What it does not cover.** A command that is interrupted, or fails without an answer, has an unknown outcome, and its call may still take effect.
+**What remains (open).** The call of a command that is interrupted, or fails without an answer, may still take effect, as a second model tester showed. Having each call carry the version that its command saw, and
+refusing it after a later change to the same task, has not been tried. The case `late-call-undoes-a-pause --interrupt` may fail.
 
 **Cost.** One more write to control for a call that is tried again, and control remembers the last 1,024 such calls. It needs format 5.
 
