@@ -26,5 +26,6 @@ it is empty, and lifts the hold. A hold that nobody lifts lapses after 8 s, whic
 An end that could be undone was turned down: it would refuse uploads for good meanwhile, and stay whenever the node stopped half way. The last look stays as a safeguard, for format 4
 and for a hold that a step of the clocks cuts short.
 
-The cost is a new field in each lane, and two more writes to each for a withdrawal. Uploads that share an entry with one of that task's wait as well. The tests are the case
+The cost is a new field in each lane, and two more writes to each for a withdrawal. Uploads that share an entry with one of that task's wait as well, for up to 8 s if the command's node stops half way. A model tester showed that they then got 503, since an entry kept its first time and so never
+outlived the hold. It is now stamped afresh. The tests are the case
 `refused-withdrawal-ends-the-task` and `an_upload_waits_out_a_hold_and_one_that_nobody_ends_lapses`.

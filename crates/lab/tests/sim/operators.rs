@@ -84,7 +84,6 @@ fn an_upload_waits_out_a_hold_and_one_that_nobody_ends_lapses() {
         let (stored_at, released_at) = tokio::join!(upload(), release);
         assert!(stored_at > released_at);
         hold(Some(sim.leader.time())).await;
-        sleep(secs(10)).await;
         upload().await;
     });
 }
