@@ -196,6 +196,7 @@ still open.
 | [bug-expired-job-is-still-sent](bug-expired-job-is-still-sent.md) | A job whose reports had all expired was still sent |
 | [bug-expired-reports-block-repair](bug-expired-reports-block-repair.md) | Expired reports blocked the repair of an unused task |
 | [bug-failures-starve-bulk-upload](bug-failures-starve-bulk-upload.md) | Failures that were not about size made `upload` 12 to 100 times slower |
+| [bug-fence-after-a-refused-test](bug-fence-after-a-refused-test.md) | A splitsum Helper at format 4 could be sent a fence |
 | [bug-follower-deaf-on-a-full-pipe](bug-follower-deaf-on-a-full-pipe.md) | A follower on a full pipe ignored SIGTERM |
 | [bug-follower-guesses-what-to-skip](bug-follower-guesses-what-to-skip.md) | A follower skipped closed batches that it could have printed |
 | [bug-follower-hangs-on-foreign-expiry](bug-follower-hangs-on-foreign-expiry.md) | With a Janus Leader, a follower whose position had expired waited for ever |
@@ -241,6 +242,7 @@ still open.
 | [bug-late-admin-call](bug-late-admin-call.md) | A paused node carried out an admin call long after its command had finished |
 | [bug-late-rotation-after-recover](bug-late-rotation-after-recover.md) | After `recover control`, a late token rotation locked its user out |
 | [bug-late-rotation-locks-out](bug-late-rotation-locks-out.md) | A rotation that arrived late replaced the token of a later one |
+| [bug-ledger-calls-old-counts-collected](bug-ledger-calls-old-counts-collected.md) | The ledger called a bucket collected beside counts from before that |
 | [bug-leftover-file-revives-a-token](bug-leftover-file-revives-a-token.md) | A leftover `.new` file brought back a revoked token |
 | [bug-leftover-offer-outlives-withdrawal](bug-leftover-offer-outlives-withdrawal.md) | A leftover offer outlived its task's withdrawal |
 | [bug-lone-refused-report-holds-batch](bug-lone-refused-report-holds-batch.md) | A lone report that the Helper refused held its batch |
@@ -334,6 +336,7 @@ still open.
 | [bug-slow-helper-collapses](bug-slow-helper-collapses.md) | A slow Helper or a narrow link made the backlog grow without end |
 | [bug-slow-helper-never-gives-its-time](bug-slow-helper-never-gives-its-time.md) | A slow Helper never counted as a witness of the time |
 | [bug-slow-helper-never-vouches-for-its-share](bug-slow-helper-never-vouches-for-its-share.md) | A slow Helper that vouches never got its share through |
+| [bug-slow-keys-disk-slows-the-cluster](bug-slow-keys-disk-slows-the-cluster.md) | One node's slow `keys_dir` slowed the whole cluster |
 | [bug-slow-share-never-comes](bug-slow-share-never-comes.md) | A share that took the Helper over 20 s never came |
 | [bug-slow-upload-refused-beside-idle-connections](bug-slow-upload-refused-beside-idle-connections.md) | Slow uploads were refused beside idle connections |
 | [bug-slow-witness-keeps-time-behind](bug-slow-witness-keeps-time-behind.md) | A Helper whose clock was behind kept the Leader's time behind for good |
@@ -347,7 +350,6 @@ still open.
 | [bug-stored-address-outlives-its-name](bug-stored-address-outlives-its-name.md) | Nodes at new addresses exited, and a name on loopback formed no cluster |
 | [bug-strangers-fill-the-log](bug-strangers-fill-the-log.md) | Any client could fill the log |
 | [bug-stripped-header-rejects-held-reports](bug-stripped-header-rejects-held-reports.md) | A stripped header turned held reports into rejected ones |
-| [bug-slow-keys-disk-slows-the-cluster](bug-slow-keys-disk-slows-the-cluster.md) | One node's slow `keys_dir` slowed the whole cluster |
 | [bug-stuck-follower-holds-a-proposal](bug-stuck-follower-holds-a-proposal.md) | A follower whose disk hung held a proposal until its deadline |
 | [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's success was taken for the Leader's |
 | [bug-tests-that-failed-on-a-busy-machine](bug-tests-that-failed-on-a-busy-machine.md) | Some tests failed now and then |

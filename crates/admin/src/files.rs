@@ -186,12 +186,12 @@ pub fn write(path: &Path, contents: impl AsRef<[u8]>, access: Access) -> Result<
     attempt().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// When root replaces a user's file in that user's folder, gives the `new` one to that user, who could not read it otherwise.
-fn keep_owner(new: &Path, old: &Path) -> std::io::Result<()> {
+/// When root replaces a user's file, gives the `new` one to that user, who could not read it otherwise. It does not in a folder
+/// in which that user is only one of many who can write, such as `/tmp`.
+pub fn keep_owner(new: &Path, old: &Path) -> std::io::Result<()> {
+    let is_trusted = |owner| folder_of(old)?.metadata().map(|it| it.uid() == owner || it.mode() & 0o022 == 0);
     match old.symlink_metadata() {
-        Ok(found)
-            if rustix::process::geteuid().is_root() && found.uid() == folder_of(old)?.metadata()?.uid() =>
-        {
+        Ok(found) if rustix::process::geteuid().is_root() && is_trusted(found.uid())? => {
             std::os::unix::fs::lchown(new, Some(found.uid()), Some(found.gid()))
         }
         _ => Ok(()),

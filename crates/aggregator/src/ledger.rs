@@ -38,6 +38,8 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         Role::Leader => cache.metadata.placement.lanes().collect(),
         Role::Helper => cache.shards()?.to_vec(),
     };
+    // A bucket's counts are final only once it is collected, so its state is read before them.
+    let before = core.task(task).await?;
     let query = ReadLedger { task };
     let mut buckets = BTreeMap::<Bucket, Counts>::new();
     for part in try_join_all(groups.iter().map(|&group| core.read(group, &query))).await? {
@@ -54,10 +56,11 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
     }
     let task = core.task(task).await?;
     let row = |(bucket, mut counts): (Bucket, Counts)| {
-        let state = task.closed.state(bucket);
-        if state == BucketState::Expired {
+        let mut state = before.closed.state(bucket);
+        if task.closed.state(bucket) == BucketState::Expired {
             // A group may not have heard yet.
             counts.expire();
+            state = BucketState::Expired;
         }
         let refused = refused.remove(&bucket).unwrap_or_default();
         LedgerRow { start: task.dap().start_of(bucket), state, counts, refused }

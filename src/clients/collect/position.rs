@@ -116,6 +116,7 @@ impl<'a> PositionFile<'a> {
         // The next position is made ready beforehand, so that only a rename lies between the printing and the move.
         let ready = self.path.with_added_extension("next");
         files::write_json(&ready, &self.at(next), Access::Private)?;
+        files::keep_owner(&ready, self.path).with_context(|| format!("cannot write {}", ready.display()))?;
         match len {
             _ if is_printed => {}
             Some(_) => print_durably(text, &printed_since(begun_at, text)?)?,

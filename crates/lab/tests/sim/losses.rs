@@ -216,6 +216,29 @@ fn control_that_cannot_be_read_raises_an_alarm_once_that_has_lasted() {
 }
 
 #[test]
+fn the_ledger_calls_no_bucket_collected_beside_counts_from_before_that() {
+    each_draft(async |sim, task| {
+        let ((time, interval), node) = (sim.past(task), sim.leader.any_node().unwrap());
+        sim.store(task, time, 1).await;
+        sim.drain(task).await;
+        let late = sim.leader.hold_next::<state::refusals::ReadRefusals>(Leg::Reply);
+        let (rows, batch) = tokio::join!(node.ledger(task.key), async {
+            late.caught().await;
+            sim.store(task, time, task.dap.min_batch_size as usize).await;
+            let batch = sim.collect(task, interval).await.unwrap();
+            node.refresh().await.unwrap();
+            drop(late);
+            batch
+        });
+        let row = &rows.unwrap()[0];
+        assert!(
+            row.state != state::BucketState::Collected || row.counts.aggregated == batch.count,
+            "{row:?}"
+        );
+    });
+}
+
+#[test]
 fn the_metric_of_aggregated_reports_includes_a_job_whose_commit_went_unheard() {
     each_draft(async |sim, task| {
         let _unheard = sim.leader.hold::<state::lane::FinishJob>(Leg::BrokenReply, None);

@@ -66,7 +66,7 @@ impl Fence<'_> {
     async fn is_possible(&self) -> Result<bool, Failure> {
         let Self { attempt, task, .. } = *self;
         Ok(task.dap().draft.rules().job_naming == JobNaming::ByRequester
-            && !attempt.context.contacts.of(task).finding(attempt.prober(task)?).await?.knows_span)
+            && attempt.context.contacts.of(task).finding(attempt.prober(task)?).await?.is_of_other_software())
     }
 
     async fn send(&self, variant: u8) -> Result<(), PeerError> {

@@ -31,6 +31,8 @@ use crate::{
 
 /// How often in a row a test job must be called invalid before real jobs go without one.
 const REFUSALS_TO_BELIEVE: usize = 3;
+/// Why such a test shows nothing.
+const SHUNNED: &str = "it calls the test job invalid";
 
 /// Whether the Helper holds the task as the Leader does.
 #[derive(Clone, Debug)]
@@ -99,6 +101,11 @@ pub struct Finding {
 }
 
 impl Finding {
+    /// Whether the Helper has answered the test unlike any release of splitsum. A refusal may be a proxy's, and shows nothing.
+    pub(crate) fn is_of_other_software(&self) -> bool {
+        !self.knows_span && !matches!(self.agreement, Agreement::Unknown(SHUNNED))
+    }
+
     /// One that shows nothing, for this reason.
     fn unknown(why: &'static str, report_bytes: usize) -> Self {
         Self {
@@ -195,9 +202,7 @@ impl Prober<'_> {
         let report_bytes = job.request.len() - dap::job::encode_request(self.task.dap().draft, &[]).len();
         let Some(mut reply) = self.send_unless_shunned(base, &job).await? else {
             // Real jobs that are called invalid are kept, so they may go ahead.
-            return self
-                .confirm(base, Finding::unknown("it calls the test job invalid", report_bytes), None)
-                .await;
+            return self.confirm(base, Finding::unknown(SHUNNED, report_bytes), None).await;
         };
         // A greeting shows as much as a receipt that is wrong: the Helper is splitsum, and more may have been lost.
         let greeted = greeting::take(settings, reply.body_mut()).then_some(Receipt::Wrong);
