@@ -233,6 +233,7 @@ still open.
 | [bug-job-follows-a-pause](bug-job-follows-a-pause.md) | A job was sent after `task pause` had returned |
 | [bug-join-over-a-hung-disk](bug-join-over-a-hung-disk.md) | `join` took the name of a running member whose disk hung |
 | [bug-junk-makes-quiet-task-unhealthy](bug-junk-makes-quiet-task-unhealthy.md) | Five junk uploads made a quiet task unhealthy |
+| [bug-kept-lane-hangs-a-collected-hour](bug-kept-lane-hangs-a-collected-hour.md) | After `recover control`, a kept lane holds up an hour that was collected meanwhile (open) |
 | [bug-key-dated-by-the-watermark](bug-key-dated-by-the-watermark.md) | After a stop, keys were dated by the lagging watermark |
 | [bug-killed-collect-leaves-its-request](bug-killed-collect-leaves-its-request.md) | A killed `collect` left its request |
 | [bug-killed-follower-repeats-into-a-pipe](bug-killed-follower-repeats-into-a-pipe.md) | A killed follower repeated a batch into a pipe (partly open) |
@@ -277,6 +278,7 @@ still open.
 | [bug-one-refusing-helper-address](bug-one-refusing-helper-address.md) | One address of the Helper's that answered 4xx stopped the counting |
 | [bug-one-thread-verifies-all-snapshots](bug-one-thread-verifies-all-snapshots.md) | One slow snapshot held up every other |
 | [bug-other-operator-costs-reports](bug-other-operator-costs-reports.md) | The other operator can cost acknowledged reports |
+| [bug-outage-looks-like-a-move](bug-outage-looks-like-a-move.md) | An outage of the Helper can look like a move (open) |
 | [bug-outlook-leaves-out-the-log](bug-outlook-leaves-out-the-log.md) | Disks filled sooner than the outlook of `status` said |
 | [bug-overload-resets-browsers](bug-overload-resets-browsers.md) | Uploads that fail under overload |
 | [bug-page-cannot-read-a-503](bug-page-cannot-read-a-503.md) | A page could not read a full node's 503 |
@@ -350,6 +352,7 @@ still open.
 | [bug-stored-address-outlives-its-name](bug-stored-address-outlives-its-name.md) | Nodes at new addresses exited, and a name on loopback formed no cluster |
 | [bug-strangers-fill-the-log](bug-strangers-fill-the-log.md) | Any client could fill the log |
 | [bug-stripped-header-rejects-held-reports](bug-stripped-header-rejects-held-reports.md) | A stripped header turned held reports into rejected ones |
+| [bug-stripped-headers-hide-a-wrong-key](bug-stripped-headers-hide-a-wrong-key.md) | Behind a proxy that strips headers, a mistyped verify key costs reports (open) |
 | [bug-stuck-follower-holds-a-proposal](bug-stuck-follower-holds-a-proposal.md) | A follower whose disk hung held a proposal until its deadline |
 | [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's success was taken for the Leader's |
 | [bug-tests-that-failed-on-a-busy-machine](bug-tests-that-failed-on-a-busy-machine.md) | Some tests failed now and then |
