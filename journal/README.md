@@ -222,6 +222,7 @@ still open.
 | [bug-held-junk-starves-valid-reports](bug-held-junk-starves-valid-reports.md) | Held junk kept valid reports from being counted |
 | [bug-helpers-end-goes-unheard](bug-helpers-end-goes-unheard.md) | The Leader missed its Helper's end |
 | [bug-hidden-inquiries-split-counted-job](bug-hidden-inquiries-split-counted-job.md) | Behind a proxy that never passed inquiries, a splitsum Helper was treated as other software |
+| [bug-hold-has-no-purpose](bug-hold-has-no-purpose.md) | A withdrawal's hold needed room on the disk |
 | [bug-http2-memory-was-not-charged](bug-http2-memory-was-not-charged.md) | HTTP/2 connections held memory that nobody was charged for |
 | [bug-hung-reads-go-unnoticed](bug-hung-reads-go-unnoticed.md) | A node whose reads hung stayed in service |
 | [bug-id-counts-in-two-hours](bug-id-counts-in-two-hours.md) | One ID counted in two hours |

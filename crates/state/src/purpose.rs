@@ -4,7 +4,7 @@ use crate::{
     Request, Several, Switch,
     aggregates::Close,
     lane::{
-        CreateJob, FinishJob, GateJob, Move, NoteInvalid, NoteRefusal, Resend, SplitJob,
+        CreateJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SplitJob,
         SplitJobUnlessRevised, Store, v1,
     },
     refusals::CountRefusals,
@@ -20,7 +20,7 @@ pub enum Purpose {
     Relocation,
     /// It is a step of an aggregation job.
     Job,
-    /// It carries out a decision of control, such as a seal or a new format version.
+    /// It carries out a decision of control or of the operator, such as a seal, a new format version or a withdrawal.
     Decision,
 }
 
@@ -55,7 +55,7 @@ impl Purpose {
         } else if Close::is(command) {
             let only_tells_the_time = Close::decode(command).is_ok_and(|close| close.tasks.is_empty());
             Some(if only_tells_the_time { Self::Intake } else { Self::Decision })
-        } else if is_switch {
+        } else if is_switch || HoldUploads::is(command) {
             Some(Self::Decision)
         } else {
             None
