@@ -309,6 +309,7 @@ still open.
 | [bug-refusal-replied-before-written](bug-refusal-replied-before-written.md) | A lane's refusal was sent before it was written |
 | [bug-refusal-splits-counted-job](bug-refusal-splits-counted-job.md) | A proxy's refusal split a job that the Helper had counted |
 | [bug-refusals-missing-from-metrics](bug-refusals-missing-from-metrics.md) | Some refused uploads were in no metric or alarm |
+| [bug-refused-test-taken-for-an-answer](bug-refused-test-taken-for-an-answer.md) | A test job that a proxy refuses is taken for an answer (open) |
 | [bug-relay-forges-retry](bug-relay-forges-retry.md) | A relay could make a counted report look unsent |
 | [bug-relay-retry-looks-like-a-refusal](bug-relay-retry-looks-like-a-refusal.md) | Behind a relay, a counted report was called refused |
 | [bug-remade-report-counts-twice](bug-remade-report-counts-twice.md) | Behind nginx, a report that was made again counted twice |
