@@ -28,7 +28,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} hears from no leader in {{ $value }} groups"}
 
       - alert: SplitsumReplicaBehind
-        expr: splitsum_replicas_recovering + splitsum_followers_behind > 0
+        expr: splitsum_replicas_recovering > 0 or splitsum_followers_behind > 0
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }}, or led by it, are behind"}
