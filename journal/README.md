@@ -145,6 +145,7 @@ still open.
 | [bug-asking-closes-sound-buckets](bug-asking-closes-sound-buckets.md) | Asking Janus for a batch that did not match lost its sound buckets too |
 | [bug-bad-sector-is-never-repaired](bug-bad-sector-is-never-repaired.md) | A sector that could not be read was never repaired |
 | [bug-bound-task-at-another-leader](bug-bound-task-at-another-leader.md) | `collect` took any Leader of a proposed task for splitsum |
+| [bug-bulk-forgets-a-size-limit](bug-bulk-forgets-a-size-limit.md) | Behind a limit on size, failures by chance made `upload` send a file four times over |
 | [bug-cached-poll-holds-collect](bug-cached-poll-holds-collect.md) | A caching proxy stored DAP-18 polls |
 | [bug-callers-add-up-their-patience](bug-callers-add-up-their-patience.md) | Callers of one `Client` added up their patience |
 | [bug-cancelled-job-counts-after-all](bug-cancelled-job-counts-after-all.md) | A cancelled job counted after all, and its earlier hour was lost |

@@ -29,7 +29,7 @@ failures. It now goes no further than four times the largest request that has go
 
 The time is mostly the waits after long runs of failures. Restoring only what the last success's speed would carry was tried first, and did too little, since a small request's time is all latency.
 
-**Cost.** A limit that appears in the middle of an upload takes five more tries to find. Behind a real limit, each failure by chance costs one more try: with a limit of 20 KB and 30% of requests failing, a file's bytes were sent 4.1 times, against 2.0 before.
+**Cost.** A limit that appears in the middle of an upload takes five more tries to find. Behind a real limit, each failure by chance [can cost one more try](bug-bulk-forgets-a-size-limit.md).
 
 **Tests.** `bulk_requests_keep_their_size_while_the_leader_is_unavailable`,
 `bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size`,

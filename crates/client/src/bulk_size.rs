@@ -6,7 +6,7 @@
 //!
 //! Most such failures have other causes, though. So a size that has got through is kept, unless it fails again and again.
 //! And one that gets through just after it has failed shows that failures are blind to size, so the cuts that quick
-//! failures made are undone, up to one cut above the largest request that has got through.
+//! failures made are undone, up to one cut above the largest request that has got through, and below any that got a direct 413.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -35,6 +35,8 @@ pub(crate) struct BulkSize {
     proven: AtomicUsize,
     /// What the size returns to after a failure by chance. Only slow failures cut it.
     regained: AtomicUsize,
+    /// A step of growth below the smallest request that got 413. No failure by chance takes the size past it.
+    ceiling: AtomicUsize,
     /// How many requests of the proven size or more have got through.
     proofs: AtomicUsize,
 }
@@ -59,7 +61,13 @@ impl Streak {
 
 impl BulkSize {
     pub(crate) fn new() -> Self {
-        Self { size: MAX_BYTES.into(), proven: 0.into(), regained: 0.into(), proofs: 0.into() }
+        Self {
+            size: MAX_BYTES.into(),
+            proven: 0.into(),
+            regained: 0.into(),
+            ceiling: MAX_BYTES.into(),
+            proofs: 0.into(),
+        }
     }
 
     /// How many reports of this length the next request holds.
@@ -88,6 +96,11 @@ impl BulkSize {
         }
     }
 
+    /// Takes in that one got 413, besides its failure.
+    pub(crate) fn note_too_large(&self, bytes: usize) {
+        self.ceiling.fetch_min(bytes * 4 / 5, Relaxed);
+    }
+
     /// Takes in one that was answered. The size grows by a quarter, so a fixed limit costs about one request in seven.
     pub(crate) fn note_success(&self, bytes: usize, took: Duration, streak: &Streak) {
         if self.proven.fetch_max(bytes, Relaxed) <= bytes {
@@ -98,7 +111,7 @@ impl BulkSize {
             _ = self.size.fetch_update(Relaxed, Relaxed, grow);
             self.regained.fetch_max((bytes * CUT).min(MAX_BYTES), Relaxed);
             if streak.last_bytes.is_some_and(|failed| failed <= bytes) {
-                self.size.fetch_max(self.regained.load(Relaxed), Relaxed);
+                self.size.fetch_max(self.regained.load(Relaxed).min(self.ceiling.load(Relaxed)), Relaxed);
             }
         }
     }

@@ -350,9 +350,13 @@ impl Client {
                 };
                 let path = self.leader.path(&path);
                 let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, inspect).await;
-                result
-                    .inspect_err(|failure| signs.is_unavailable = failure.is_unavailable)
-                    .map_err(Failure::of_upload)
+                result.map_err(|failure| {
+                    signs.is_unavailable = failure.is_unavailable;
+                    if failure.is(StatusCode::PAYLOAD_TOO_LARGE) {
+                        self.bulk_size.note_too_large(body.len());
+                    }
+                    failure.of_upload()
+                })
             }
         }
     }

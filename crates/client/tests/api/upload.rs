@@ -1,4 +1,7 @@
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use dap::{Draft, ProblemType, Reason, Report, Time};
 use splitsum_client::{Aggregator, Client, Error, Measurement};
@@ -342,6 +345,37 @@ async fn bulk_requests_regain_their_size_once_a_small_one_has_failed_and_then_go
     assert!(client.send(&reports).await.iter().all(Result::is_ok));
     let sizes = Vec::from_iter(server.bodies().iter().map(|body| body.len() / reports[0].bytes.len()));
     assert_eq!(sizes[..6], [40, 10, 2, 1, 1, 4]);
+}
+
+/// How many times over an upload's bytes are sent to a proxy that answers `too_large` past a limit, and 502 to every third
+/// request within it.
+async fn times_sent_behind_a_failing_limit(too_large: u16) -> f64 {
+    let within = AtomicUsize::new(0);
+    let server = StandIn::start(move |_, request| match request.body().len() {
+        8001.. => reply(too_large, ""),
+        _ => reply(if within.fetch_add(1, Relaxed) % 3 == 2 { 502 } else { 200 }, ""),
+    })
+    .await;
+    let client = client(&server, Draft::V18);
+    let reports = client.seal(&[SLOW_PAGE; 100], Time(0)).await.unwrap();
+    for _ in 0..5 {
+        assert!(client.send(&reports).await.iter().all(Result::is_ok));
+    }
+    server.bodies().concat().len() as f64 / (5 * splitsum_client::upload::join(&reports).len()) as f64
+}
+
+#[tokio::test]
+async fn a_failure_by_chance_does_not_send_bulk_requests_past_a_size_that_was_too_large() {
+    let times = times_sent_behind_a_failing_limit(413).await;
+    assert!(times < 3.0, "the bytes were sent {times} times over");
+}
+
+/// A known issue: such a limit looks like a run of failures by chance.
+#[tokio::test]
+#[should_panic(expected = "times over")]
+async fn nor_past_a_limit_that_shows_only_as_502() {
+    let times = times_sent_behind_a_failing_limit(502).await;
+    assert!(times < 3.0, "the bytes were sent {times} times over");
 }
 
 #[tokio::test]
