@@ -9,7 +9,7 @@ went on from it, as `status` advised. The new nodes were shut out, and the group
 The next node to join also got a forgotten one's ID.
 
 **Fix.** From format 5, each node's directory holds the members' names, zones and addresses beside their keys. `recover` already looks for the newest directory.
-It leaves that one's members with control's replica, and control takes them in before it begins its new era (`KeepMembers`). It adds those whose IDs it has never given out.
+It writes that one's members into control's log (`KeepMembers`), so control takes them in before it does anything else. It adds those whose IDs it has never given out.
 It takes a new key for a known member only if that member answered `recover`, since the directory may also be older than control's log.
 
 | Also weighed | Why not |
@@ -27,10 +27,22 @@ It takes a new key for a known member only if that member answered `recover`, si
 - A node that had been removed came back beside a new one of its name, and `member remove` took both. Control now removes a member that the directory shows to be removed. If groups are still placed
   on it, it stays, and on a clash is renamed, as in `l3-was-3`.
 
+**Five more,** found by a model reading the code. At first `recover` left the members in a file, which control's leader read and proposed.
+
+| Gap | Fix |
+|---|---|
+| If the file could not be read, control went on without the lanes. So it did if another node took the lead first, and a seal could also come first. | The file is gone, and the command is the forced log's last entry. |
+| A log from before the raise to format 5 waited for that raise, and sealed meanwhile. | The command is applied at format 4 too. Only a cluster that has reached format 5 has a roster, so no node that runs 0.4.0 meets it. |
+| Forcing commits a seal that may never have been committed, and which names none of the kept lanes. | They are added to every batch that has no result. |
+| Shards that control last saw being founded were scrapped as stalled, and so deleted with their IDs and sums. | The roster lists the shards too. |
+| A shard that had moved passed for settled where it had been, so `member remove` could take its real voters. | A group that the roster has elsewhere counts as moving, until its leader says otherwise. |
+
+The damaged file was shown on real processes, where the hour was withheld. The other gaps were shown only on control's state machine, and the two races not at all.
+
 **What it does not do.** Control still forgets whatever else it had decided, as `recover` warns, such as drains and some removals.
 If both histories gave one ID to different nodes, the one that control knows keeps it.
 
 **Cost.** About 140 bytes for each member in the directory, which any holder of a node's certificate can read.
 
-**Tests.** The case `remedy-after-a-join`, which failed before, and the tests in `placement::tests` that begin `a_control_that_was_recovered_keeps` and `a_control_that_was_recovered_gives`. By script, the
-case also passed with a second triple, and with a power cut before the second `recover`.
+**Tests.** The cases `remedy-after-a-join` and `recover-keeps-new-lanes`, which failed before, and the tests in `placement::tests` that begin `a_control_that_was_recovered`. By script, the
+first case also passed with a second triple, and with a power cut before the second `recover`.

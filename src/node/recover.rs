@@ -75,14 +75,15 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     }
     let lost = Lost { named: called_lost, presumed: presumed.clone() };
     for group in groups.into_iter().filter(|group| !objections.contains_key(&multiraft::GroupId(group.0))) {
-        // Nodes hold what control decided, under versions that it must not use again.
-        let (era, index) = split_version(if group == GroupId::CONTROL { *version } else { 0 });
-        let id = multiraft::GroupId(group.0);
-        let traces = Traces { times_forced: times_forced[&id].max(era.into()), index };
-        let cluster = config.cluster()?;
-        let noted =
-            if group == GroupId::CONTROL { server::env::note_members(&cluster, &survivors) } else { Ok(()) };
-        let forced = noted.and_then(|()| multiraft::force_beyond(&cluster, id, traces, &lost));
+        let (id, cluster) = (multiraft::GroupId(group.0), config.cluster()?);
+        let mut traces = Traces { times_forced: times_forced[&id], ..Traces::default() };
+        if group == GroupId::CONTROL {
+            // Nodes hold what control decided, under versions that it must not use again.
+            let (era, index) = split_version(*version);
+            let command = server::env::recall(cluster.node, &survivors)?;
+            traces = Traces { times_forced: traces.times_forced.max(era.into()), index, command };
+        }
+        let forced = multiraft::force_beyond(&cluster, id, traces, &lost);
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
         print::text(format!(
             "{group} goes on from entry {} of term {}",

@@ -40,6 +40,11 @@ impl GroupId {
         }
     }
 
+    /// The serial number after this group's.
+    pub(crate) fn next_serial(self) -> u64 {
+        self.0.div_ceil(2)
+    }
+
     /// The kind that the number encodes: odd for a lane, and even for a shard.
     pub fn kind(self) -> GroupKind {
         match self.0 {

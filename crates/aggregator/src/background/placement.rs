@@ -39,9 +39,6 @@ async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<boo
     let cache = core.refresh().await?;
     let due = era::due(core, &cache.metadata).await?;
     if let Some(era) = due.filter(|_| cache.metadata.format.has(Capability::Mending)) {
-        if let Some(members) = core.env.groups.members_at_recovery().await {
-            core.propose(GroupId::CONTROL, &members).await?;
-        }
         return core.propose(GroupId::CONTROL, &BeginEra(era)).await.map(|()| true);
     }
     let now = core.now().ok_or(TransientError::Starting)?;

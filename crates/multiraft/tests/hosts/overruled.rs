@@ -44,7 +44,7 @@ fn the_group_halts_for_one_that_holds_more_and_can_go_on_from_that_one() {
     let ask = multiraft::ask_survivors(&rig.configs[&2], &Diaries, &[GROUP], &lost.named);
     let survivors = rig.runtime.block_on(ask).unwrap();
     assert!(survivors.objections.is_empty(), "{survivors:?}");
-    let traces = Traces { times_forced: survivors.times_forced[&GROUP], index: 0 };
+    let traces = Traces { times_forced: survivors.times_forced[&GROUP], ..Traces::default() };
     multiraft::force_beyond(&rig.configs[&2], GROUP, traces, &lost).unwrap();
     rig.start(2);
     rig.await_state(3, "shared missed");

@@ -93,13 +93,25 @@ fn a_survivor_that_went_on_alone_and_has_rebooted_objects() {
 fn a_forced_replica_counts_on_from_beyond_the_traces_of_its_group() {
     let mut rig = Rig::grown(4, timing());
     (1..=3).for_each(|node| rig.stop(node));
-    let traces = multiraft::Traces { times_forced: 2, index: 25_000 };
-    multiraft::force_beyond(&rig.configs[&3], GROUP, traces, &Lost::default()).unwrap();
+    let traces = multiraft::Traces { times_forced: 2, index: 25_000, command: None };
+    multiraft::force_beyond(&rig.configs[&3], GROUP, traces.clone(), &Lost::default()).unwrap();
     rig.start(3);
     assert!(rig.propose(3, "next") > traces.index);
     assert_eq!(rig.on(4, |host| async move { host.times_forced(GROUP, TIMEOUT).await }), Some(3));
     (1..=2).for_each(|node| rig.start(node));
     (1..=2).for_each(|node| rig.await_state(node, "next"));
+}
+
+#[test]
+fn every_replica_of_a_forced_group_applies_the_command_of_its_traces_first() {
+    let mut rig = Rig::grown(3, timing());
+    (1..=3).for_each(|node| rig.stop(node));
+    let traces = multiraft::Traces { command: Some("found".into()), ..Default::default() };
+    multiraft::force_beyond(&rig.configs[&3], GROUP, traces, &Lost::default()).unwrap();
+    rig.start(3);
+    rig.propose(3, "next");
+    (1..=2).for_each(|node| rig.start(node));
+    (1..=3).for_each(|node| rig.await_state(node, "found next"));
 }
 
 #[test]

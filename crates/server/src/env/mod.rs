@@ -6,6 +6,6 @@ mod machines;
 pub(crate) mod platform;
 
 pub use self::{
-    groups::{directory, note_members},
+    groups::{directory, recall},
     machines::Machines,
 };

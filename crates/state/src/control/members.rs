@@ -112,12 +112,17 @@ pub struct RemoveReleased {
 pub struct Roster {
     /// Each member with its key.
     pub members: BTreeMap<NodeId, (Member, KeyPin)>,
-    /// The [nodes](super::Placement::nodes) of each lane that serves.
-    pub lanes: BTreeMap<GroupId, Vec<NodeId>>,
+    /// The [nodes](super::Placement::nodes) of each lane and shard that serves.
+    pub groups: BTreeMap<GroupId, Vec<NodeId>>,
+    /// The [shard](super::Placement::shards) of each hash range.
+    pub shards: Vec<GroupId>,
 }
 
-/// Tells a control that has been recovered of the members and lanes that it has forgotten. Groups may have moved onto those
-/// nodes, and would lose their majority if the nodes were shut out. The lanes hold acknowledged reports.
+/// Tells a control that has been recovered of the members and groups that it has forgotten. Groups may have moved onto those
+/// nodes, and would lose their majority if the nodes were shut out. The groups hold acknowledged reports and their IDs.
+///
+/// `recover` writes it into the log, so nothing is sealed before it. A roster proves that the cluster has reached format 5,
+/// so it is applied even if this log has not.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct KeepMembers {
     /// The newest that `recover` found. It may be older than control's own.
@@ -139,9 +144,12 @@ impl ClusterMetadata {
     /// It has the members that have a key, as all do from format 2 on.
     pub fn roster(&self) -> Roster {
         let entry = |(&id, member): (&NodeId, &Member)| Some((id, (member.clone(), *self.pins.get(&id)?)));
+        let placement = &self.placement;
+        let serving = placement.groups.keys().filter(|&&id| id != GroupId::CONTROL && placement.serves(id));
         Roster {
             members: self.members.iter().filter_map(entry).collect(),
-            lanes: self.placement.lanes().map(|lane| (lane, self.placement.nodes(lane))).collect(),
+            groups: serving.map(|&id| (id, placement.nodes(id))).collect(),
+            shards: placement.shards.clone(),
         }
     }
 
@@ -224,9 +232,7 @@ impl Founded {
                 metadata.pins.insert(id, key);
             }
         }
-        for (lane, nodes) in roster.lanes {
-            self.keep_lane(lane, nodes);
-        }
+        self.keep_groups(roster.groups, roster.shards);
     }
 
     pub(super) fn invite(&mut self, Invite { token, until }: Invite) {

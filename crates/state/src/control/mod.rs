@@ -208,7 +208,8 @@ impl Machine for Control {
             return message.answer(|command| self.found(index, command));
         }
         let state = self.0.as_mut().ok_or_else(|| damaged("control has not been founded"))?;
-        if message.format > state.metadata.format && message.tag != Raise::TAG {
+        // A log that was recovered may have lost the raise.
+        if message.format > state.metadata.format && ![Raise::TAG, KeepMembers::TAG].contains(&message.tag) {
             return Err(unsupported(format!("request {} came before its format was raised", message.tag)));
         }
         state.index = index;

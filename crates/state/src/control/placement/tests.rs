@@ -1,10 +1,11 @@
-use dap::Secret;
+use dap::{Bucket, Interval, Secret};
 
 use super::{plan::MAX_MOVING, *};
 use crate::control::{
-    Authority, BeginEra, Control, Drain, Found, Identity, KeepMembers, KeyPin, Member, Remove,
+    Authority, Batch, BeginEra, Control, Drain, Found, Identity, KeepMembers, KeyPin, Member, Remove,
     RemoveReleased, Roster, TokenHash,
 };
+use crate::{Machine, Request, TaskKey};
 
 /// A Leader's control group, with node `n` in zone `n % 3`.
 struct Cluster {
@@ -318,6 +319,76 @@ fn a_control_that_was_recovered_keeps_the_lanes_that_it_had_forgotten() {
         recovered.assert_even_over(1..=6);
         assert_eq!(lanes(&recovered), lanes(&later));
     }
+}
+
+#[test]
+fn a_control_that_was_recovered_keeps_the_shards_that_it_last_saw_being_founded() {
+    for (has_ordered, was_scrapped) in [(false, false), (true, false), (true, true)] {
+        let [mut recovered, mut later] = [true, false].map(|is_recovered| {
+            let mut cluster = Cluster::of(1);
+            cluster.state.metadata.members.extend((2..=3).map(|number| (NodeId(number), member(number))));
+            if has_ordered || !is_recovered {
+                cluster.arrange();
+            }
+            cluster
+        });
+        let much_later = Arrange { now: Time(1000), silent: ids([]), lost: ids([]) };
+        if was_scrapped {
+            later.state.arrange(much_later.clone());
+        }
+        later.settle();
+        recovered.state.keep_members(found_running(&mut later));
+        recovered.state.begin_era(BeginEra(1));
+        recovered.state.arrange(much_later);
+        assert_eq!(recovered.placement().shards, later.placement().shards, "their report IDs are given up");
+        recovered.settle();
+        assert!(recovered.placement().is_ready(Role::Leader));
+        let shards = recovered.placement().groups.keys().filter(|id| id.kind() == GroupKind::Shard);
+        assert_eq!(shards.count(), 16);
+    }
+}
+
+#[test]
+fn a_control_that_was_recovered_removes_no_node_that_a_shard_had_moved_to() {
+    let [mut recovered, mut later] = [3, 3].map(|size| {
+        let mut cluster = Cluster::of(size);
+        cluster.state.metadata.identity.role = Role::Helper;
+        cluster
+    });
+    later.join(4..=6);
+    recovered.state.metadata.last_node = NodeId(3);
+    recovered.state.keep_members(found_running(&mut later));
+    assert!(recovered.state.remove(Remove(NodeId(4))).is_err());
+    recovered.settle();
+    assert!(recovered.placement().is_steady());
+}
+
+#[test]
+fn a_control_that_was_recovered_from_before_format_5_keeps_the_lanes_and_uses_none_of_their_ids() {
+    let (mut recovered, mut later) = (Cluster::of(3), Cluster::of(3));
+    later.join(4..=6);
+    (recovered.state.metadata.format, recovered.state.metadata.last_node) = (crate::Format::V4, NodeId(3));
+    let mut found = found_running(&mut later);
+    let (unfounded, _) = found.roster.groups.pop_last().unwrap();
+    let lanes = Vec::from_iter(later.placement().lanes().filter(|&lane| lane != unfounded));
+    let mut control = Control(Some(recovered.state));
+    control.apply(2, &found.encode()).unwrap();
+    recovered.state = control.0.unwrap();
+    recovered.arrange();
+    assert_eq!(Vec::from_iter(recovered.placement().lanes()), lanes);
+}
+
+#[test]
+fn a_control_that_was_recovered_reads_the_lanes_that_it_keeps_for_a_batch_that_it_has_sealed() {
+    let (mut recovered, mut later) = (Cluster::of(3), Cluster::of(3));
+    later.join(4..=6);
+    let sealed =
+        |cluster: &Cluster| Batch::Sealed { lanes: cluster.placement().lanes().collect(), failure: None };
+    let (key, batch) = ((TaskKey(1), Interval::of(Bucket(1))), sealed(&recovered));
+    recovered.state.batches.batches.insert(key, batch);
+    // `recover` may be run twice.
+    (0..2).for_each(|_| recovered.state.keep_members(found_running(&mut later)));
+    assert_eq!(recovered.state.batches.batches[&key], sealed(&later));
 }
 
 #[test]
