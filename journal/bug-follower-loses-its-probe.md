@@ -7,14 +7,17 @@ went on, that batch's empty first hour expired, and Janus never showed the resul
 
 **Cause.** At another Leader every request stands, but the search kept only the interval, and threw the result away.
 
-**Fix.** The follower polls that request for up to 12 s at once, and keeps its result until it has confirmed the hours before it. Janus still hides a batch whose first hour expires before
-the result has been fetched, from any collector.
+**Fix.** The follower sees that request through like any other, and keeps its result in the position file until it has confirmed the hours before it.
+A first version kept it in memory, and waited only 12 s. A second model tester lost the batch by a restart, and by a slow Janus.
 
-**A fault in the fix.** A second model tester had the hidden hour released after all. The follower then aborted at the kept batch, since it printed that without having saved its request.
+**A fault in the fix.** That tester also had the hidden hour released after all. The follower then aborted at the kept batch, since it printed that without having saved its request.
 
-**What remains (open).** That tester also showed that the batch is still lost if the follower is restarted before it prints it, or Janus takes over 12 s. Keeping the result in the position file, and polling
-through the wait, have not been tried. The case `follower-at-a-moving-expiry --restart` may fail.
+**What remains (open).** Janus hides a batch whose first hour expires before the result has been fetched, from any collector. The case `follower-at-a-moving-expiry --late` is expected to fail.
 
-**Cost.** Up to 24 s more to get past expired hours, if the Leader does not finish that batch.
+**What was turned down.** A search that closes no batch near the edge. Only a request that is large enough shows whether its start is hidden, and the first that is not closes its batch.
+Searching from the latest start would avoid the edge, but would always skip the short hours before that start, although they have not expired.
 
-**Tests.** The cases `follower-at-a-moving-expiry` and `follower-after-a-spell-of-404s`.
+**Cost.** If the Leader does not finish that batch, the hidden hours are named as skipped only after twice `--timeout`, and not before the bucket after the batch has ended. The position file holds one batch's totals for a while.
+
+**Tests.** The cases `follower-at-a-moving-expiry`, also with `--restart` and `--slow`, and `follower-after-a-spell-of-404s`. The unit test
+`a_batch_that_is_kept_ahead_outlasts_restarts_until_it_has_been_printed`.

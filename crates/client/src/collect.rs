@@ -174,7 +174,7 @@ impl CollectionJob {
 }
 
 /// The result of a collection.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     /// The number of reports in the totals.
     pub count: u64,

@@ -56,12 +56,10 @@ impl Follower<'_> {
         let mut may_grow = true;
         // The buckets before this one were found to give no result, and have been given time since.
         let mut doubted_until = Bucket(0);
-        // A batch beyond hidden buckets. It is kept while those are asked for once more, since it may be hidden too by then.
-        let mut ahead: Option<(Interval, Batch)> = None;
         loop {
             let query @ Interval { start, end } = job.query;
-            if let Some((found, batch)) = ahead.take_if(|(found, _)| found.start <= start)
-                && found.start == start
+            if let Some((found, batch)) =
+                self.position.ahead().filter(|(found, _)| found.start == start).cloned()
             {
                 self.position.save(&CollectionJob::new(found))?;
                 (job, may_grow) = (self.print(found, &batch)?, true);
@@ -98,7 +96,7 @@ impl Follower<'_> {
                     format!("{} has expired", self.leader.name(Interval::of(start))),
                     Interval { start: start.next(), end: end.max(start.next().next()) },
                 ),
-                Outcome::Hidden => match self.find_visible(query, &mut ahead).await? {
+                Outcome::Hidden => match self.find_visible(query).await? {
                     Some(found) => {
                         let name = self.leader.name(Interval { start, end: found.start });
                         gap(
@@ -204,13 +202,10 @@ impl Follower<'_> {
     /// Its answer shows that polls get through, so it is the Leader that hides the others. A Leader that has closed one of
     /// those for its request calls a narrower one an overlap, and then nothing is found.
     ///
-    /// Such a Leader closes the batch that it is asked for. So a result that comes soon is left in `ahead`.
-    async fn find_visible(
-        &mut self,
-        hidden: Interval,
-        ahead: &mut Option<(Interval, Batch)>,
-    ) -> Result<Option<Interval>> {
-        if let Some((found, _)) = ahead {
+    /// Such a Leader closes the batch that it is asked for. It may hide that too by the time that the earlier buckets have been
+    /// asked for once more. So the request is seen through like any other, and its result is kept with the position.
+    async fn find_visible(&mut self, hidden: Interval) -> Result<Option<Interval>> {
+        if let Some((found, _)) = self.position.ahead() {
             return Ok(Some(*found));
         }
         let Interval { mut start, mut end } = hidden;
@@ -232,16 +227,10 @@ impl Follower<'_> {
                 }
                 Some(Outcome::Overlaps) => return Ok(None),
                 Some(outcome) => outcome,
-                None => {
-                    let result = self.leader.ask(CollectionJob::new(query), true, |_| Ok(()));
-                    let Ok(outcome) = tokio::time::timeout(REFUSAL_LASTS, result).await else {
-                        return Ok(Some(query));
-                    };
-                    outcome?
-                }
+                None => self.leader.ask(CollectionJob::new(query), true, |_| Ok(())).await?,
             };
             if let Outcome::Released(batch) = outcome {
-                *ahead = Some((query, batch));
+                self.position.keep_ahead(query, batch)?;
             }
             return Ok(Some(query));
         }

@@ -15,8 +15,8 @@ use std::{
 
 use admin::files::{self, Access};
 use anyhow::{Context, Result, bail, ensure};
-use client::CollectionJob;
-use dap::TaskId;
+use client::{Batch, CollectionJob};
+use dap::{Interval, TaskId};
 use serde::{Deserialize, Serialize};
 
 use super::pipe::Counter;
@@ -39,14 +39,19 @@ struct Position {
     /// Whether the lock's file counts how much of this job's batch has gone into a pipe.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_counted: bool,
+    /// See [`PositionFile::keep_ahead`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    ahead: Option<(Interval, Batch)>,
 }
 
 /// A follower's position file.
 pub(super) struct PositionFile<'a> {
     path: &'a Path,
     task: TaskId,
-    /// What the file is known to hold durably.
+    /// What the file holds.
     saved: Option<Position>,
+    /// Whether it would still hold that after a power cut.
+    is_durable: bool,
     /// Keeps a second follower away. It is a file of its own, since the position's is replaced at every step.
     lock: File,
 }
@@ -65,7 +70,7 @@ impl<'a> PositionFile<'a> {
         let began = Instant::now();
         loop {
             match lock.try_lock() {
-                Ok(()) => return Ok(Self { path, task, saved: None, lock }),
+                Ok(()) => return Ok(Self { path, task, saved: None, is_durable: true, lock }),
                 Err(fs::TryLockError::WouldBlock) if began.elapsed() < LOCK_PATIENCE => {}
                 Err(fs::TryLockError::WouldBlock) => bail!("another follower is using {}", path.display()),
                 Err(fs::TryLockError::Error(error)) => bail!("cannot lock {}: {error}", lock_path.display()),
@@ -99,6 +104,18 @@ impl<'a> PositionFile<'a> {
         )
     }
 
+    /// Keeps a batch that lies beyond the saved request, until the position has passed its start. The Leader may never show
+    /// it again.
+    pub(super) fn keep_ahead(&mut self, query: Interval, batch: Batch) -> Result<()> {
+        let current = self.saved.clone().expect("a request is saved before any beyond it is made");
+        self.write(Position { ahead: Some((query, batch)), ..current })
+    }
+
+    /// The batch that has been [kept](Self::keep_ahead).
+    pub(super) fn ahead(&self) -> Option<&(Interval, Batch)> {
+        self.saved.as_ref()?.ahead.as_ref()
+    }
+
     /// Prints `text`, which is the batch of the saved request, and moves on to `next`.
     pub(super) fn print_and_advance(&mut self, text: &[u8], next: &CollectionJob) -> Result<()> {
         let current = self.saved.clone().expect("a request is saved before it is made");
@@ -124,18 +141,26 @@ impl<'a> PositionFile<'a> {
         }
         fs::rename(&ready, self.path).with_context(|| format!("cannot write {}", self.path.display()))?;
         // The next save writes the file again, which makes the move durable.
-        self.saved = None;
+        (self.saved, self.is_durable) = (Some(self.at(next)), false);
         Ok(())
     }
 
     fn at(&self, job: &CollectionJob) -> Position {
-        Position { version: VERSION, task: self.task, job: job.clone(), printing_at: None, is_counted: false }
+        let ahead = self.ahead().filter(|(found, _)| found.start >= job.query.start).cloned();
+        Position {
+            version: VERSION,
+            task: self.task,
+            job: job.clone(),
+            printing_at: None,
+            is_counted: false,
+            ahead,
+        }
     }
 
     fn write(&mut self, position: Position) -> Result<()> {
-        if self.saved.as_ref() != Some(&position) {
+        if !self.is_durable || self.saved.as_ref() != Some(&position) {
             files::write_json(self.path, &position, Access::Private)?;
-            self.saved = Some(position);
+            (self.saved, self.is_durable) = (Some(position), true);
         }
         Ok(())
     }
@@ -194,6 +219,37 @@ fn missing<'a>(text: &'a [u8], tail: &[u8]) -> &'a [u8] {
 
 #[cfg(test)]
 mod tests {
+    use dap::Bucket;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_batch_that_is_kept_ahead_outlasts_restarts_until_it_has_been_printed() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("position");
+        let job = |bucket| CollectionJob::new(Interval::of(Bucket(bucket)));
+        let restart = async || {
+            let mut file = PositionFile::lock(&path, TaskId([1; 32])).await.unwrap();
+            file.load().unwrap();
+            file
+        };
+        let query = job(3).query;
+        let kept = (query, Batch { count: 100, span: query, totals: vec![u128::MAX] });
+        let mut file = restart().await;
+        file.save(&job(1)).unwrap();
+        file.keep_ahead(query, kept.1.clone()).unwrap();
+        for bucket in 1..=3 {
+            file.save(&job(bucket)).unwrap();
+            drop(file);
+            file = restart().await;
+            assert_eq!(file.ahead(), Some(&kept), "at bucket {bucket}");
+            file.print_and_advance(b"", &job(bucket + 1)).unwrap();
+        }
+        assert_eq!(file.ahead(), None);
+        drop(file);
+        assert_eq!(restart().await.ahead(), None);
+    }
+
     #[test]
     fn only_what_the_file_lacks_is_printed() {
         for (tail, missing) in
