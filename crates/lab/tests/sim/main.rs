@@ -7,6 +7,7 @@ mod collection;
 mod edges;
 mod ending;
 mod foreign_helper;
+mod forgotten;
 mod format;
 mod founding;
 mod harness;

@@ -251,6 +251,9 @@ pub enum BatchError {
     /// The Helper has vouched that the first bucket has expired there. It is recorded only from format 5 on.
     #[error("the interval's first bucket has expired at the Helper")]
     ExpiredAtHelper,
+    /// A lane has deleted its sums, on a decision that a recovered control has forgotten. It is recorded only from format 5 on.
+    #[error("the batch's sums have been deleted, and `recover` has lost any result that it had")]
+    Forgotten,
 }
 
 /// Every task's batches and collection jobs.
@@ -439,7 +442,9 @@ impl Founded {
 
     pub(super) fn fail(&mut self, Fail { task, interval, cause }: Fail) {
         if let Some(batch) = self.batches.batches.get_mut(&(task, interval))
-            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, share: None } = batch
+            // The Helper's share voids its refusals, but is of no use without the Leader's sums.
+            && (cause == BatchError::Forgotten || !matches!(batch, Batch::Asked { share: Some(_), .. }))
+            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, .. } = batch
         {
             *batch = Batch::Sealed { lanes: std::mem::take(lanes), failure: Some(cause) };
         }

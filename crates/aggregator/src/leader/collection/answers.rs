@@ -107,7 +107,7 @@ impl Answers {
 /// Whether a refusal is final: the Helper has vouched for it, or the Leader can see the reason itself. A first bucket from
 /// before the task's start can have no report that counts, and an operator may have expired it.
 pub(super) fn is_borne_out(task: &KnownTask, interval: Interval, cause: BatchError) -> bool {
-    cause == BatchError::ExpiredAtHelper
+    matches!(cause, BatchError::ExpiredAtHelper | BatchError::Forgotten)
         || (cause == BatchError::Expired && task.precedes_start(interval.start))
 }
 

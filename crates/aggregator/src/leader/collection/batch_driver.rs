@@ -13,7 +13,7 @@ use dap::{
 use http::Method;
 use state::{
     Capability, GroupId, TaskKey,
-    aggregates::Sums,
+    aggregates::{Gone, Sums},
     control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, KeepShare, ReadBatch, Seal},
 };
 use tokio::{
@@ -97,7 +97,7 @@ enum Step {
     Stalled,
     /// The batch is sealed, and some of its reports are still pending.
     Draining,
-    /// The Helper gave no share, and is asked again after this long.
+    /// The Helper gave no share, or could not be asked. The next step comes after this long.
     HelperFailed(Duration),
     Finished,
 }
@@ -194,7 +194,8 @@ impl BatchDriver {
         let Some(lanes) = &self.lanes else { return Ok(Step::Stalled) };
         let sums = match read_sums(&self.context.core, lanes, self.task, self.interval).await? {
             Ok(sums) if !sums.may_change => sums,
-            _ => return Ok(Step::Draining),
+            Ok(_) => return Ok(Step::Draining),
+            Err(Gone) => return self.fail_if_forgotten().await,
         };
         drop(lane_step);
         if let Some(wait) = self.withhold_if_risky().await? {
@@ -247,6 +248,29 @@ impl BatchDriver {
         spread_seals(core, &lanes, task).await?;
         self.since = Instant::now();
         Ok(Some(lanes))
+    }
+
+    /// Fails a batch whose sums a lane has deleted, if control still waits for its result. Lanes only follow control, so that
+    /// has then been recovered. Otherwise the batch has just got a result or expired, and this driver is about to be stopped.
+    async fn fail_if_forgotten(&mut self) -> Result<Step, TransientError> {
+        let (core, task, interval) = (&self.context.core, self.task, self.interval);
+        let batch = core.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
+        if !matches!(batch, Ok(Some(Batch::Sealed { .. } | Batch::Asked { .. }))) {
+            return Ok(Step::Draining);
+        }
+        let (known, cause) = (core.task(task).await?, BatchError::Forgotten);
+        self.raise_alarm(&known, cause);
+        if self.context.core.can(Capability::LooseEdges) {
+            self.context.core.propose(GroupId::CONTROL, &Fail { task, interval, cause }).await?;
+        }
+        Ok(Step::HelperFailed(ASK_REFUSED_AFTER))
+    }
+
+    fn raise_alarm(&mut self, task: &KnownTask, cause: impl std::fmt::Display) {
+        let (name, start) = (&task.dap().name, task.dap().start_of(self.interval.start).0);
+        let detail = format!("the batch that starts at {start}: {cause}");
+        self.context.core.alarms.raise(AlarmKind::BatchRefused, Some(name), detail);
+        self.alarm = Some(name.clone());
     }
 
     /// Fails the batch unasked if the Helper may well hold other reports of some of its buckets, and runs other software. That
@@ -368,14 +392,8 @@ impl BatchDriver {
         let error = failure.unwrap_or_else(|| {
             PeerError::unavailable("its copies of the share differ, so the path damages them")
         });
+        self.raise_alarm(task, &error);
         let (core, interval) = (&self.context.core, self.interval);
-        let (name, start) = (&task.dap().name, task.dap().start_of(interval.start).0);
-        core.alarms.raise(
-            AlarmKind::BatchRefused,
-            Some(name),
-            format!("the batch that starts at {start}: {error}"),
-        );
-        self.alarm = Some(name.clone());
         let is_vouched = can_keep && matches!(error, PeerError::Expired(_));
         let (PeerError::Refused(problem) | PeerError::Expired(problem), false) =
             (error, self.answers.has_copy())

@@ -131,7 +131,9 @@ pub(crate) fn located(mut reply: Reply, task: &Task, role: Role, resource: Strin
 pub(super) fn batch_problem(draft: Draft, error: BatchError) -> Problem {
     let kind = match error {
         BatchError::Overlap => ProblemType::BatchOverlap,
-        BatchError::Expired | BatchError::ExpiredAtHelper => ProblemType::BatchInvalid,
+        BatchError::Expired | BatchError::ExpiredAtHelper | BatchError::Forgotten => {
+            ProblemType::BatchInvalid
+        }
         BatchError::TooSmall => ProblemType::InvalidBatchSize,
         BatchError::Mismatch => ProblemType::BatchMismatch,
         BatchError::OtherInterval | BatchError::TooManyRequests => {

@@ -1,0 +1,57 @@
+//! Batches that some lanes know to be collected, although control has been recovered and has forgotten so.
+
+use std::sync::Arc;
+
+use aggregator::AlarmKind;
+use dap::{Draft, Interval, ProblemType};
+use state::{
+    GroupId,
+    aggregates::{Close, ReadLedger},
+};
+
+use crate::harness::*;
+
+/// Counts two reports of one task, and tells the lanes that `picks` chooses, by whether they hold any, that their bucket has
+/// been collected.
+fn after_forgetting(picks: fn(bool) -> bool, story: impl AsyncFnOnce(&Arc<Sim>, &Arc<TaskInfo>, Interval)) {
+    scenario(Setup::new([TaskSpec::new(Draft::V09), TaskSpec::new(Draft::V09)]), async |sim| {
+        let (task, other) = (sim.task(0), sim.task(1));
+        let (time, interval) = sim.past(&task);
+        for task in [&task, &other] {
+            sim.store(task, time, 2).await;
+            sim.drain(task).await;
+        }
+        sim.collect(&other, interval).await.unwrap();
+        let collected = sim.leader.metadata().tasks[&other.key].closed.clone();
+        let close = Close { tasks: vec![(task.key, collected)], watermark: None };
+        let node = sim.leader.any_node().unwrap();
+        let has_reports =
+            |lane| !sim.leader.group(lane, |group| group.ask(&ReadLedger { task: task.key })).is_empty();
+        let lanes: Vec<GroupId> =
+            sim.leader.lanes().into_iter().filter(|&it| picks(has_reports(it))).collect();
+        assert!(!lanes.is_empty(), "no such lane");
+        for lane in lanes {
+            node.propose(lane, &close).await.unwrap();
+        }
+        story(sim, &task, interval).await;
+    });
+}
+
+#[test]
+fn a_lane_that_had_none_of_a_forgotten_batch_does_not_hold_it_up() {
+    after_forgetting(
+        |has_reports| !has_reports,
+        async |sim, task, interval| assert_eq!(sim.collect(task, interval).await.unwrap().count, 2),
+    );
+}
+
+#[test]
+fn a_forgotten_batch_whose_sums_a_lane_has_deleted_fails_and_raises_an_alarm() {
+    after_forgetting(
+        |has_reports| has_reports,
+        async |sim, task, interval| {
+            assert!(sim.collect(task, interval).await.unwrap_err().is(ProblemType::BatchInvalid));
+            assert!(sim.leader.has_alarm(AlarmKind::BatchRefused));
+        },
+    );
+}
