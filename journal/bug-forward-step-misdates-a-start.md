@@ -15,6 +15,10 @@ may have released, if the step is right.
 reached a Helper.
 
 **A first version** also refused a new task's default start, and so failed a test that imports after a long outage. Such a start is at worst too late. The command prints it, and
-`task start --at` mends it. So that stays open. A model tester twice saw `task end` at a Helper set an end that was as late, which has no test.
+`task start --at` mends it. So that stays open.
 
-**Test.** The case `import-in-a-step-forward`, which is expected to fail with `--new`.
+**An end (open).** A model tester twice saw `task end` at a Helper set an end that was as late. Counting from the time before the step would reject acknowledged reports if the step is right, as after an outage.
+Having the command fail and name the step was tried, and dropped: it mended nothing, and the command also failed for ten minutes after any outage of a whole cluster. Run again with the clocks put right, the
+command brings the end forward.
+
+**Tests.** The case `import-in-a-step-forward`, which is expected to fail with `--new`, and `end-after-a-step-back`, which is with `--forward`.
