@@ -32,6 +32,6 @@ is in the pipe, which can now be one whole batch of over 64 KB.
 
 **Tests.** `a_follower_that_ends_just_after_a_batch_has_gone_into_a_pipe_goes_on_with_the_next` and
 `a_follower_that_is_killed_repeats_nothing_into_a_pipe`, and `a_follower_that_is_killed_repeats_no_batch_of_50_kb_into_a_small_socket`.
-`a_follower_that_is_killed_repeats_nothing_into_a_socket` is expected to fail.
+`a_follower_that_is_killed_repeats_nothing_into_a_socket` is expected to fail. Both of those use TCP, and have a twin for a Unix socket.
 
 A model tester also saw a batch of 46 KB repeat, in 2 of 4 runs, into a TCP socket with buffers of 4 KB at both ends. The cause is not confirmed, and no test has those buffers.

@@ -252,7 +252,13 @@ async fn a_follower_that_is_killed_repeats_nothing_into_a_pipe() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
 async fn a_follower_that_is_killed_repeats_no_batch_of_50_kb_into_a_small_socket() {
-    kill_a_follower_of_a_socket("1000").await;
+    kill_a_follower_of_a_socket("1000", tcp_sockets).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+async fn a_follower_that_is_killed_repeats_no_batch_of_50_kb_into_a_unix_socket() {
+    kill_a_follower_of_a_socket("1000", unix_sockets).await;
 }
 
 /// A known issue: no call puts a long batch into a socket in one step. One that was cut off is printed whole, since nobody can
@@ -261,23 +267,46 @@ async fn a_follower_that_is_killed_repeats_no_batch_of_50_kb_into_a_small_socket
 #[ignore = "takes ten seconds or more on two cores"]
 #[should_panic(expected = "the first row is printed again")]
 async fn a_follower_that_is_killed_repeats_nothing_into_a_socket() {
-    kill_a_follower_of_a_socket("10000").await;
+    kill_a_follower_of_a_socket("10000", tcp_sockets).await;
 }
 
-async fn kill_a_follower_of_a_socket(rows: &str) {
+/// The same known issue.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes ten seconds or more on two cores"]
+#[should_panic(expected = "the first row is printed again")]
+async fn a_follower_that_is_killed_repeats_nothing_into_a_unix_socket() {
+    kill_a_follower_of_a_socket("10000", unix_sockets).await;
+}
+
+/// A reader that has little room, and its writer.
+async fn tcp_sockets() -> (tokio::net::TcpStream, OwnedFd) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    rustix::net::sockopt::set_socket_recv_buffer_size(&listener, 4096).unwrap();
+    let writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    (listener.accept().await.unwrap().0, writer.into())
+}
+
+/// A reader and its writer. A Unix socket takes 64 KB whatever its buffer's size.
+async fn unix_sockets() -> (tokio::net::UnixStream, OwnedFd) {
+    let (reader, writer) = tokio::net::UnixStream::pair().unwrap();
+    let writer = writer.into_std().unwrap();
+    writer.set_nonblocking(false).unwrap();
+    (reader, writer.into())
+}
+
+async fn kill_a_follower_of_a_socket<R: AsyncReadExt + Unpin>(
+    rows: &str,
+    sockets: impl AsyncFn() -> (R, OwnedFd),
+) {
     let clusters = Clusters::start(&serving(&TASK.replace("2000", rows))).await;
     for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {
         succeeds(clusters.dir(), &format!("upload --dir . t {values} --at {}", at.0)).await;
     }
     let mut start = [0; 100];
     for _ in 0..2 {
-        // A Unix socket takes 64 KB whatever its buffer's size.
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        rustix::net::sockopt::set_socket_recv_buffer_size(&listener, 4096).unwrap();
-        let writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let (mut reader, _) = listener.accept().await.unwrap();
+        let (mut reader, writer) = sockets().await;
         rustix::net::sockopt::set_socket_send_buffer_size(&writer, 4096).unwrap();
-        let mut follower = clusters.following().stdout(OwnedFd::from(writer)).spawn().unwrap();
+        let mut follower = clusters.following().stdout(writer).spawn().unwrap();
         timeout(PATIENCE, reader.read_exact(&mut start)).await.unwrap().unwrap();
         follower.kill().await.unwrap();
     }
