@@ -13,9 +13,13 @@ an earlier one. That covers every call that changes control. `task withdraw` als
 **What was turned down.** A deadline needs a clock that runs while a machine is suspended. Refusing a call if any other has come since its command began would have commands that run at once
 starve each other.
 
-**What remains (open).** The call of a command that is interrupted, or fails without an answer, may still take effect, as a second model tester showed. Having each call carry the version that its command saw, and
-refusing it after a later change to the same task, has not been tried. The case `late-call-undoes-a-pause --interrupt` may fail.
+**An interrupted command.** A second model tester showed that the call of a command that is interrupted, or fails without an answer, could still take effect. Control now remembers each task's last
+pause or resume, and applies the next only if its call names that one. Otherwise it replies with the number to name, which only a command that still runs can use. A first version named the version of all
+metadata. That left `task pause` out, and `task resume` could have starved while many batches were being collected.
 
-**Cost.** One more write to control for a call that is tried again, and control remembers the last 1,024 such calls. It needs format 5.
+**What remains (open).** The other calls that change a task or a key have no such condition, apart from the rotations of tokens. The case `late-call-undoes-a-pause --interrupt --schedule` may fail.
 
-**Tests.** The case `late-call-undoes-a-pause`, and `a_try_of_an_admin_call_changes_nothing_once_a_later_one_has_been_heard_of` in the simulator.
+**Cost.** One more write to control for a call that is tried again, and control remembers the last 1,024 such calls. `task pause` and `task resume` mostly make two calls. It needs format 5.
+
+**Tests.** The case `late-call-undoes-a-pause`, also with `--interrupt`, `--reverse` and `--schedule`. In the simulator, `a_try_of_an_admin_call_changes_nothing_once_a_later_one_has_been_heard_of` and
+`a_pause_or_a_resume_that_comes_late_does_not_undo_a_later_one_even_if_that_changed_nothing`.

@@ -77,7 +77,7 @@ calls! {
     "check-task": CheckTask => Vec<Finding>;
     "repair-task": RepairTask => ();
     "link-task": LinkTask => ();
-    "pause-task": PauseTask => ();
+    "pause-task": PauseTask => Option<u64>;
     "withdraw-task": WithdrawTask => ();
     "end-task": EndTask => ();
     "list-jobs": ListJobs => Vec<JobInfo>;
@@ -411,12 +411,17 @@ pub struct StartTask {
 pub struct RepairTask(pub AddTask);
 
 /// Stops or restarts the Leader's jobs of a task. Uploads are stored meanwhile.
+///
+/// The reply is empty if that is done. Otherwise nothing has changed, and it is the number to give as `seen`.
 #[derive(Serialize, Deserialize)]
 pub struct PauseTask {
     /// The task's name or ID.
     pub task: String,
     /// False to resume.
     pub paused: bool,
+    /// The reply to the last such call, or zero. If it is given, the call undoes no later pause or resume of the task.
+    #[serde(default)]
+    pub seen: Option<u64>,
 }
 
 /// Ends a task that has counted no report, and frees its name.

@@ -113,7 +113,7 @@ fn empty_shard() -> Shard<Memory> {
 #[test]
 fn every_reply_and_checkpoint_is_the_releases() {
     for (transcript, count) in
-        [(FORMAT_1, 32), (FORMAT_2, 60), (FORMAT_3, 61), (FORMAT_4, 63), (FORMAT_5, 89)]
+        [(FORMAT_1, 32), (FORMAT_2, 60), (FORMAT_3, 61), (FORMAT_4, 63), (FORMAT_5, 86)]
     {
         let groups = groups(transcript);
         assert_eq!(groups.len(), count);

@@ -124,6 +124,16 @@ pub(crate) struct LinkChanges {
     helper_address: Vec<String>,
 }
 
+/// Pauses or resumes a task, and lists the tasks.
+async fn set_paused(operator: &Operator, task: String, paused: bool) -> Result<()> {
+    let (admin, mut call) = (operator.admin()?, api::PauseTask { task, paused, seen: Some(0) });
+    // Any round but the first is turned back only because another such command has got through.
+    while call.seen.is_some() {
+        call.seen = admin.call(&call).await?;
+    }
+    list(operator).await
+}
+
 pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     let admin = operator.admin()?;
     match command {
@@ -155,14 +165,8 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             admin.call(&api::EndTask { task, after_secs: after.as_secs() }).await?;
             list(operator).await
         }
-        Command::Pause(Named { task }) => {
-            admin.call(&api::PauseTask { task, paused: true }).await?;
-            list(operator).await
-        }
-        Command::Resume(Named { task }) => {
-            admin.call(&api::PauseTask { task, paused: false }).await?;
-            list(operator).await
-        }
+        Command::Pause(Named { task }) => set_paused(operator, task, true).await,
+        Command::Resume(Named { task }) => set_paused(operator, task, false).await,
         Command::Withdraw { named: Named { task }, drop_reports } => {
             // The name passes to a new task, which a call that is held up on its way must not hit.
             let tasks = admin.call(&api::Describe {}).await?.tasks;

@@ -60,6 +60,24 @@ fn a_try_of_an_admin_call_changes_nothing_once_a_later_one_has_been_heard_of() {
 }
 
 #[test]
+fn a_pause_or_a_resume_that_comes_late_does_not_undo_a_later_one_even_if_that_changed_nothing() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18), TaskSpec::new(Draft::V18)]), async |sim| {
+        let (task, other) = (sim.task(0).key, sim.task(1).key);
+        let order = async |task, is_paused, seen| {
+            let pause = PauseTask { task, is_paused };
+            sim.leader.order(&PauseTaskUnlessOvertaken { pause, seen }).await.unwrap()
+        };
+        let mut seen = 0;
+        for is_paused in [false, true, true, false] {
+            assert_eq!(order(task, is_paused, seen).await, None);
+            seen = order(task, !is_paused, seen).await.expect("the late order is turned back");
+            assert_eq!(sim.leader.metadata().tasks[&task].standing.is_paused, is_paused);
+            sim.leader.order(&PauseTask { task: other, is_paused }).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn an_upload_waits_out_a_hold_and_one_that_nobody_ends_lapses() {
     scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
         let (task, node) = (sim.task(0), sim.leader.any_node().unwrap());

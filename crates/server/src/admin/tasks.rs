@@ -117,9 +117,12 @@ impl Session<'_> {
             || matches!(tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(task)).await, Ok(Ok(())))
     }
 
-    pub(super) async fn pause_task(&self, api::PauseTask { task, paused }: api::PauseTask) -> Outcome<()> {
-        let command = control::PauseTask { task: self.led_task(&task)?.0, is_paused: paused };
-        Ok(self.propose_as_admin(&command).await??)
+    pub(super) async fn pause_task(&self, call: api::PauseTask) -> Outcome<Option<u64>> {
+        let pause = control::PauseTask { task: self.led_task(&call.task)?.0, is_paused: call.paused };
+        Ok(match call.seen.filter(|_| self.node.can(Capability::Tries)) {
+            Some(seen) => self.propose_as_admin(&control::PauseTaskUnlessOvertaken { pause, seen }).await??,
+            None => self.propose_as_admin(&pause).await?.map(|()| None)?,
+        })
     }
 
     pub(super) async fn withdraw_task(&self, call: api::WithdrawTask) -> Outcome<()> {

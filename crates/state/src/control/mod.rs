@@ -52,7 +52,8 @@ pub use self::{
     policy::{ChangePolicy, Policy},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     standing::{
-        FixTask, NoteHelperEnd, NoteHelperVouches, NoteTest, PauseTask, Phase, Standing, WithdrawTask,
+        FixTask, NoteHelperEnd, NoteHelperVouches, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase,
+        Standing, WithdrawTask,
     },
     start::{ImportTask, Start, StartTask},
     tasks::{
@@ -194,6 +195,8 @@ pub(crate) struct Founded {
     pub rotated_at: BTreeMap<Bearer, u64>,
     /// The latest try of each admin call that has had several, the newest first, from format 5 on.
     pub retried: Vec<Try>,
+    /// The era and the index of each task's last [`PauseTask`], from format 5 on.
+    pub last_pause_orders: BTreeMap<TaskKey, u64>,
     /// The nodes that hold the pending key.
     pub key_holders: BTreeSet<NodeId>,
     pub holds: requests::Holds,
@@ -259,6 +262,9 @@ impl Machine for Control {
             NoteHelperKeys::TAG => message.answer(|command| state.note_helper_keys(command)),
             NoteHelperEnd::TAG => message.answer(|command| state.note_helper_end(command)),
             PauseTask::TAG => message.answer(|command| state.pause_task(command)),
+            PauseTaskUnlessOvertaken::TAG => {
+                message.answer(|command| state.pause_task_unless_overtaken(command))
+            }
             WithdrawTask::TAG => message.answer(|command| state.withdraw_task(command)),
             EndTask::TAG => message.answer(|command| state.end_task(command)),
             EndTaskNow::TAG => message.answer(|command| state.end_task_now(command)),
@@ -355,6 +361,7 @@ impl Control {
             invitations: BTreeMap::new(),
             rotated_at: BTreeMap::new(),
             retried: Vec::new(),
+            last_pause_orders: BTreeMap::new(),
             key_holders: BTreeSet::new(),
             holds: BTreeMap::new(),
             index,

@@ -26,6 +26,7 @@ requests! {
 requests! {
     since V5;
     216: Command NoteHelperVouches => ();
+    242: Command PauseTaskUnlessOvertaken => Result<Option<u64>, Declined>;
 }
 
 /// Sets a task's [`super::TaskRecord::helper_vouches`], unless its link has other addresses by now.
@@ -75,6 +76,18 @@ pub struct PauseTask {
     pub task: TaskKey,
     /// False to resume.
     pub is_paused: bool,
+}
+
+/// A [`PauseTask`] that changes nothing if the task has had one that its caller has not heard of.
+///
+/// The reply is then the number to give as `seen`. Only a command that still runs can do so, and thus a call that outlives its
+/// command undoes nothing.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PauseTaskUnlessOvertaken {
+    /// The order.
+    pub pause: PauseTask,
+    /// The reply to the caller's last such command, or zero.
+    pub seen: u64,
 }
 
 /// Ends a task, and frees its name. Its ID stays taken. The proposer must have seen that it has counted nothing.
@@ -196,7 +209,21 @@ impl Founded {
     }
 
     pub(super) fn pause_task(&mut self, PauseTask { task, is_paused }: PauseTask) -> Result<(), Declined> {
-        self.change_standing(task, |old| Standing { is_paused, ..old }).map(drop)
+        self.change_standing(task, |old| Standing { is_paused, ..old })?;
+        if self.metadata.format.has(Capability::Tries) {
+            self.last_pause_orders.insert(task, self.metadata.version_at(self.index));
+        }
+        Ok(())
+    }
+
+    pub(super) fn pause_task_unless_overtaken(
+        &mut self,
+        PauseTaskUnlessOvertaken { pause, seen }: PauseTaskUnlessOvertaken,
+    ) -> Result<Option<u64>, Declined> {
+        match self.last_pause_orders.get(&pause.task) {
+            Some(&last) if last != seen => Ok(Some(last)),
+            _ => self.pause_task(pause).map(|()| None),
+        }
     }
 
     pub(super) fn withdraw_task(&mut self, WithdrawTask { task, now }: WithdrawTask) -> Result<(), Declined> {

@@ -380,6 +380,9 @@ impl Founded {
         if let Some(version) = self.rotated_at.remove(&Bearer::Task(old_key)) {
             self.rotated_at.insert(Bearer::Task(key), version);
         }
+        if let Some(order) = self.last_pause_orders.remove(&old_key) {
+            self.last_pause_orders.insert(key, order);
+        }
     }
 
     pub(super) fn advance(&mut self, Advance { now }: Advance) {

@@ -48,7 +48,7 @@ pub enum Capability {
     TaskStanding,
     /// Control can apply a command on the condition that its metadata has not changed.
     Conditions,
-    /// Control refuses an admin call's try once there has been a later one.
+    /// Control refuses an admin call's try once there has been a later one, and a pause or a resume that is overtaken.
     Tries,
     /// A lane can hold a task's uploads back for a moment.
     UploadHolds,

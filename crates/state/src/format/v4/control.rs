@@ -46,6 +46,7 @@ impl From<ControlV4> for Founded {
             invitations,
             rotated_at: BTreeMap::new(),
             retried: Vec::new(),
+            last_pause_orders: BTreeMap::new(),
             key_holders,
             holds,
             index,
