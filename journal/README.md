@@ -273,14 +273,14 @@ still open.
 | [bug-one-bad-header-fails-a-proxy](bug-one-bad-header-fails-a-proxy.md) | One bad header failed every upload on a proxy's connection |
 | [bug-one-connection-stalls-a-node](bug-one-connection-stalls-a-node.md) | One HTTP/2 connection stalled a whole node |
 | [bug-one-empty-share-costs-a-janus-job](bug-one-empty-share-costs-a-janus-job.md) | One empty share cost a Janus Leader's whole job |
-| [bug-one-failing-job-stalls-its-lane](bug-one-failing-job-stalls-its-lane.md) | One job that always gets 500 holds up its task in that lane (open) |
+| [bug-one-failing-job-stalls-its-lane](bug-one-failing-job-stalls-its-lane.md) | One job that always gets 500 holds up its task in that lane (partly open) |
 | [bug-one-key-for-both-shares](bug-one-key-for-both-shares.md) | A client encrypted both shares to one key |
 | [bug-one-read-error-drops-the-shared-log](bug-one-read-error-drops-the-shared-log.md) | One failed read at a start dropped the shared log |
 | [bug-one-refusal-is-final](bug-one-refusal-is-final.md) | One passing refusal by the Helper reached collectors as final |
 | [bug-one-refusing-helper-address](bug-one-refusing-helper-address.md) | One address of the Helper's that answered 4xx stopped the counting |
 | [bug-one-thread-verifies-all-snapshots](bug-one-thread-verifies-all-snapshots.md) | One slow snapshot held up every other |
 | [bug-other-operator-costs-reports](bug-other-operator-costs-reports.md) | The other operator can cost acknowledged reports |
-| [bug-outage-looks-like-a-move](bug-outage-looks-like-a-move.md) | An outage of the Helper can look like a move (open) |
+| [bug-outage-looks-like-a-move](bug-outage-looks-like-a-move.md) | An outage of the Helper can look like a move (partly open) |
 | [bug-outlook-leaves-out-the-log](bug-outlook-leaves-out-the-log.md) | Disks filled sooner than the outlook of `status` said |
 | [bug-overload-resets-browsers](bug-overload-resets-browsers.md) | Uploads that fail under overload |
 | [bug-page-cannot-read-a-503](bug-page-cannot-read-a-503.md) | A page could not read a full node's 503 |
@@ -310,7 +310,7 @@ still open.
 | [bug-refusal-replied-before-written](bug-refusal-replied-before-written.md) | A lane's refusal was sent before it was written |
 | [bug-refusal-splits-counted-job](bug-refusal-splits-counted-job.md) | A proxy's refusal split a job that the Helper had counted |
 | [bug-refusals-missing-from-metrics](bug-refusals-missing-from-metrics.md) | Some refused uploads were in no metric or alarm |
-| [bug-refused-test-taken-for-an-answer](bug-refused-test-taken-for-an-answer.md) | A test job that a proxy refuses is taken for an answer (open) |
+| [bug-refused-test-taken-for-an-answer](bug-refused-test-taken-for-an-answer.md) | A test job that a proxy refuses is taken for an answer |
 | [bug-relay-forges-retry](bug-relay-forges-retry.md) | A relay could make a counted report look unsent |
 | [bug-relay-retry-looks-like-a-refusal](bug-relay-retry-looks-like-a-refusal.md) | Behind a relay, a counted report was called refused |
 | [bug-remade-report-counts-twice](bug-remade-report-counts-twice.md) | Behind nginx, a report that was made again counted twice |
@@ -355,7 +355,7 @@ still open.
 | [bug-stored-address-outlives-its-name](bug-stored-address-outlives-its-name.md) | Nodes at new addresses exited, and a name on loopback formed no cluster |
 | [bug-strangers-fill-the-log](bug-strangers-fill-the-log.md) | Any client could fill the log |
 | [bug-stripped-header-rejects-held-reports](bug-stripped-header-rejects-held-reports.md) | A stripped header turned held reports into rejected ones |
-| [bug-stripped-headers-hide-a-wrong-key](bug-stripped-headers-hide-a-wrong-key.md) | Behind a proxy that strips headers, a mistyped verify key costs reports (open) |
+| [bug-stripped-headers-hide-a-wrong-key](bug-stripped-headers-hide-a-wrong-key.md) | Behind a proxy that strips headers, a mistyped verify key costs reports (partly open) |
 | [bug-stuck-follower-holds-a-proposal](bug-stuck-follower-holds-a-proposal.md) | A follower whose disk hung held a proposal until its deadline |
 | [bug-success-page-taken-for-dap](bug-success-page-taken-for-dap.md) | A proxy's success was taken for the Leader's |
 | [bug-tests-that-failed-on-a-busy-machine](bug-tests-that-failed-on-a-busy-machine.md) | Some tests failed now and then |

@@ -10,3 +10,5 @@
 **Cost.** While a Helper of other software or its proxy calls tests invalid, a job is split without a fence, as it was before there was one.
 
 **Test.** The simulator's assertion "a splitsum Helper is sent a fence", which seeds 1088 and 1381 failed.
+
+The same mistake was [made elsewhere](bug-refused-test-taken-for-an-answer.md).

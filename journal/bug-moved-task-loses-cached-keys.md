@@ -52,7 +52,7 @@ a report took the Leader 13 µs against 10 in bulk, and 133 against 98 in a requ
 minute, and a write to control at each of the Helper's rotations. Uploads are refused from when a Leader finds a shared ID until the Helper
 has rotated: some seconds, or up to two minutes if a Helper's node is silent. Format 5 has two more commands.
 
-A Helper that changes its authority without notice, or rotates its key while only the link is down, now gets uploads a 503 until it is reached.
+A Helper that changes its authority without notice now gets uploads a 503 until it is reached. So can [a rotation](bug-outage-looks-like-a-move.md) while only the link is down.
 
 **Tests.** The case `moved-task-loses-cached-keys`, also with `--helper` and `--cached`, `--unlinked` or `--untrusted`. It is expected to fail only with
 `--helper --unseen`. In the simulator, `a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters`,

@@ -1,4 +1,4 @@
-# One job that always gets 500 holds up its task in that lane (open)
+# One job that always gets 500 holds up its task in that lane (partly open)
 
 **Found by** a model tester, with a real Janus 0.7.135. 0.4.0 was not tried.
 
@@ -7,6 +7,12 @@ lost reply, to the job or to its [fence](bug-refusal-splits-counted-job.md), the
 
 **Cause.** The Leader takes a 500 for an outage. It slows the whole task, and each try goes to the oldest open job. Only a refused job makes way for others.
 
-**Why it is open.** No fix has been tried. Letting a job that keeps failing make way too should mend it, but in a real outage that would open more jobs and put them in doubt.
+**Fix.** A job that gets 500 after eight failures counts as refused, so it comes after new jobs and is sent every ten seconds.
 
-**Test.** `foreign_helper::proxies::a_job_that_always_gets_500_holds_up_no_other` in the simulator, which is expected to fail.
+**What is left.** The job itself stays open, with its alarm, since the Helper may have counted it. Any other 5xx, or no reply, is still taken for an outage: making way then would put
+more jobs in doubt in every real one.
+
+**Cost.** In an outage that gives 500, a lane opens one more job in about 25 s. After it, such a job waits up to ten seconds.
+
+**Tests.** In the simulator, `a_job_that_always_gets_500_holds_up_no_other` and `an_outage_puts_few_jobs_in_doubt_even_if_it_gives_500`.
+`nor_does_one_that_always_gets_502` is expected to fail.

@@ -1,4 +1,4 @@
-# Behind a proxy that strips headers, a mistyped verify key costs reports (open)
+# Behind a proxy that strips headers, a mistyped verify key costs reports (partly open)
 
 **Found by** a model tester of the path to the Helper.
 
@@ -7,6 +7,13 @@
 
 **Cause.** Without the headers, both other signs of a splitsum Helper need the verify key: the greeting and an inquiry's MAC. So the Leader takes the Helper for other software.
 
-**Not fixed,** for lack of time. The tester's idea: answer an unsound inquiry with a problem that the Leader knows, and pause on it.
+**Fix.** The Helper already refused such an inquiry in words of its own. The Leader now takes those for a difference in the verify key, unless a greeting, a receipt or a
+description says more. The task pauses, and can be repaired.
 
-**Test.** `tests/cases/stripped-headers-hide-a-wrong-key`, which is expected to fail.
+**What is left.** That refusal does not arrive if the proxy also blocks inquiries or replaces error pages, or if either cluster is at format 4. A greeting under the
+Leader's token would get through, but one under both secrets does not fit a report's ID, and a gateway that replaces the token would hide it.
+
+**Cost.** If such a proxy damages an inquiry before the Helper is known to vouch, a sound task can pause until the next test, five seconds later.
+
+**Tests.** `tests/cases/stripped-headers-hide-a-wrong-key`, and `so_does_a_wrong_verify_key` in the simulator.
+`so_does_a_wrong_verify_key_if_the_proxy_blocks_inquiries_too` is expected to fail.

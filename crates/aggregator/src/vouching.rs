@@ -40,6 +40,9 @@ pub const DIGEST_HEADER: &str = "content-digest";
 pub const RECEIPT_HEADER: &str = "splitsum-receipt";
 /// The resource below a task to which an [`Inquiry`] is posted.
 pub const INQUIRY_RESOURCE: &str = "splitsum_inquiries";
+/// The detail of the 400 for an inquiry that is not [genuine](Inquiry::is_genuine). Unlike every other sign of splitsum that
+/// outlasts the loss of headers, it takes no verify key to read.
+pub(crate) const UNSOUND_INQUIRY: &str = "this is no sound inquiry";
 /// How each inquiry ends. One can be sent as a job, past a proxy that knows only DAP's resources.
 const INQUIRY_MARK: &[u8] = b"splitsum inquiry";
 /// The length of an inquiry's MAC.

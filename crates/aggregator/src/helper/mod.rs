@@ -32,7 +32,7 @@ use crate::{
     error::{RequestError, TransientError},
     readiness::{Readiness, ShardProbes},
     test_job::Description,
-    vouching::{Digest, Inquiry, seal},
+    vouching::{Digest, Inquiry, UNSOUND_INQUIRY, seal},
 };
 
 pub use self::{
@@ -81,7 +81,7 @@ impl Helper {
         let settings = &task.settings;
         let name = (digest, dap::job::decode_request(task.dap(), body)?[0].share.metadata.id);
         let inquiry = Inquiry::decode(body).filter(|_| Inquiry::is_genuine(settings, body));
-        Ok(match inquiry.ok_or_else(|| Problem::plain(400, "this is no sound inquiry"))? {
+        Ok(match inquiry.ok_or_else(|| Problem::plain(400, UNSOUND_INQUIRY))? {
             Inquiry::Job(job, ask) => {
                 seal(settings, name, &self.aggregation_jobs.answer_inquiry(&cache, task, job, ask).await?)
             }

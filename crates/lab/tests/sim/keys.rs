@@ -259,19 +259,75 @@ fn uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_on
 
 #[test]
 fn so_do_they_while_a_helper_with_only_new_keys_answers_nothing_for_the_task() {
+    for is_another_cluster in [false, true] {
+        each_draft(async |sim, task| {
+            let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+            until("the Leader has seen the Helper's key", async || known().len() == 1).await;
+            *sim.wire.strips.lock() = (!is_another_cluster).then_some("splitsum");
+            sim.wire.proxy(|_| Act::Refuse(dap::Problem::plain(403, "another token")));
+            sleep(secs(70)).await;
+            assert!(takes_an_upload(sim, task).await);
+            sim.helper.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
+            if is_another_cluster {
+                // The key that this Helper has retired has the ID of the earlier Helper's.
+                let new = vec![HelperKey { name: KeyName { id: 1, digest: [0; 8] }, ..known()[0] }];
+                assert!(sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new }).await);
+            }
+            sleep(secs(20)).await;
+            assert!(!takes_an_upload(sim, task).await, "an upload is taken that may never count");
+            if !is_another_cluster {
+                sim.heal();
+                sleep(secs(5)).await;
+                assert!(takes_an_upload(sim, task).await);
+            }
+        });
+    }
+}
+
+/// Rotates the Helper's key behind a proxy that does this to each job and inquiry, and `strips` these headers.
+fn assert_that_a_rotation_stops_no_upload(act: fn() -> Act, strips: Option<&'static str>) {
     each_draft(async |sim, task| {
         let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
-        sim.wire.proxy(|_| Act::Refuse(dap::Problem::plain(403, "another token")));
-        sleep(secs(70)).await;
-        assert!(takes_an_upload(sim, task).await);
-        sim.helper.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
-        sleep(secs(20)).await;
-        assert!(!takes_an_upload(sim, task).await, "an upload is taken that may never count");
-        sim.heal();
+        *sim.wire.strips.lock() = strips;
         sleep(secs(5)).await;
-        assert!(takes_an_upload(sim, task).await);
+        sim.wire.proxy(move |_| act());
+        sim.helper.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
+        for _ in 0..30 {
+            sleep(secs(1)).await;
+            assert!(takes_an_upload(sim, task).await, "a rotation is taken for a move");
+        }
     });
+}
+
+#[test]
+fn a_rotation_at_a_helper_that_answers_no_job_in_time_stops_no_upload() {
+    assert_that_a_rotation_stops_no_upload(|| Act::Refuse(dap::Problem::plain(503, "no")), None);
+    assert_that_a_rotation_stops_no_upload(|| Act::Delay(secs(3)), None);
+}
+
+/// This is open: nothing else tells a rotation from a move.
+#[test]
+#[should_panic(expected = "a rotation is taken for a move")]
+fn nor_does_one_behind_a_proxy_that_strips_headers() {
+    assert_that_a_rotation_stops_no_upload(|| Act::Refuse(dap::Problem::plain(503, "no")), Some("splitsum"));
+}
+
+/// The new Helper gets one of the link's addresses while the old one still works, and the clients' URL is out of reach.
+#[test]
+fn a_move_that_takes_one_address_first_is_seen_once_the_others_fail() {
+    for is_trusted in [false, true] {
+        each_draft(async |sim, task| {
+            sleep(secs(10)).await;
+            let keys = HpkeConfig::encode_list(&[PrivateKey::generate().config(1)]);
+            *sim.wire.other_server.lock() = is_trusted.then_some(("helper-3", keys.into()));
+            *sim.wire.stranger.lock() = (!is_trusted).then_some("helper-3");
+            sleep(secs(15)).await;
+            *sim.wire.link_fails.lock() = Some("refused");
+            sleep(secs(80)).await;
+            assert!(!takes_an_upload(sim, task).await, "an upload is taken that may never count");
+        });
+    }
 }
 
 #[test]

@@ -74,8 +74,10 @@ fn no_refusal_or_outage_settles_a_share_that_a_helper_that_vouches_has_not_confi
 
 #[test]
 fn no_outage_and_no_refusal_of_everything_settles_another_helpers_share() {
-    for status in [403, 503] {
+    let invalid = Problem::new(Draft::V09, ProblemType::InvalidMessage, "no");
+    for problem in [Problem::plain(403, "no"), Problem::plain(503, "no"), invalid] {
         each_draft(async |sim, task| {
+            let problem = problem.clone();
             sim.make_helper_foreign().await;
             let (time, batch) = sim.past(task);
             sim.store(task, time, 3).await;
@@ -83,7 +85,7 @@ fn no_outage_and_no_refusal_of_everything_settles_another_helpers_share() {
             let mut first = Some(damage());
             sim.wire.proxy(move |sent| {
                 let first = first.take_if(|_| sent.request.uri().path().ends_with("aggregate_shares"));
-                first.unwrap_or(Act::Refuse(Problem::plain(status, "no")))
+                first.unwrap_or(Act::Refuse(problem.clone()))
             });
             let mut job = sim.collection(task, batch);
             sim.keeps_waiting(&mut job, secs(700)).await;

@@ -186,6 +186,9 @@ impl Attempt {
 
 /// The wait before a job that the Helper refused is sent again.
 const RESEND_REFUSED_AFTER: Duration = Duration::from_secs(10);
+/// A job that gets 500 after this many failures counts as refused. In an outage that gives 500, a lane so opens one more job
+/// in about 25 s.
+const FAILURES_TO_MAKE_WAY: u32 = 8;
 
 /// Why an attempt ended with its reports still pending.
 #[derive(Debug, thiserror::Error)]
@@ -230,13 +233,16 @@ impl Failure {
         }
     }
 
-    /// The least time before this job is sent again.
-    pub(super) fn job_wait(&self) -> Duration {
-        if self.is_refusal() { RESEND_REFUSED_AFTER } else { Duration::ZERO }
+    /// The least time before this job, which has had `earlier` failures, is sent again.
+    pub(super) fn job_wait(&self, earlier: u32) -> Duration {
+        if self.is_refusal(earlier) { RESEND_REFUSED_AFTER } else { Duration::ZERO }
     }
 
     /// Whether the same is likely to happen to this job again, while others pass.
-    pub(super) fn is_refusal(&self) -> bool {
+    pub(super) fn is_refusal(&self, earlier: u32) -> bool {
+        if let Self::Peer(PeerError::Unavailable { is_internal: true, .. }) = self {
+            return earlier >= FAILURES_TO_MAKE_WAY;
+        }
         matches!(
             self,
             Self::Peer(PeerError::Refused(_))

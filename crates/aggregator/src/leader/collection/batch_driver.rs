@@ -31,7 +31,7 @@ use crate::{
     failure_watch::FailureWatch,
     leader::peer::{
         client::{Call, HelperClient, PeerError, Receipt},
-        prober::Prober,
+        prober::{Finding, Prober},
     },
     settings::FULL_RATE_POLLERS,
     share::{encrypt_share, read_sums, spread_seals},
@@ -292,9 +292,10 @@ impl BatchDriver {
             return Ok(None);
         };
         if !self.has_other_software {
-            match self.runs_other_software(&task).await? {
-                Some(true) => self.has_other_software = true,
-                Some(false) => return Ok(None),
+            match self.test_helper(&task).await? {
+                Some(finding) if finding.is_of_splitsum() => return Ok(None),
+                // A test that is refused leaves the risk, and other software may refuse every one.
+                Some(_) => self.has_other_software = true,
                 None => return Ok(Some(ASK_AGAIN_AFTER)),
             }
         }
@@ -386,7 +387,8 @@ impl BatchDriver {
                 return Ok(Ok(self.inquire(task, request, false, self.share_timeout).await.unwrap_or(share)));
             }
             if next == Next::TestHelper {
-                self.answers.note_test(self.runs_other_software(task).await? == Some(true));
+                let finding = self.test_helper(task).await?;
+                self.answers.note_test(finding.is_some_and(|it| it.is_of_other_software()));
             }
         }
         let error = failure.unwrap_or_else(|| {
@@ -412,12 +414,12 @@ impl BatchDriver {
         Ok(Err(ASK_REFUSED_AFTER))
     }
 
-    /// If the Helper answers a test job, whether it does so unlike any release of splitsum.
-    async fn runs_other_software(&self, task: &KnownTask) -> Result<Option<bool>, TransientError> {
+    /// What a test job shows, unless the Helper is out of reach.
+    async fn test_helper(&self, task: &KnownTask) -> Result<Option<Finding>, TransientError> {
         let (client, (_, now)) = (&*self.context.helper, self.context.core.metadata_and_time()?);
         let prober = Prober { client, task, now, timeout: self.share_timeout, is_patient: true };
         let (called, _) = client.at_any_address(task, |base| prober.examine(base)).await;
-        Ok(called.outcome.ok().map(|finding| !finding.knows_span))
+        Ok(called.outcome.ok())
     }
 
     /// One copy of the share, from a request that has all the time that it may need, or from a brief one beside it.

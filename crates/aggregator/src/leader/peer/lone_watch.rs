@@ -87,12 +87,12 @@ async fn ask(
     digest.filter(|_| !outcomes.contains(&false))
 }
 
-/// Keeps the end that a test job shows, if it is answered.
+/// Keeps the end that a test job shows, if it is answered. A refusal is no answer.
 async fn test(client: &HelperClient, task: &KnownTask) -> Option<()> {
     let prober = Prober { client, task, now: client.core.now()?, timeout: TIMEOUT, is_patient: false };
     let finding = client.at_any_address(task, |base| prober.examine(base)).await.0.outcome.ok()?;
     if finding.knows_span {
         task.unrecorded_end.set(finding.helper_end);
     }
-    Some(())
+    (finding.is_of_splitsum() || finding.is_of_other_software()).then_some(())
 }

@@ -2,8 +2,8 @@
 //!
 //! Uploads go on during an outage, but after a move they would be acknowledged and never count. Two things are usual in a move
 //! and rare in an outage: the Helper's address shows a certificate from another authority, or the Helper gives keys that
-//! are all new. After either, the known keys are [in doubt](HelperKey::is_in_doubt) until the Helper has
-//! been reached and a [review](super::keys) has settled them. Neither is proof, so those uploads get 503.
+//! are all new, and names no known one as retired. After either, the known keys are [in doubt](HelperKey::is_in_doubt) until
+//! the Helper has been reached and a [review](super::keys) has settled them. Neither is proof, so those uploads get 503.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use http::{Request, Response, header::CACHE_CONTROL};
 use state::{
     GroupId,
-    control::{HelperKey, KeyName, NoteHelperKeys},
+    control::{HelperKey, NoteHelperKeys},
 };
 
 use super::{
@@ -20,16 +20,19 @@ use super::{
     keys::names_in,
     span::{TESTS_AT_ONCE, TIMEOUT},
 };
-use crate::core::{Core, metadata::KnownTask};
+use crate::{
+    core::{Core, metadata::KnownTask},
+    lost_keys,
+};
 
 /// What the last poll over the link has met.
-#[derive(PartialEq)]
+#[derive(Clone)]
 pub(super) enum Link {
     Down,
-    /// A certificate from another authority.
+    /// A certificate from another authority, at every address that it tried or at one that has answered before.
     Untrusted,
-    /// A reply with these keys, if any.
-    Gives(Vec<KeyName>),
+    /// This reply, which may hold keys.
+    Gives(Response<Bytes>),
 }
 
 /// Looks once at each of the `tasks`, whose keys cannot be reviewed.
@@ -52,7 +55,7 @@ pub(super) async fn look(client: Arc<HelperClient>, tasks: Vec<Arc<KnownTask>>, 
                 Link::Down => false,
                 Link::Untrusted => true,
                 // Other software may have further keys for each task.
-                Link::Gives(keys) => task.helper_vouches && are_all_new(&task, keys),
+                Link::Gives(reply) => task.helper_vouches && are_all_new(&task, reply),
             };
             if shows_a_move || has_only_new_keys(core, &task, shared).await {
                 doubt(core, &task).await;
@@ -65,17 +68,25 @@ pub(super) async fn look(client: Arc<HelperClient>, tasks: Vec<Arc<KnownTask>>, 
 /// Whether clients get keys for the task, and the Leader knows none of them. `shared` is the reply that names no task.
 async fn has_only_new_keys(core: &Core, task: &KnownTask, shared: Option<&Response<Bytes>>) -> bool {
     let Some(shared) = shared else { return false };
-    let mut keys = names_in(shared.body());
-    if task.dap().draft.rules().key_request_names_task && (keys.is_empty() || are_all_new(task, &keys)) {
+    if task.dap().draft.rules().key_request_names_task && !shows_a_known_key(task, shared) {
         let own = get_as_client(core, task, &task.dap().hpke_config_resource()).await;
-        keys = own.map_or(Vec::new(), |reply| names_in(reply.body()));
+        return own.is_some_and(|own| are_all_new(task, &own));
     }
-    are_all_new(task, &keys)
+    are_all_new(task, shared)
 }
 
-/// Whether there are `keys`, and the Leader knows none of them.
-fn are_all_new(task: &KnownTask, keys: &[KeyName]) -> bool {
-    !keys.is_empty() && task.helper_keys.iter().all(|key| !keys.contains(&key.name))
+/// Whether a `reply` from `hpke_config` has keys, and shows none that the Leader knows.
+fn are_all_new(task: &KnownTask, reply: &Response<Bytes>) -> bool {
+    !names_in(reply.body()).is_empty() && !shows_a_known_key(task, reply)
+}
+
+/// Whether it advertises a key that the Leader knows, or has retired one that the last Helper held.
+fn shows_a_known_key(task: &KnownTask, reply: &Response<Bytes>) -> bool {
+    let advertised = names_in(reply.body());
+    task.helper_keys.iter().any(|key| {
+        advertised.contains(&key.name)
+            || key.lost_at.is_none() && lost_keys::is_retired(reply.headers(), key.name)
+    })
 }
 
 /// The reply from a public resource at the task's `helper_url`, if the Helper is up there. That URL may have a public

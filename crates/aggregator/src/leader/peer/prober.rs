@@ -25,7 +25,7 @@ use crate::{
     core::metadata::KnownTask,
     error::TransientError,
     greeting,
-    test_job::{self, Comparison, Description, Harm},
+    test_job::{self, Comparison, Description, Harm, VERIFY_KEY},
     vouching::Inquiry,
 };
 
@@ -103,7 +103,12 @@ pub struct Finding {
 impl Finding {
     /// Whether the Helper has answered the test unlike any release of splitsum. A refusal may be a proxy's, and shows nothing.
     pub(crate) fn is_of_other_software(&self) -> bool {
-        !self.knows_span && !matches!(self.agreement, Agreement::Unknown(SHUNNED))
+        !self.is_of_splitsum() && !matches!(self.agreement, Agreement::Unknown(SHUNNED))
+    }
+
+    /// Whether the Helper has shown that it is splitsum.
+    pub(crate) fn is_of_splitsum(&self) -> bool {
+        self.knows_span || self.agreement.description().is_some()
     }
 
     /// One that shows nothing, for this reason.
@@ -263,6 +268,12 @@ impl Prober<'_> {
                     vouches,
                     ..finding
                 })
+            }
+            // With the headers stripped, nothing else shows another verify key. If the inquiry was damaged, the next test ends the pause.
+            Err(error) if error.is_unsound_inquiry() && !is_splitsum && !finding.knows_span => {
+                let comparison =
+                    Comparison { differing: vec![(VERIFY_KEY, Harm::Total)], ..Comparison::default() };
+                Ok(Finding { agreement: Agreement::of(comparison), ..finding })
             }
             // With another verify key, no receipt can be right.
             Err(_) if is_whole || !is_splitsum || matches!(finding.agreement, Agreement::Differs(_)) => {

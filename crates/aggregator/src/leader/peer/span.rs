@@ -127,7 +127,7 @@ pub(crate) async fn watch_helpers(client: Arc<HelperClient>) {
                     patience: Patience::default(),
                     outage: None,
                     polled: Polled::default(),
-                    is_untrusted: false,
+                    link: Link::Down,
                     trusted: BTreeSet::new(),
                     look_for_move: None,
                 };
@@ -145,8 +145,7 @@ struct Watcher {
     /// Since when every poll has failed, and how many have.
     outage: Option<(Instant, u32)>,
     polled: Polled,
-    /// The last poll has failed, and has met another authority at every address that it tried, or at a `trusted` one.
-    is_untrusted: bool,
+    link: Link,
     /// The addresses that have answered a poll. Any other may have long been a stranger's.
     trusted: BTreeSet<String>,
     /// The last [look](move_watch::look), which runs apart so that it delays no poll.
@@ -289,12 +288,7 @@ impl Watcher {
         if unsure.is_empty() {
             self.look_for_move = None;
         } else if self.look_for_move.as_ref().is_none_or(|look| look.is_finished()) {
-            let link = match self.outage {
-                None => Link::Gives(self.polled.keys.clone()),
-                Some(_) if self.is_untrusted => Link::Untrusted,
-                Some(_) => Link::Down,
-            };
-            let look = move_watch::look(self.client.clone(), unsure, link);
+            let look = move_watch::look(self.client.clone(), unsure, self.link.clone());
             self.look_for_move = Some(AbortOnDropHandle::new(tokio::spawn(look)));
         }
     }
@@ -355,9 +349,13 @@ impl Watcher {
         self.outage = outcome.is_err().then_some((since, failures + 1));
         self.trusted.extend(outcome.is_ok().then(|| address.into()));
         let tried = tried.into_inner();
-        self.is_untrusted = outcome.is_err()
-            && (tried.iter().all(|&(_, is_untrusted)| is_untrusted)
-                || tried.iter().any(|&(base, is_untrusted)| is_untrusted && self.trusted.contains(base)));
+        let is_untrusted = tried.iter().all(|&(_, is_untrusted)| is_untrusted)
+            || tried.iter().any(|&(base, is_untrusted)| is_untrusted && self.trusted.contains(base));
+        self.link = match &outcome {
+            Ok((reply, _)) => Link::Gives(reply.clone()),
+            Err(_) if is_untrusted => Link::Untrusted,
+            Err(_) => Link::Down,
+        };
         match &outcome {
             Err(error) if is_needed && since.elapsed() >= DOWN_AFTER => {
                 let (name, address) = (&task.dap().name, &self.route.0[0]);

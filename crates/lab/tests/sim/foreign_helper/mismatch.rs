@@ -551,6 +551,35 @@ fn a_difference_that_would_cost_every_report_pauses_the_task_though_a_proxy_stri
     });
 }
 
+/// Mistypes the Leader's verify key, behind a proxy that strips headers.
+fn assert_that_a_hidden_verify_key_pauses(draft: Draft, hides_inquiries: bool) {
+    scenario(Setup::new([]), async |sim| {
+        *sim.wire.strips.lock() = Some("splitsum");
+        sim.wire.hides_inquiries.store(hides_inquiries, Ordering::Relaxed);
+        let task = add_task(sim, draft, &[Role::Leader], VERIFY_KEY).await;
+        let (time, batch) = sim.past(&task);
+        sim.wire.script(|_| panic!("reports are sent under a wrong key"));
+        sim.store(&task, time, 4).await;
+        sleep(secs(60)).await;
+        assert!(details(sim, AlarmKind::TaskPaused).contains("repair the Leader's verify_key"));
+        sim.heal();
+        repair(sim, &task, Role::Leader).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn so_does_a_wrong_verify_key() {
+    Draft::ALL.into_iter().for_each(|draft| assert_that_a_hidden_verify_key_pauses(draft, false));
+}
+
+/// This is open: every other sign of splitsum takes the verify key.
+#[test]
+#[should_panic(expected = "reports are sent under a wrong key")]
+fn so_does_a_wrong_verify_key_if_the_proxy_blocks_inquiries_too() {
+    assert_that_a_hidden_verify_key_pauses(Draft::V09, true);
+}
+
 #[test]
 fn a_test_job_that_is_called_invalid_lets_no_report_past_a_known_difference() {
     scenario(Setup::new([]), async |sim| {

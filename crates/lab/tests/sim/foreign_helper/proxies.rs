@@ -432,10 +432,19 @@ fn nor_does_a_job_that_it_gives_up_halfway_cost_its_reports() {
     });
 }
 
-/// This is open: the Leader takes each 500 for an outage, and tries the same job first.
+#[test]
+fn a_job_that_always_gets_500_holds_up_no_other() {
+    assert_that_a_failing_job_holds_up_no_other(500);
+}
+
+/// This is open: the Leader takes that for an outage, and tries the same job first.
 #[test]
 #[should_panic(expected = "one job holds up its lane")]
-fn a_job_that_always_gets_500_holds_up_no_other() {
+fn nor_does_one_that_always_gets_502() {
+    assert_that_a_failing_job_holds_up_no_other(502);
+}
+
+fn assert_that_a_failing_job_holds_up_no_other(status: u16) {
     each_foreign_draft(
         |_| {},
         async |sim, task| {
@@ -443,7 +452,7 @@ fn a_job_that_always_gets_500_holds_up_no_other() {
             let late = sim.reports(task, time.minus(7200), 1);
             let id = late[0].id;
             sim.wire.script(move |sent| match sent.reports.contains(&id) {
-                true => Act::Refuse(Problem::plain(500, "no")),
+                true => Act::Refuse(Problem::plain(status, "no")),
                 false => Act::Pass,
             });
             sim.upload(node, &late).await;
@@ -451,8 +460,33 @@ fn a_job_that_always_gets_500_holds_up_no_other() {
             sim.upload(node, &sim.reports(task, time, 4)).await;
             sleep(secs(300)).await;
             assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 4, "one job holds up its lane");
+            sim.heal();
+            sim.drain(task).await;
+            assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 5);
         },
     );
+}
+
+#[test]
+fn an_outage_puts_few_jobs_in_doubt_even_if_it_gives_500() {
+    for (status, most) in [(503, 1), (500, 6)] {
+        each_foreign_draft(
+            |_| {},
+            async |sim, task| {
+                let (time, node) = (sim.past(task).0, sim.leader.leader_of(sim.leader.lanes()[0]));
+                _ = sim.wire.always(move || Act::Refuse(Problem::plain(status, "no")));
+                for _ in 0..40 {
+                    sim.upload(node, &sim.reports(task, time, 1)).await;
+                    sleep(secs(3)).await;
+                }
+                let jobs = sim.leader.committed::<state::lane::CreateJob>().len();
+                assert!((1..=most).contains(&jobs), "{jobs} jobs are open after {status}");
+                sim.heal();
+                sim.drain(task).await;
+                assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 40);
+            },
+        );
+    }
 }
 
 #[test]

@@ -107,6 +107,8 @@ pub struct Wire {
     pub link_fails: Mutex<Option<&'static str>>,
     /// A stranger has this one of the link's addresses.
     pub stranger: Mutex<Option<&'static str>>,
+    /// Another DAP server has this one of the link's addresses, and gives these keys.
+    pub other_server: Mutex<Option<(&'static str, Bytes)>>,
     /// The keys that the task's `helper_url` gives. Otherwise the Leader cannot reach it.
     pub keys_for_clients: Mutex<Option<Bytes>>,
     /// The Helper gives its keys only to a request that names a task.
@@ -149,6 +151,7 @@ impl Wire {
             cut_off,
             barred,
             stranger: Default::default(),
+            other_server: Default::default(),
             link_fails: Default::default(),
             keys_for_clients: Default::default(),
             has_keys_by_task: Default::default(),
@@ -208,6 +211,11 @@ impl Wire {
         }
         if request.uri().host() == *self.stranger.lock() {
             return Err(Error::Connect(transport::http::UNTRUSTED.into()));
+        }
+        let other = self.other_server.lock().clone();
+        if let Some((_, keys)) = other.filter(|(host, _)| request.uri().host() == Some(host)) {
+            let wants_keys = request.uri().path().ends_with("/hpke_config");
+            return Ok(if wants_keys { Response::new(keys) } else { refusal(&Problem::plain(404, "no")) });
         }
         if let Some(cause) = *self.link_fails.lock() {
             return Err(Error::Connect(cause.into()));
