@@ -163,7 +163,7 @@ still open.
 | [bug-collector-pads-a-short-batch](bug-collector-pads-a-short-batch.md) | A collector can pad a short batch, and read it |
 | [bug-commands-believe-a-cut-node](bug-commands-believe-a-cut-node.md) | Commands went by the cache of a node that was cut off |
 | [bug-confirming-loses-a-once-given-share](bug-confirming-loses-a-once-given-share.md) | Waiting to confirm a share lost it, if the Helper gave it only once |
-| [bug-control-keeps-every-result](bug-control-keeps-every-result.md) | Control's memory grows with every result (open) |
+| [bug-control-keeps-every-result](bug-control-keeps-every-result.md) | Control's memory grew with every result |
 | [bug-control-leader-misses-a-triple](bug-control-leader-misses-a-triple.md) | No batch was released while control's leader could not call another triple |
 | [bug-crafted-report-costs-a-bucket](bug-crafted-report-costs-a-bucket.md) | One crafted report costs a batch at a foreign Helper |
 | [bug-crash-loses-refusals](bug-crash-loses-refusals.md) | A crash lost the counts of refusals that clients had seen |

@@ -174,7 +174,7 @@ fn replay_control(storage_key: &[u8; 32], data_dir: &Path) -> Result<Option<Clus
         files.iter().flat_map(|path| multiraft::decrypt_file(storage_key, path).unwrap_or_default()).collect()
     };
     let (next, mut control) = match decrypt("checkpoints").pop_last() {
-        Some((index, bytes)) => (index + 1, state::load(&bytes)?),
+        Some((index, bytes)) => (index + 1, server::env::load_control(&bytes)?),
         None => (0, Control::default()),
     };
     // The shared log is read first, since entries move from there to the replica's own.

@@ -9,11 +9,13 @@ use replay::Index;
 use sha2::{Digest, Sha256};
 use state::{
     GroupId, GroupKind, Machine, Request,
-    control::{Control, Finish},
+    control::Finish,
     format::comparable,
     lane::Lane,
     shard::{Accounts, Shard},
 };
+
+use super::control::ControlMachine;
 
 /// The factory from which Raft gets a group's state machine: control, a lane or a shard.
 pub struct Machines;
@@ -29,7 +31,7 @@ impl multiraft::Machines for Machines {
         from: Checkpoint<'_>,
     ) -> io::Result<Box<dyn multiraft::Machine>> {
         Ok(match GroupId(group.0).kind() {
-            GroupKind::Control => Box::new(InMemory::<Control>::open(from, |_| None)?),
+            GroupKind::Control => Box::new(ControlMachine::open(work_dir, from)?),
             GroupKind::Lane => Box::new(InMemory::open(from, Lane::oldest_needed)?),
             GroupKind::Shard => Box::new(ShardMachine::open(work_dir, from)?),
         })
@@ -37,7 +39,8 @@ impl multiraft::Machines for Machines {
 
     fn verify(&self, group: multiraft::GroupId, state: &[u8], files: &Path) -> io::Result<()> {
         match GroupId(group.0).kind() {
-            GroupKind::Control | GroupKind::Lane => Ok(()),
+            GroupKind::Control => ControlMachine::verify(state, files),
+            GroupKind::Lane => Ok(()),
             GroupKind::Shard => {
                 let (_, (ids, jobs)): ShardCheckpoint = state::load(state)?;
                 Index::verify("ids", &ids, files).and_then(|()| Index::verify("jobs", &jobs, files))
@@ -51,7 +54,7 @@ impl multiraft::Machines for Machines {
     }
 }
 
-/// A machine whose whole state is in memory, so that a checkpoint is an encoded clone: control or a lane.
+/// A machine whose whole state is in memory, so that a checkpoint is an encoded clone: a lane.
 struct InMemory<M> {
     machine: M,
     /// Gives the index of the oldest log entry that the machine still refers to.
@@ -149,7 +152,7 @@ impl multiraft::Machine for ShardMachine {
     }
 }
 
-fn hash(state: &[u8]) -> u64 {
+pub(super) fn hash(state: &[u8]) -> u64 {
     u64::from_le_bytes(*Sha256::digest(state).first_chunk().expect("a hash is longer than that"))
 }
 

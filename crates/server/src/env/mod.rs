@@ -1,11 +1,14 @@
 //! The real implementations of the traits through which the aggregator reaches the outside, and the state
 //! machines that Raft runs. The simulator has its own in their place.
 
+mod control;
 pub(crate) mod groups;
 mod machines;
+mod packs;
 pub(crate) mod platform;
 
 pub use self::{
+    control::load_control,
     groups::{directory, recall},
     machines::Machines,
 };

@@ -184,6 +184,26 @@ pub struct ReadPendingCollections;
 /// The intervals that need the Leader's collection driver: asked for, or sealed without a result.
 pub type PendingCollections = BTreeSet<(TaskKey, Interval)>;
 
+/// What names a batch's result.
+pub type ResultKey = (TaskKey, Interval);
+
+impl super::Control {
+    /// The body of every result. Storage may empty one that it keeps elsewhere, since no command looks at it. It puts
+    /// that back into the replies to [`Finish`], [`ReadBatch`] and [`ReadProgress`], so no other reply may hold a body.
+    pub fn bodies(&mut self) -> impl Iterator<Item = (ResultKey, &mut Bytes)> {
+        let batches = self.0.iter_mut().flat_map(|state| &mut state.batches.batches);
+        batches.filter_map(|(&key, batch)| match batch {
+            Batch::Finished(result) => Some((key, &mut result.body)),
+            _ => None,
+        })
+    }
+
+    /// The cluster's secret, once it has been founded.
+    pub fn secret(&self) -> Option<&dap::Secret> {
+        self.0.as_ref().map(|state| &state.metadata.identity.secret)
+    }
+}
+
 /// A batch's result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Finished {

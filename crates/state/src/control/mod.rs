@@ -35,7 +35,7 @@ pub use self::{
     batches::{
         AskHelper, Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished,
         GiveUp, IsJobAging, KeepShare, NoteSpoiled, PendingCollections, Progress, ReadBatch,
-        ReadPendingCollections, ReadProgress, RenewJob, Seal,
+        ReadPendingCollections, ReadProgress, RenewJob, ResultKey, Seal,
     },
     condition::IfUnchanged,
     era::{BeginEra, split_version},

@@ -7,6 +7,5 @@ mod guards;
 mod late;
 mod moving;
 mod race;
-mod results;
 mod start;
 mod tokens;
