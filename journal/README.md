@@ -219,6 +219,8 @@ still open.
 | [bug-future-report-holds-the-hour](bug-future-report-holds-the-hour.md) | Two reports from the future held a sound hour |
 | [bug-half-a-line-of-utf-16](bug-half-a-line-of-utf-16.md) | Half a line of a UTF-16 file was uploaded |
 | [bug-harm-from-before-the-upgrade](bug-harm-from-before-the-upgrade.md) | A replica that was harmed under an earlier release passed as sound |
+| [bug-held-entry-floods-the-log](bug-held-entry-floods-the-log.md) | An entry that was held back was logged every 10 ms |
+| [bug-held-entry-wedges-a-queue](bug-held-entry-wedges-a-queue.md) | Withdrawing one task stranded another's reports |
 | [bug-held-jobs-hide-the-helpers-clock](bug-held-jobs-hide-the-helpers-clock.md) | A Helper's clock that held back every job raised no alarm of its own |
 | [bug-held-junk-starves-valid-reports](bug-held-junk-starves-valid-reports.md) | Held junk kept valid reports from being counted |
 | [bug-helpers-end-goes-unheard](bug-helpers-end-goes-unheard.md) | The Leader missed its Helper's end |

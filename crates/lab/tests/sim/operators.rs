@@ -1,7 +1,11 @@
 //! The commands that only an operator sends. The transcript of a format takes them from here.
 
 use dap::{Draft, JobId, Problem, ProblemType, Secret};
-use state::{GroupId, NodeId, Request, control::*, lane::HoldUploads};
+use state::{
+    GroupId, NodeId, Request,
+    control::*,
+    lane::{HoldUploads, Store},
+};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
@@ -102,7 +106,10 @@ fn an_upload_waits_out_a_hold_and_one_that_nobody_ends_lapses() {
         let (stored_at, released_at) = tokio::join!(upload(), release);
         assert!(stored_at > released_at);
         hold(Some(sim.leader.time())).await;
+        let before = sim.leader.sent_by::<Store>(NodeId(1));
         upload().await;
+        let offers = sim.leader.sent_by::<Store>(NodeId(1)) - before;
+        assert!(offers < 100, "the entry was logged {offers} times");
     });
 }
 

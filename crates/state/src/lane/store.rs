@@ -67,6 +67,12 @@ impl Lane {
         let is_held =
             |task| self.held.get(task).is_some_and(|since| since.0.abs_diff(command.now.0) < HOLD_SECS);
         if command.sections.iter().any(|section| is_held(&section.queue.task)) {
+            // The entry stays in the log, so no run whose filter would admit one of its sections may grow across it.
+            for Section { queue: QueueKey { task, bucket, due }, .. } in command.sections {
+                for name in [QueueName::Bucket { bucket, due }, QueueName::Late] {
+                    self.pending.change_queue(task, name, |queue| queue.tail = index);
+                }
+            }
             return Err(NotStarted);
         }
         // Format 1 has no late queue. While no bucket is the newest, none is late.

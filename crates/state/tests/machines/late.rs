@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use dap::{Bucket, Interval, JobId, Reason, Role, Time};
 use splitsum_state::{
-    BucketState, Machine, Request, Switch,
+    BucketState, Machine, Request, Switch, TaskKey,
     aggregates::{Counts, ReadLedger, ReadSums},
     control::{Advance, Control, CreateCollectionJob, PendingCollections, Seal},
     lane::*,
@@ -150,6 +150,24 @@ fn a_lane_that_has_not_switched_keeps_a_queue_for_each_bucket_and_then_drains_th
     let mut reports = logged.reports(&job.stretches);
     reports.sort_unstable();
     assert_eq!(reports, [0, 0, 1, 1, 2, 2]);
+}
+
+#[test]
+fn no_run_reaches_across_an_entry_that_was_turned_away_for_any_tasks_hold() {
+    for held in [TASK, TaskKey(TASK.0 + 1)] {
+        let mut logged = Logged::switched();
+        logged.store(&[1, 0]);
+        logged.append(&HoldUploads { task: held, since: Some(NOW) }, Vec::new());
+        let keys = [key(2), key(0), QueueKey { task: held, ..key(3) }];
+        let sections = keys.map(|queue| Section { queue, count: 1, bytes: 1 }).into();
+        let reply = logged.append(&Store { now: NOW, run_bytes: 1000, sections }, vec![2, 0, 3]);
+        assert_eq!(reply, Err(NotStarted));
+        logged.append(&HoldUploads { task: held, since: None }, Vec::new());
+        logged.store(&[4, 0]);
+        let mut reports = logged.reports(&logged.stretches());
+        reports.sort_unstable();
+        assert_eq!(reports, [0, 0, 1, 4]);
+    }
 }
 
 #[test]
