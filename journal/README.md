@@ -315,6 +315,7 @@ still open.
 | [bug-refused-test-taken-for-an-answer](bug-refused-test-taken-for-an-answer.md) | A test job that a proxy refuses is taken for an answer |
 | [bug-relay-forges-retry](bug-relay-forges-retry.md) | A relay could make a counted report look unsent |
 | [bug-relay-retry-looks-like-a-refusal](bug-relay-retry-looks-like-a-refusal.md) | Behind a relay, a counted report was called refused |
+| [bug-relay-waits-on-a-silent-node](bug-relay-waits-on-a-silent-node.md) | Behind the manual's relay, one silent node failed a third of all uploads |
 | [bug-remade-report-counts-twice](bug-remade-report-counts-twice.md) | Behind nginx, a report that was made again counted twice |
 | [bug-removal-refused-for-its-own-wait](bug-removal-refused-for-its-own-wait.md) | `member remove` was refused because of the wait that it was to end |
 | [bug-remove-cannot-be-run-again](bug-remove-cannot-be-run-again.md) | A killed `member remove a b` could not be run again |
