@@ -31,10 +31,23 @@ through the same ones. And the first node to be upgraded need not stay out: it c
 **What remains.** While a harmed node still runs 0.4.0, it answers as 0.4.0 does. If it fills a second replica meanwhile, the two outvote the
 sound one, which is then rebuilt. 0.4.0 keeps no record of which replica is a copy of which.
 
-**No rule can repair one harmed replica and also refuse two.** Take a group whose third replica holds some reports that the other two lack. In one run, those
-were never committed, and a lost segment revived them on the third. In the other, they were acknowledged, an old checkpoint made the first skip them, and the
-first then filled the second. Once the logs have moved on, the disks are the same in both runs. The first run must be repaired by rebuilding the third, so the
-second is too. And if the harm has reached all three, nothing differs at all.
+**No rule can tell which side is sound.** Two leaders in turn write different reports at one place in a log, and only the second's are committed. A lost segment revives the first's on one
+node. Call the two sets of reports X and Y, and let the logs move on, after which 0.4.0 keeps nothing of those entries but their effect on the state.
+
+| Run | Committed | What happened under 0.4.0 | Nodes 1, 2, 3 hold |
+|---|---|---|---|
+| One is harmed | X | Node 3 revived Y. | X, X, Y |
+| Two are harmed | Y | Node 1 revived X, and then filled node 2. | X, X, Y |
+| None is harmed | X | Nothing. | X, X, X |
+| All are harmed | Y | Node 1 revived X, and then filled both. | X, X, X |
+
+Whatever a rule does in the first run, it does in the second. And unless it never serves old data at all, it serves the harm in the fourth. So the bug cannot be removed. This is
+an argument from what 0.4.0 stores, and no test makes these four runs.
+
+**It could be narrowed, and that was decided against.** A rule that waits for all three, and stops at any difference, gives no wrong answer of its own in the second run. But it also stops
+for good in the first, and whenever a node is down during an upgrade. Each is a fault of one node, which the promises say that a group outlives. The operator would know no more than the
+rule, and could only choose a side. Nor would that rule have kept the harm from clients in the second run, where node 1 has led, and so served it, before the upgrade began. The price is that
+the one sound copy is deleted, where it might have been kept.
 
 | Tried or weighed | What came of it |
 |---|---|
@@ -55,6 +68,6 @@ lend beside a real 0.4.0, go back to it, and come forward again. Every total is 
 two replicas have read their IDs. A group can [wait for a voter that is down](bug-inherited-replica-waits.md), although a majority runs.
  Applying a chunk of entries takes one more uncontended lock.
 
-**Tests.** `inherited::` in `multiraft`'s `hosts`, of which `two_that_were_harmed_alike_do_not_outvote_the_sound_one` is expected to fail. The case
+**Tests.** `inherited::` in `multiraft`'s `hosts`, of which `two_that_were_harmed_alike_do_not_outvote_the_sound_one` and `nor_is_the_sound_one_given_up` are expected to fail. A group that only stopped would pass both. The case
 `harmed-before-the-upgrade released` shows it on real processes, and fails without the fix. The harmed log is shown only by
 `mixtures::the_last_releases_log_differs_from_a_sound_one_even_if_a_term_begins_where_the_lost_segment_ended`.

@@ -31,6 +31,7 @@ watermark takes a block in each of 20 logs, which the next checkpoints give back
 
 It could still have failed wrongly. A trace of one disk showed the watermark's 80 KB, and 16 KB more for each shard whose old checkpoint waited a second for the next look at its log.
 Three of those at once would have reached the limit. An old checkpoint is now deleted as soon as the log is purged: samples a second apart saw 5 of them go in a run of 190 s, and 64 in one of 320 s before. The test is unchanged.
+`compaction::the_checkpoint_before_the_logs_new_start_is_deleted_without_waiting_for_the_next_check` pins that.
 
 `old_copies_of_every_disk_serve_nothing_until_recover_and_status_says_why` failed 1 run in 3, when node 3's copy held more of a lane
 than node 1's. `recover` rightly left that lane to node 3, so the test now follows that advice. As first written it excused any failure

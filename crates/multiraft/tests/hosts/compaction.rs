@@ -122,3 +122,23 @@ fn a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body() 
     assert!(!rig.group_dir(1).join("checkpoints").join(index.to_string()).exists());
     save();
 }
+
+#[test]
+fn the_checkpoint_before_the_logs_new_start_is_deleted_without_waiting_for_the_next_check() {
+    // The next check would be at least five ticks later.
+    const TICK: Duration = Duration::from_millis(200);
+    let mut rig = Rig::new(1, Timing { tick: TICK, ..timing() });
+    rig.start(1);
+    rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
+    rig.place(&[1]);
+    let count = || std::fs::read_dir(rig.group_dir(1).join("checkpoints")).unwrap().count();
+    let goes_soon = || {
+        rig.await_checkpoint(1, rig.propose(1, "checkpoint"));
+        let taken = Instant::now();
+        until("one checkpoint is left", || count() == 1);
+        taken.elapsed() < 4 * TICK
+    };
+    goes_soon();
+    // A busy machine can make any of them late, but none early.
+    until("three in a row go soon", || (0..3).all(|_| goes_soon()));
+}

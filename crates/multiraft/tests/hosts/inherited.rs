@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use crate::disks::{assert_votes, identity_of};
 use crate::rig::*;
 
 const ALL: &str = "one checkpoint two checkpoint";
+/// What a harmed replica holds instead.
+const HARMED: &str = "one checkpoint";
 
 /// The `state` file of each checkpoint, the oldest first.
 fn states(rig: &Rig, node: u32) -> Vec<PathBuf> {
@@ -200,11 +203,30 @@ fn one_that_is_filled_from_a_harmed_older_checkpoint_is_rebuilt_again() {
     rig.await_voters(&[1, 2, 3]);
 }
 
-/// A known issue. The last release may have filled one replica from another that was harmed, and nothing says so.
+/// A known issue. The last release may have filled one replica from another that was harmed, and nothing says so. To give no
+/// answer would be right too.
 #[test]
 #[should_panic(expected = "the harm is served")]
 fn two_that_were_harmed_alike_do_not_outvote_the_sound_one() {
     let mut rig = inherited(&[1, 2]);
     (1..=3).for_each(|node| rig.start(node));
-    assert_eq!(rig.read(1), ALL, "the harm is served");
+    if let Ok(answer) = rig.try_read(1, TIMEOUT) {
+        assert!([ALL, HARMED].contains(&&*answer), "the set-up left {answer}");
+        assert_eq!(answer, ALL, "the harm is served");
+    }
+}
+
+/// The same known issue. The only replica that holds all that was committed is rebuilt from the other two.
+#[test]
+#[should_panic(expected = "the sound replica is given up")]
+fn nor_is_the_sound_one_given_up() {
+    let mut rig = inherited(&[1, 2]);
+    rig.start(3);
+    rig.await_state(3, ALL);
+    (1..=2).for_each(|node| rig.start(node));
+    let began = Instant::now();
+    while began.elapsed() < TIMEOUT {
+        assert_ne!(rig.read_stale(3).as_deref(), Some(HARMED), "the sound replica is given up");
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }
