@@ -30,7 +30,10 @@ Dropping old ranges would turn "collected" into "expired" in the ledger.
 
 **Cost.** Once control has a pack, its queries and commands run on one of the disk's threads, and its snapshot needs room on the disk, as a shard's does. Its
 state is then saved every ten minutes when idle, whatever its size. A damaged pack has its replica rebuilt, where a damaged checkpoint of a running node
-used to be overwritten unseen. Each state is walked twice to be saved.
+used to be overwritten unseen. A read of a pack that hangs stops control and the node's shards until the node steps aside, which took 100 s. Each state is walked twice to be saved.
 
 **Tests.** `packs` in `server`, the cases `control-growth` and `packed-results-survive`, and
 `compaction::a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body`.
+
+**Tried once, on real processes.** Every result came again unchanged after a full disk, power cuts of all three nodes just as a pack was made, an old copy of one disk, a rotation of the key, `recover` and
+an upgrade from 0.4.0. The drills `ci`, `disks` and `churn` passed on a build that packs at every checkpoint. No more than 183 MB of results were tried.

@@ -12,4 +12,7 @@ With syncs of 0.4 s on every node, the median upload took 3.3 s.
 
 **Cost.** While a disk is that slow, copies of every disk that lack only what the witness has yet to record pass for current after a crash. Nothing says that the disk is slow.
 
+**A lead that came to nothing.** A frozen `keys_dir` was thought to hold up SIGTERM. On a frozen ext4, the node handed over, closed its ports and exited in the usual 10.3 s. But the kernel
+keeps a process until its last write returns, so it was gone only after the thaw.
+
 **Test.** `witness::a_witness_that_hangs_holds_up_no_run_of_proposals` in `multiraft`'s `hosts`, which fails with a longer wait.
