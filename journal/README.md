@@ -205,7 +205,9 @@ still open.
 | [bug-follower-inside-a-long-batch](bug-follower-inside-a-long-batch.md) | A follower that started inside a long batch searched for hours |
 | [bug-follower-judges-expiry-by-age](bug-follower-judges-expiry-by-age.md) | A follower judged an expiry by the bucket's age |
 | [bug-follower-loses-its-probe](bug-follower-loses-its-probe.md) | A follower lost a batch that its own search had closed at a Janus Leader |
+| [bug-follower-repeats-a-torn-header](bug-follower-repeats-a-torn-header.md) | A follower printed its whole CSV header after half of one |
 | [bug-follower-repeats-in-unreadable-file](bug-follower-repeats-in-unreadable-file.md) | A killed follower repeated a batch in a file that it could not read |
+| [bug-follower-replaces-a-link](bug-follower-replaces-a-link.md) | A follower replaced the link that named its position |
 | [bug-follower-stops-at-a-move](bug-follower-stops-at-a-move.md) | A follower stopped at every move of a live task |
 | [bug-follower-trusts-an-unfinished-batch](bug-follower-trusts-an-unfinished-batch.md) | A follower skipped or merged hours beside a batch that never got a result |
 | [bug-follower-waits-on-a-dead-batch](bug-follower-waits-on-a-dead-batch.md) | A follower waited for good on a batch that had expired at the Helper |

@@ -59,6 +59,11 @@ pub(super) struct PositionFile<'a> {
 impl<'a> PositionFile<'a> {
     /// Takes the position at `path`, until this process ends.
     pub(super) async fn lock(path: &'a Path, task: TaskId) -> Result<Self> {
+        ensure!(
+            !path.is_symlink(),
+            "{} is a link, which the first step would replace: name the file itself, or link its folder",
+            path.display()
+        );
         let lock_path = path.with_added_extension("lock");
         let folder = path.parent().unwrap_or(path);
         files::check_expanded(folder)?;
@@ -193,10 +198,11 @@ fn print_durably(text: &[u8], tail: &[u8]) -> io::Result<()> {
     output_file()?.map_or(Ok(()), |file| file.sync_data())
 }
 
-/// Prints `text`, unless standard output is a file that is seen to end with it.
+/// Prints the line `text`, less as much of it as standard output's file is seen to end with.
 pub(super) fn print_unless_last(text: &[u8]) -> io::Result<()> {
     let tail = output_len()?.and_then(|len| read_output_from(len.saturating_sub(text.len() as u64)).ok());
-    print_durably(text, &tail.unwrap_or_default())
+    let tail = tail.unwrap_or_default();
+    print_durably(text, tail.split_inclusive(|&byte| byte == b'\n').next_back().unwrap_or_default())
 }
 
 /// Reads standard output's file from `offset` on. A shell opens it for writing only, so it is opened again.
