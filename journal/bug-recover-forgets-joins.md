@@ -27,7 +27,7 @@ It takes a new key for a known member only if that member answered `recover`, si
 - A node that had been removed came back beside a new one of its name, and `member remove` took both. Control now removes a member that the directory shows to be removed. If groups are still placed
   on it, it stays, and on a clash is renamed, as in `l3-was-3`.
 
-**Five more,** found by a model reading the code. At first `recover` left the members in a file, which control's leader read and proposed.
+**Five more,** found by a model reading the code, and the first by a model tester too. At first `recover` left the members in a file, which control's leader read and proposed.
 
 | Gap | Fix |
 |---|---|
@@ -41,6 +41,11 @@ The damaged file was shown on real processes, where the hour was withheld. The o
 
 **What it does not do.** Control still forgets whatever else it had decided, as `recover` warns, such as drains and some removals.
 If both histories gave one ID to different nodes, the one that control knows keeps it.
+
+Nor does it keep a triple that only stopped nodes know of. The recovered node's files, and all that it hears, are then the same as if that triple had never joined.
+By script, such nodes were shut out when they started, and `status` was healthy. That is why the manual has every other node running.
+
+**Tried, and sound.** After `recover` on a voter that had missed the move of two shards, 100 replayed reports were all counted as duplicates. On a node that had been removed, `recover` left every group alone.
 
 **Cost.** About 140 bytes for each member in the directory, which any holder of a node's certificate can read.
 

@@ -72,7 +72,24 @@ A model then ran those three and `everything_survives_a_restart_of_every_node` t
 | `everything_survives…` | 3 of 117 | Elections during its proposal of 3 MB, before any restart. Its outcome was unknown, or no leader lasted. |
 | `a_killed_leader…` | 0 of 141 | Not repeated. An election during its proposal would fit. |
 
-With ticks of 30 ms, a stall of 180 ms starts an election, and each of these tests takes for granted that there is none but its own. The nodes were right to hold them, so **the tests were not changed,** and they need a machine that is not starved.
+With ticks of 30 ms, a stall of 180 ms starts an election, and each of these tests takes for granted that there is none but its own. The nodes were right to hold them, so the tests were wrong.
+
+A model later made them fail on demand, and replaced them. Stopping the whole process does not do it, since nodes count their own ticks. It stopped one runtime's thread at a time with `ptrace`, for 150 to 700 ms,
+about twice a second. Two more tests measured by the clock, and those did fail when the process was stopped for seconds. No limit, tick or workload was changed.
+
+| Test | Failed before | After | Change |
+|---|---|---|---|
+| `a_killed_leader…` | 4 of 150 | 0 of 150 | A proposal is made again if an election or a closed connection left it in doubt. Only such a proposal may show twice. |
+| `everything_survives…` | 14 of 150 | 0 of 150 | The same. |
+| `a_node_that_returns_skips…` | 11 of 100 | 1 of 100 | The same, and only node 1 can reach the node that returns. The one failure, in which node 1 kept the entries, was not explained. |
+| `a_lead_returns_only…` | 31 of 40 | 0 of 100 | The followers' calls are cut while it is set up, so nobody is elected. It then demands that node 1 hands nothing over, and allows for a lost quorum. |
+| `a_witness_that_hangs…` | 8 of 12 | 0 of 12 | Its ticks pass only while every node runs. |
+| `…over_three_ticks` | 20 of 36 | 0 of 36 | The same. |
+
+The fourth and the fifth still fail if the rule that they pin is taken out of the code. Cutting all the followers' calls at once was a failed attempt: node 1 then sometimes stood back, with nobody to take over.
+
+**The rest of that suite is still open.** Most of its tests propose once, and take an unknown outcome for a failure. At a load of 200 to 270 on 32 cores, three runs failed 1, 1 and 4 of 142, none of them twice and none of these six.
+Making every proposal tolerant would weaken the tests in which a fault must leave no doubt, so each needs its own reading. Test: `stalls::a_plain_proposal_outlasts_a_leader_that_stands_still`, which is expected to fail.
 
 **`stalled_streams_are_limited_over_all_connections_and_refuse_no_other_stream`** once had its proxy's connection closed, which led to
 [a bug of the node's](bug-proxy-is-taken-for-a-hoarder.md). Of six copies of it on two cores, one failed because a newcomer waited 6 s.

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use crate::rig::*;
+use crate::stalls::History;
 
 #[test]
 fn any_node_proposes_and_reads() {
@@ -48,14 +49,15 @@ fn a_fresh_node_finds_the_group_through_a_seed() {
 
 #[test]
 fn a_killed_leader_is_replaced_and_gets_the_lead_back() {
-    let mut rig = Rig::grown(3, timing());
-    rig.propose(1, "before");
+    let (mut rig, mut history) = (Rig::grown(3, timing()), History::default());
+    history.commit(&rig, 1, "before", &[]);
     rig.kill(1);
     until("another leads", || rig.leads(2) || rig.leads(3));
-    rig.propose(3, "during");
+    history.commit(&rig, 3, "during", &[]);
     rig.start(1);
     rig.await_leader(1);
-    assert_eq!(rig.read_stale(1).unwrap(), "before during");
+    let state = rig.read_stale(1).unwrap();
+    assert!(history.explains(&state), "{state}");
 }
 
 #[test]
@@ -110,16 +112,18 @@ fn a_node_that_cannot_reach_the_leader_goes_through_one_that_can() {
 
 #[test]
 fn everything_survives_a_restart_of_every_node() {
-    let mut rig = Rig::grown(3, timing());
+    let (mut rig, mut history) = (Rig::grown(3, timing()), History::default());
     let body: Vec<u8> = (0..3_000_000).map(|at| (at % 253) as u8).collect();
-    rig.propose(2, "hold");
-    let index = rig.try_propose(2, "large", body.clone(), TIMEOUT).unwrap();
-    rig.propose(2, "checkpoint");
-    rig.propose(2, "last");
+    history.commit(&rig, 2, "hold", &[]);
+    let index = history.commit(&rig, 2, "large", &body);
+    history.commit(&rig, 2, "checkpoint", &[]);
+    history.commit(&rig, 2, "last", &[]);
     (1..=3).for_each(|node| rig.kill(node));
     (1..=3).for_each(|node| rig.start(node));
     for node in 1..=3 {
-        rig.await_state(node, "hold large checkpoint last");
+        until("the replica catches up", || {
+            rig.read_stale(node).is_some_and(|state| history.explains(&state))
+        });
         assert_eq!(rig.entry(node, index).unwrap().unwrap().body, body);
     }
     assert!(rig.entry(1, 0).unwrap().is_none());

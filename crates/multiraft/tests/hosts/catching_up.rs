@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use crate::rig::*;
+use crate::stalls::History;
 
 /// Only size brings on a checkpoint, and a hung write does not put a node out of service.
 fn patient(checkpoint_bytes: u64) -> Timing {
@@ -11,8 +12,13 @@ fn patient(checkpoint_bytes: u64) -> Timing {
 
 /// The follower goes on answering heartbeats, and syncs no more entries until the closure is called.
 fn stall(rig: &Rig, follower: u32) -> impl FnOnce() + use<> {
+    stall_through(rig, follower, follower)
+}
+
+/// The same, with the entry that starts the purge proposed on `node`.
+fn stall_through(rig: &Rig, node: u32, follower: u32) -> impl FnOnce() + use<> {
     let release = rig.hang_log(follower);
-    let index = rig.propose(follower, "checkpoint");
+    let index = History::default().commit(rig, node, "checkpoint", &[]);
     until("its purge has begun", || {
         rig.read_stale(follower).is_some_and(|heads| !heads.is_empty()) && rig.entry(follower, index).is_err()
     });
@@ -68,9 +74,11 @@ fn a_leader_names_a_follower_that_answers_but_is_behind_until_it_has_caught_up()
 fn a_node_that_returns_skips_the_entries_that_nothing_needs() {
     let mut rig = Rig::grown(3, patient(8_000_000));
     rig.kill(3);
-    let propose = |_| rig.try_propose(1, "settled", vec![1; 100_000], TIMEOUT).unwrap();
-    let missed: Vec<u64> = (0..30).map(propose).collect();
+    let mut history = History::default();
+    let missed: Vec<u64> = (0..30).map(|_| history.commit(&rig, 1, "settled", &[1; 100_000])).collect();
     until("the leader drops them early", || rig.entry(1, missed[0]).is_err());
+    // Node 2 still has them, and on a starved machine may win an election.
+    rig.cut(&[(2, 3)]);
     rig.start(3);
     rig.await_state(3, &rig.read(1));
     assert!(rig.entry(3, missed[0]).is_err());
@@ -107,11 +115,33 @@ fn a_lead_returns_only_to_a_node_that_has_caught_up_in_every_group() {
     until("the other group has grown", || {
         rig.host(3).replicas().iter().any(|status| status.group == OTHER && !status.recovering)
     });
-    let release = stall(&rig, 3);
-    (0..60).for_each(|_| _ = rig.propose(1, "missed"));
-    prefer(&mut rig, [3, 1, 2]);
+    // A starved machine could start an election, in which node 3 would hang in its vote. Nobody can win one without calls.
+    let no_calls = [(2, 1), (2, 3), (3, 2), (3, 1)];
+    // Node 1 would stand back if it heard that its own links had failed before theirs.
+    rig.cut(&[(2, 3)]);
     std::thread::sleep(A_WHILE);
-    assert!(leads(&rig, 1));
+    let leads_both = |rig: &Rig| rig.leads(1) && leads(rig, 1);
+    until("node 1 leads both", || {
+        let has_led = leads_both(&rig);
+        rig.cut_calls(if has_led { &no_calls } else { &no_calls[1..3] });
+        has_led && leads_both(&rig)
+    });
+    until("node 3 is in its term", || rig.status(3).unwrap().applied >= rig.status(1).unwrap().applied);
+    let (release, mut history) = (stall_through(&rig, 1, 3), History::default());
+    (0..60).for_each(|_| _ = history.commit(&rig, 1, "missed", &[]));
+    rig.cut_calls(&no_calls[..3]);
+    let can_call = || rig.on(3, |host| async move { host.replies(NodeId(1), A_WHILE).await });
+    until("node 3 could take over", || can_call() && leads_both(&rig));
+    prefer(&mut rig, [3, 1, 2]);
+    let host = rig.host(1).clone();
+    let handed_over = rig.runtime_of(1).spawn(async move {
+        let mut leading = host.leading();
+        let ended = tokio::time::timeout(A_WHILE, leading.wait_for(|it| !it.contains(&OTHER))).await.is_ok();
+        // Otherwise it has lost its quorum.
+        ended && host.silent_followers().is_empty()
+    });
+    assert!(!rig.runtime.block_on(handed_over).unwrap());
+    rig.cut(&[]);
     release();
     until("the lead moves", || leads(&rig, 3));
 }

@@ -56,7 +56,7 @@ fn assert_commits_over_links_of(ticks: f64) {
     rig.propose(1, "near");
     rig.delay(Timing::default().tick.mul_f64(ticks));
     std::thread::sleep(A_WHILE);
-    assert!(rig.try_propose(1, "far", Vec::new(), 4 * A_WHILE).is_ok(), "nothing commits");
+    assert!(rig.commits_within(60, 1, "far"), "nothing commits");
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod recovery;
 mod removal;
 mod rig;
 mod sick_disks;
+mod stalls;
 mod standby;
 mod storm;
 mod survivors;

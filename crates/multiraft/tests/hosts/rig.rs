@@ -203,6 +203,15 @@ impl Rig {
         &self.running[&node].0
     }
 
+    pub fn runtime_of(&self, node: u32) -> &Runtime {
+        &self.running[&node].1
+    }
+
+    /// Those of the running nodes, and that of the relays.
+    pub fn runtimes(&self) -> impl Iterator<Item = &Runtime> {
+        self.running.values().map(|(_, runtime)| runtime).chain([&self.runtime])
+    }
+
     pub fn on<F: Future<Output: Send> + Send + 'static>(
         &self,
         node: u32,

@@ -145,7 +145,7 @@ fn a_witness_that_hangs_holds_up_no_run_of_proposals() {
     fs::rename(pipe, witness).unwrap();
     // The first waits for five ticks, and no later one waits at all.
     for timeout_ticks in [10, 4, 4, 4] {
-        rig.try_propose(1, "acknowledged", Vec::new(), timeout_ticks * slow().tick).unwrap();
+        assert!(rig.commits_within(timeout_ticks, 1, "acknowledged"));
     }
 }
 

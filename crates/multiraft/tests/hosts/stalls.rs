@@ -1,0 +1,96 @@
+//! For tests that must hold on a starved machine, where any thread may stand still for several ticks.
+//!
+//! The nodes are then right to hold an election, or to give up a connection, and either leaves a proposal in doubt.
+
+use std::time::Instant;
+
+use futures::future::join_all;
+
+use crate::rig::*;
+
+/// A node closes a connection that has been silent for this long.
+const DEAD_TICKS: u32 = 15;
+
+/// The heads that a test has proposed.
+#[derive(Default)]
+pub struct History {
+    acknowledged: Vec<&'static str>,
+    in_doubt: Vec<&'static str>,
+}
+
+impl History {
+    /// Proposes until there is a reply, and returns the entry's index. It fails on a refusal, and on a doubt that no
+    /// election or silence explains.
+    #[track_caller]
+    pub fn commit(&mut self, rig: &Rig, node: u32, head: &'static str, body: &[u8]) -> u64 {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let (terms, began) = (rig.terms(), Instant::now());
+            match rig.try_propose(node, head, body.into(), deadline.saturating_duration_since(began)) {
+                Ok(index) => {
+                    self.acknowledged.push(head);
+                    return index;
+                }
+                Err(Error::Unknown(_))
+                    if rig.terms() != terms
+                        || began.elapsed() >= DEAD_TICKS * rig.configs[&node].timing.tick => {}
+                Err(error) => panic!("{head} is not committed: {error}"),
+            }
+            self.in_doubt.push(head);
+        }
+    }
+
+    /// Whether a replica's `state` has each acknowledged head once and in order, and otherwise only those in doubt.
+    pub fn explains(&self, state: &str) -> bool {
+        let (mut acknowledged, mut in_doubt) = (self.acknowledged.iter().peekable(), self.in_doubt.clone());
+        let is_explained = |head| {
+            acknowledged.next_if(|&&next| next == head).is_some()
+                || in_doubt.iter().position(|&other| other == head).map(|at| in_doubt.remove(at)).is_some()
+        };
+        state.split(' ').all(is_explained) && acknowledged.peek().is_none()
+    }
+}
+
+impl Rig {
+    fn terms(&self) -> Vec<Option<u64>> {
+        let running = self.configs.keys().filter(|node| !self.stopped().contains(node));
+        running.map(|&node| Some(self.status(node)?.term)).collect()
+    }
+
+    /// Whether a proposal gets its reply within so many ticks. A tick passes only once every node, and the network, has had
+    /// its turn.
+    pub fn commits_within(&self, ticks: u32, node: u32, head: &'static str) -> bool {
+        let (host, entry) = (self.host(node).clone(), Entry { head: head.into(), ..Entry::default() });
+        let tick = self.configs[&node].timing.tick;
+        let count = async {
+            for _ in 0..ticks {
+                join_all(
+                    self.runtimes()
+                        .map(|runtime| runtime.spawn(async move { tokio::time::sleep(tick).await })),
+                )
+                .await;
+            }
+        };
+        let reply = self.runtime_of(node).spawn(async move { host.propose(GROUP, entry, TIMEOUT).await });
+        self.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                reply = reply => reply.unwrap().inspect_err(|error| eprintln!("{error}")).is_ok(),
+                () = count => false,
+            }
+        })
+    }
+}
+
+/// A known issue: most tests propose without a [`History`], and so take for granted that no node stands still.
+#[test]
+#[should_panic(expected = "Unknown")]
+fn a_plain_proposal_outlasts_a_leader_that_stands_still() {
+    let rig = Rig::grown(3, timing());
+    for _ in 0..10 {
+        // This opens the connection. Nothing is sent before that, and so nothing is in doubt.
+        until("node 2 reads from node 1", || rig.try_read(2, A_WHILE).is_ok() && rig.leads(1));
+        let _paused = rig.pause(1);
+        rig.propose(2, "meanwhile");
+    }
+}
