@@ -16,7 +16,9 @@ jobs after a move spoils the new one's buckets, which a run on real processes co
   job was abandoned, and a Leader that could choose among its jobs could take the difference of two sums.
 - The Helper already reads a job for as long as it keeps arriving. A sender's timeout is the sender's.
 - Reports from before the Helper's start cannot wait for ever. Once their IDs are forgotten, no Helper can tell them from replays. They show in the ledger.
-- Two Leaders with one token are one Leader to the Helper. `key rotate-peer --overlap 0s` shuts the earlier one out.
+- Two Leaders with one token are one Leader to the Helper. `key rotate-peer --overlap 0s` shuts the earlier one out. A name for each Leader
+  in a header would not do: other software sends none and a proxy can strip it, so the Helper would have to take jobs that have no name.
 
 **Test.** `held_reports_show_in_the_ledger_once_their_ids_expire`, in `crates/lab/tests/sim/starts.rs`. In `foreign_helper/proxies.rs`,
-`a_job_that_a_foreign_leader_abandons_spares_its_bucket` and `nor_does_a_job_that_it_gives_up_halfway_cost_its_reports` are expected to fail.
+`a_job_that_a_foreign_leader_abandons_spares_its_bucket`, `nor_does_a_job_that_an_earlier_leader_sends_after_a_move` and
+`nor_does_a_job_that_it_gives_up_halfway_cost_its_reports` are expected to fail.

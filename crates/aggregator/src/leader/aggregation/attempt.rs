@@ -222,6 +222,10 @@ pub(super) enum Failure {
     TooLargeInDoubt(PeerError),
     #[error("it is refused, but the Helper already has a job with its ID. Mend the proxy before the Helper")]
     Counted,
+    #[error(
+        "it is refused, and so are test jobs, which the Helper would answer. Mend the proxy before the Helper"
+    )]
+    Barred,
 }
 
 impl Failure {
@@ -250,6 +254,7 @@ impl Failure {
                 | Self::Unconfirmed { .. }
                 | Self::TooLargeInDoubt(_)
                 | Self::Counted
+                | Self::Barred
         )
     }
 }

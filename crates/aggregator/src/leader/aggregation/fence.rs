@@ -5,7 +5,7 @@
 //! it will never take the job.
 //!
 //! 0.4.0 gets no fence. It claims a job's report IDs before it takes the job's own, so a fence that overtook a send would
-//! leave those reports to be called replays.
+//! leave those reports to be called replays. But it refuses no test, so while tests are refused no job is changed.
 
 use std::sync::Arc;
 
@@ -18,7 +18,10 @@ use super::{
 };
 use crate::{
     core::metadata::KnownTask,
-    leader::peer::client::{Call, PeerError, Purpose},
+    leader::peer::{
+        client::{Call, PeerError, Purpose},
+        prober::Finding,
+    },
     test_job,
 };
 
@@ -32,7 +35,13 @@ pub(super) struct Fence<'a> {
 impl Fence<'_> {
     /// Fails unless the job may be changed, as far as a fence can show. A job that the Helper has is put in doubt.
     pub(super) async fn put_up(&self) -> Result<(), Failure> {
-        if !self.is_possible().await? {
+        let finding = self.finding().await?;
+        if finding.is_barred() {
+            // A task that works is not otherwise tested again.
+            self.attempt.context.contacts.of(self.task).doubt();
+            return Err(Failure::Barred);
+        }
+        if !self.is_possible(&finding) {
             return Ok(());
         }
         match self.send(0).await {
@@ -49,7 +58,7 @@ impl Fence<'_> {
     /// Follows a 409 for the job itself, as when an attempt has stopped between its fence and its change. If the Helper
     /// takes the fence and no other body, the job's reports go into a new job. Returns whether they have.
     pub(super) async fn get_around(&self) -> Result<bool, Failure> {
-        let is_up = self.is_possible().await?
+        let is_up = self.is_possible(&self.finding().await?)
             && self.send(0).await.is_ok()
             && self.send(1).await.is_err_and(|error| error.is_conflict());
         if is_up {
@@ -63,10 +72,16 @@ impl Fence<'_> {
         Ok(is_up)
     }
 
-    async fn is_possible(&self) -> Result<bool, Failure> {
+    async fn finding(&self) -> Result<Finding, Failure> {
         let Self { attempt, task, .. } = *self;
-        Ok(task.dap().draft.rules().job_naming == JobNaming::ByRequester
-            && attempt.context.contacts.of(task).finding(attempt.prober(task)?).await?.is_of_other_software())
+        Ok(attempt.context.contacts.of(task).finding(attempt.prober(task)?).await?)
+    }
+
+    /// A Helper that has shown no sign of splitsum is fenced, even if its test was refused.
+    fn is_possible(&self, finding: &Finding) -> bool {
+        self.task.dap().draft.rules().job_naming == JobNaming::ByRequester
+            && !finding.is_of_splitsum()
+            && !finding.is_barred()
     }
 
     async fn send(&self, variant: u8) -> Result<(), PeerError> {

@@ -33,6 +33,8 @@ use crate::{
 const REFUSALS_TO_BELIEVE: usize = 3;
 /// Why such a test shows nothing.
 const SHUNNED: &str = "it calls the test job invalid";
+/// The same, if its keys come with splitsum's digest of spans. No release refuses a test.
+const BARRED: &str = "a proxy before it calls the test job invalid";
 
 /// Whether the Helper holds the task as the Leader does.
 #[derive(Clone, Debug)]
@@ -103,7 +105,12 @@ pub struct Finding {
 impl Finding {
     /// Whether the Helper has answered the test unlike any release of splitsum. A refusal may be a proxy's, and shows nothing.
     pub(crate) fn is_of_other_software(&self) -> bool {
-        !self.is_of_splitsum() && !matches!(self.agreement, Agreement::Unknown(SHUNNED))
+        !self.is_of_splitsum() && !matches!(self.agreement, Agreement::Unknown(SHUNNED | BARRED))
+    }
+
+    /// Whether the test was refused although the Helper is splitsum, so that a proxy must have done it.
+    pub(crate) fn is_barred(&self) -> bool {
+        matches!(self.agreement, Agreement::Unknown(BARRED))
     }
 
     /// Whether the Helper has shown that it is splitsum.
@@ -207,7 +214,8 @@ impl Prober<'_> {
         let report_bytes = job.request.len() - dap::job::encode_request(self.task.dap().draft, &[]).len();
         let Some(mut reply) = self.send_unless_shunned(base, &job).await? else {
             // Real jobs that are called invalid are kept, so they may go ahead.
-            return self.confirm(base, Finding::unknown(SHUNNED, report_bytes), None).await;
+            let why = if keys.headers().contains_key(test_job::SPANS_HEADER) { BARRED } else { SHUNNED };
+            return self.confirm(base, Finding::unknown(why, report_bytes), None).await;
         };
         // A greeting shows as much as a receipt that is wrong: the Helper is splitsum, and more may have been lost.
         let greeted = greeting::take(settings, reply.body_mut()).then_some(Receipt::Wrong);

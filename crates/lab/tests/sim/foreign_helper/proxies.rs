@@ -297,6 +297,49 @@ fn a_lasting_refusal_splits_no_job_that_a_helper_with_unique_job_ids_has_counted
     }
 }
 
+/// Has a proxy pass on every job and test for ten minutes, and call all but the smallest invalid.
+async fn assert_that_refused_tests_split_no_counted_job(sim: &Arc<Sim>, task: &Arc<TaskInfo>) {
+    let (time, batch) = sim.past(task);
+    sim.wire.proxy(|sent| match sent.request.body().len() {
+        ..64 => Act::Pass,
+        _ => Act::Overrule(invalid_message()),
+    });
+    sim.upload(NodeId(1), &sim.reports(task, time, 8)).await;
+    sleep(secs(600)).await;
+    assert!(sim.leader.has_alarm(AlarmKind::JobRefused));
+    sim.heal();
+    assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
+}
+
+#[test]
+fn nor_does_one_that_extends_to_tests() {
+    with_unique_job_ids(assert_that_refused_tests_split_no_counted_job);
+}
+
+#[test]
+fn nor_does_that_at_a_splitsum_helper_that_does_not_vouch() {
+    let setup = Setup { format: state::Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) };
+    scenario(setup, async |sim| assert_that_refused_tests_split_no_counted_job(sim, &sim.task(0)).await);
+}
+
+#[test]
+fn there_a_job_is_split_once_tests_pass_again() {
+    let setup = Setup { format: state::Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) };
+    scenario(setup, async |sim| {
+        let task = &sim.task(0);
+        let (time, batch) = sim.past(task);
+        sim.wire
+            .proxy(|sent| if is_test(&sent.request) { Act::Refuse(invalid_message()) } else { Act::Pass });
+        sim.upload(NodeId(1), &sim.reports(task, time, 2)).await;
+        sim.drain(task).await;
+        sim.heal();
+        let reports = sim.reports(task, time, 4);
+        sim.wire.poison.lock().insert(reports[0].id);
+        sim.upload(NodeId(1), &reports).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
+    });
+}
+
 #[test]
 fn such_a_helper_has_a_job_split_that_never_arrived_and_one_made_anew_that_is_stuck_behind_its_fence() {
     for is_stuck in [false, true] {
@@ -415,6 +458,19 @@ fn a_job_that_a_foreign_leader_abandons_spares_its_bucket() {
         let (_, kept) = leader.aggregate(&sim.reports(task, time, 4)).await;
         leader.aggregate(&sim.reports(task, time, 2)).await;
         assert!(leader.totals(batch, &kept).await.is_ok(), "an abandoned job costs its bucket");
+    });
+}
+
+/// Two Leaders with one token are one Leader to the Helper.
+#[test]
+#[should_panic(expected = "the Helper refuses a sound batch")]
+fn nor_does_a_job_that_an_earlier_leader_sends_after_a_move() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 4).await;
+        sim.drain(task).await;
+        ForeignLeader::new(sim, task).aggregate(&sim.reports(task, time, 2)).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
     });
 }
 
