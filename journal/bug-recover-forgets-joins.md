@@ -37,7 +37,7 @@ It takes a new key for a known member only if that member answered `recover`, si
 | Shards that control last saw being founded were scrapped as stalled, and so deleted with their IDs and sums. | The roster lists the shards too. |
 | A shard that had moved passed for settled where it had been, so `member remove` could take its real voters. | A group that the roster has elsewhere counts as moving, until its leader says otherwise. |
 
-The damaged file was shown on real processes, where the hour was withheld. The other gaps were shown only on control's state machine, and the two races not at all.
+The damaged file and the log from before the raise were shown on real processes, where the hour was withheld, and is now whole. The other gaps were shown only on control's state machine, and the two races not at all.
 
 **What it does not do.** Control still forgets whatever else it had decided, as `recover` warns, such as drains and some removals.
 If both histories gave one ID to different nodes, the one that control knows keeps it.
