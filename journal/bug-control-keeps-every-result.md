@@ -36,4 +36,5 @@ used to be overwritten unseen. A read of a pack that hangs stops control and the
 `compaction::a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body`.
 
 **Tried once, on real processes.** Every result came again unchanged after a full disk, power cuts of all three nodes just as a pack was made, an old copy of one disk, a rotation of the key, `recover` and
-an upgrade from 0.4.0. The drills `ci`, `disks` and `churn` passed on a build that packs at every checkpoint. No more than 183 MB of results were tried.
+an upgrade from 0.4.0. The drills `ci`, `disks` and `churn` passed on a build that packs at every checkpoint. The largest run collected 610 MB of results twice, all exact, while nodes were
+killed, emptied or given a damaged pack 39 times. The node that was left alone peaked at 153 MB.

@@ -26,5 +26,5 @@ machine).
 ## Power cuts
 
 A model cut the power at each sync in turn, on real processes, by shutting ext4 down without its journal and clearing the marks. For `init` and `join`, the configuration, the keys and the data were on three
-file systems. After each of `init`'s 71 syncs and `join`'s 16, the same command ran again and the node started. After each of the first 34 of `recover --all`, which reach into its second group, it ran again
+file systems. After each of `init`'s 71 syncs and `join`'s 16, the same command ran again and the node started. After each of the first 34 of `recover --all`, and every third of the rest, it ran again
 and the totals were exact. No test is kept. By reading, set-up does not sync the parent of a folder that it makes, and relies on the file system to keep that with the folder, as ext4 did.
