@@ -9,7 +9,7 @@
 use std::{
     fs::File,
     io::{self, Write, stdout},
-    os::unix::fs::FileExt,
+    os::{fd::AsFd, unix::fs::FileExt},
     time::Duration,
 };
 
@@ -28,25 +28,32 @@ const COUNT_BYTES: usize = size_of::<u64>();
 const USUAL_PIPE_BYTES: usize = 64 << 10;
 /// The room that a pipe is given besides the text. It holds those bytes even if their pages are a quarter full.
 const SPARE_BYTES: usize = 4 * USUAL_PIPE_BYTES;
+/// How much of a socket's buffer one byte may take up. Each segment is charged for its bookkeeping too, and a reader with a
+/// small window makes them short.
+const SOCKET_CHARGE: usize = 5;
 /// How often a pipe that has no room is looked at again. The kernel tells only of room for one page.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
-/// If standard output is a socket, waits until it takes `len` bytes at once, or has lost its reader.
+/// If `out` is a socket, waits until it takes `len` bytes at once, or has lost its reader.
 ///
 /// `sendfile` fills a socket through a usual pipe, and a kill takes effect between two loads. So no room helps a longer text.
-fn await_room_in_socket(len: usize) {
-    let out = stdout();
+fn await_room_in_socket(out: impl AsFd, len: usize) {
     let Some(size) = socket_send_buffer_size(&out).ok().filter(|_| len <= USUAL_PIPE_BYTES) else { return };
-    // A socket is writable only while a third of its buffer is free. The kernel doubles the size that is set.
-    if size < 4 * len {
-        _ = set_socket_send_buffer_size(&out, 2 * len);
+    let await_writable = || while poll(&mut [PollFd::new(&out, PollFlags::OUT)], None) == Err(Errno::INTR) {};
+    // A socket is writable only while a third of its buffer is free.
+    let room = SOCKET_CHARGE * len;
+    if size > 3 * room {
+        return await_writable();
     }
-    while poll(&mut [PollFd::new(&out, PollFlags::OUT)], None) == Err(Errno::INTR) {}
+    // So the wait is for a small buffer, which is then enlarged. The kernel doubles the size that is set.
+    _ = set_socket_send_buffer_size(&out, len / 2);
+    await_writable();
+    _ = set_socket_send_buffer_size(&out, (len + room) / 2);
 }
 
 /// If standard output is a pipe, waits until it takes `len` bytes at once, or has lost its reader.
 fn await_room(len: usize) {
-    let Ok(size) = fcntl_getpipe_size(stdout()) else { return await_room_in_socket(len) };
+    let Ok(size) = fcntl_getpipe_size(stdout()) else { return await_room_in_socket(stdout(), len) };
     let grow = |wanted: usize| size >= wanted || fcntl_setpipe_size(stdout(), wanted).is_ok();
     if len <= PIPE_BUF {
         return;
@@ -107,5 +114,35 @@ impl Counter<'_> {
             }
         }
         Ok(&[])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::Read,
+        net::{TcpListener, TcpStream},
+    };
+
+    use rustix::net::{SendFlags, send, sockopt::set_socket_recv_buffer_size};
+
+    use super::*;
+
+    #[test]
+    fn a_socket_with_the_smallest_buffers_takes_each_text_at_once() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        set_socket_recv_buffer_size(&listener, 1).unwrap();
+        let writer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        set_socket_send_buffer_size(&writer, 1).unwrap();
+        let (mut reader, _) = listener.accept().unwrap();
+        std::thread::spawn(move || {
+            while reader.read(&mut [0; 1000]).is_ok_and(|len| len > 0) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        for len in [46_000, 46_000, 100, USUAL_PIPE_BYTES, USUAL_PIPE_BYTES, 10_000] {
+            await_room_in_socket(&writer, len);
+            assert_eq!(send(&writer, &vec![0; len], SendFlags::DONTWAIT), Ok(len));
+        }
     }
 }
