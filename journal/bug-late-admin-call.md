@@ -17,9 +17,11 @@ starve each other.
 pause or resume, and applies the next only if its call names that one. Otherwise it replies with the number to name, which only a command that still runs can use. A first version named the version of all
 metadata. That left `task pause` out, and `task resume` could have starved while many batches were being collected.
 
-**What remains (open).** The other calls that change a task or a key have no such condition, apart from the rotations of tokens. The case `late-call-undoes-a-pause --interrupt --schedule` may fail.
+**A closed connection.** A node also refuses any change whose caller had closed the connection before the node read it, as with [a collector's request](bug-late-request-outlives-withdrawal.md).
+
+**What remains (open).** The other calls have no such condition, apart from the rotations of tokens. So one can still take effect if a proxy keeps its connection open, or if the node is paused just after it has read it. The case `late-call-undoes-a-pause --interrupt --schedule` may fail.
 
 **Cost.** One more write to control for a call that is tried again, and control remembers the last 1,024 such calls. `task pause` and `task resume` mostly make two calls. It needs format 5.
 
-**Tests.** The case `late-call-undoes-a-pause`, also with `--interrupt`, `--reverse` and `--schedule`. In the simulator, `a_try_of_an_admin_call_changes_nothing_once_a_later_one_has_been_heard_of` and
+**Tests.** The case `late-call-undoes-a-pause`, also with `--interrupt`, `--reverse`, `--schedule` and `--hang-up`. In the simulator, `a_try_of_an_admin_call_changes_nothing_once_a_later_one_has_been_heard_of` and
 `a_pause_or_a_resume_that_comes_late_does_not_undo_a_later_one_even_if_that_changed_nothing`.

@@ -85,7 +85,8 @@ async fn calls_need_the_admin_token(Clusters { local, .. }: &Clusters) {
     let [own, other] = [&local.leader, &local.helper].map(|side| side.admin().unwrap().profile().clone());
     let http = Http::new(Some(&own.ca)).unwrap();
     let status = async |token: &[u8], name: &str, body: Vec<u8>| {
-        let mut request = http::Request::post(format!("{}v1/{name}", own.urls[1]));
+        let mut request =
+            http::Request::post(format!("{}v1/{name}", own.urls[1])).header(api::TRY_HEADER, "1-0");
         if !token.is_empty() {
             request = request.header("authorization", [b"Bearer ", token].concat());
         }

@@ -39,8 +39,9 @@ impl SlowCall {
         let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
         let Profile { token, .. } = read_toml(&clusters.local.leader.profile).unwrap();
         let head = format!(
-            "POST /v1/{} HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {}\r\ncontent-length: {}\r\n\r\n",
+            "POST /v1/{} HTTP/1.1\r\nhost: x\r\n{}: 1-0\r\nauthorization: Bearer {}\r\ncontent-length: {}\r\n\r\n",
             C::NAME,
+            api::TRY_HEADER,
             str::from_utf8(token.expose()).unwrap(),
             body.len()
         );

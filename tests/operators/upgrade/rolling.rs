@@ -165,6 +165,12 @@ fn a_leader_without_control_hears_the_end_of_a_helper_of_the_last_release() {
     assert_case_passes("end-unheard-without-control", "released");
 }
 
+#[test]
+#[ignore = "builds the last release"]
+fn a_command_of_the_last_release_that_fails_at_the_new_format_changes_nothing() {
+    assert_case_passes("old-command-fails-but-acts", "released");
+}
+
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);

@@ -31,7 +31,7 @@ use state::{
 };
 use tokio::time::{Instant, timeout};
 
-use crate::http::RequestBody;
+use crate::http::{HungUp, RequestBody};
 use crate::{config::Config, http::dap::bearer_token};
 
 const NOT_AN_ADMIN: &str = "the token is not one of this cluster's admin tokens";
@@ -180,6 +180,7 @@ impl AdminEndpoint {
             api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,
             api::ListRequests::NAME => answer(body, |call| session.requests(call)).await,
             api::FindToken::NAME => answer(body, |call| session.find_token(call)).await,
+            _ if head.extensions.get::<HungUp>().is_some() => Err(ApiError::unavailable(HungUp::REFUSAL)),
             _ => session.change(name, body).await,
         }
     }
@@ -198,6 +199,12 @@ impl<'a> Session<'a> {
     /// Routes the calls that change the cluster.
     async fn change(&self, name: &str, body: RequestBody) -> Outcome<Bytes> {
         self.require_fresh()?;
+        // A command of 0.4.0 would make its change and then fail, since it cannot read how this cluster describes itself.
+        if self.this_try.is_none() && self.node.can(Capability::Tries) {
+            return Err(ApiError::invalid(
+                "this command is too old for the cluster's format: run a newer version",
+            ));
+        }
         tracing::info!(call = name, "admin call");
         if let Some(this) = self.this_try.filter(|this| this.number > 0) {
             self.propose_as_admin(&NoteTry(this)).await?;

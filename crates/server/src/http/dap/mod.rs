@@ -41,6 +41,8 @@ use transport::{
     receipt::{PROMISE_HEADER, Receipt},
 };
 
+use super::HungUp;
+
 pub(crate) use self::{
     batch::{UploadBatch, UploadHead},
     body::{BodyError, Content, SMALL_BYTES},
@@ -122,6 +124,13 @@ impl DapEndpoint {
         let is_public = matches!(route.resource, Resource::HpkeConfig | Resource::Reports);
         let outcome = match (&head.method, route.task) {
             (&Method::OPTIONS, _) if is_public => Ok(preflight()),
+            // Its collector may have withdrawn it at another node.
+            (method, _)
+                if head.extensions.get::<HungUp>().is_some()
+                    && matches!(route.action(method), Ok(Action::Collect(_))) =>
+            {
+                Err(aggregator::TransientError::Busy(HungUp::REFUSAL).into())
+            }
             (method, Some(id)) if route.resource != Resource::HpkeConfig => {
                 self.serve_task(&route, id, method, &head.headers, body).await
             }

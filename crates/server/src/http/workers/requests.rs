@@ -16,6 +16,7 @@ use super::{
     worker::Shared,
 };
 use crate::http::{
+    HungUp,
     admission::Pressure,
     connection::{RequestBody, Service, StreamKey},
     dap::{Refusal, Reply, UploadBatch, UploadHead, allow_any_page, may_be_upload, token},
@@ -45,6 +46,8 @@ pub(super) struct Intake<'a> {
     pub cadence: &'a mut Cadence,
     pub habit: Habit,
     pub now: Instant,
+    /// See [`HungUp`].
+    pub has_hung_up: bool,
 }
 
 impl Service for Intake<'_> {
@@ -56,7 +59,10 @@ impl Service for Intake<'_> {
         is_taken
     }
 
-    fn start(&mut self, stream: StreamKey, request: Request<RequestBody>) -> Option<AbortHandle> {
+    fn start(&mut self, stream: StreamKey, mut request: Request<RequestBody>) -> Option<AbortHandle> {
+        if self.has_hung_up {
+            request.extensions_mut().insert(HungUp);
+        }
         self.cadence.note_arrival(&self.habit, self.now, false);
         self.requests.start((self.key, stream), request)
     }

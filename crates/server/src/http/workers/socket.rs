@@ -14,7 +14,7 @@ pub(super) struct Socket {
     /// Events are edge-triggered, so this remembers whether any bytes may be left.
     pub is_readable: bool,
     /// The client has closed its half, which a short read does not show.
-    is_ending: bool,
+    pub is_ending: bool,
     /// Sockets nearly always take a whole reply, so the others are never watched for room.
     watches_writes: bool,
     is_shut: bool,

@@ -1,0 +1,13 @@
+# A command of 0.4.0 failed at format 5, but had taken effect
+
+**Found by** a model tester of the operator's commands.
+
+**How it showed.** Against a cluster at format 5, the `task pause` and `task withdraw` of 0.4.0 said "run a newer version" and exited with 1. The task was paused or withdrawn all the same.
+
+**Cause.** Such a command makes its change, and then lists the tasks. It cannot read that reply, which names the format.
+
+**Fix.** At format 5, a node refuses a call that would change the cluster unless it numbers its try, as every command since 0.4.0 does.
+
+**Cost.** The `member invite` and `key rotate-admin` of 0.4.0, which still worked there, are refused too.
+
+**Test.** `a_command_of_the_last_release_that_fails_at_the_new_format_changes_nothing`, which runs the case `old-command-fails-but-acts`.
