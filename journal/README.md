@@ -247,6 +247,7 @@ still open.
 | [bug-largest-loads-fall-short](bug-largest-loads-fall-short.md) | A thousand nodes with one connection each took less than in 0.3.0 |
 | [bug-lasting-clock-step-seals-early](bug-lasting-clock-step-seals-early.md) | A step of the Leader's clocks that lasted ten minutes released a running bucket |
 | [bug-late-admin-call](bug-late-admin-call.md) | A paused node carried out an admin call long after its command had finished |
+| [bug-late-request-outlives-withdrawal](bug-late-request-outlives-withdrawal.md) | A paused node revived a request that its collector had withdrawn (partly open) |
 | [bug-late-rotation-after-recover](bug-late-rotation-after-recover.md) | After `recover control`, a late token rotation locked its user out |
 | [bug-late-rotation-locks-out](bug-late-rotation-locks-out.md) | A rotation that arrived late replaced the token of a later one |
 | [bug-ledger-calls-old-counts-collected](bug-ledger-calls-old-counts-collected.md) | The ledger called a bucket collected beside counts from before that |
@@ -266,6 +267,7 @@ still open.
 | [bug-no-time-after-recover](bug-no-time-after-recover.md) | A cluster had no time after `recover` |
 | [bug-node-refused-by-proxy-blocks-hours](bug-node-refused-by-proxy-blocks-hours.md) | One node that the Helper's proxy refused blocked every hour |
 | [bug-node-without-helper-blocks-hours](bug-node-without-helper-blocks-hours.md) | One node that could not reach the Helper blocked every hour |
+| [bug-old-command-fails-but-acts](bug-old-command-fails-but-acts.md) | A command of 0.4.0 failed at format 5, but had taken effect |
 | [bug-old-directory-replaces-newer-pins](bug-old-directory-replaces-newer-pins.md) | An old disk made a node forget whom to trust |
 | [bug-old-disks-after-a-reboot](bug-old-disks-after-a-reboot.md) | Old copies of every disk were served as the present |
 | [bug-old-join-succeeds-and-is-shut-out](bug-old-join-succeeds-and-is-shut-out.md) | The `join` of 0.4.0 succeeded at format 5, and the node was then shut out |
