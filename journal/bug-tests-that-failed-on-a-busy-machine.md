@@ -81,7 +81,7 @@ about twice a second. Two more tests measured by the clock, and those did fail w
 |---|---|---|---|
 | `a_killed_leader…` | 4 of 150 | 0 of 150 | A proposal is made again if an election or a closed connection left it in doubt. Only such a proposal may show twice. |
 | `everything_survives…` | 14 of 150 | 0 of 150 | The same. |
-| `a_node_that_returns_skips…` | 11 of 100 | 1 of 100 | The same, and only node 1 can reach the node that returns. The one failure, in which node 1 kept the entries, was not explained. |
+| `a_node_that_returns_skips…` | 11 of 100 | 1 of 600 | The same, and only node 1 can reach the node that returns. The one failure, in which node 1 kept the entries, was not explained. |
 | `a_lead_returns_only…` | 31 of 40 | 0 of 100 | The followers' calls are cut while it is set up, so nobody is elected. It then demands that node 1 hands nothing over, and allows for a lost quorum. |
 | `a_witness_that_hangs…` | 8 of 12 | 0 of 12 | Its ticks pass only while every node runs. |
 | `…over_three_ticks` | 20 of 36 | 0 of 36 | The same. |
