@@ -10,4 +10,4 @@ Found by a model tester, who tried to break [the withdrawal's hold](bug-admin-ca
 
 **Cost.** An upload that meets a hold, or a lane that has not started, waits up to a quarter longer.
 
-**Test.** `an_upload_waits_out_a_hold_and_one_that_nobody_ends_lapses` limits the offers.
+**Test.** `an_upload_waits_out_a_hold_and_one_that_nobody_ends_lapses` limits the offers to 100. Without the fix there were 768.
