@@ -7,9 +7,11 @@
 **Cause.** Control has forgotten the result, and seals the hour anew. The kept lanes know it as collected, and answer that its sums are gone, even if they never had any.
 The batch's driver takes that for a batch that is still draining.
 
-**Fix.** From format 5, a group that has counted no report of a collected interval answers with zero, since it has deleted nothing. The Helper still checks the count and the checksum.
-If a lane has deleted sums, and control still waits for the batch, the result is lost. The driver then raises `batch_refused`, and fails the batch with `batchInvalid`, so a follower skips it.
+**Fix.** If a lane knows the batch as collected, and control still waits for it, the result is lost. The driver then raises `batch_refused`, and from format 5 fails the batch with `batchInvalid`, so a follower skips it.
 
-**Cost.** That alarm lasts until the batch expires.
+**A fault in the first fix.** A lane that had counted none of the batch answered with zero, so that the hour could be collected again. A model tester then had both operators recover on voters that had missed one report.
+The hour was released a second time, and the difference was that client's measurement. The kept lanes were the only ones to know of the first release, so the zero answer was taken out.
+
+**Cost.** Such an hour cannot be collected again, even if the old lanes still have all its sums. The alarm lasts until the batch expires.
 
 **Tests.** The case `kept-lane-hangs-a-collected-hour`, and the two in the simulator's `forgotten.rs`.

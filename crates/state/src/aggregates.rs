@@ -183,7 +183,7 @@ impl Sums {
     }
 }
 
-/// Part of the interval is collected or expired, so sums that the group may have had no longer exist.
+/// Part of the interval is collected or expired, so its sums no longer exist.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gone;
 
@@ -386,11 +386,7 @@ impl Aggregates {
         let Some(of_task) = self.tasks.get(&task) else {
             return Ok(Sums { may_change: true, ..Sums::default() });
         };
-        // A group that had counted nothing has deleted nothing. A recovered control may ask for a batch that it has forgotten.
-        let is_whole = self.format >= Format::V5
-            && interval.start >= of_task.closed.expired_before()
-            && of_task.accounts.range(interval.range()).all(|(_, account)| account.counts.aggregated == 0);
-        if of_task.closed.any_final(interval) && !is_whole {
+        if of_task.closed.any_final(interval) {
             return Err(Gone);
         }
         let mut sums = Sums { may_change: !of_task.closed.all_sealed(interval), ..Sums::default() };

@@ -1,9 +1,7 @@
 //! Batches that some lanes know to be collected, although control has been recovered and has forgotten so.
 
-use std::sync::Arc;
-
 use aggregator::AlarmKind;
-use dap::{Draft, Interval, ProblemType};
+use dap::{Draft, ProblemType};
 use state::{
     GroupId,
     aggregates::{Close, ReadLedger},
@@ -12,8 +10,8 @@ use state::{
 use crate::harness::*;
 
 /// Counts two reports of one task, and tells the lanes that `picks` chooses, by whether they hold any, that their bucket has
-/// been collected.
-fn after_forgetting(picks: fn(bool) -> bool, story: impl AsyncFnOnce(&Arc<Sim>, &Arc<TaskInfo>, Interval)) {
+/// been collected. Collecting it must then fail, and raise an alarm.
+fn assert_fails_after_forgetting(picks: fn(bool) -> bool) {
     scenario(Setup::new([TaskSpec::new(Draft::V09), TaskSpec::new(Draft::V09)]), async |sim| {
         let (task, other) = (sim.task(0), sim.task(1));
         let (time, interval) = sim.past(&task);
@@ -33,25 +31,18 @@ fn after_forgetting(picks: fn(bool) -> bool, story: impl AsyncFnOnce(&Arc<Sim>, 
         for lane in lanes {
             node.propose(lane, &close).await.unwrap();
         }
-        story(sim, &task, interval).await;
+        assert!(sim.collect(&task, interval).await.unwrap_err().is(ProblemType::BatchInvalid));
+        assert!(sim.leader.has_alarm(AlarmKind::BatchRefused));
     });
 }
 
+/// That lane may be the only one to know of the first result, from which a second could differ.
 #[test]
-fn a_lane_that_had_none_of_a_forgotten_batch_does_not_hold_it_up() {
-    after_forgetting(
-        |has_reports| !has_reports,
-        async |sim, task, interval| assert_eq!(sim.collect(task, interval).await.unwrap().count, 2),
-    );
+fn a_forgotten_batch_is_not_released_again_even_if_only_a_lane_that_had_none_of_it_remembers() {
+    assert_fails_after_forgetting(|has_reports| !has_reports);
 }
 
 #[test]
 fn a_forgotten_batch_whose_sums_a_lane_has_deleted_fails_and_raises_an_alarm() {
-    after_forgetting(
-        |has_reports| has_reports,
-        async |sim, task, interval| {
-            assert!(sim.collect(task, interval).await.unwrap_err().is(ProblemType::BatchInvalid));
-            assert!(sim.leader.has_alarm(AlarmKind::BatchRefused));
-        },
-    );
+    assert_fails_after_forgetting(|has_reports| has_reports);
 }

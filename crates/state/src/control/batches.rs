@@ -271,8 +271,8 @@ pub enum BatchError {
     /// The Helper has vouched that the first bucket has expired there. It is recorded only from format 5 on.
     #[error("the interval's first bucket has expired at the Helper")]
     ExpiredAtHelper,
-    /// A lane has deleted its sums, on a decision that a recovered control has forgotten. It is recorded only from format 5 on.
-    #[error("the batch's sums have been deleted, and `recover` has lost any result that it had")]
+    /// A lane knows it as collected or expired, which a recovered control has forgotten. It is recorded only from format 5 on.
+    #[error("the batch has been collected or has expired, and `recover` has lost any result that it had")]
     Forgotten,
 }
 

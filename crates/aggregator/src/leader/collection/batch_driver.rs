@@ -250,7 +250,7 @@ impl BatchDriver {
         Ok(Some(lanes))
     }
 
-    /// Fails a batch whose sums a lane has deleted, if control still waits for its result. Lanes only follow control, so that
+    /// Fails a batch that a lane knows as collected or expired, if control still waits for it. Lanes only follow control, so that
     /// has then been recovered. Otherwise the batch has just got a result or expired, and this driver is about to be stopped.
     async fn fail_if_forgotten(&mut self) -> Result<Step, TransientError> {
         let (core, task, interval) = (&self.context.core, self.task, self.interval);
