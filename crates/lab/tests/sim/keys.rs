@@ -200,6 +200,29 @@ fn a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_the
 }
 
 #[test]
+fn so_it_does_for_a_new_task_if_only_an_older_one_knew_the_earlier_helper() {
+    each_draft(async |sim, old| {
+        let known = || sim.leader.metadata().tasks[&old.key].helper_keys.clone();
+        until("the Leader has seen the Helper's key", async || known().len() == 1).await;
+        // Its keys are no longer reviewed, as if the Helper did not know it.
+        sim.leader.order(&state::control::EndTask { task: old.key, at: sim.leader.time() }).await.unwrap();
+        sleep(secs(120)).await;
+        let new = vec![HelperKey { name: KeyName { id: 1, digest: [0; 8] }, ..known()[0] }];
+        assert!(sim.leader.order(&NoteHelperKeys { task: old.key, old: known(), new }).await);
+        sleep(secs(10)).await;
+        assert_eq!(sim.helper.metadata().keys.len(), 1);
+        let task = &sim.add_task(&TaskSpec::new(old.dap.draft)).await;
+        sleep(secs(10)).await;
+        let keys = [&sim.leader.key, &PrivateKey::generate()];
+        assert!(!is_stored(sim, task, &task.dap, keys).await, "a report for a lost key is acknowledged");
+        task.use_newest_keys(&sim.leader, &sim.helper);
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 3).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+    });
+}
+
+#[test]
 fn an_earlier_helpers_key_is_taken_again_once_the_helper_has_imported_it() {
     each_draft(async |sim, task| {
         let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();

@@ -64,6 +64,16 @@ pub(super) fn names_in(reply: &[u8]) -> Vec<KeyName> {
     HpkeConfig::decode_list(reply).unwrap_or_default().iter().map(lost_keys::name_of).collect()
 }
 
+/// The keys that the newest task with the same `helper_url` has known. One key serves all of a Helper's tasks, so a cache may
+/// give them to a new task's clients, even if the cluster that had them is gone.
+fn known_for_other_tasks(client: &HelperClient, task: &KnownTask) -> Vec<HelperKey> {
+    let Some(cache) = client.core.cache() else { return Vec::new() };
+    let url = &task.dap().helper_url;
+    let others =
+        cache.tasks().filter(|other| !other.helper_keys.is_empty() && other.dap().helper_url == *url);
+    others.last().map_or(Vec::new(), |other| other.helper_keys.clone())
+}
+
 /// All that a review of one task's keys follows from. Once one has ended, another is needed only when this changes.
 #[derive(Clone, PartialEq)]
 pub(super) struct Review {
@@ -96,7 +106,8 @@ impl Review {
         task: &KnownTask,
         timeout: Duration,
     ) -> Option<Self> {
-        let known = &self.known;
+        let is_first = self.known.is_empty() && !self.is_other_under_09;
+        let known = &if is_first { known_for_other_tasks(client, task) } else { self.known.clone() };
         let Answer { lost, advertised } = if self.vouches {
             let seen = Inquiry::Keys(known.iter().map(|key| key.name).collect());
             client.inquire_anywhere(task, &seen, true, timeout).await.ok()?
@@ -108,8 +119,8 @@ impl Review {
         let now = client.core.now()?;
         let new = lost_keys::revise(known, &advertised, |key| lost.contains(&key.name), now);
         let is_blocked = new.iter().any(|key| advertised.iter().any(|name| key.may_spoil(name.id, now)));
-        if new != *known {
-            let note = NoteHelperKeys { task: task.key, old: known.clone(), new };
+        if new != self.known {
+            let note = NoteHelperKeys { task: task.key, old: self.known.clone(), new };
             client.core.propose(GroupId::CONTROL, &note).await.ok().filter(|&is_noted| is_noted)?;
         }
         (!is_blocked).then_some(self)
