@@ -313,6 +313,7 @@ still open.
 | [bug-recover-overrules-a-stranded-survivor](bug-recover-overrules-a-stranded-survivor.md) | `recover` overruled a survivor that had gone on alone and rebooted |
 | [bug-recovered-control-reuses-numbers](bug-recovered-control-reuses-numbers.md) | A recovered control used its numbers again |
 | [bug-recovery-waits-for-a-removed-learner](bug-recovery-waits-for-a-removed-learner.md) | A recovery waited for a learner that would never answer |
+| [bug-refounded-cluster-loses-cached-keys](bug-refounded-cluster-loses-cached-keys.md) | A cluster that is founded again loses a new task's reports for its cached key (partly open) |
 | [bug-refusal-replied-before-written](bug-refusal-replied-before-written.md) | A lane's refusal was sent before it was written |
 | [bug-refusal-splits-counted-job](bug-refusal-splits-counted-job.md) | A proxy's refusal split a job that the Helper had counted |
 | [bug-refusals-missing-from-metrics](bug-refusals-missing-from-metrics.md) | Some refused uploads were in no metric or alarm |
