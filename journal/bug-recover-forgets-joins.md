@@ -32,12 +32,15 @@ It takes a new key for a known member only if that member answered `recover`, si
 | Gap | Fix |
 |---|---|
 | If the file could not be read, control went on without the lanes. So it did if another node took the lead first, and a seal could also come first. | The file is gone, and the command is the forced log's last entry. |
-| A log from before the raise to format 5 waited for that raise, and sealed meanwhile. | The command is applied at format 4 too. Only a cluster that has reached format 5 has a roster, so no node that runs 0.4.0 meets it. |
+| A log from before the raise to format 5 waited for that raise, and sealed meanwhile. | The command makes that raise itself. Only a cluster that has reached format 5 has a roster, so no node that runs 0.4.0 meets it. |
 | Forcing commits a seal that may never have been committed, and which names none of the kept lanes. | They are added to every batch that has no result. |
 | Shards that control last saw being founded were scrapped as stalled, and so deleted with their IDs and sums. | The roster lists the shards too. |
 | A shard that had moved passed for settled where it had been, so `member remove` could take its real voters. | A group that the roster has elsewhere counts as moving, until its leader says otherwise. |
 
 The damaged file and the log from before the raise were shown on real processes, where the hour was withheld, and is now whole. The other gaps were shown only on control's state machine, and the two races not at all.
+
+At first the command was applied at format 4 and left the format alone. A model tester then showed that such a control halts for good, as it could have before: a node that has run throughout
+still sends commands of format 5, such as a note of a key's use, and one was committed before the raise. Test: `a_control_that_was_recovered_from_before_format_5_takes_commands_of_that_format_at_once`.
 
 **What it does not do.** Control still forgets whatever else it had decided, as `recover` warns, such as drains and some removals.
 If both histories gave one ID to different nodes, the one that control knows keeps it.

@@ -6,7 +6,7 @@ use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMetadata, Declined, Founded, Group, Stage, TokenHash};
-use crate::{Format, GroupId, NodeId, message::requests};
+use crate::{Format, GroupId, NodeId, Request, message::requests};
 
 /// Why a [`Remove`] is declined while groups are changing their voters. Waiting is enough.
 pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
@@ -122,7 +122,7 @@ pub struct Roster {
 /// nodes, and would lose their majority if the nodes were shut out. The groups hold acknowledged reports and their IDs.
 ///
 /// `recover` writes it into the log, so nothing is sealed before it. A roster proves that the cluster has reached format 5,
-/// so it is applied even if this log has not.
+/// so it also makes that raise if this log has lost it. Nodes that ran throughout go on sending commands of that format.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct KeepMembers {
     /// The newest that `recover` found. It may be older than control's own.
@@ -203,6 +203,10 @@ impl Founded {
 
     /// A node that control knows to have been removed stays so, and one whose ID it gave to another stays out.
     pub(super) fn keep_members(&mut self, KeepMembers { roster, running }: KeepMembers) {
+        while let Some(next) = self.metadata.format.next().filter(|&next| next <= KeepMembers::FORMAT) {
+            let known = roster.members.iter().filter(|(id, _)| self.metadata.members.contains_key(id));
+            self.enter(next, known.map(|(&id, &(_, key))| (id, key)).collect());
+        }
         // IDs count up, so a node was removed if the roster has a later one and not it.
         let last = roster.members.keys().last().copied();
         let is_removed =

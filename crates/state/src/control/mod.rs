@@ -373,20 +373,24 @@ impl Control {
 impl Founded {
     fn raise(&mut self, Raise { marked }: Raise, to: Format) -> bool {
         if self.metadata.format.next() == Some(to) && marked.keys().eq(self.metadata.members.keys()) {
-            self.change_metadata().format = to;
-            // The one-time changes that each version brings.
-            match to {
-                Format::V1 | Format::V3 => {}
-                Format::V5 => self.loosen_edges(),
-                Format::V4 => self.dismiss_withheld(),
-                Format::V2 => {
-                    self.metadata.pins = marked;
-                    self.batches.enter_v2();
-                    self.reopen_all_keys();
-                }
-            }
+            self.enter(to, marked);
         }
         self.metadata.format >= to
+    }
+
+    /// Goes on to the next version, and makes the one-time changes that it brings.
+    fn enter(&mut self, to: Format, pins: BTreeMap<NodeId, KeyPin>) {
+        self.change_metadata().format = to;
+        match to {
+            Format::V1 | Format::V3 => {}
+            Format::V5 => self.loosen_edges(),
+            Format::V4 => self.dismiss_withheld(),
+            Format::V2 => {
+                self.metadata.pins = pins;
+                self.batches.enter_v2();
+                self.reopen_all_keys();
+            }
+        }
     }
 
     /// The metadata, for a change that nodes must hear of.

@@ -379,6 +379,17 @@ fn a_control_that_was_recovered_from_before_format_5_keeps_the_lanes_and_uses_no
 }
 
 #[test]
+fn a_control_that_was_recovered_from_before_format_5_takes_commands_of_that_format_at_once() {
+    for format in crate::Format::ALL {
+        let mut recovered = Cluster::of(3);
+        recovered.state.metadata.format = format;
+        let mut control = Control(Some(recovered.state));
+        control.apply(2, &found_running(&mut Cluster::of(3)).encode()).unwrap();
+        control.apply(3, &BeginEra(1).encode()).unwrap();
+    }
+}
+
+#[test]
 fn a_control_that_was_recovered_reads_the_lanes_that_it_keeps_for_a_batch_that_it_has_sealed() {
     let (mut recovered, mut later) = (Cluster::of(3), Cluster::of(3));
     later.join(4..=6);
