@@ -239,7 +239,7 @@ still open.
 | [bug-job-follows-a-pause](bug-job-follows-a-pause.md) | A job was sent after `task pause` had returned |
 | [bug-join-over-a-hung-disk](bug-join-over-a-hung-disk.md) | `join` took the name of a running member whose disk hung |
 | [bug-junk-makes-quiet-task-unhealthy](bug-junk-makes-quiet-task-unhealthy.md) | Five junk uploads made a quiet task unhealthy |
-| [bug-kept-lane-hangs-a-collected-hour](bug-kept-lane-hangs-a-collected-hour.md) | After `recover control`, a kept lane held up an hour that was collected meanwhile |
+| [bug-kept-lane-hangs-a-collected-hour](bug-kept-lane-hangs-a-collected-hour.md) | After `recover control`, a kept lane held up an hour that was collected meanwhile (partly open) |
 | [bug-key-dated-by-the-watermark](bug-key-dated-by-the-watermark.md) | After a stop, keys were dated by the lagging watermark |
 | [bug-killed-collect-leaves-its-request](bug-killed-collect-leaves-its-request.md) | A killed `collect` left its request |
 | [bug-killed-follower-repeats-into-a-pipe](bug-killed-follower-repeats-into-a-pipe.md) | A killed follower repeated a batch into a pipe (partly open) |

@@ -46,3 +46,25 @@ fn a_forgotten_batch_is_not_released_again_even_if_only_a_lane_that_had_none_of_
 fn a_forgotten_batch_whose_sums_a_lane_has_deleted_fails_and_raises_an_alarm() {
     assert_fails_after_forgetting(|has_reports| has_reports);
 }
+
+/// A known issue. The Helper answers as in an outage, and only the Leader's alarm tells.
+#[test]
+#[should_panic(expected = "the collector still waits")]
+fn a_batch_that_the_helper_has_forgotten_fails() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09), TaskSpec::new(Draft::V09)]), async |sim| {
+        let (task, other) = (sim.task(0), sim.task(1));
+        let (time, interval) = sim.past(&task);
+        for task in [&task, &other] {
+            sim.store(task, time, 2).await;
+            sim.drain(task).await;
+        }
+        sim.collect(&other, interval).await.unwrap();
+        let metadata = sim.helper.metadata();
+        let close =
+            Close { tasks: vec![(task.key, metadata.tasks[&other.key].closed.clone())], watermark: None };
+        sim.helper.any_node().unwrap().propose(metadata.placement.shards[0], &close).await.unwrap();
+        let outcome = tokio::time::timeout(secs(120), sim.collect(&task, interval)).await;
+        assert!(sim.leader.has_alarm(AlarmKind::BatchRefused));
+        assert!(outcome.expect("the collector still waits").is_err());
+    });
+}
