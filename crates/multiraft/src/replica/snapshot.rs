@@ -174,7 +174,7 @@ fn check_fits(disk: &Disk, file_bytes: u64) -> io::Result<()> {
 
 impl Incoming {
     fn new(disk: &Disk, transfer: u64, manifest: Manifest, is_inherited: bool) -> io::Result<Self> {
-        check_fits(disk, manifest.files.iter().map(|(_, length)| length).sum())?;
+        check_fits(disk, manifest.file_bytes())?;
         let mut staged = StagedCheckpoint::new(disk)?;
         staged.is_inherited = is_inherited;
         for (name, _) in &manifest.files {

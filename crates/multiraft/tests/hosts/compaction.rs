@@ -142,3 +142,15 @@ fn the_checkpoint_before_the_logs_new_start_is_deleted_without_waiting_for_the_n
     // A busy machine can make any of them late, but none early.
     until("three in a row go soon", || (0..3).all(|_| goes_soon()));
 }
+
+#[test]
+fn the_reserve_has_room_for_a_snapshot_of_the_sources_files() {
+    let mut rig = Rig::new(1, timing());
+    rig.start(1);
+    rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
+    rig.place(&[1]);
+    // Nothing else that follows the log or the state comes near the file's size.
+    let wanted = rig.host(1).reserve_bytes() + 3 * crate::machine::FILE_BYTES as u64 / 2;
+    ["attach", "checkpoint"].into_iter().for_each(|head| _ = rig.propose(1, head));
+    until("the reserve has grown", || rig.host(1).reserve_bytes() >= wanted);
+}

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use splitsum_multiraft as multiraft;
 
 /// Larger than two chunks of a snapshot.
-const FILE_BYTES: usize = (2 << 20) + 17;
+pub const FILE_BYTES: usize = (2 << 20) + 17;
 
 pub struct Diaries;
 
