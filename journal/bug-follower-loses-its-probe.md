@@ -17,7 +17,7 @@ A first version kept it in memory, and waited only 12 s. A second model tester l
 **What was turned down.** A search that closes no batch near the edge. Only a request that is large enough shows whether its start is hidden, and the first that is not closes its batch.
 Searching from the latest start would avoid the edge, but would always skip the short hours before that start, although they have not expired.
 
-**Cost.** If the Leader does not finish that batch, the hidden hours are named as skipped only after twice `--timeout`, and not before the bucket after the batch has ended. The position file holds one batch's totals for a while.
+**Cost.** If the Leader does not finish that batch, the hidden hours are named as skipped only after twice `--timeout`, and not before the bucket after the batch has ended. That took 24 s before, so the case `follower-behind-a-foreign-expiry` now gives `--timeout 12s`, and its old run is expected to fail, with `--usual-timeout`. The position file holds one batch's totals for a while.
 
 **Tests.** The cases `follower-at-a-moving-expiry`, also with `--restart` and `--slow`, and `follower-after-a-spell-of-404s`. The unit test
 `a_batch_that_is_kept_ahead_outlasts_restarts_until_it_has_been_printed`.
