@@ -29,7 +29,8 @@ The same results peak at 204 MB.
 Dropping old ranges would turn "collected" into "expired" in the ledger.
 
 **Cost.** Once control has a pack, its queries and commands run on one of the disk's threads, and its snapshot needs room on the disk, as a shard's does. Its
-state is then saved every ten minutes when idle, whatever its size. A damaged pack has its replica rebuilt, where a damaged checkpoint of a running node
+state is then saved every ten minutes when idle, whatever its size, so a voter that was away for a minute may be sent all packs again. While it installs them, it reads them
+once more, and its node's other reads may wait, as they did for the large state. A damaged pack has its replica rebuilt, where a damaged checkpoint of a running node
 used to be overwritten unseen. A read of a pack that hangs stops control and the node's shards until the node steps aside, which took 100 s. Each state is walked twice to be saved.
 
 **Tests.** `packs` in `server`, the cases `control-growth` and `packed-results-survive`, and

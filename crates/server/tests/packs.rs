@@ -99,6 +99,19 @@ fn control_does_not_grow_with_its_results_and_gives_each_unchanged_even_after_a_
 }
 
 #[test]
+fn its_state_never_holds_a_tenth_of_many_results() {
+    const MANY: u64 = 900;
+    let (mut pair, ..) = Pair::filled(Format::V5);
+    for number in RESULTS..MANY {
+        pair.run(&result(number, number as u8)).unwrap();
+        if number % 10 == 9 {
+            let saved = pair.machine.checkpoint()(tempdir().unwrap().path()).unwrap();
+            assert!(saved.len() < MANY as usize * BODY_BYTES / 10, "control holds every result");
+        }
+    }
+}
+
+#[test]
 fn nothing_is_packed_before_format_5() {
     let (pair, saved, files) = Pair::filled(Format::V4);
     assert!(saved == state::save(&pair.plain) && fs::read_dir(files.path()).unwrap().count() == 0);
