@@ -11,7 +11,7 @@ node went on, it recorded the request, and the bucket was closed.
 
 **What was turned down.** A record of withdrawals: under DAP-18 a job is named after its interval, and under DAP-09 a collector of 0.4.0 reuses a withdrawn job's ID, so a late request looks like a new one.
 
-**What remains (open).** The request still takes effect if a proxy keeps its connection open, or if the node is paused just after it has read it. Only a number from control in each request would tell it from
+**What remains (open).** The request still takes effect if a proxy keeps its connection open, or if the node is paused just after it has read it. A second model tester saw that behind haproxy, unless it has `option abortonclose`. Only a number from control in each request would tell it from
 a new one, and DAP has no place for that. The case `late-request-outlives-withdrawal --kept-open` may fail.
 
 **Cost.** A collector that shuts down its sending half right after such a request can get 503.

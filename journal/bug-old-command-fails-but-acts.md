@@ -8,6 +8,6 @@
 
 **Fix.** At format 5, a node refuses a call that would change the cluster unless it numbers its try, as every command since 0.4.0 does.
 
-**Cost.** The `member invite` and `key rotate-admin` of 0.4.0, which still worked there, are refused too.
+**Cost.** The `member invite` and `key rotate-admin` of 0.4.0, which still worked there, are refused too. So is a new command behind a proxy that drops the header `splitsum-try`, as a second model tester showed. The refusal now names it.
 
 **Test.** `a_command_of_the_last_release_that_fails_at_the_new_format_changes_nothing`, which runs the case `old-command-fails-but-acts`.

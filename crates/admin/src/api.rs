@@ -21,7 +21,7 @@ pub use aggregator::{LedgerRow, metrics::Waiting};
 
 /// The path below which the calls lie.
 pub const PREFIX: &str = "/v1/";
-/// The header that names a [try](state::control::Try), as `CALL-NUMBER`. It is optional.
+/// The header that names a [try](state::control::Try), as `CALL-NUMBER`. From format 5, a call that changes something needs it.
 pub const TRY_HEADER: &str = "splitsum-try";
 
 /// The error with which a node answers every call until it has read its cluster's metadata.

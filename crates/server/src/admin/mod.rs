@@ -202,7 +202,8 @@ impl<'a> Session<'a> {
         // A command of 0.4.0 would make its change and then fail, since it cannot read how this cluster describes itself.
         if self.this_try.is_none() && self.node.can(Capability::Tries) {
             return Err(ApiError::invalid(
-                "this command is too old for the cluster's format: run a newer version",
+                "this command is too old for the cluster's format: run a newer version. Or else a proxy has dropped its \
+                 splitsum-try header",
             ));
         }
         tracing::info!(call = name, "admin call");
