@@ -52,5 +52,5 @@ By script, such nodes were shut out when they started, and `status` was healthy.
 
 **Cost.** About 140 bytes for each member in the directory, which any holder of a node's certificate can read.
 
-**Tests.** The cases `remedy-after-a-join` and `recover-keeps-new-lanes`, which failed before, and the tests in `placement::tests` that begin `a_control_that_was_recovered`. By script, the
+**Tests.** The case `remedy-after-a-join`, which failed before, `recover-keeps-new-lanes`, which failed while it still had the file to damage, and the tests in `placement::tests` that begin `a_control_that_was_recovered`. By script, the
 first case also passed with a second triple, and with a power cut before the second `recover`.

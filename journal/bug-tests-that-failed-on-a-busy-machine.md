@@ -86,6 +86,9 @@ about twice a second. Two more tests measured by the clock, and those did fail w
 | `a_witness_that_hangs…` | 8 of 12 | 0 of 12 | Its ticks pass only while every node runs. |
 | `…over_three_ticks` | 20 of 36 | 0 of 36 | The same. |
 
+A second model checked these, and found them too lenient. A doubt is now excused only if some thread is seen to stand still, ticks are counted on the test's own thread, and a lost quorum needs both followers silent.
+Under the same stalls, the six then passed all of 60, 60, 36, 36, 6 and 36 runs.
+
 The fourth and the fifth still fail if the rule that they pin is taken out of the code. Cutting all the followers' calls at once was a failed attempt: node 1 then sometimes stood back, with nobody to take over.
 
 **The rest of that suite is still open.** Most of its tests propose once, and take an unknown outcome for a failure. At a load of 200 to 270 on 32 cores, three runs failed 1, 1 and 4 of 142, none of them twice and none of these six.

@@ -138,7 +138,7 @@ fn a_lead_returns_only_to_a_node_that_has_caught_up_in_every_group() {
         let mut leading = host.leading();
         let ended = tokio::time::timeout(A_WHILE, leading.wait_for(|it| !it.contains(&OTHER))).await.is_ok();
         // Otherwise it has lost its quorum.
-        ended && host.silent_followers().is_empty()
+        ended && host.silent_followers().len() < 2
     });
     assert!(!rig.runtime.block_on(handed_over).unwrap());
     rig.cut(&[]);

@@ -5,11 +5,13 @@
 use std::time::Instant;
 
 use futures::future::join_all;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::rig::*;
 
-/// A node closes a connection that has been silent for this long.
-const DEAD_TICKS: u32 = 15;
+/// A thread has stood still if it wakes this much later than it did before. It asks to wake on each tick.
+const STALL_TICKS: u32 = 4;
 
 /// The heads that a test has proposed.
 #[derive(Default)]
@@ -19,24 +21,21 @@ pub struct History {
 }
 
 impl History {
-    /// Proposes until there is a reply, and returns the entry's index. It fails on a refusal, and on a doubt that no
-    /// election or silence explains.
+    /// Proposes until there is a reply, and returns the entry's index. It fails on a refusal, and on a doubt unless a thread
+    /// stood still meanwhile.
     #[track_caller]
     pub fn commit(&mut self, rig: &Rig, node: u32, head: &'static str, body: &[u8]) -> u64 {
         let deadline = Instant::now() + TIMEOUT;
         loop {
-            let (terms, began) = (rig.terms(), Instant::now());
-            match rig.try_propose(node, head, body.into(), deadline.saturating_duration_since(began)) {
-                Ok(index) => {
+            let left = deadline.saturating_duration_since(Instant::now());
+            match rig.watch_for_stalls(|| rig.try_propose(node, head, body.into(), left)) {
+                (Ok(index), _) => {
                     self.acknowledged.push(head);
                     return index;
                 }
-                Err(Error::Unknown(_))
-                    if rig.terms() != terms
-                        || began.elapsed() >= DEAD_TICKS * rig.configs[&node].timing.tick => {}
-                Err(error) => panic!("{head} is not committed: {error}"),
+                (Err(Error::Unknown(_)), true) if !left.is_zero() => self.in_doubt.push(head),
+                (Err(error), _) => panic!("{head} is not committed: {error}"),
             }
-            self.in_doubt.push(head);
         }
     }
 
@@ -52,23 +51,33 @@ impl History {
 }
 
 impl Rig {
-    fn terms(&self) -> Vec<Option<u64>> {
-        let running = self.configs.keys().filter(|node| !self.stopped().contains(node));
-        running.map(|&node| Some(self.status(node)?.term)).collect()
+    /// The outcome of `work`, and whether any node or the network stood still during it.
+    fn watch_for_stalls<T>(&self, work: impl FnOnce() -> T) -> (T, bool) {
+        let (tick, done) = (self.configs[&1].timing.tick, CancellationToken::new());
+        let watch = |done: CancellationToken, mut woke: Instant| async move {
+            loop {
+                let is_done = done.run_until_cancelled(sleep(tick)).await.is_none();
+                let has_stalled = woke.elapsed() >= STALL_TICKS * tick;
+                if has_stalled || is_done {
+                    return has_stalled;
+                }
+                woke = Instant::now();
+            }
+        };
+        let watchers =
+            Vec::from_iter(self.runtimes().map(|it| it.spawn(watch(done.clone(), Instant::now()))));
+        let outcome = work();
+        done.cancel();
+        (outcome, self.runtime.block_on(join_all(watchers)).into_iter().any(Result::unwrap))
     }
 
-    /// Whether a proposal gets its reply within so many ticks. A tick passes only once every node, and the network, has had
-    /// its turn.
+    /// Whether a proposal gets its reply within so many ticks. A pause of the whole process counts as one.
     pub fn commits_within(&self, ticks: u32, node: u32, head: &'static str) -> bool {
         let (host, entry) = (self.host(node).clone(), Entry { head: head.into(), ..Entry::default() });
         let tick = self.configs[&node].timing.tick;
         let count = async {
             for _ in 0..ticks {
-                join_all(
-                    self.runtimes()
-                        .map(|runtime| runtime.spawn(async move { tokio::time::sleep(tick).await })),
-                )
-                .await;
+                sleep(tick).await;
             }
         };
         let reply = self.runtime_of(node).spawn(async move { host.propose(GROUP, entry, TIMEOUT).await });
