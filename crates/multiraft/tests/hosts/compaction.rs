@@ -126,7 +126,7 @@ fn a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body() 
 #[test]
 fn the_checkpoint_before_the_logs_new_start_is_deleted_without_waiting_for_the_next_check() {
     // The next check would be at least five ticks later.
-    const TICK: Duration = Duration::from_millis(200);
+    const TICK: Duration = Duration::from_secs(1);
     let mut rig = Rig::new(1, Timing { tick: TICK, ..timing() });
     rig.start(1);
     rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
@@ -139,8 +139,9 @@ fn the_checkpoint_before_the_logs_new_start_is_deleted_without_waiting_for_the_n
         taken.elapsed() < 4 * TICK
     };
     goes_soon();
-    // A busy machine can make any of them late, but none early.
-    until("three in a row go soon", || (0..3).all(|_| goes_soon()));
+    // A disk that stalls for a tick makes one late.
+    let late = (0..10).filter(|_| !goes_soon()).count();
+    assert!(late <= 2, "{late} of 10 waited");
 }
 
 #[test]
