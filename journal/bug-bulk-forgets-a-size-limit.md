@@ -20,7 +20,11 @@ failed, which is the other bug. So they were left out.
 
 **A wrong guess.** That a proxy's 413 takes the branch for the Leader's. It is not a DAP server's reply, so it is a transient failure.
 
-**Cost.** After a limit has been lifted, a client that met it regains a larger size only by steady growth.
+**A fault in the fix.** A model tester lifted a limit of 2 KB and then failed 60% of the requests. Under 800 of 10,000 lines were stored in 45 s,
+since the cap only ever fell. It is now dropped once a request of the refused size gets through
+(`a_413_is_forgotten_once_a_request_of_its_size_has_got_through`).
+
+**Cost.** After a limit has been lifted, a client that met it grows only steadily until it has passed the refused size.
 
 **Tests.** `a_failure_by_chance_does_not_send_bulk_requests_past_a_size_that_was_too_large`, which failed without the fix, and
 `nor_past_a_limit_that_shows_only_as_502`, which is expected to fail.

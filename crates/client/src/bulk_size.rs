@@ -35,7 +35,8 @@ pub(crate) struct BulkSize {
     proven: AtomicUsize,
     /// What the size returns to after a failure by chance. Only slow failures cut it.
     regained: AtomicUsize,
-    /// A step of growth below the smallest request that got 413. No failure by chance takes the size past it.
+    /// A step of growth below the smallest request that got 413, until one as large gets through. No failure by chance
+    /// takes the size past it.
     ceiling: AtomicUsize,
     /// How many requests of the proven size or more have got through.
     proofs: AtomicUsize,
@@ -103,6 +104,9 @@ impl BulkSize {
 
     /// Takes in one that was answered. The size grows by a quarter, so a fixed limit costs about one request in seven.
     pub(crate) fn note_success(&self, bytes: usize, took: Duration, streak: &Streak) {
+        if bytes * 4 / 5 >= self.ceiling.load(Relaxed) {
+            self.ceiling.store(MAX_BYTES, Relaxed);
+        }
         if self.proven.fetch_max(bytes, Relaxed) <= bytes {
             self.proofs.fetch_add(1, Relaxed);
         }
@@ -142,6 +146,18 @@ mod tests {
             }
             let mean = passed.iter().sum::<usize>() / passed.len();
             assert!(mean > MAX_BYTES / 2, "{senders} senders: {mean} bytes");
+        }
+    }
+
+    #[test]
+    fn a_413_is_forgotten_once_a_request_of_its_size_has_got_through() {
+        for (passed, regained) in [(1900, 1900 * 5 / 4), (2000, 2000 * CUT)] {
+            let (size, mut streak) = (BulkSize::new(), Streak::default());
+            size.note_too_large(2000);
+            size.note_failure(2000, Duration::ZERO, &mut streak);
+            streak.note_lone_failure(1000);
+            size.note_success(passed, Duration::ZERO, &streak);
+            assert_eq!(size.reports(1), regained);
         }
     }
 
