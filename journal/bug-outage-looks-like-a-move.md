@@ -15,7 +15,7 @@ those, so one that the Leader knows counts as a known key. Imported keys are lef
 But a move looks just the same if the new Helper gets one of the addresses while the old one still works. Unless the Leader could reach and trust `helper_url`, it then
 acknowledged reports for a key that was gone, so the change was taken out. Counting keys only from an address that has given a known one loses the same reports.
 
-**What is left.** That address, and a rotation whose header is missing. Each looks just like a move, and 503 is the safe answer.
+**What is left.** That address, a rotation whose header is missing, and one of an imported key, which a model tester showed. Another cluster may hold that key too. Each looks just like a move, and 503 is the safe answer.
 
 **Cost.** Up to 90 bytes in each reply with a Helper's keys.
 

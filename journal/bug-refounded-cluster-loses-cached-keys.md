@@ -9,7 +9,8 @@ were acknowledged, and then rejected as `hpke_decrypt_error`, as the ledger show
 the task, so a new task had neither.
 
 **Fix, for a Helper.** The first review of a task's keys starts from those that the newest other task with that `helper_url` knows (`leader/peer/keys.rs`). The new Helper is so
-asked about the lost keys, the Leader refuses their IDs, and the Helper leaves them. Uploads in the second or two before that review are not covered.
+asked about the lost keys, the Leader refuses their IDs, and the Helper leaves them. That review waits until the Helper has accepted the task, and a second model tester lost uploads that came
+earlier. Copying the keys when the task is added would not do, since only the Helper can say that they are lost. Holding them in doubt until then was not tried.
 
 **Cost.** As after a move, such a Helper's [first key is refused for a week](bug-new-helpers-first-key-is-refused.md), for that task.
 
@@ -18,5 +19,5 @@ then passed, and so did the simulator's scenarios. It is not in the code: every 
 refuse junk that it is documented to acknowledge. The tests of load all run on new clusters, and were not run with it. It remains the fix to try.
 A random first ID would only make the loss rarer, and scripts name the first key as 1.
 
-**Tests.** The case `refounded-cluster-loses-cached-keys` passes with `--helper`, and is expected to fail without. In the simulator,
+**Tests.** The case `refounded-cluster-loses-cached-keys` passes with `--helper`, and is expected to fail without it, or with `--early` too. In the simulator,
 `so_it_does_for_a_new_task_if_only_an_older_one_knew_the_earlier_helper`.

@@ -10,6 +10,10 @@
 **Fix.** The Helper already refused such an inquiry in words of its own. The Leader now takes those for a difference in the verify key, unless a greeting, a receipt or a
 description says more. The task pauses, and can be repaired.
 
+**A hole in that fix.** A model tester gave one inquiry a 502. The test then passed as one of other software, and 60 reports were rejected. Once a test has found a difference in
+an unused task, a later one now fails if its inquiry meets an outage. `and_an_inquiry_that_then_gets_502_does_not_end_that_pause` pins it. That does not hold before the first
+finding or after a repair of the Leader, since other software's proxy may answer every unknown path with 5xx. Such a Helper does now wait for good if it once differed.
+
 **What is left.** That refusal does not arrive if the proxy also blocks inquiries or replaces error pages, or if either cluster is at format 4. A greeting under the
 Leader's token would get through, but one under both secrets does not fit a report's ID, and a gateway that replaces the token would hide it.
 

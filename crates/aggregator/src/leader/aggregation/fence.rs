@@ -41,6 +41,11 @@ impl Fence<'_> {
             self.attempt.context.contacts.of(self.task).doubt();
             return Err(Failure::Barred);
         }
+        if finding.is_of_splitsum() {
+            // That finding may be from before a proxy began to refuse everything.
+            let prober = self.attempt.prober(self.task)?;
+            prober.client.at_any_address(self.task, |base| prober.send_padded(base, 0)).await.0.outcome?;
+        }
         if !self.is_possible(&finding) {
             return Ok(());
         }

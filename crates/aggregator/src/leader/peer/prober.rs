@@ -17,7 +17,7 @@ use dap::{
 use http::Response;
 use state::{
     Capability, GroupId,
-    control::{NoteHelperEnd, NoteHelperVouches, NoteTest, Standing, TaskSettings},
+    control::{NoteHelperEnd, NoteHelperVouches, NoteTest, Phase, Standing, TaskSettings},
 };
 
 use super::client::{Call, CallResult, HelperClient, PeerError, Purpose, Receipt, link_of};
@@ -283,6 +283,16 @@ impl Prober<'_> {
                     Comparison { differing: vec![(VERIFY_KEY, Harm::Total)], ..Comparison::default() };
                 Ok(Finding { agreement: Agreement::of(comparison), ..finding })
             }
+            // An earlier inquiry may be all that has shown a difference, and a lost one does not undo that.
+            Err(error @ PeerError::Unavailable { .. })
+                if self.was_found_to_differ()
+                    && self.task.standing.phase == Phase::Unused
+                    && !is_splitsum
+                    && !finding.knows_span
+                    && !matches!(finding.agreement, Agreement::Differs(_)) =>
+            {
+                Err(error)
+            }
             // With another verify key, no receipt can be right.
             Err(_) if is_whole || !is_splitsum || matches!(finding.agreement, Agreement::Differs(_)) => {
                 Ok(Finding { vouches: vouches && is_whole, ..finding })
@@ -398,9 +408,7 @@ impl Prober<'_> {
         base: &str,
         job: &TestJob,
     ) -> Result<Option<Response<Bytes>>, PeerError> {
-        // Without a repair, only the answer to a test can have put the task in dispute.
-        let Standing { is_disputed, repairs, .. } = self.task.standing;
-        let answers_tests = self.task.helper_vouches || is_disputed && repairs == 0;
+        let answers_tests = self.task.helper_vouches || self.was_found_to_differ();
         for _ in 0..REFUSALS_TO_BELIEVE {
             match self.send(base, job).await.outcome {
                 Err(error) if error.is_invalid_body() && !answers_tests => {}
@@ -408,6 +416,12 @@ impl Prober<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Without a repair, only the answer to a test can have put the task in dispute.
+    fn was_found_to_differ(self) -> bool {
+        let Standing { is_disputed, repairs, .. } = self.task.standing;
+        is_disputed && repairs == 0
     }
 
     fn answer<'r>(self, job: &TestJob, reply: &'r Response<Bytes>) -> Result<Answer<'r>, PeerError> {

@@ -573,6 +573,28 @@ fn so_does_a_wrong_verify_key() {
     Draft::ALL.into_iter().for_each(|draft| assert_that_a_hidden_verify_key_pauses(draft, false));
 }
 
+#[test]
+fn and_an_inquiry_that_then_gets_502_does_not_end_that_pause() {
+    scenario(Setup::new([]), async |sim| {
+        *sim.wire.strips.lock() = Some("splitsum");
+        let task = add_task(sim, Draft::V09, &[Role::Leader], VERIFY_KEY).await;
+        let (time, batch) = sim.past(&task);
+        sleep(secs(10)).await;
+        sim.wire.proxy(|sent| {
+            if is_inquiry(&sent.request) {
+                return Act::Refuse(dap::Problem::plain(502, "no"));
+            }
+            assert!(is_test(&sent.request), "reports are sent under a wrong key");
+            Act::Pass
+        });
+        sim.store(&task, time, 4).await;
+        sleep(secs(60)).await;
+        sim.heal();
+        repair(sim, &task, Role::Leader).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
 /// This is open: every other sign of splitsum takes the verify key.
 #[test]
 #[should_panic(expected = "reports are sent under a wrong key")]

@@ -323,6 +323,19 @@ fn nor_does_that_at_a_splitsum_helper_that_does_not_vouch() {
 }
 
 #[test]
+fn nor_does_it_there_once_the_task_has_worked() {
+    let setup = Setup { format: state::Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) };
+    scenario(setup, async |sim| {
+        let task = &sim.task(0);
+        for node in sim.leader.ids().repeat(4) {
+            sim.upload(node, &sim.reports(task, sim.past(task).0.minus(7200), 1)).await;
+            sim.drain(task).await;
+        }
+        assert_that_refused_tests_split_no_counted_job(sim, task).await;
+    });
+}
+
+#[test]
 fn there_a_job_is_split_once_tests_pass_again() {
     let setup = Setup { format: state::Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) };
     scenario(setup, async |sim| {
