@@ -46,7 +46,8 @@ still sends commands of format 5, such as a note of a key's use, and one was com
 If both histories gave one ID to different nodes, the one that control knows keeps it.
 
 Nor does it keep a triple that only stopped nodes know of. The recovered node's files, and all that it hears, are then the same as if that triple had never joined.
-By script, such nodes were shut out when they started, and `status` was healthy. That is why the manual has every other node running.
+By script, such nodes were shut out when they started, and `status` was healthy. That is why the manual has every other node running. The case
+`recover-keeps-new-lanes --stopped` is expected to fail.
 
 **Tried, and sound.** After `recover` on a voter that had missed the move of two shards, 100 replayed reports were all counted as duplicates. On a node that had been removed, `recover` left every group alone.
 
