@@ -12,6 +12,9 @@ A first version kept it in memory, and waited only 12 s. A second model tester l
 
 **A fault in the fix.** That tester also had the hidden hour released after all. The follower then aborted at the kept batch, since it printed that without having saved its request.
 
+**A second fault.** A third model tester read that the kept batch went on serving as proof that polls get through. After an earlier hour had been printed, a second spell of 404s so had the follower skip a live hour.
+Printing now drops the kept batch, which is then not near the expiry, and a later gap is confirmed afresh. The case `follower-after-a-spell-of-404s --twice` shows it.
+
 **What remains (open).** Janus hides a batch whose first hour expires before the result has been fetched, from any collector. The case `follower-at-a-moving-expiry --late` is expected to fail.
 
 **What was turned down.** A search that closes no batch near the edge. Only a request that is large enough shows whether its start is hidden, and the first that is not closes its batch.

@@ -75,7 +75,8 @@ impl Follower<'_> {
             let mut next = query;
             let gap = match outcome {
                 Outcome::Released(batch) => {
-                    (job, may_grow) = (self.print(query, &batch)?, true);
+                    // A result ends whatever was in doubt, so a later gap is confirmed afresh.
+                    (job, may_grow, doubted_until) = (self.print(query, &batch)?, true, Bucket(0));
                     continue;
                 }
                 Outcome::Lost(reason) => {

@@ -110,7 +110,7 @@ impl<'a> PositionFile<'a> {
     }
 
     /// Keeps a batch that lies beyond the saved request, until the position has passed its start. The Leader may never show
-    /// it again.
+    /// it again. That fear ends once an earlier batch is printed, and so does what this one proves of the buckets before it.
     pub(super) fn keep_ahead(&mut self, query: Interval, batch: Batch) -> Result<()> {
         let current = self.saved.clone().expect("a request is saved before any beyond it is made");
         self.write(Position { ahead: Some((query, batch)), ..current })
@@ -136,8 +136,9 @@ impl<'a> PositionFile<'a> {
         })?;
 
         // The next position is made ready beforehand, so that only a rename lies between the printing and the move.
-        let ready = self.path.with_added_extension("next");
-        files::write_json(&ready, &self.at(next), Access::Private)?;
+        let (ready, next) =
+            (self.path.with_added_extension("next"), Position { ahead: None, ..self.at(next) });
+        files::write_json(&ready, &next, Access::Private)?;
         files::keep_owner(&ready, self.path).with_context(|| format!("cannot write {}", ready.display()))?;
         match len {
             _ if is_printed => {}
@@ -146,7 +147,7 @@ impl<'a> PositionFile<'a> {
         }
         fs::rename(&ready, self.path).with_context(|| format!("cannot write {}", self.path.display()))?;
         // The next save writes the file again, which makes the move durable.
-        (self.saved, self.is_durable) = (Some(self.at(next)), false);
+        (self.saved, self.is_durable) = (Some(next), false);
         Ok(())
     }
 
@@ -249,8 +250,8 @@ mod tests {
             drop(file);
             file = restart().await;
             assert_eq!(file.ahead(), Some(&kept), "at bucket {bucket}");
-            file.print_and_advance(b"", &job(bucket + 1)).unwrap();
         }
+        file.print_and_advance(b"", &job(4)).unwrap();
         assert_eq!(file.ahead(), None);
         drop(file);
         assert_eq!(restart().await.ahead(), None);
