@@ -216,6 +216,7 @@ still open.
 | [bug-forward-step-misdates-a-start](bug-forward-step-misdates-a-start.md) | An import during a step forward of the clocks expired the buckets to come |
 | [bug-full-disk-keeps-a-damaged-replica](bug-full-disk-keeps-a-damaged-replica.md) | A full disk never got rid of a damaged replica |
 | [bug-full-disk-stops-recovery](bug-full-disk-stops-recovery.md) | One full disk and a power cut stopped two sound nodes |
+| [bug-full-leader-cannot-replace-a-control-voter](bug-full-leader-cannot-replace-a-control-voter.md) | A Leader whose disks are full cannot replace a lost voter of control (open) |
 | [bug-full-leader-strands-a-control-voter](bug-full-leader-strands-a-control-voter.md) | A voter of control could not catch up on a full Leader |
 | [bug-full-node-agrees-to-a-format](bug-full-node-agrees-to-a-format.md) | A node with no room agreed to a format that it could not record |
 | [bug-full-spare-is-chosen](bug-full-spare-is-chosen.md) | A spare with a full disk was given a lost node's place |

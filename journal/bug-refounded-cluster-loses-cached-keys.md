@@ -15,8 +15,9 @@ earlier. Copying the keys when the task is added would not do, since only the He
 **Cost.** As after a move, such a Helper's [first key is refused for a week](bug-new-helpers-first-key-is-refused.md), for that task.
 
 **What was tried for a Leader.** Nothing tells a new Leader that its URL has had another. So it was made to try its key on every upload under the ID 1 in its first two days. The case
-then passed, and so did the simulator's scenarios. It is not in the code: every new cluster would pay a key exchange for each upload, which for a moved task costs about a third more, and would
-refuse junk that it is documented to acknowledge. The tests of load all run on new clusters, and were not run with it. It remains the fix to try.
+then passed, and so did the simulator's scenarios and an audit. It is not in the code, since every new cluster would then refuse undecryptable uploads, which `docs/conformance.md` promises to acknowledge
+and count in the ledger. Each would also pay a key exchange for each upload, which for a moved task costs about a third more. The tests of load all run on new clusters, and were not run with it.
+It remains a fix, if that promise is given up.
 A random first ID would only make the loss rarer, and scripts name the first key as 1.
 
 **Tests.** The case `refounded-cluster-loses-cached-keys` passes with `--helper`, and is expected to fail without it, or with `--early` too. In the simulator,

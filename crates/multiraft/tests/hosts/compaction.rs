@@ -155,3 +155,20 @@ fn the_reserve_has_room_for_a_snapshot_of_the_sources_files() {
     ["attach", "checkpoint"].into_iter().for_each(|head| _ = rig.propose(1, head));
     until("the reserve has grown", || rig.host(1).reserve_bytes() >= wanted);
 }
+
+/// A known issue: on a full cluster, such a node cannot take a lost voter's place.
+#[test]
+#[should_panic(expected = "keeps no room")]
+fn so_has_that_of_a_node_that_does_not_hold_the_source_yet() {
+    let mut rig = Rig::new(2, timing());
+    rig.start(1);
+    rig.start(2);
+    rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
+    rig.place(&[1]);
+    let wanted = |node| rig.host(node).reserve_bytes() + crate::machine::FILE_BYTES as u64;
+    let (at_voter, at_spare) = (wanted(1), wanted(2));
+    ["attach", "checkpoint"].into_iter().for_each(|head| _ = rig.propose(1, head));
+    until("the voter's reserve has grown", || rig.host(1).reserve_bytes() >= at_voter);
+    std::thread::sleep(A_WHILE);
+    assert!(rig.host(2).reserve_bytes() >= at_spare, "the spare keeps no room");
+}
