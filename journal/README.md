@@ -328,6 +328,7 @@ still open.
 | [bug-remove-cannot-be-run-again](bug-remove-cannot-be-run-again.md) | A killed `member remove a b` could not be run again |
 | [bug-repair-sample-misses-most-reports](bug-repair-sample-misses-most-reports.md) | The sample for a repair missed most reports |
 | [bug-repaired-file-cannot-be-renewed](bug-repaired-file-cannot-be-renewed.md) | A repaired task's public file could not be renewed after a rotation |
+| [bug-repaired-helper-stays-paused](bug-repaired-helper-stays-paused.md) | A task stays paused after a repair, if every inquiry gets 5xx (open) |
 | [bug-repeats-hold-a-follower](bug-repeats-hold-a-follower.md) | One repeated upload a second stopped a follower |
 | [bug-repeats-stall-a-slow-index](bug-repeats-stall-a-slow-index.md) | A flood of repeats stalled counting on a slow index |
 | [bug-replaced-token-keeps-working](bug-replaced-token-keeps-working.md) | A replaced token outlived its overlap |
@@ -343,6 +344,7 @@ still open.
 | [bug-second-input-drops-the-first](bug-second-input-drops-the-first.md) | A second `--input` dropped the first |
 | [bug-second-refusal-brings-the-old-key-back](bug-second-refusal-brings-the-old-key-back.md) | Behind a cache, a second refusal brought a closed key back |
 | [bug-second-upgrade-freezes-groups](bug-second-upgrade-freezes-groups.md) | An upgrade that was taken back and made again stopped the cluster |
+| [bug-short-hour-keeps-a-followers-doubt](bug-short-hour-keeps-a-followers-doubt.md) | A short hour keeps a follower's doubt, so a second spell of 404s skips live hours (open) |
 | [bug-short-reports-take-memory](bug-short-reports-take-memory.md) | Bulk uploads of very short reports took several times their size |
 | [bug-short-upload-never-says-how-to-resume](bug-short-upload-never-says-how-to-resume.md) | A short upload never said how to resume |
 | [bug-sick-node-keeps-the-lead](bug-sick-node-keeps-the-lead.md) | One node with bad links stopped all counting |

@@ -595,6 +595,24 @@ fn and_an_inquiry_that_then_gets_502_does_not_end_that_pause() {
     });
 }
 
+/// This is open: control does not record whether it was an inquiry that showed the difference.
+#[test]
+#[should_panic(expected = "the task stays paused")]
+fn a_repair_ends_another_pause_though_every_inquiry_gets_503() {
+    scenario(Setup::new([]), async |sim| {
+        *sim.wire.strips.lock() = Some("splitsum");
+        sim.make_helper_foreign().await;
+        *sim.wire.status_of_unknown_paths.lock() = Some(503);
+        let task = add_task(sim, Draft::V18, &[Role::Helper], MINIMUM).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
+        repair(sim, &task, Role::Helper).await;
+        let collected = tokio::time::timeout(secs(120), sim.collect(&task, batch)).await;
+        assert_eq!(collected.expect("the task stays paused").unwrap().count, 4);
+    });
+}
+
 /// This is open: every other sign of splitsum takes the verify key.
 #[test]
 #[should_panic(expected = "reports are sent under a wrong key")]

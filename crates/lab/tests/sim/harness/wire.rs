@@ -103,6 +103,8 @@ pub struct Wire {
     pub poison: Mutex<BTreeSet<ReportId>>,
     /// A proxy gives this status to each request for the Helper's keys.
     pub status_of_keys: Mutex<Option<StatusCode>>,
+    /// What a path that a foreign Helper lacks gets, if not 404.
+    pub status_of_unknown_paths: Mutex<Option<u16>>,
     /// No connection can be made to the link's addresses, for this reason.
     pub link_fails: Mutex<Option<&'static str>>,
     /// A stranger has this one of the link's addresses.
@@ -150,6 +152,7 @@ impl Wire {
             strips,
             cut_off,
             barred,
+            status_of_unknown_paths: Default::default(),
             stranger: Default::default(),
             other_server: Default::default(),
             link_fails: Default::default(),
@@ -274,7 +277,8 @@ impl Wire {
         let liar = self.liar.lock().clone();
         let liar = liar.filter(|liar| request.uri().path().contains(&liar.task.dap.id.to_string()));
         if is_inquiry(&request) && (liar.is_some() || self.is_foreign.load(Relaxed)) {
-            return Ok(refusal(&Problem::plain(404, "no such resource")));
+            let status = self.status_of_unknown_paths.lock().unwrap_or(404);
+            return Ok(refusal(&Problem::plain(status, "no such resource")));
         }
         if let Some(liar) = liar {
             self.history.check_verifier_shares(&liar.task, request.body());
