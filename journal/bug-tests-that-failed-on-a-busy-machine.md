@@ -50,7 +50,12 @@ that every upload is sent.
 connect. The cause is a lack of CPU. It failed in 4 of 13 runs at a load of 100 to 200 on 32 cores, and in 4 of 4 when it also shared its cores with
 busy loops. In a run that failed, the kernel's figures showed the fleet's senders and the nodes' main threads waiting for a core for nine tenths of the time.
 A wrong guess was that the fleet alone starved: with its threads favoured, the test failed too. CI ran it beside every other slow test of
-operators, and now gives it a step of its own. The test is unchanged.
+operators, and now gives it a step of its own.
+
+It later failed once in that step too, on a virtual machine that was otherwise quiet: 327 connections of the pooled fleet timed out, and none of the 300 a second that another fleet
+made through the same haproxy. So the nodes answered, and the pool's one sending thread was probably slow. With that thread held to a quarter of a core, the test failed in the same way.
+The pool now has four threads, with the same rate, connections and limits, and passed with each of them held alike. A wrong guess was its first handshakes, which keep the thread busy
+for 1.75 s: they come before the run, and slowing them alone changed nothing.
 
 `everything_survives_a_restart_of_every_node` once failed 1 run in 12, in an earlier release, and its output was not kept. It has since passed 712 of 712 runs: at a load of
 25 to 160, with 16 copies on two cores, and with its process paused at random for up to 0.6 s. It was later made to fail, as told below, and was not changed.

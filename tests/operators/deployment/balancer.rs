@@ -182,7 +182,9 @@ async fn no_upload_fails_behind_haproxy_while_each_node_is_restarted_in_turn() {
     {
         let mut plan = local.plan(&["sums"]).unwrap();
         plan.leader.urls = vec![format!("https://{address}/")];
-        let plan = Plan { mode, rate, connections, workers: 1, when: When::At(clusters.time), ..plan };
+        // A pool replaces hundreds of connections at once, each within 2 s, which one slow thread cannot do.
+        let workers = if mode == Mode::Pooled { 4 } else { 1 };
+        let plan = Plan { mode, rate, connections, workers, when: When::At(clusters.time), ..plan };
         fleets.push((mode, Fleet::start(plan).await.unwrap()));
     }
     for node in &local.leader.nodes {
