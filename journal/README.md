@@ -132,7 +132,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 
 ## Bugs
 
-Each file says how a bug showed, and what was done about it. The [known issues](../README.md#known-issues) list what is
+Each file says how a bug showed, and what was done about it. The [known issues](../docs/known-issues.md) list what is
 still open.
 
 | File | Bug |

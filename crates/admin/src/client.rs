@@ -184,20 +184,6 @@ impl Admin {
         }
     }
 
-    /// A client that calls no node of 0.4.0. It is `None` if no other answers.
-    pub async fn without_old_nodes(&self) -> Result<Option<Self>> {
-        if self.call(&Describe {}).await?.format > state::Format::V4 {
-            return Ok(Some(self.clone()));
-        }
-        for url in &self.profile.urls {
-            if self.call_node(url, &Describe {}).await.is_ok_and(|cluster| cluster.version.is_some()) {
-                let profile = Profile { urls: vec![url.clone()], ..self.profile.clone() };
-                return Ok(Some(Self { profile, first: Arc::default(), ..self.clone() }));
-            }
-        }
-        Ok(None)
-    }
-
     /// Asks one node, once, for something that it knows by itself.
     pub async fn call_node<C: Call>(&self, url: &str, call: &C) -> Result<C::Reply> {
         self.attempt(url, call, None, NODE_TIMEOUT).await.map_err(|error| match error {

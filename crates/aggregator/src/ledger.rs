@@ -8,7 +8,7 @@ use dap::{Bucket, Role, Time};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use state::{
-    BucketState, Capability, TaskKey,
+    BucketState, TaskKey,
     aggregates::{Counts, Outcomes, ReadLedger, ReadOutcomes},
     lane::ReadAccepted,
     refusals::ReadRefusals,
@@ -71,9 +71,6 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
 /// What has become of a Leader's reports of the task, over all lanes. It is read a part at a time, so that no group stops
 /// for long, and a lane is read only as far as its first report that has counted.
 pub(crate) async fn outcomes(core: &Core, task: TaskKey) -> Result<Outcomes, TransientError> {
-    if !core.can(Capability::CheapWatching) {
-        return Ok(Outcomes::of(read(core, task).await?.iter().map(|row| &row.counts)));
-    }
     let of_lane = async |lane| {
         let mut sum = Outcomes { next: Some(Bucket(0)), ..Outcomes::default() };
         while let Some(from) = sum.next.filter(|_| sum.aggregated == 0) {

@@ -20,21 +20,21 @@ use crate::{
 };
 
 requests! {
-    1: Command Close => ();
-    2: Query ReadRevisions => Revisions;
-    3: Query ReadSums => Result<Sums, Gone>;
-    4: Query ReadLedger => Vec<(Bucket, Counts)>;
+    Command Close => ();
+    Query ReadRevisions => Revisions;
+    Query ReadSums => Result<Sums, Gone>;
+    Query ReadLedger => Vec<(Bucket, Counts)>;
 }
 
 requests! {
     since V2;
-    182: Query ReadFormat => Format;
+    Query ReadFormat => Format;
 }
 
 requests! {
     since V5;
-    234: Query ReadFills => Vec<Fill>;
-    244: Query ReadOutcomes => Outcomes;
+    Query ReadFills => Vec<Fill>;
+    Query ReadOutcomes => Outcomes;
 }
 
 /// Asks a lane what has become of a task's reports, in the next few buckets that have any. Junk can fill millions of

@@ -15,6 +15,7 @@ mod message;
 mod purpose;
 pub mod refusals;
 pub mod shard;
+mod tags;
 
 pub use closed::{BucketState, Closed};
 pub use format::{Capability, Format, load, save};

@@ -1,7 +1,6 @@
 //! How commands and queries are encoded, and how a reply's type follows from its request's.
 //!
-//! A request is the format version that introduced it, a tag, and its fields in `postcard`. Tags are stored in logs,
-//! so none is ever reused.
+//! A request is the format version that introduced it, its number in `tags.rs`, and its fields in `postcard`.
 
 use std::io;
 
@@ -63,10 +62,11 @@ pub trait Step: Command {
 }
 
 macro_rules! requests {
-    (since $format:ident; $($tag:literal: $kind:ident $name:ty => $reply:ty;)*) => {$(
+    (@tag $tag:ident $($name:ident)?) => { crate::tags::Tag::$tag as u8 };
+    (since $format:ident; $($kind:ident $name:ident $(as $tag:ident)? => $reply:ty;)*) => {$(
         impl crate::Request for $name {
             const FORMAT: crate::Format = crate::Format::$format;
-            const TAG: u8 = $tag;
+            const TAG: u8 = crate::message::requests!(@tag $($tag)? $name);
             type Reply = $reply;
         }
         impl crate::$kind for $name {}
@@ -76,12 +76,12 @@ macro_rules! requests {
 pub(crate) use requests;
 
 requests! {
-    5: Command Several => Vec<Bytes>;
+    Command Several => Vec<Bytes>;
 }
 
 requests! {
     since V2;
-    180: Command Switch => ();
+    Command Switch => ();
 }
 
 /// Switches a lane or a shard to a later version. Any other command of that version does so too.
@@ -121,6 +121,14 @@ impl<'a> Message<'a> {
 
     pub(crate) fn answer<R: Request>(&self, handle: impl FnOnce(R) -> R::Reply) -> io::Result<Vec<u8>> {
         self.try_answer(|request| Ok(handle(request)))
+    }
+
+    /// Answers the request if it is the one that `handle` takes.
+    pub(crate) fn answer_if<R: Request>(
+        &self,
+        handle: impl FnOnce(R) -> R::Reply,
+    ) -> Option<io::Result<Vec<u8>>> {
+        (self.tag == R::TAG).then(|| self.answer(handle))
     }
 
     pub(crate) fn try_answer<R: Request>(

@@ -45,7 +45,7 @@ impl Purpose {
             v1::FinishJob::is,
         ];
         // A switch begins with the version that it leads to.
-        let is_switch = matches!(command, &[format, Switch::TAG] if format >= Switch::FORMAT.into());
+        let is_switch = matches!(command, &[format, Switch::TAG] if format >= u8::from(Switch::FORMAT));
         if is_any(&[Store::is, CountRefusals::is]) {
             Some(Self::Intake)
         } else if is_any(&job_steps) {

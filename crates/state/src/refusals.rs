@@ -15,8 +15,8 @@ use crate::{TaskKey, format::StoredLayout, message::requests};
 
 requests! {
     since V2;
-    170: Command CountRefusals => bool;
-    171: Query ReadRefusals => Vec<(Bucket, RefusalReason, u64)>;
+    Command CountRefusals => bool;
+    Query ReadRefusals => Vec<(Bucket, RefusalReason, u64)>;
 }
 
 /// How far the watermark may move on before an update is too old to be added, and its sender can be forgotten.

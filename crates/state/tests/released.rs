@@ -70,7 +70,7 @@ fn replay<M: Machine, S: Checkpoint>(
             }
             Step::Answered { query, .. } if RETIRED_QUERIES.contains(&query[1]) => {}
             Step::Answered { query, reply }
-                if ReadMetadata::is(query) && !matches!(reply, [1, 0, 0, 4..=u8::MAX, ..]) =>
+                if ReadMetadata::is(query) && !matches!(reply, [1, 0, 0, 5..=u8::MAX, ..]) =>
             {
                 let reply = append(&ReadMetadata::decode_reply(reply).unwrap(), Vec::new());
                 assert_eq!(machine.query(query).unwrap(), reply, "the metadata at step {at}");
@@ -146,7 +146,7 @@ fn trailing_bytes_and_unknown_formats_are_refused_as_unsupported() {
     empty_shard().apply(1, &close).unwrap();
     for (command, cause) in [
         ([&close[..], &[0]].concat(), "follow the last known field"),
-        ([&[6], &close[1..]].concat(), "state format 6"),
+        ([&[7], &close[1..]].concat(), "state format 7"),
         ([&[2], &close[1..]].concat(), "request 1 of format 2 is unknown"),
         (Raise { marked: Default::default() }.encode(), "is unknown"),
     ] {

@@ -51,23 +51,7 @@ impl TaskSpec {
     /// Gives this task's parameters to the cluster's task with the same ID. The arguments are those of [`import`].
     pub async fn repair(&self, admin: &Admin, folder: &Path, floor: Option<u64>) -> Result<()> {
         let (_, call) = prepare(admin, self, folder, floor).await?;
-        let (id, call) = (call.settings.task.id, api::RepairTask(call));
-        if let Some(admin) = admin.without_old_nodes().await? {
-            return admin.call(&call).await;
-        }
-        // Such a node answers with success if only `collect_early` differs, and does not tell what that is.
-        let shown = async || {
-            let task = admin.call(&api::Describe {}).await?.tasks.into_iter().find(|info| info.task.id == id);
-            anyhow::Ok(task.map(|it| (it.task, it.fingerprint, it.max_report_age_secs, it.expire_after_secs)))
-        };
-        let before = shown().await?;
-        admin.call(&call).await?;
-        ensure!(
-            shown().await? != before,
-            "nothing was changed: the task has these parameters already, except perhaps for collect_early, which no node \
-             of 0.4.0 repairs by itself. For that, upgrade a node first"
-        );
-        Ok(())
+        admin.call(&api::RepairTask(call)).await
     }
 }
 

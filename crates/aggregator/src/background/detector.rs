@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
-use state::{Capability, GroupId, NodeId, control::ClusterMetadata, format};
+use state::{GroupId, NodeId, control::ClusterMetadata, format};
 use tokio::time::Instant;
 
 use super::silences;
@@ -43,8 +43,7 @@ pub(super) struct FailureDetector {
 impl FailureDetector {
     /// Asks every member that is new, silent or suspected, and those that answered longest ago.
     pub(super) async fn poll(&mut self, core: &Core, metadata: &ClusterMetadata) {
-        let is_shared = metadata.format.has(Capability::Mending);
-        if is_shared && self.answered.is_empty() && self.silent_since.is_empty() {
+        if self.answered.is_empty() && self.silent_since.is_empty() {
             silences::exchange(core, metadata).await;
             self.silent_since = silences::recall(core);
         }
@@ -75,7 +74,7 @@ impl FailureDetector {
                 self.silent_since.entry(id).or_insert_with(Instant::now);
             }
         }
-        if is_shared && (were_any_silent || !self.silent_since.is_empty()) {
+        if were_any_silent || !self.silent_since.is_empty() {
             silences::record(core, &self.silent_since);
             silences::exchange(core, metadata).await;
         }

@@ -1,11 +1,10 @@
 //! Keeps a control group that has been recovered from giving out a number before it has begun its new era.
 //!
-//! Until then its next task key, group ID or HPKE key ID may be one that its lost entries had used. Eras need format 5,
-//! so a cluster at format 4 stays in that state until it is raised.
+//! Until then its next task key, group ID or HPKE key ID may be one that its lost entries had used.
 
 use std::time::Duration;
 
-use state::{Capability, Format, GroupId, control::ClusterMetadata};
+use state::{GroupId, control::ClusterMetadata};
 
 use crate::{core::Core, error::TransientError};
 
@@ -25,9 +24,7 @@ pub(crate) async fn check(core: &Core) -> Result<(), TransientError> {
     let Some(era) = due(core, &cache.metadata).await? else { return Ok(()) };
     if core.refresh().await?.metadata.era() >= era {
         Ok(())
-    } else if core.can(Capability::Mending) {
-        Err(TransientError::Busy("control has just been recovered"))
     } else {
-        Err(TransientError::NotRaised(Format::V5))
+        Err(TransientError::Busy("control has just been recovered"))
     }
 }

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use dap::Secret;
 use state::{
-    Capability, GroupId,
-    control::{Declined, HoldKey, Key, KeyState, NoteKeyUse, NoteKeyUseAt, RotateKey},
+    GroupId,
+    control::{Declined, HoldKey, Key, KeyState, NoteKeyUseAt, RotateKey},
 };
 use tokio::time::Instant;
 
@@ -45,16 +45,11 @@ pub(super) async fn hold_keys(core: Arc<Core>) {
 /// key's one report is not forgotten in an election.
 async fn note_use(core: &Core, used: &mut BTreeSet<u8>) -> Result<(), TransientError> {
     let Ok((cache, now)) = core.metadata_and_time() else { return Ok(()) };
-    let is_dated = core.can(Capability::KeyTimes);
-    let now = if is_dated { now } else { cache.metadata.watermark.unwrap_or_default() };
     used.extend(cache.keys.take_used());
     used.retain(|&id| cache.metadata.wants_use_noted(id, now));
     if !used.is_empty() {
         let ids = used.iter().copied().collect();
-        match is_dated {
-            true => core.propose(GroupId::CONTROL, &NoteKeyUseAt { ids, now }).await?,
-            false => core.propose(GroupId::CONTROL, &NoteKeyUse { ids }).await?,
-        }
+        core.propose(GroupId::CONTROL, &NoteKeyUseAt { ids, now }).await?;
         used.clear();
     }
     Ok(())
@@ -87,9 +82,7 @@ pub(crate) async fn rotate_key(core: &Core, after: u8) -> Result<Result<(), Decl
 
 /// The command that does so.
 pub(crate) async fn rotation(core: &Core, after: u8) -> Result<RotateKey, TransientError> {
-    if core.can(Capability::Mending) {
-        super::era::check(core).await?;
-    }
+    super::era::check(core).await?;
     let secret = Secret::new([(); 2].map(|()| core.env.platform.random()).as_flattened());
     let now = core.now().ok_or(TransientError::Starting)?;
     Ok(RotateKey { after, secret, now })

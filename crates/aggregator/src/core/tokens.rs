@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use state::{
-    Capability, GroupId,
+    GroupId,
     control::{Bearer, RotateToken, RotateTokenUnlessOvertaken, TokenHash},
 };
 use tokio::time::{Instant, sleep};
@@ -26,7 +26,7 @@ impl Core {
         overlap_secs: u64,
     ) -> Result<RotateToken, TransientError> {
         let rotation = move |now| RotateToken { bearer, token, now, overlap_secs };
-        if overlap_secs == 0 || !self.clock.is_stepping() || !self.can(Capability::TokenLapses) {
+        if overlap_secs == 0 || !self.clock.is_stepping() {
             return self.now().map(rotation).ok_or(TransientError::Starting);
         }
         let (core, began) = (self.clone(), Instant::now());

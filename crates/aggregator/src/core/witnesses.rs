@@ -10,7 +10,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
-use state::{Capability, GroupId, NodeId, control::ClusterMetadata, format};
+use state::{GroupId, NodeId, control::ClusterMetadata, format};
 use tokio::time::Instant;
 
 use super::{CLOCK_TIMEOUT, Core};
@@ -66,7 +66,7 @@ impl Core {
     ) -> Option<Vec<Option<Duration>>> {
         let is_silent = |node: &NodeId| nodes.iter().zip(direct).any(|it| it == (node, &None));
         let partners = BTreeSet::from_iter(metadata.placement.partners(self.id).filter(|id| !is_silent(id)));
-        if partners.is_empty() || !metadata.format.has(Capability::Mending) {
+        if partners.is_empty() {
             return None;
         }
         let through = async |partner, node| {

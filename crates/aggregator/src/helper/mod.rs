@@ -19,7 +19,6 @@ mod release;
 use std::sync::Arc;
 
 use dap::Problem;
-use state::Capability;
 use tokio::sync::Mutex;
 
 use self::aggregate_share::release_share;
@@ -70,14 +69,7 @@ impl Helper {
         body: &[u8],
         digest: Digest,
     ) -> Result<Vec<u8>, RequestError> {
-        let vouches = |cache: &MetadataCache| cache.metadata.format.has(Capability::Vouching);
-        let cache = self.core.cache_with(|cache| cache.is_ready && vouches(cache)).await?;
-        // Until then a node of an earlier release may count a job, and leave no gate.
-        if !vouches(&cache) {
-            return Err(
-                Problem::plain(404, "this cluster answers no inquiry until it has been upgraded").into()
-            );
-        }
+        let cache = self.core.cache_with(|cache| cache.is_ready).await?;
         let settings = &task.settings;
         let name = (digest, dap::job::decode_request(task.dap(), body)?[0].share.metadata.id);
         let inquiry = Inquiry::decode(body).filter(|_| Inquiry::is_genuine(settings, body));

@@ -79,7 +79,7 @@ impl Rig {
             authority: Authority::new(),
             // Like control, the group has to heal with no fresh directory.
             directory: Directory { source: Some(GROUP), ..Directory::default() },
-            format: 4,
+            format: 6,
             cuts: watch::Sender::default(),
             delay: watch::Sender::default(),
             root: tempfile::tempdir().unwrap(),

@@ -8,7 +8,7 @@ use aggregator::{
 use dap::JobId;
 use futures::future::try_join_all;
 use http::StatusCode;
-use state::{Capability, GroupId, TaskKey, lane};
+use state::{GroupId, TaskKey, lane};
 
 use super::{ApiError, Outcome, Session};
 
@@ -77,15 +77,12 @@ impl Session<'_> {
         let split = lane::SplitJob { id: job, halves, even_in_doubt: accept_risk };
         // A lane knows no tokens, and the steps above may have taken seconds.
         let revision = self.confirm_admin().await?.metadata.tasks[&task].closed.revision();
-        let is_halved = if self.node.can(Capability::TokenLapses) {
-            let order = lane::SplitJobUnlessRevised { split, task, revision };
-            self.node
-                .propose(info.lane, &order)
-                .await?
-                .ok_or(TransientError::Busy("the task has just changed"))?
-        } else {
-            self.node.propose(info.lane, &split).await?
-        };
+        let order = lane::SplitJobUnlessRevised { split, task, revision };
+        let is_halved = self
+            .node
+            .propose(info.lane, &order)
+            .await?
+            .ok_or(TransientError::Busy("the task has just changed"))?;
         if !is_halved && self.job(info.lane, job).await?.is_some() {
             let cause = format!(
                 "a send of job {job} is under way or got no answer, so the Helper may have counted it: splitting \

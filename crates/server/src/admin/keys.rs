@@ -30,7 +30,6 @@ impl Session<'_> {
     ) -> Outcome<()> {
         // Nothing enters control that a node could not then use.
         crypto::hpke::PrivateKey::from_secret(&secret).map_err(ApiError::invalid)?;
-        self.require(Capability::ImportGuards)?;
         if no_task_moved {
             // The word covers the tasks that exist now. Control refuses the key if another is added meanwhile.
             let tasks = self.cache.metadata.tasks_without_start();
@@ -72,7 +71,7 @@ impl Session<'_> {
     /// Tells the lanes that admin tokens have been deleted, so that no order which was given under them is still carried
     /// out. A lane that does not answer hears of it when it is back.
     async fn outdate_lane_orders(&self) {
-        if self.node.leader().is_none() || !self.node.can(Capability::TokenLapses) {
+        if self.node.leader().is_none() {
             return;
         }
         let tell = async {
@@ -102,14 +101,8 @@ impl Session<'_> {
             Some(task) => Bearer::Task(self.task(task)?.0),
             None => Bearer::Admin,
         };
-        // An earlier format ignores a token that it has already. That is right only for a rotation that is run again.
-        let tokens = self.cache.metadata.tokens(bearer);
-        let is_repeat = tokens.last() == Some(&call.token) && (call.overlap_secs > 0 || tokens.len() == 1);
-        if tokens.contains(&call.token) && !is_repeat {
-            self.require(Capability::TokenLapses)?;
-        }
         let command = self.node.date_rotation(bearer, call.token, call.overlap_secs)?;
-        let outcome = match call.seen.filter(|_| self.node.can(Capability::TokenLapses)) {
+        let outcome = match call.seen {
             Some(seen) => {
                 self.propose_as_admin(&control::RotateTokenUnlessOvertaken { rotation: command, seen }).await
             }

@@ -73,9 +73,7 @@ impl Session<'_> {
         let id = match metadata.format {
             // Such a cluster takes no work, but a lost member holds its version back until it has been replaced.
             Format::V1 => self.node.propose(GroupId::CONTROL, &command).await??,
-            Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
-                self.node.propose(GroupId::CONTROL, &control::JoinWithKey(command, key)).await??
-            }
+            _ => self.node.propose(GroupId::CONTROL, &control::JoinWithKey(command, key)).await??,
         };
         tracing::info!(name, id = id.0, "a node joined");
         let certificates = request.sign(&metadata.authority, id, now).map_err(ApiError::invalid)?;

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use state::{
-    Capability, Command, Format, GroupId,
+    Capability, Command, GroupId,
     control::{
         AsAdmin, Bearer, ClusterMetadata, Declined, IfUnchanged, NoteTry, ReadMetadata, TokenHash, Try,
         UnlessRetried,
@@ -263,9 +263,6 @@ impl<'a> Session<'a> {
             let newer = self.node.read(GroupId::CONTROL, &ReadMetadata { known }).await?;
             let metadata = newer.as_ref().unwrap_or(&self.cache.metadata);
             let command = make(metadata)?;
-            if !self.node.can(Capability::Conditions) {
-                return self.propose_as_admin(&command).await;
-            }
             let order =
                 IfUnchanged { version: metadata.version, command: self.node.encode(&command)?.into() };
             if let Some(reply) = self.propose_as_admin(&order).await? {
@@ -279,11 +276,6 @@ impl<'a> Session<'a> {
         let cache = self.node.refresh().await?;
         let is_held = self.node.accepts_token(&cache, Bearer::Admin, self.token)?;
         is_held.then_some(cache).ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))
-    }
-
-    /// Fails until the cluster's format version has `capability`.
-    fn require(&self, capability: Capability) -> Outcome<()> {
-        if self.node.can(capability) { Ok(()) } else { Err(TransientError::NotRaised(Format::LATEST).into()) }
     }
 
     fn require_fresh(&self) -> Outcome<()> {

@@ -9,7 +9,7 @@ use dap::{Role, Task, Time};
 use futures::future::join_all;
 use http::StatusCode;
 use state::{
-    Capability, TaskKey,
+    TaskKey,
     control::{self, ClusterMetadata, HelperLink, Phase, Start, StartTask, TaskRecord, TaskSettings},
     lane::HoldUploads,
 };
@@ -25,9 +25,6 @@ use super::{
 const MAX_UNSAID_STEP_SECS: u64 = 10;
 /// How long an import waits to hear of the Helper's start.
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
-
-/// Before format 5, about how long it takes until every node refuses the uploads of a task that has ended.
-const END_SPREADS_IN: std::time::Duration = std::time::Duration::from_secs(3);
 
 impl Session<'_> {
     /// The tasks that have a name, which are all but the withdrawn ones.
@@ -88,7 +85,7 @@ impl Session<'_> {
         let task = self.task(&task)?.0;
         let from = self.undisputed_time().await?;
         let end = control::EndTask { task, at: from.plus(after_secs) };
-        if after_secs > 0 || !self.node.can(Capability::FirmEnds) {
+        if after_secs > 0 {
             self.propose_as_admin(&end).await??;
             let stepped_secs = from.0.saturating_sub(self.now()?.0);
             if stepped_secs <= MAX_UNSAID_STEP_SECS {
@@ -119,7 +116,7 @@ impl Session<'_> {
 
     pub(super) async fn pause_task(&self, call: api::PauseTask) -> Outcome<Option<u64>> {
         let pause = control::PauseTask { task: self.led_task(&call.task)?.0, is_paused: call.paused };
-        Ok(match call.seen.filter(|_| self.node.can(Capability::Tries)) {
+        Ok(match call.seen {
             Some(seen) => self.propose_as_admin(&control::PauseTaskUnlessOvertaken { pause, seen }).await??,
             None => self.propose_as_admin(&pause).await?.map(|()| None)?,
         })
@@ -130,9 +127,7 @@ impl Session<'_> {
         self.check_withdrawal(task, call.drop_reports).await?;
         if !call.drop_reports {
             let ended = self.end_if_empty(task).await;
-            if self.node.can(Capability::UploadHolds) {
-                _ = tokio::time::timeout(LANES_PATIENCE, self.hold_uploads(task, None)).await;
-            }
+            _ = tokio::time::timeout(LANES_PATIENCE, self.hold_uploads(task, None)).await;
             ended?;
             // Uploads may have been taken until the end had spread, and none of those may be lost unasked.
             self.check_withdrawal(task, false).await.map_err(|ApiError(status, cause)| {
@@ -148,11 +143,6 @@ impl Session<'_> {
     async fn end_if_empty(&self, task: TaskKey) -> Outcome<()> {
         let at = self.now()?;
         let end = control::EndTask { task, at };
-        if !self.node.can(Capability::UploadHolds) {
-            self.propose_as_admin(&end).await??;
-            tokio::time::sleep(END_SPREADS_IN).await;
-            return Ok(());
-        }
         self.hold_uploads(task, Some(at)).await?;
         self.check_withdrawal(task, false).await?;
         self.propose_as_admin(&control::EndTaskNow(end)).await??;
@@ -269,17 +259,8 @@ impl Session<'_> {
         check: impl Fn(&ClusterMetadata) -> Outcome<()>,
     ) -> Outcome<()> {
         let (at, now) = (at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE), self.now()?);
-        let checked = |metadata: &ClusterMetadata| check(metadata).map(|()| settings.clone());
-        let has_start = self.cache.task(&settings.task.id).is_some_and(|task| task.starts_at > Some(at));
-        if has_start || self.node.can(Capability::ImportGuards) {
-            let lift =
-                |metadata: &_| Ok(StartTask { settings: checked(metadata)?, at, may_expire: false, now });
-            return Ok(self.decide(lift).await??);
-        }
-        let start = Start { at: Some(at), may_expire: false };
-        Ok(self
-            .decide(|metadata| Ok(control::ImportTask { settings: checked(metadata)?, start, now }))
-            .await??)
+        let lift = || StartTask { settings: settings.clone(), at, may_expire: false, now };
+        Ok(self.decide(|metadata| check(metadata).map(|()| lift())).await??)
     }
 
     pub(super) async fn import_task(&self, api::ImportTask { task, start }: api::ImportTask) -> Outcome<()> {
@@ -301,9 +282,6 @@ impl Session<'_> {
         if terms.never_ran_elsewhere {
             self.lift_start(settings, start.at, check).await?;
         } else {
-            if start.at.is_some() || start.may_expire {
-                self.require(Capability::ImportGuards)?;
-            }
             let now = self.undisputed_time().await?;
             if start.may_expire {
                 self.check_no_step_forward(&settings.task, None)?;

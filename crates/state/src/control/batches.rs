@@ -22,28 +22,41 @@ use super::{
 use crate::{Capability, Closed, Format, GroupId, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    80: Command CreateCollectionJob => Result<(), BatchError>;
-    81: Command DeleteCollectionJob => ();
-    82: Command Seal => bool;
-    83: Command Fail => ();
-    84: Command Finish => Result<Finished, BatchError>;
-    85: Query ReadProgress => Option<(Interval, Result<Progress, BatchError>)>;
-    86: Query ReadBatch => Result<Option<Batch>, BatchError>;
-    87: Query ReadPendingCollections => PendingCollections;
+    Command CreateCollectionJob => Result<(), BatchError>;
+    Command DeleteCollectionJob => ();
+    Command Seal => bool;
+    Command Fail => ();
+    Command Finish => Result<Finished, BatchError>;
+    Query ReadProgress => Option<(Interval, Result<Progress, BatchError>)>;
+    Query ReadBatch => Result<Option<Batch>, BatchError>;
+    Query ReadPendingCollections => PendingCollections;
 }
 
 requests! {
     since V2;
-    140: Command GiveUp => ();
-    141: Command RenewJob => ();
-    142: Query IsJobAging => bool;
+    Command GiveUp => ();
+    Command RenewJob => ();
+    Query IsJobAging => bool;
 }
 
 requests! {
     since V5;
-    231: Command AskHelper => bool;
-    236: Command KeepShare => ();
-    249: Command NoteSpoiled => ();
+    Command AskHelper => bool;
+    Command KeepShare => ();
+    Command NoteSpoiled => ();
+}
+
+handlers! {
+    note_spoiled,
+    create_collection_job,
+    delete_collection_job,
+    renew_job,
+    give_up,
+    seal,
+    ask_helper,
+    keep_share,
+    fail,
+    finish,
 }
 
 /// Adds to a task's [spoiled](super::TaskRecord::spoiled) buckets.

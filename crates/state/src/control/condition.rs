@@ -10,7 +10,7 @@ use crate::message::requests;
 
 requests! {
     since V5;
-    246: Command IfUnchanged => Option<Bytes>;
+    Command IfUnchanged => Option<Bytes>;
 }
 
 /// Applies an encoded command only if the metadata has this version.

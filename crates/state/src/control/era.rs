@@ -18,7 +18,11 @@ const KEY_ID_STEP_PER_ERA: u8 = 22;
 
 requests! {
     since V5;
-    209: Command BeginEra => ();
+    Command BeginEra => ();
+}
+
+handlers! {
+    begin_era,
 }
 
 /// Says how often control has been recovered. Nothing changes unless that is more often than it knew.

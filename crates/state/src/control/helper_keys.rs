@@ -12,7 +12,11 @@ use crate::{TaskKey, message::requests};
 
 requests! {
     since V5;
-    251: Command NoteHelperKeys => bool;
+    Command NoteHelperKeys => bool;
+}
+
+handlers! {
+    note_helper_keys,
 }
 
 /// Names a public key.

@@ -37,23 +37,35 @@ const IN_USE_WITHIN_SECS: u64 = 30 * DAY_SECS;
 const NOTE_USE_EVERY_SECS: u64 = 3600;
 
 requests! {
-    73: Command RotateKey => Result<(), Declined>;
-    74: Command HoldKey => ();
-    75: Command ScheduleKeys => Result<(), Declined>;
+    Command RotateKey => Result<(), Declined>;
+    Command HoldKey => ();
+    Command ScheduleKeys => Result<(), Declined>;
 }
 
 requests! {
     since V2;
-    150: Command NoteKeyUse => ();
-    151: Command CloseKey => Result<(), Declined>;
-    152: Command ReopenKey => Result<(), Declined>;
-    153: Command ImportKey => Result<(), Declined>;
+    Command NoteKeyUse => ();
+    Command CloseKey => Result<(), Declined>;
+    Command ReopenKey => Result<(), Declined>;
+    Command ImportKey => Result<(), Declined>;
 }
 
 requests! {
     since V5;
-    232: Command NoteKeyUseAt => ();
-    252: Command RotateKeyAvoiding => Result<(), Declined>;
+    Command NoteKeyUseAt => ();
+    Command RotateKeyAvoiding => Result<(), Declined>;
+}
+
+handlers! {
+    rotate_key,
+    rotate_key_avoiding,
+    hold_key,
+    note_key_use,
+    note_key_use_at,
+    close_key,
+    reopen_key,
+    import_key,
+    schedule_keys,
 }
 
 /// A Helper's [`RotateKey`] to an ID that its Leader does not refuse.
@@ -422,7 +434,7 @@ impl Founded {
             key.since.get_or_insert(now);
             let is_due = match format {
                 Format::V1 => key.has_lasted(2 * Key::CACHE_SECS, watermark),
-                Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
+                _ => {
                     retired > MANY_RETIRED_KEYS
                         && !key.usage.is_imported
                         && key.has_idled(ABANDONED_AFTER_SECS, watermark)
@@ -443,7 +455,7 @@ impl Founded {
             // until its newest bucket expires.
             let until_in_job = match self.metadata.format {
                 Format::V1 => 0,
-                Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
+                _ => {
                     max_report_age_secs.saturating_add(task.time_precision_secs + TaskSettings::ID_GRACE_SECS)
                 }
             };

@@ -15,22 +15,32 @@ pub const STILL_PLACED: &str = "groups are placed on it: drain it first";
 const TOO_FEW: &str = "fewer than three nodes would be left: join others first";
 
 requests! {
-    55: Command Invite => ();
-    56: Command Join => Result<NodeId, Declined>;
-    57: Query IsInvited => bool;
-    58: Command Remove => Result<(), Declined>;
-    59: Command Drain => Result<(), Declined>;
+    Command Invite => ();
+    Command Join => Result<NodeId, Declined>;
+    Query IsInvited => bool;
+    Command Remove => Result<(), Declined>;
+    Command Drain => Result<(), Declined>;
 }
 
 requests! {
     since V2;
-    183: Command JoinWithKey => Result<NodeId, Declined>;
+    Command JoinWithKey => Result<NodeId, Declined>;
 }
 
 requests! {
     since V5;
-    208: Command RemoveReleased => Result<(), Declined>;
-    160: Command KeepMembers => ();
+    Command RemoveReleased => Result<(), Declined>;
+    Command KeepMembers => ();
+}
+
+handlers! {
+    invite,
+    join,
+    join_with_key,
+    drain,
+    remove,
+    remove_released,
+    keep_members,
 }
 
 /// The operator's certificate authority, which signs each node's certificates.

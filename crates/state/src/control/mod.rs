@@ -1,7 +1,15 @@
 //! Control: the one group that knows the cluster's members, placement, tasks, keys and batches.
 //!
-//! It is never on the path of a report. Nodes cache its [`ClusterMetadata`], and ask it directly only about
+//! It is not on a report's usual path. Nodes cache its [`ClusterMetadata`], and ask it directly only about
 //! batches and when the cache cannot explain a request.
+
+/// Gives a module its [`Handler`], from the methods of [`Founded`] that apply its commands.
+macro_rules! handlers {
+    ($($method:ident,)*) => {
+        pub(super) const HANDLER: super::Handler =
+            |state, message| None$(.or_else(|| message.answer_if(|command| state.$method(command))))*;
+    };
+}
 
 mod batches;
 mod collection_jobs;
@@ -70,14 +78,33 @@ use crate::{
 };
 
 requests! {
-    50: Command Found => bool;
-    51: Query ReadMetadata => Option<ClusterMetadata>;
+    Command Found => bool;
+    Query ReadMetadata => Option<ClusterMetadata>;
 }
 
 requests! {
     since V2;
-    181: Command Raise => bool;
+    Command Raise => bool;
 }
+
+/// Applies a command and returns its encoded reply, or `None` if the command is another module's.
+type Handler = fn(&mut Founded, &Message<'_>) -> Option<io::Result<Vec<u8>>>;
+
+const HANDLERS: &[Handler] = &[
+    batches::HANDLER,
+    era::HANDLER,
+    helper_keys::HANDLER,
+    keys::HANDLER,
+    members::HANDLER,
+    placement::HANDLER,
+    policy::HANDLER,
+    requests::HANDLER,
+    standing::HANDLER,
+    start::HANDLER,
+    tasks::HANDLER,
+    tokens::HANDLER,
+    tries::HANDLER,
+];
 
 /// The SHA-256 hash of a bearer token. Only the party that presents a token holds the token itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -236,65 +263,9 @@ impl Machine for Control {
                     is_current.then(|| self.apply(index, &command).map(Into::into)).transpose()
                 })
             }
-            NoteTry::TAG => message.answer(|command| state.note_try(command)),
-            Invite::TAG => message.answer(|command| state.invite(command)),
-            Join::TAG => message.answer(|command| state.join(command)),
-            JoinWithKey::TAG => message.answer(|command| state.join_with_key(command)),
-            Drain::TAG => message.answer(|command| state.drain(command)),
-            Remove::TAG => message.answer(|command| state.remove(command)),
-            RemoveReleased::TAG => message.answer(|command| state.remove_released(command)),
-            KeepMembers::TAG => message.answer(|command| state.keep_members(command)),
-            BeginEra::TAG => message.answer(|command| state.begin_era(command)),
-            ArrangeAroundControl::TAG => message.answer(|command| state.arrange_around_control(command)),
-            Arrange::TAG => message.answer(|command| state.arrange(command)),
-            TakeOrder::TAG => message.answer(|command| state.take_order(command)),
-            ReturnOrder::TAG => message.answer(|command| state.return_order(command)),
-            Settled::TAG => message.answer(|command| state.settled(command)),
-            AddTask::TAG => message.answer(|command| state.add_task(command)),
-            ImportTask::TAG => message.answer(|command| state.import_task(command)),
-            StartTask::TAG => message.answer(|command| state.start_task(command)),
-            SetHelperLink::TAG => message.answer(|command| state.set_helper_link(command)),
-            RepairTask::TAG => message.answer(|command| state.repair_task(command)),
-            FixTask::TAG => message.answer(|command| state.fix_task(command)),
-            NoteTest::TAG => message.answer(|command| state.note_test(command)),
-            NoteHelperVouches::TAG => message.answer(|command| state.note_helper_vouches(command)),
-            NoteSpoiled::TAG => message.answer(|command| state.note_spoiled(command)),
-            NoteHelperKeys::TAG => message.answer(|command| state.note_helper_keys(command)),
-            NoteHelperEnd::TAG => message.answer(|command| state.note_helper_end(command)),
-            PauseTask::TAG => message.answer(|command| state.pause_task(command)),
-            PauseTaskUnlessOvertaken::TAG => {
-                message.answer(|command| state.pause_task_unless_overtaken(command))
+            _ => {
+                HANDLERS.iter().find_map(|apply| apply(state, &message)).unwrap_or_else(|| message.unknown())
             }
-            WithdrawTask::TAG => message.answer(|command| state.withdraw_task(command)),
-            EndTask::TAG => message.answer(|command| state.end_task(command)),
-            EndTaskNow::TAG => message.answer(|command| state.end_task_now(command)),
-            RotateKey::TAG => message.answer(|command| state.rotate_key(command)),
-            RotateKeyAvoiding::TAG => message.answer(|command| state.rotate_key_avoiding(command)),
-            HoldKey::TAG => message.answer(|command| state.hold_key(command)),
-            NoteKeyUse::TAG => message.answer(|command| state.note_key_use(command)),
-            NoteKeyUseAt::TAG => message.answer(|command| state.note_key_use_at(command)),
-            CloseKey::TAG => message.answer(|command| state.close_key(command)),
-            ReopenKey::TAG => message.answer(|command| state.reopen_key(command)),
-            ImportKey::TAG => message.answer(|command| state.import_key(command)),
-            ChangePolicy::TAG => message.answer(|command| state.change_policy(command)),
-            ScheduleKeys::TAG => message.answer(|command| state.schedule_keys(command)),
-            RotateToken::TAG => message.answer(|command| state.rotate_token(command)),
-            RotateTokenUnlessOvertaken::TAG => {
-                message.answer(|command| state.rotate_token_unless_overtaken(command))
-            }
-            Advance::TAG => message.answer(|command| state.advance(command)),
-            CreateCollectionJob::TAG => message.answer(|command| state.create_collection_job(command)),
-            DeleteCollectionJob::TAG => message.answer(|command| state.delete_collection_job(command)),
-            RenewJob::TAG => message.answer(|command| state.renew_job(command)),
-            GiveUp::TAG => message.answer(|command| state.give_up(command)),
-            CancelRequests::TAG => message.answer(|command| state.cancel_requests(command)),
-            HoldSeal::TAG => message.answer(|command| state.hold_seal(command)),
-            Seal::TAG => message.answer(|command| state.seal(command)),
-            AskHelper::TAG => message.answer(|command| state.ask_helper(command)),
-            KeepShare::TAG => message.answer(|command| state.keep_share(command)),
-            Fail::TAG => message.answer(|command| state.fail(command)),
-            Finish::TAG => message.answer(|command| state.finish(command)),
-            _ => message.unknown(),
         }
     }
 
@@ -382,7 +353,7 @@ impl Founded {
     fn enter(&mut self, to: Format, pins: BTreeMap<NodeId, KeyPin>) {
         self.change_metadata().format = to;
         match to {
-            Format::V1 | Format::V3 => {}
+            Format::V1 | Format::V3 | Format::V6 => {}
             Format::V5 => self.loosen_edges(),
             Format::V4 => self.dismiss_withheld(),
             Format::V2 => {

@@ -11,7 +11,11 @@ const DAY_SECS: u64 = 86_400;
 
 requests! {
     since V2;
-    155: Command ChangePolicy => Result<(), Declined>;
+    Command ChangePolicy => Result<(), Declined>;
+}
+
+handlers! {
+    change_policy,
 }
 
 /// The limits on a new task's parameters.

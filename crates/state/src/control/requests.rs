@@ -10,14 +10,19 @@ use crate::{TaskKey, message::requests};
 
 requests! {
     since V4;
-    240: Command HoldSeal => Time;
-    241: Command CancelRequests => ();
+    Command HoldSeal => Time;
+    Command CancelRequests => ();
 }
 
 requests! {
     since V5;
-    233: Query ReadHolds => BTreeMap<Bucket, Time>;
-    223: Query ReadRenewals => BTreeMap<(TaskKey, JobId), u64>;
+    Query ReadHolds => BTreeMap<Bucket, Time>;
+    Query ReadRenewals => BTreeMap<(TaskKey, JobId), u64>;
+}
+
+handlers! {
+    cancel_requests,
+    hold_seal,
 }
 
 /// Asks for every task's waiting jobs with these IDs, each with a number that grows whenever it is renewed.

@@ -12,21 +12,31 @@ use crate::{Capability, TaskKey, message::requests};
 
 requests! {
     since V3;
-    200: Command FixTask => bool;
-    201: Command NoteTest => ();
-    202: Command PauseTask => Result<(), Declined>;
-    203: Command WithdrawTask => Result<(), Declined>;
+    Command FixTask => bool;
+    Command NoteTest => ();
+    Command PauseTask => Result<(), Declined>;
+    Command WithdrawTask => Result<(), Declined>;
 }
 
 requests! {
     since V4;
-    204: Command NoteHelperEnd => ();
+    Command NoteHelperEnd => ();
 }
 
 requests! {
     since V5;
-    216: Command NoteHelperVouches => ();
-    242: Command PauseTaskUnlessOvertaken => Result<Option<u64>, Declined>;
+    Command NoteHelperVouches => ();
+    Command PauseTaskUnlessOvertaken => Result<Option<u64>, Declined>;
+}
+
+handlers! {
+    fix_task,
+    note_test,
+    note_helper_vouches,
+    note_helper_end,
+    pause_task,
+    pause_task_unless_overtaken,
+    withdraw_task,
 }
 
 /// Sets a task's [`super::TaskRecord::helper_vouches`], unless its link has other addresses by now.

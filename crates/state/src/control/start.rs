@@ -16,7 +16,7 @@ use dap::{Role, Task, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMetadata, Declined, Founded, Phase, TaskRecord, TaskSettings};
-use crate::{Capability, TaskKey, message::requests};
+use crate::{Capability, TaskKey, format::AsSettingsV5, message::requests};
 
 /// How far past the next bucket's edge a start may lie. Putting one off expires buckets, so a mistyped year would be
 /// for good.
@@ -24,18 +24,24 @@ const MAX_DAYS_AHEAD: u64 = 31;
 
 requests! {
     since V3;
-    190: Command ImportTask => Result<(), Declined>;
+    Command ImportTask => Result<(), Declined>;
 }
 
 requests! {
     since V4;
-    192: Command StartTask => Result<(), Declined>;
+    Command StartTask => Result<(), Declined>;
+}
+
+handlers! {
+    import_task,
+    start_task,
 }
 
 /// Adds a task that may have run elsewhere. Asking again changes nothing, unless it puts the start off.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ImportTask {
     /// The task.
+    #[serde(with = "AsSettingsV5")]
     pub settings: TaskSettings,
     /// The start that its file asks for.
     pub start: Start,
@@ -58,6 +64,7 @@ pub struct Start {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StartTask {
     /// The task.
+    #[serde(with = "AsSettingsV5")]
     pub settings: TaskSettings,
     /// It is rounded up to a bucket's edge.
     pub at: Time,

@@ -7,30 +7,39 @@ use serde_with::As;
 use super::{Bearer, Declined, Founded, Phase, Standing, TokenHash};
 use crate::{
     Closed, TaskKey,
-    format::{Capability, StoredLayout},
+    format::{AsSettingsV5, Capability, StoredLayout},
     message::requests,
 };
 
 requests! {
-    70: Command AddTask => Result<TaskKey, Declined>;
-    71: Command SetHelperLink => Result<(), Declined>;
-    72: Command Advance => ();
-    77: Command EndTask => Result<(), Declined>;
+    Command AddTask => Result<TaskKey, Declined>;
+    Command SetHelperLink => Result<(), Declined>;
+    Command Advance => ();
+    Command EndTask => Result<(), Declined>;
 }
 
 requests! {
     since V2;
-    120: Command RepairTask => Result<(), Declined>;
+    Command RepairTask => Result<(), Declined>;
 }
 
 requests! {
     since V5;
-    230: Command EndTaskNow => Result<(), Declined>;
+    Command EndTaskNow => Result<(), Declined>;
+}
+
+handlers! {
+    add_task,
+    set_helper_link,
+    repair_task,
+    end_task,
+    end_task_now,
+    advance,
 }
 
 /// Adds a task that [needs no start](super::ClusterMetadata::needs_start). Asking again for the very same one succeeds and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct AddTask(pub TaskSettings);
+pub struct AddTask(#[serde(with = "AsSettingsV5")] pub TaskSettings);
 
 /// Changes how the Leader reaches a task's Helper.
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,7 +55,7 @@ pub struct SetHelperLink {
 /// The proposer must have made [the checks](TaskRecord::check_repair) that control makes from format 3 on. For an
 /// [inherited](Phase::Inherited) task it must also have seen that nothing is counted, or may have been.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct RepairTask(pub TaskSettings);
+pub struct RepairTask(#[serde(with = "AsSettingsV5")] pub TaskSettings);
 
 /// Makes a task take no reports from a time on. An end is only ever brought forward.
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,13 +11,18 @@ use crate::{Capability, Format, TaskKey, message::requests};
 const MAX_TOKENS: usize = 16;
 
 requests! {
-    76: Command RotateToken => Result<(), Declined>;
-    78: Command AsAdmin => Option<Bytes>;
+    Command RotateToken => Result<(), Declined>;
+    Command AsAdmin => Option<Bytes>;
 }
 
 requests! {
     since V5;
-    235: Command RotateTokenUnlessOvertaken => Result<(), Declined>;
+    Command RotateTokenUnlessOvertaken => Result<(), Declined>;
+}
+
+handlers! {
+    rotate_token,
+    rotate_token_unless_overtaken,
 }
 
 /// A rotation that is refused if another has come since its command began. A call that was held up on its way would

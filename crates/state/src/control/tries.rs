@@ -14,8 +14,12 @@ const MAX_RETRIED_CALLS: usize = 1024;
 
 requests! {
     since V5;
-    238: Command NoteTry => ();
-    239: Command UnlessRetried => Option<Bytes>;
+    Command NoteTry => ();
+    Command UnlessRetried => Option<Bytes>;
+}
+
+handlers! {
+    note_try,
 }
 
 /// One try of an admin call.

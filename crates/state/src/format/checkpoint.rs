@@ -10,6 +10,7 @@ use super::{
     v2::{aggregates::AggregatesV2, lane::LaneV2},
     v3::control::ControlV3,
     v4::{control::ControlV4, lane::LaneV4, shard::AccountsV4},
+    v5::{control::ControlV5, lane::LaneV5},
 };
 use crate::{control::Control, lane::Lane, shard::Accounts};
 
@@ -17,8 +18,10 @@ use crate::{control::Control, lane::Lane, shard::Accounts};
 pub fn save(state: &impl Checkpoint) -> Vec<u8> {
     match state.format() {
         // The state itself says which of these its group has reached.
-        Format::V1 | Format::V2 | Format::V3 | Format::V4 => encode_as(Format::V4, &state.to_v4()),
-        Format::V5 => encode_as(Format::V5, state),
+        Format::V1 | Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
+            encode_as(Format::V5, &state.to_v5())
+        }
+        Format::V6 => encode_as(Format::V6, state),
     }
 }
 
@@ -37,13 +40,15 @@ fn encode_as(format: Format, state: &impl Serialize) -> Vec<u8> {
 
 /// Decodes a checkpoint of any version.
 pub fn load<T: Checkpoint>(bytes: &[u8]) -> io::Result<T> {
-    match Format::split(bytes)? {
-        (Format::V1, rest) => decode(rest).map(T::v1_to_v2).map(T::v2_to_v3).map(T::v3_to_v4).map(T::from_v4),
-        (Format::V2, rest) => decode(rest).map(T::v2_to_v3).map(T::v3_to_v4).map(T::from_v4),
-        (Format::V3, rest) => decode(rest).map(T::v3_to_v4).map(T::from_v4),
-        (Format::V4, rest) => decode(rest).map(T::from_v4),
-        (Format::V5, rest) => decode(rest),
-    }
+    let v4 = match Format::split(bytes)? {
+        (Format::V1, rest) => decode(rest).map(T::v1_to_v2).map(T::v2_to_v3).map(T::v3_to_v4),
+        (Format::V2, rest) => decode(rest).map(T::v2_to_v3).map(T::v3_to_v4),
+        (Format::V3, rest) => decode(rest).map(T::v3_to_v4),
+        (Format::V4, rest) => decode(rest),
+        (Format::V5, rest) => return decode(rest).map(T::from_v5),
+        (Format::V6, rest) => return decode(rest),
+    };
+    v4.map(T::v4_to_v5).map(T::from_v5)
 }
 
 /// A state with a layout for each version. The latest is that of its own fields.
@@ -55,7 +60,9 @@ pub trait Checkpoint: Serialize + DeserializeOwned {
     /// Its layout in version 3.
     type V3: DeserializeOwned;
     /// Its layout in version 4.
-    type V4: Serialize + DeserializeOwned;
+    type V4: DeserializeOwned;
+    /// Its layout in version 5.
+    type V5: Serialize + DeserializeOwned;
 
     /// The version that the group has switched to.
     fn format(&self) -> Format;
@@ -65,10 +72,12 @@ pub trait Checkpoint: Serialize + DeserializeOwned {
     fn v2_to_v3(stored: Self::V2) -> Self::V3;
     /// Converts a checkpoint of version 3 to the next layout.
     fn v3_to_v4(stored: Self::V3) -> Self::V4;
-    /// The state that a checkpoint of version 4 holds.
-    fn from_v4(stored: Self::V4) -> Self;
-    /// The same state in version 4's layout. It is called only before the switch, so nothing is lost.
-    fn to_v4(&self) -> Self::V4;
+    /// Converts a checkpoint of version 4 to the next layout.
+    fn v4_to_v5(stored: Self::V4) -> Self::V5;
+    /// The state that a checkpoint of version 5 holds.
+    fn from_v5(stored: Self::V5) -> Self;
+    /// The same state in version 5's layout. It is called only before the switch, so nothing is lost.
+    fn to_v5(&self) -> Self::V5;
     /// Drops what its version's own layout has no place for. That depends on which checkpoint it was loaded from.
     fn forget_unstored(&mut self) {}
 }
@@ -78,6 +87,7 @@ impl Checkpoint for Control {
     type V2 = Self::V3;
     type V3 = Option<ControlV3>;
     type V4 = Option<ControlV4>;
+    type V5 = Option<ControlV5>;
 
     fn format(&self) -> Format {
         self.0.as_ref().map_or(Format::V1, |state| state.metadata.format)
@@ -95,11 +105,15 @@ impl Checkpoint for Control {
         stored.map(Into::into)
     }
 
-    fn from_v4(stored: Self::V4) -> Self {
+    fn v4_to_v5(stored: Self::V4) -> Self::V5 {
+        stored.map(Into::into)
+    }
+
+    fn from_v5(stored: Self::V5) -> Self {
         Self(stored.map(Into::into))
     }
 
-    fn to_v4(&self) -> Self::V4 {
+    fn to_v5(&self) -> Self::V5 {
         self.0.clone().map(Into::into)
     }
 
@@ -115,6 +129,7 @@ impl Checkpoint for Lane {
     type V2 = LaneV2;
     type V3 = Self::V4;
     type V4 = LaneV4;
+    type V5 = LaneV5;
 
     fn format(&self) -> Format {
         self.aggregates.format
@@ -132,11 +147,15 @@ impl Checkpoint for Lane {
         stored
     }
 
-    fn from_v4(stored: Self::V4) -> Self {
+    fn v4_to_v5(stored: Self::V4) -> Self::V5 {
         stored.into()
     }
 
-    fn to_v4(&self) -> Self::V4 {
+    fn from_v5(stored: Self::V5) -> Self {
+        stored.into()
+    }
+
+    fn to_v5(&self) -> Self::V5 {
         self.clone().into()
     }
 }
@@ -146,6 +165,7 @@ impl Checkpoint for Accounts {
     type V2 = AggregatesV2;
     type V3 = Self::V4;
     type V4 = AccountsV4;
+    type V5 = Self;
 
     fn format(&self) -> Format {
         self.0.format
@@ -163,12 +183,16 @@ impl Checkpoint for Accounts {
         stored
     }
 
-    fn from_v4(stored: Self::V4) -> Self {
+    fn v4_to_v5(stored: Self::V4) -> Self::V5 {
         stored.0.into()
     }
 
-    fn to_v4(&self) -> Self::V4 {
-        AccountsV4(self.0.clone())
+    fn from_v5(stored: Self::V5) -> Self {
+        stored
+    }
+
+    fn to_v5(&self) -> Self::V5 {
+        self.clone()
     }
 }
 
@@ -178,6 +202,7 @@ impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for 
     type V2 = (T::V2, Extra);
     type V3 = (T::V3, Extra);
     type V4 = (T::V4, Extra);
+    type V5 = (T::V5, Extra);
 
     fn format(&self) -> Format {
         self.0.format()
@@ -195,11 +220,15 @@ impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for 
         (T::v3_to_v4(stored), extra)
     }
 
-    fn from_v4((stored, extra): Self::V4) -> Self {
-        (T::from_v4(stored), extra)
+    fn v4_to_v5((stored, extra): Self::V4) -> Self::V5 {
+        (T::v4_to_v5(stored), extra)
     }
 
-    fn to_v4(&self) -> Self::V4 {
-        (self.0.to_v4(), self.1.clone())
+    fn from_v5((stored, extra): Self::V5) -> Self {
+        (T::from_v5(stored), extra)
+    }
+
+    fn to_v5(&self) -> Self::V5 {
+        (self.0.to_v5(), self.1.clone())
     }
 }

@@ -13,7 +13,7 @@ use serde::{
 
 use super::{
     Format, v1::metadata::MetadataV1, v2::metadata::MetadataV2, v3::metadata::MetadataV3,
-    v4::metadata::MetadataV4,
+    v4::metadata::MetadataV4, v5::metadata::MetadataV5,
 };
 use crate::control::ClusterMetadata;
 
@@ -28,10 +28,10 @@ impl Serialize for ClusterMetadata {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         match self.format {
             // The metadata itself says which of these the cluster has reached.
-            Format::V1 | Format::V2 | Format::V3 | Format::V4 => {
-                (0_u64, 0_u64, Format::V4, MetadataV4::from(self.clone())).serialize(to)
+            Format::V1 | Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
+                (0_u64, 0_u64, Format::V5, MetadataV5::from(self.clone())).serialize(to)
             }
-            Format::V5 => (0_u64, 0_u64, Format::V5, LatestRef(self)).serialize(to),
+            Format::V6 => (0_u64, 0_u64, Format::V6, LatestRef(self)).serialize(to),
         }
     }
 }
@@ -61,14 +61,19 @@ impl<'de> Visitor<'de> for AnyLayout {
         match next(&mut parts)? {
             Format::V1 | Format::V2 => Err(A::Error::custom("the metadata has no version number")),
             Format::V3 => next(&mut parts).map(from_v3),
-            Format::V4 => next::<MetadataV4, _>(&mut parts).map(Into::into),
-            Format::V5 => next(&mut parts).map(|Latest(metadata)| metadata),
+            Format::V4 => next(&mut parts).map(from_v4),
+            Format::V5 => next::<MetadataV5, _>(&mut parts).map(Into::into),
+            Format::V6 => next(&mut parts).map(|Latest(metadata)| metadata),
         }
     }
 }
 
 fn from_v3(stored: MetadataV3) -> ClusterMetadata {
-    MetadataV4::from(stored).into()
+    from_v4(stored.into())
+}
+
+fn from_v4(stored: MetadataV4) -> ClusterMetadata {
+    MetadataV5::from(stored).into()
 }
 
 fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(parts: &mut A) -> Result<T, A::Error> {

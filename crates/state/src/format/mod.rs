@@ -9,6 +9,7 @@
 //! the one before, which means that it writes them. It only *reads* older ones, and raises such a cluster a step at a
 //! time before it takes any work.
 
+mod capability;
 mod checkpoint;
 mod metadata;
 mod stored;
@@ -16,13 +17,17 @@ mod v1;
 mod v2;
 mod v3;
 mod v4;
+mod v5;
 
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub use self::checkpoint::{Checkpoint, comparable, load, save};
-pub(crate) use self::stored::StoredLayout;
+pub use self::{
+    capability::Capability,
+    checkpoint::{Checkpoint, comparable, load, save},
+};
+pub(crate) use self::{stored::StoredLayout, v5::task::AsSettingsV5};
 
 /// A format version. It is the first byte of every request and checkpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,79 +42,23 @@ pub enum Format {
     V3 = 3,
     /// That of release 0.4.0.
     V4 = 4,
-    /// What this build adds.
+    /// That of release 0.5.0.
     V5 = 5,
-}
-
-/// Something that a cluster can do only from some version on. Code asks for one of these, never for a version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Capability {
-    /// Control knows whether a task is in use, and checks each repair against that.
-    TaskStanding,
-    /// Control can apply a command on the condition that its metadata has not changed.
-    Conditions,
-    /// Control refuses an admin call's try once there has been a later one, and a pause or a resume that is overtaken.
-    Tries,
-    /// A lane can hold a task's uploads back for a moment.
-    UploadHolds,
-    /// Every node of a Helper records each job's gate, and a Leader's control knows whether its Helper does.
-    Vouching,
-    /// A Leader's control knows which keys its Helper has advertised, and which of them it has lost.
-    HelperKeys,
-    /// A node can send its requests to the Helper through another.
-    Detours,
-    /// Every node of a Leader gives a receipt for each upload that it has stored.
-    UploadReceipts,
-    /// A collection job that is marked as attended is deleted once nobody polls it.
-    AttendedJobs,
-    /// No run of a lane grows past the end of its block of the log.
-    Blocks,
-    /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
-    TokenLapses,
-    /// The lanes themselves refuse the uploads of a task that was ended at once, or withdrawn.
-    FirmEnds,
-    /// A sealed batch that cannot be released leaves its buckets to other intervals.
-    LooseEdges,
-    /// A key's use, and its wait for silent members, go by cluster time and not by the watermark.
-    KeyTimes,
-    /// Control tells which seals are held, and a lane counts only the buckets that it is asked about.
-    CheapWatching,
-    /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
-    ImportGuards,
-    /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
-    HelperEnds,
-    /// Placement mends zones first, and lets no stuck move hold up a drain or a removal. Control counts on from beyond
-    /// what a recovery made it forget, and its voters share their timers.
-    Mending,
-    /// A shard keeps report IDs after their batch is collected.
-    CollectedIds,
+    /// What this build adds.
+    V6 = 6,
 }
 
 impl Format {
     /// The newest version that this build reads.
-    pub const LATEST: Self = Self::V5;
+    pub const LATEST: Self = Self::V6;
     /// The last release's version, which is the oldest that this build serves.
-    pub const PREVIOUS: Self = Self::V4;
+    pub const PREVIOUS: Self = Self::V5;
     /// Every version, the oldest first.
-    pub const ALL: [Self; 5] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5];
+    pub const ALL: [Self; 6] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6];
 
     /// Whether a cluster or a group at this version has `capability`.
     pub fn has(self, capability: Capability) -> bool {
-        self >= match capability {
-            Capability::TaskStanding | Capability::Blocks => Self::V3,
-            Capability::TokenLapses => Self::V5,
-            Capability::FirmEnds => Self::V5,
-            Capability::LooseEdges => Self::V5,
-            Capability::KeyTimes => Self::V5,
-            Capability::CheapWatching => Self::V5,
-            Capability::Conditions | Capability::Tries | Capability::UploadHolds => Self::V5,
-            Capability::Mending => Self::V5,
-            Capability::ImportGuards => Self::V4,
-            Capability::HelperEnds => Self::V4,
-            Capability::Vouching | Capability::HelperKeys | Capability::Detours => Self::V5,
-            Capability::UploadReceipts | Capability::AttendedJobs => Self::V5,
-            Capability::CollectedIds => Self::V5,
-        }
+        self >= capability.since()
     }
 
     /// Whether a cluster at this version takes work. An older one only raises its version.

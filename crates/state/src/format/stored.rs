@@ -32,6 +32,7 @@ macro_rules! store_as {
 
 store_as! {
     Task => StoredTask,
+    Vdaf => StoredVdaf,
     Role => StoredRole,
     HpkeConfig => StoredHpkeConfig,
     ShareRequest => StoredShareRequest,

@@ -50,31 +50,31 @@ use crate::{
 pub const MAX_MIXED_JOB_BYTES: u64 = 16 << 20;
 
 requests! {
-    10: Command Store => Result<Vec<BucketState>, NotStarted>;
-    13: Command SplitJob => bool;
-    14: Command NoteInvalid => bool;
-    20: Command NoteRefusal => ();
-    21: Command Resend => bool;
-    18: Query ReadBacklog => Backlog;
-    19: Query ReadAccepted => u64;
+    Command Store => Result<Vec<BucketState>, NotStarted>;
+    Command SplitJob => bool;
+    Command NoteInvalid => bool;
+    Command NoteRefusal => ();
+    Command Resend => bool;
+    Query ReadBacklog => Backlog;
+    Query ReadAccepted => u64;
 }
 
 requests! {
     since V2;
-    100: Command CreateJob => Option<Job>;
-    101: Command FinishJob => bool;
-    102: Command Move => bool;
-    103: Query ReadWork => BTreeMap<TaskKey, TaskWork>;
-    104: Query ReadJob => Option<Job>;
-    105: Query ReadOldest => Option<Source>;
+    Command CreateJob => Option<Job>;
+    Command FinishJob => bool;
+    Command Move => bool;
+    Query ReadWork => BTreeMap<TaskKey, TaskWork>;
+    Query ReadJob => Option<Job>;
+    Query ReadOldest => Option<Source>;
 }
 
 requests! {
     since V5;
-    217: Query ReadWaiting => Vec<Waiting>;
-    237: Command SplitJobUnlessRevised => Option<bool>;
-    218: Command GateJob => bool;
-    219: Command HoldUploads => ();
+    Query ReadWaiting => Vec<Waiting>;
+    Command SplitJobUnlessRevised => Option<bool>;
+    Command GateJob => bool;
+    Command HoldUploads => ();
 }
 
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the

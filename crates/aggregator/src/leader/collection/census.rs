@@ -12,8 +12,8 @@ use std::{
 use dap::{Bucket, Interval, Time};
 use futures::future::{join_all, try_join_all};
 use state::{
-    Capability, GroupId, TaskKey,
-    aggregates::{Fill, ReadFills, ReadLedger},
+    GroupId, TaskKey,
+    aggregates::{Fill, ReadFills},
     lane::{ReadWaiting, Run, Waiting},
 };
 use tokio::time::{Instant, sleep, sleep_until};
@@ -180,7 +180,7 @@ async fn count(core: &Core, task: TaskKey, intervals: BTreeSet<Interval>) -> Res
     let began_at = Instant::now();
     let asked = Vec::from_iter(core.metadata_and_time()?.0.metadata.placement.lanes());
     let query = ReadFills { task, intervals: pieces(&intervals) };
-    let answers = join_all(asked.iter().map(|&lane| read_fills(core, lane, &query))).await;
+    let answers = join_all(asked.iter().map(|&lane| core.read(lane, &query))).await;
     let is_whole = answers.iter().all(Result::is_ok);
     let (lanes, answers): (Vec<_>, Vec<_>) =
         asked.into_iter().zip(answers).filter_map(|(lane, fills)| Some((lane, fills.ok()?))).unzip();
@@ -206,19 +206,6 @@ fn pieces(intervals: &BTreeSet<Interval>) -> Vec<Interval> {
         (depth > 0).then_some(Interval { start, end })
     });
     between.collect()
-}
-
-/// One lane's answer. Before format 5 it can give only its whole ledger.
-async fn read_fills(core: &Core, lane: GroupId, query: &ReadFills) -> Result<Vec<Fill>, TransientError> {
-    if core.can(Capability::CheapWatching) {
-        return core.read(lane, query).await;
-    }
-    let ledger = BTreeMap::from_iter(core.read(lane, &ReadLedger { task: query.task }).await?);
-    Ok(query
-        .intervals
-        .iter()
-        .map(|piece| Fill::of(ledger.range(piece.range()).map(|(_, counts)| counts)))
-        .collect())
 }
 
 #[cfg(test)]

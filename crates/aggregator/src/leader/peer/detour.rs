@@ -13,7 +13,7 @@ use http::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use state::{Capability, NodeId, format};
+use state::{NodeId, format};
 use tokio::time::sleep;
 use transport::http::Error;
 
@@ -95,7 +95,7 @@ impl Detours {
         let headers = PROBE_HEADERS.map(|name| request.headers().get(name).cloned());
         let reply = send_via(core, via, to, request, timeout).await;
         let status = reply.as_ref().ok().map(Response::status);
-        if status.is_none_or(|status| Obstacle::may_be(status, &url)) && core.can(Capability::Detours) {
+        if status.is_none_or(|status| Obstacle::may_be(status, &url)) {
             self.0.lock().entry(to.clone()).or_insert_with(|| {
                 core.spawn(self.clone().probe(
                     core.clone(),

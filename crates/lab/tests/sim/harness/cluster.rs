@@ -139,9 +139,7 @@ impl Cluster {
             let join = Join { token: token_hash(INVITATION), now: self.time(), member: self.member(id) };
             let joined = match format {
                 Format::V1 => self.order(&join).await,
-                Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
-                    self.order(&JoinWithKey(join, KeyPin([id.0 as u8; 32]))).await
-                }
+                _ => self.order(&JoinWithKey(join, KeyPin([id.0 as u8; 32]))).await,
             };
             if joined.is_ok() || self.metadata().format == format {
                 return assert_eq!(joined, Ok(id));

@@ -32,10 +32,7 @@ use http::{
         CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
     },
 };
-use state::{
-    control::{BatchError, Bearer, Key},
-    format::Capability,
-};
+use state::control::{BatchError, Bearer, Key};
 use transport::{
     oblivious::GATEWAY_PATH,
     receipt::{PROMISE_HEADER, Receipt},
@@ -273,9 +270,7 @@ impl DapEndpoint {
         }
         let refusal = |error| Refusal::of(task.dap().draft, error);
         let created = |mut body: Vec<u8>| {
-            if self.node.can(Capability::Vouching) {
-                aggregator::greeting::add(&task.settings, &mut body);
-            }
+            aggregator::greeting::add(&task.settings, &mut body);
             message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body)
         };
         let (body, _memory) = self.read_job(request, is_test).await?;
@@ -395,12 +390,9 @@ impl DapEndpoint {
         reply
     }
 
-    /// A receipt tells the Leader that every node of this cluster vouches, so none is given before that is so.
     fn with_receipt(&self, task: &KnownTask, request: Digest, mut reply: Reply) -> Reply {
-        if self.node.can(state::Capability::Vouching) {
-            let receipt = vouching::receipt(&task.settings, request, &reply);
-            reply.headers_mut().insert(RECEIPT_HEADER, receipt);
-        }
+        let receipt = vouching::receipt(&task.settings, request, &reply);
+        reply.headers_mut().insert(RECEIPT_HEADER, receipt);
         reply
     }
 }
@@ -430,8 +422,7 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
     if let Some(retired) = &cache.retired {
         reply.headers_mut().insert(RETIRED_HEADER, retired.clone());
     }
-    // Until the format is raised, a node of the last release may take an upload.
-    if cache.role() == Role::Leader && node.can(Capability::UploadReceipts) {
+    if cache.role() == Role::Leader {
         reply.headers_mut().insert(PROMISE_HEADER, HeaderValue::from_static("1"));
     }
     Ok(reply)

@@ -7,8 +7,11 @@ use serde::Deserialize;
 
 use crate::{
     Closed, Format, NodeId, TaskKey,
-    control::{Authority, Identity, Key, KeyPin, Member, Placement, Policy, TaskSettings, TokenHash},
-    format::v3::metadata::{MetadataV3, TaskRecordV3},
+    control::{Authority, Identity, Key, KeyPin, Member, Placement, Policy, TokenHash},
+    format::{
+        v3::metadata::{MetadataV3, TaskRecordV3},
+        v5::task::TaskSettingsV5,
+    },
 };
 
 /// What follows the metadata's version number.
@@ -31,7 +34,7 @@ pub(crate) struct MetadataV2 {
 
 #[derive(Deserialize)]
 pub(crate) struct TaskRecordV2 {
-    settings: TaskSettings,
+    settings: TaskSettingsV5,
     closed: Closed,
     ends_at: Option<Time>,
 }

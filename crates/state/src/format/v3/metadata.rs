@@ -7,10 +7,11 @@ use serde::Deserialize;
 
 use crate::{
     Closed, Format, NodeId, TaskKey,
-    control::{
-        Authority, Identity, Key, KeyPin, Member, Placement, Policy, Standing, TaskSettings, TokenHash,
+    control::{Authority, Identity, Key, KeyPin, Member, Placement, Policy, Standing, TokenHash},
+    format::{
+        v4::metadata::{MetadataV4, TaskRecordV4},
+        v5::task::TaskSettingsV5,
     },
-    format::v4::metadata::{MetadataV4, TaskRecordV4},
 };
 
 /// What follows the numbers that name the layout.
@@ -34,7 +35,7 @@ pub(crate) struct MetadataV3 {
 
 #[derive(Deserialize)]
 pub(crate) struct TaskRecordV3 {
-    pub settings: TaskSettings,
+    pub settings: TaskSettingsV5,
     pub closed: Closed,
     pub starts_at: Option<Time>,
     pub ends_at: Option<Time>,

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use dap::{Bucket, Time};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{
     NodeId, TaskKey,
-    control::{Batches, Bearer, ClusterMetadata, Founded, TokenHash},
+    control::{Batches, Bearer, ClusterMetadata, TokenHash},
+    format::v5::control::ControlV5,
 };
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct ControlV4 {
     /// It names its own layout.
     pub(crate) metadata: ClusterMetadata,
@@ -22,21 +23,7 @@ pub struct ControlV4 {
     pub(crate) index: u64,
 }
 
-impl From<Founded> for ControlV4 {
-    fn from(mut live: Founded) -> Self {
-        Self {
-            lapsing: std::mem::take(&mut live.metadata.lapsing),
-            metadata: live.metadata,
-            batches: live.batches,
-            invitations: live.invitations,
-            key_holders: live.key_holders,
-            holds: live.holds,
-            index: live.index,
-        }
-    }
-}
-
-impl From<ControlV4> for Founded {
+impl From<ControlV4> for ControlV5 {
     fn from(
         ControlV4 { metadata, batches, invitations, lapsing, key_holders, holds, index }: ControlV4,
     ) -> Self {

@@ -3,16 +3,12 @@
 use std::collections::BTreeMap;
 
 use dap::Bucket;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
-use crate::{
-    TaskKey,
-    aggregates::Aggregates,
-    lane::{Lane, PendingReports},
-};
+use crate::{TaskKey, aggregates::Aggregates, format::v5::lane::LaneV5, lane::PendingReports};
 
 /// It holds no uploads back.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct LaneV4 {
     pub(crate) aggregates: Aggregates,
     pub(crate) pending: PendingReports,
@@ -22,13 +18,7 @@ pub struct LaneV4 {
     pub(crate) sealed: BTreeMap<TaskKey, Vec<Bucket>>,
 }
 
-impl From<Lane> for LaneV4 {
-    fn from(Lane { aggregates, pending, accepted, written, newest, sealed, held: _ }: Lane) -> Self {
-        Self { aggregates, pending, accepted, written, newest, sealed }
-    }
-}
-
-impl From<LaneV4> for Lane {
+impl From<LaneV4> for LaneV5 {
     fn from(LaneV4 { aggregates, pending, accepted, written, newest, sealed }: LaneV4) -> Self {
         Self { aggregates, pending, accepted, written, newest, sealed, held: BTreeMap::new() }
     }

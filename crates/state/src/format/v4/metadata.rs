@@ -3,18 +3,19 @@
 use std::collections::BTreeMap;
 
 use dap::Time;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{
     Closed, Format, NodeId, TaskKey,
-    control::{
-        Authority, ClusterMetadata, Identity, Key, KeyPin, Member, Placement, Policy, Standing, TaskRecord,
-        TaskSettings, TokenHash,
+    control::{Authority, Identity, Key, KeyPin, Member, Placement, Policy, Standing, TokenHash},
+    format::v5::{
+        metadata::{MetadataV5, TaskRecordV5},
+        task::TaskSettingsV5,
     },
 };
 
 /// What follows the numbers that name the layout.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct MetadataV4 {
     pub version: u64,
     pub format: Format,
@@ -32,9 +33,9 @@ pub(crate) struct MetadataV4 {
     pub watermark: Option<Time>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct TaskRecordV4 {
-    pub settings: TaskSettings,
+    pub settings: TaskSettingsV5,
     pub closed: Closed,
     pub starts_at: Option<Time>,
     pub ends_at: Option<Time>,
@@ -42,14 +43,7 @@ pub(crate) struct TaskRecordV4 {
     pub standing: Standing,
 }
 
-impl From<TaskRecord> for TaskRecordV4 {
-    fn from(live: TaskRecord) -> Self {
-        let TaskRecord { settings, closed, starts_at, ends_at, helper_ends_at, standing, .. } = live;
-        Self { settings, closed, starts_at, ends_at, helper_ends_at, standing }
-    }
-}
-
-impl From<TaskRecordV4> for TaskRecord {
+impl From<TaskRecordV4> for TaskRecordV5 {
     fn from(
         TaskRecordV4 { settings, closed, starts_at, ends_at, helper_ends_at, standing }: TaskRecordV4,
     ) -> Self {
@@ -68,28 +62,7 @@ impl From<TaskRecordV4> for TaskRecord {
     }
 }
 
-impl From<ClusterMetadata> for MetadataV4 {
-    fn from(live: ClusterMetadata) -> Self {
-        Self {
-            version: live.version,
-            format: live.format,
-            identity: live.identity,
-            admin_tokens: live.admin_tokens,
-            authority: live.authority,
-            members: live.members,
-            pins: live.pins,
-            last_node: live.last_node,
-            placement: live.placement,
-            tasks: live.tasks.into_iter().map(|(key, record)| (key, record.into())).collect(),
-            keys: live.keys,
-            rotate_keys_every_secs: live.rotate_keys_every_secs,
-            policy: live.policy,
-            watermark: live.watermark,
-        }
-    }
-}
-
-impl From<MetadataV4> for ClusterMetadata {
+impl From<MetadataV4> for MetadataV5 {
     fn from(stored: MetadataV4) -> Self {
         Self {
             version: stored.version,

@@ -1,6 +1,4 @@
-//! The layouts of version 4, which release 0.4.0 stored. Each converts to today's type and back.
-//!
-//! A type that has not changed since is used as it is. Before changing one, copy it into this folder.
+//! The layouts of version 4, which release 0.4.0 stored. They are only read, and each converts to version 5's.
 
 pub(super) mod control;
 pub(super) mod lane;

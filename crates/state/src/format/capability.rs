@@ -1,0 +1,55 @@
+//! What each format version brought.
+//!
+//! A capability that every served version has stays only while old logs replay by it, or while a cluster that waits for
+//! its raise needs it to replace a member.
+
+use super::Format;
+
+macro_rules! capabilities {
+    ($($(#[$doc:meta])* $name:ident: $format:ident,)*) => {
+        /// Something that a cluster can do only from some version on. Code asks for one of these, never for a version.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Capability {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Capability {
+            pub(super) fn since(self) -> Format {
+                match self {
+                    $(Self::$name => Format::$format,)*
+                }
+            }
+        }
+    };
+}
+
+capabilities! {
+    /// Control knows whether a task is in use, and checks each repair against that.
+    TaskStanding: V3,
+    /// No run of a lane grows past the end of its block of the log.
+    Blocks: V3,
+    /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
+    ImportGuards: V4,
+    /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
+    HelperEnds: V4,
+    /// Control refuses an admin call's try once there has been a later one, and a pause or a resume that is overtaken.
+    Tries: V5,
+    /// Every node of a Helper records each job's gate, and a Leader's control knows whether its Helper does.
+    Vouching: V5,
+    /// A Leader's control knows which keys its Helper has advertised, and which of them it has lost.
+    HelperKeys: V5,
+    /// A collection job that is marked as attended is deleted once nobody polls it.
+    AttendedJobs: V5,
+    /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
+    TokenLapses: V5,
+    /// The lanes themselves refuse the uploads of a task that was ended at once, or withdrawn.
+    FirmEnds: V5,
+    /// A sealed batch that cannot be released leaves its buckets to other intervals.
+    LooseEdges: V5,
+    /// A key's use, and its wait for silent members, go by cluster time and not by the watermark.
+    KeyTimes: V5,
+    /// what a recovery made it forget, and its voters share their timers.
+    Mending: V5,
+    /// A shard keeps report IDs after their batch is collected.
+    CollectedIds: V5,
+}
