@@ -96,7 +96,7 @@ impl Probe {
         let admin = local.leader.admin().unwrap().profile().token.clone();
         let report = Report::decode_all(task, &reports[2].bytes).unwrap().remove(0);
         let init = Init { share: report.share(Role::Helper), message: &[0, 0, 0, 0, 1, 7] };
-        let job = Bytes::from(dap::job::encode_request(task.draft, &[init]));
+        let job = Bytes::from(dap::job::encode_request(task, &[init]));
         let (cut, huge) = (reports[0].bytes.slice(..100), Bytes::from(vec![0; 200 << 10]));
         let (verb, id) = match task.draft {
             Draft::V09 => ("PUT", format!("/{}", JobId(rand::random()))),

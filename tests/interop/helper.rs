@@ -151,7 +151,7 @@ impl Leader {
         if let Some((at, payload)) = spoiled {
             inits[at].share.ciphertext.payload = payload;
         }
-        let body = dap::job::encode_request(self.task.draft, &inits);
+        let body = dap::job::encode_request(&self.task, &inits);
         let (method, resource) = match self.task.draft {
             Draft::V09 => (Method::PUT, format!("aggregation_jobs/{}", JobId([id; 16]))),
             Draft::V18 => (Method::POST, "aggregation_jobs".into()),
@@ -161,7 +161,7 @@ impl Leader {
 
     fn rejections(&self, response: &Response<Vec<u8>>) -> Vec<Option<Reason>> {
         assert_eq!(response.status(), 201);
-        let answers = dap::job::decode_response(self.task.draft, response.body()).unwrap();
+        let answers = dap::job::decode_response(&self.task, response.body()).unwrap();
         let reason = |(_, answer)| if let Answer::Reject(reason) = answer { Some(reason) } else { None };
         answers.into_iter().map(reason).collect()
     }

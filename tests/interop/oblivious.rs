@@ -157,7 +157,7 @@ async fn every_leader_node_takes_uploads_under_one_key_and_serves_nothing_else()
 
         let hour = Interval::of(task.bucket_of(clusters.time));
         let batch = local.collector(name).unwrap().collect(hour, PATIENCE).await.unwrap();
-        assert_eq!((batch.count, batch.totals[5]), (count as u64 + 1, count as u128 + 1));
+        assert_eq!((batch.count, batch.totals[5]), (count as u64 + 1, count as i128 + 1));
         let late = gateway.ask(&upload(&reports[count + 1].bytes), Mode::KnownLength).await.unwrap();
         assert!(!late.content().is_empty(), "the refusal of a late report is inside");
     }

@@ -54,7 +54,7 @@ async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Option<Signal>
     let options =
         advice.split('`').nth(1).unwrap_or_else(|| panic!("it has not said how to resume:\n{said}"));
     succeeds(clusters.dir(), &format!("{line} {options}")).await;
-    assert_eq!(clusters.collect(task).await.totals, [(LINES / BUCKETS) as u128; BUCKETS], "{said}");
+    assert_eq!(clusters.collect(task).await.totals, [(LINES / BUCKETS) as i128; BUCKETS], "{said}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -87,7 +87,7 @@ async fn lines_that_are_resumed_without_their_time_do_not_count_again_in_another
     // Its first note covers every line, and is all that an upload leaves if it is killed before the next.
     let said = String::from_utf8(first.stderr).unwrap();
     let lines = said.split('`').nth(1).unwrap().split(' ').next_back().unwrap();
-    assert_eq!(clusters.collect("a").await.totals[0], (LINES / 10) as u128);
+    assert_eq!(clusters.collect("a").await.totals[0], (LINES / 10) as i128);
     let resumed = run(clusters.dir(), &format!("{line} --lines {lines} --json")).await;
     let outcomes: Vec<serde_json::Value> = serde_json::from_slice(&resumed.stdout).unwrap();
     assert_eq!((resumed.status.code(), outcomes.len()), (Some(1), LINES / 10));

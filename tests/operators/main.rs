@@ -65,7 +65,7 @@ impl Clusters {
     }
 
     /// The count and the total of `sums`.
-    async fn collect(&self) -> (u64, u128) {
+    async fn collect(&self) -> (u64, i128) {
         let collector = self.local.collector("sums").unwrap();
         let batch =
             collector.collect(Interval::of(collector.task().bucket_of(self.time)), PATIENCE).await.unwrap();

@@ -143,7 +143,7 @@ async fn a_backlog_drains_by_itself_behind_nginx() {
         local.helper.nodes[0].kill().await.unwrap();
         upload(&client, Measurement::Count(true), REPORTS, clusters.time).await;
         local.helper.nodes[0].start(SPLITSUM.as_ref()).await.unwrap();
-        assert_eq!(clusters.collect().await, (REPORTS as u64, REPORTS as u128), "with {directives:?}");
+        assert_eq!(clusters.collect().await, (REPORTS as u64, REPORTS as i128), "with {directives:?}");
     }
 }
 

@@ -8,7 +8,7 @@ use dap::{Interval, Task, TaskId};
 
 use crate::{Clusters, PATIENCE, common, eventually, fails, succeeds, sum_task};
 
-async fn total_of(clusters: &Clusters, task: Task, credential: CollectorCredential) -> u128 {
+async fn total_of(clusters: &Clusters, task: Task, credential: CollectorCredential) -> i128 {
     let (hour, http) = (task.bucket_of(clusters.time), common::http(&clusters.local));
     Collector::new(task, http, credential)
         .unwrap()

@@ -31,22 +31,22 @@ pub(crate) fn mark(settings: &TaskSettings, mut id: ReportId) -> ReportId {
 
 /// Adds the greeting to the `reply` to a job, if that rejects one report and its ID is marked.
 pub fn add(settings: &TaskSettings, reply: &mut Vec<u8>) {
-    let draft = settings.task.draft;
+    let task = &settings.task;
     if reply.len() <= LONE_REJECTION_BYTES
-        && let Ok(&[(id, Answer::Reject(reason))]) = decode_response(draft, reply).as_deref()
+        && let Ok(&[(id, Answer::Reject(reason))]) = decode_response(task, reply).as_deref()
         && id == mark(settings, id)
     {
         let greeting = (mac(settings, &id.0), Answer::Reject(Reason::ReportDropped));
-        *reply = encode_response(draft, [(id, Answer::Reject(reason)), greeting]);
+        *reply = encode_response(task, [(id, Answer::Reject(reason)), greeting]);
     }
 }
 
 /// Takes the greeting off the `reply` to a test job, and returns whether it had one.
 pub(crate) fn take(settings: &TaskSettings, reply: &mut Bytes) -> bool {
-    let draft = settings.task.draft;
-    let rest = match decode_response(draft, reply).as_deref() {
+    let task = &settings.task;
+    let rest = match decode_response(task, reply).as_deref() {
         Ok(&[verdict, (greeting, _)]) if greeting == mac(settings, &verdict.0.0) => {
-            encode_response(draft, [verdict])
+            encode_response(task, [verdict])
         }
         _ => return false,
     };

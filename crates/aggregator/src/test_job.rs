@@ -42,7 +42,7 @@ pub(crate) fn of_junk(task: &Task, id: ReportId, time: Time, verifier_share: &[u
     let metadata = Metadata { id, time, has_extensions: false, bytes: &bytes };
     let ciphertext = Ciphertext { config_id: 0, enc: &[0], payload: &[0] };
     let share = ReportShare { metadata, public_share: &[], ciphertext };
-    encode_request(task.draft, &[Init { share, message: &ping_pong(INITIALIZE, verifier_share) }])
+    encode_request(task, &[Init { share, message: &ping_pong(INITIALIZE, verifier_share) }])
 }
 
 /// A ping-pong message of this `kind`, with one field.

@@ -213,13 +213,13 @@ pub enum Outcome {
 pub fn seal(settings: &TaskSettings, (inquiry, id): (Digest, ReportId), answer: &impl Serialize) -> Vec<u8> {
     let mut sealed = format::append(answer, Vec::new());
     sealed.extend(mac(settings, inquiry, &[&sealed]).as_bytes());
-    encode_response(settings.task.draft, [(id, Answer::Continue(&test_job::ping_pong(FINISH, &sealed)))])
+    encode_response(&settings.task, [(id, Answer::Continue(&test_job::ping_pong(FINISH, &sealed)))])
 }
 
 /// Reads what [`seal`] made, and nothing else.
 pub fn open<T: DeserializeOwned>(settings: &TaskSettings, inquiry: Digest, body: &[u8]) -> Option<T> {
     let [(_, Answer::Continue([FINISH, _, _, _, _, sealed @ ..]))] =
-        decode_response(settings.task.draft, body).ok()?[..]
+        decode_response(&settings.task, body).ok()?[..]
     else {
         return None;
     };

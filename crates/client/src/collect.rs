@@ -181,7 +181,7 @@ pub struct Batch {
     /// The smallest interval that holds every report.
     pub span: Interval,
     /// One total for a count or a sum, and one for each position otherwise.
-    pub totals: Vec<u128>,
+    pub totals: Vec<i128>,
 }
 
 /// The outcome of one poll of a [`CollectionJob`].

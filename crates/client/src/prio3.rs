@@ -71,7 +71,7 @@ impl Prio3 {
     }
 
     /// Adds the Leader's and the Helper's aggregate shares, and refuses totals that `count` reports cannot have.
-    pub(crate) fn unshard(&self, shares: [&[u8]; 2], count: u64) -> Result<Vec<u128>, ShareError> {
+    pub(crate) fn unshard(&self, shares: [&[u8]; 2], count: u64) -> Result<Vec<i128>, ShareError> {
         use Instance::*;
         // Prio3 ignores the count, so it does not matter if a 32-bit machine cannot hold it.
         let reports = usize::try_from(count).unwrap_or(usize::MAX);
@@ -87,7 +87,7 @@ impl Prio3 {
             Multihot18(vdaf) => unshard18(vdaf, shares, reports),
         };
         let totals = totals.ok_or(ShareError::Malformed)?;
-        self.shape.check_totals(&totals, count).map(|()| totals)
+        self.shape.read_totals(&totals, count)
     }
 }
 

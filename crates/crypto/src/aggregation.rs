@@ -90,7 +90,7 @@ impl fmt::Debug for BatchAggregation {
 }
 
 /// Adds the Leader's and the Helper's aggregate shares of `count` reports. Count and Sum give one element.
-pub fn unshard(task: &Task, shares: [&[u8]; 2], count: u64) -> Result<Vec<u128>, ShareError> {
+pub fn unshard(task: &Task, shares: [&[u8]; 2], count: u64) -> Result<Vec<i128>, ShareError> {
     let shape = Shape::new(task.draft, &task.vdaf)?;
     let field = shape.field;
     let well_formed = |share: &&[u8]| {
@@ -101,5 +101,5 @@ pub fn unshard(task: &Task, shares: [&[u8]; 2], count: u64) -> Result<Vec<u128>,
     }
     let totals: Vec<_> =
         field.decode(shares[0]).zip(field.decode(shares[1])).map(|(a, b)| field.add(a, b)).collect();
-    shape.check_totals(&totals, count).map(|()| totals)
+    shape.read_totals(&totals, count)
 }

@@ -128,8 +128,9 @@ impl Shape {
         Self::new(task.draft, &task.vdaf)
     }
 
-    /// Checks that `count` valid reports can add up to `totals`, and to nothing else that equals them in the field.
-    pub fn check_totals(&self, totals: &[u128], count: u64) -> Result<(), ShareError> {
+    /// The integers that these field elements stand for, as the totals of `count` valid reports. It fails unless there is
+    /// exactly one possible value for each.
+    pub fn read_totals(&self, totals: &[u128], count: u64) -> Result<Vec<i128>, ShareError> {
         let ceiling = match self.vdaf {
             Vdaf::Sum { max } | Vdaf::SumVec { max, .. } => u128::from(count) * u128::from(max),
             Vdaf::Count | Vdaf::Histogram { .. } | Vdaf::Multihot { .. } => count.into(),
@@ -142,7 +143,7 @@ impl Shape {
         } else if totals.iter().any(|total| ceiling - total >= self.field.modulus()) {
             Err(ShareError::Wrapped(count))
         } else {
-            Ok(())
+            totals.iter().map(|&total| total.try_into().map_err(|_| ShareError::Wrapped(count))).collect()
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Draft, TaskId, Time, Vdaf, VdafVersion, codec::Writer};
+use crate::{Bucket, Draft, Rules, TaskId, Time, Vdaf, VdafVersion, codec::Writer};
 
 /// The only batch mode (DAP-09: query type) that is supported.
 pub(crate) const TIME_INTERVAL: u8 = 1;
@@ -79,6 +79,12 @@ impl Task {
         } else {
             Ok(())
         }
+    }
+
+    /// The rules that this task's messages follow.
+    #[inline]
+    pub fn rules(&self) -> &'static Rules {
+        self.draft.rules()
     }
 
     /// The bucket that `time` falls in.

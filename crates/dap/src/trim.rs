@@ -4,7 +4,7 @@
 //! and must not fail the rest of its job. It keeps its ID and its time, so that it can be answered, and loses its
 //! encrypted share, so that it is certain to be rejected. This follows the layout that [`crate::job`] decodes.
 
-use crate::{Role, Shape};
+use crate::{Role, Shape, Task};
 
 /// The length of a report's ID and time.
 const ID_AND_TIME_BYTES: usize = 16 + 8;
@@ -46,9 +46,9 @@ pub struct Trimmer {
 }
 
 impl Trimmer {
-    /// A trimmer for a job whose reports should have this `shape`.
-    pub fn new(shape: &Shape) -> Self {
-        let rules = shape.draft.rules();
+    /// A trimmer for a job of `task`, whose reports should have this `shape`.
+    pub fn new(task: &Task, shape: &Shape) -> Self {
+        let rules = task.rules();
         let head = [
             rules.has_verify_key_id.then_some(Piece::Fixed(1)),
             Some(Piece::Leaders(4)), // The aggregation parameter.

@@ -30,7 +30,7 @@ struct Row<'a> {
     start: u64,
     end: u64,
     count: u64,
-    totals: &'a [u128],
+    totals: &'a [i128],
 }
 
 /// Writes the result that the request for `query` got.
@@ -65,11 +65,11 @@ pub(crate) fn batch(
 }
 
 /// Each total with its bar, all of one width. The largest bar is `columns` long.
-pub(crate) fn cells(totals: &[u128], columns: usize) -> Vec<String> {
+pub(crate) fn cells(totals: &[i128], columns: usize) -> Vec<String> {
     const EIGHTHS: [&str; 8] = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"];
     let largest = totals.iter().copied().max().unwrap_or(0).max(1);
     let digits = largest.to_string().len();
-    let cell = |&total: &u128| {
+    let cell = |&total: &i128| {
         let eighths = (total as f64 / largest as f64 * (8 * columns) as f64).ceil() as usize;
         format!("{total:>digits$} {:<columns$}", "█".repeat(eighths / 8) + EIGHTHS[eighths % 8])
     };

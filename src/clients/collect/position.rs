@@ -241,7 +241,7 @@ mod tests {
             file
         };
         let query = job(3).query;
-        let kept = (query, Batch { count: 100, span: query, totals: vec![u128::MAX] });
+        let kept = (query, Batch { count: 100, span: query, totals: vec![i128::MAX] });
         let mut file = restart().await;
         file.save(&job(1)).unwrap();
         file.keep_ahead(query, kept.1.clone()).unwrap();

@@ -14,10 +14,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             assert_eq!(reports.iter().map(|report| report.bytes).collect::<Vec<_>>().concat(), bytes);
         }
         let again = [
-            job::decode_request(task, bytes).ok().map(|inits| job::encode_request(task.draft, &inits)),
-            job::decode_response(task.draft, bytes)
-                .ok()
-                .map(|answers| job::encode_response(task.draft, answers)),
+            job::decode_request(task, bytes).ok().map(|inits| job::encode_request(task, &inits)),
+            job::decode_response(task, bytes).ok().map(|answers| job::encode_response(task, answers)),
             collect::decode_request(task, bytes).ok().map(|query| collect::encode_request(task, query)),
             collect::ShareRequest::decode(task, bytes).ok().map(|request| request.encode(task)),
             collect::Collection::decode(task, bytes).ok().map(|collection| collection.encode(task)),

@@ -52,7 +52,7 @@ impl<'a> JobReader<'a> {
         let (trimmer, hash) = self.trimming.get_or_insert_with(|| {
             let mut hash = Context::new(&SHA256);
             hash.update(kept);
-            (Trimmer::new(self.task.verifier.shape()), hash)
+            (Trimmer::new(self.task.dap(), self.task.verifier.shape()), hash)
         });
         hash.update(bytes);
         kept.extend_from_slice(bytes);

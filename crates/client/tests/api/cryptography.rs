@@ -63,7 +63,7 @@ async fn collect(
     vdaf: Vdaf,
     count: u64,
     shares: impl FnOnce(&Task) -> [Vec<u8>; 2],
-) -> Result<Vec<u128>, Error> {
+) -> Result<Vec<i128>, Error> {
     let result = std::sync::Arc::new(std::sync::OnceLock::<Vec<u8>>::new());
     let for_script = result.clone();
     let server = StandIn::start(move |_, _| reply(200, for_script.get().unwrap().clone())).await;
@@ -95,12 +95,12 @@ async fn reports_of_every_type_verify_and_their_totals_decode() {
         (both, Vdaf::Count, vec![Count(true), Count(false), Count(true)], vec![2]),
         (both, Vdaf::Sum { max: 1 }, vec![Sum(1), Sum(0)], vec![1]),
         (both, Vdaf::Sum { max: 255 }, vec![Sum(255), Sum(0), Sum(128)], vec![383]),
-        (older, Vdaf::Sum { max: widest }, vec![Sum(widest), Sum(2)], vec![u128::from(widest) + 2]),
+        (older, Vdaf::Sum { max: widest }, vec![Sum(widest), Sum(2)], vec![i128::from(widest) + 2]),
         (newer, Vdaf::Sum { max: 1337 }, vec![Sum(1337), Sum(1023), Sum(1024)], vec![3384]),
         (newer, Vdaf::Sum { max: widest_narrow }, vec![Sum(widest_narrow)], vec![widest_narrow.into()]),
         (both, sum_vec(3, 255, 10), vec![SumVec(vec![255, 0, 7]); 2], vec![510, 0, 14]),
         (both, sum_vec(1, 1, 5), vec![SumVec(vec![1])], vec![1]),
-        (both, sum_vec(2, widest, 16), vec![SumVec(vec![widest, 1]); 2], vec![2 * u128::from(widest), 2]),
+        (both, sum_vec(2, widest, 16), vec![SumVec(vec![widest, 1]); 2], vec![2 * i128::from(widest), 2]),
         (newer, sum_vec(3, 1000, 1), vec![SumVec(vec![1000, 511, 512])], vec![1000, 511, 512]),
         (both, histogram(5, 2), vec![Histogram(0), Histogram(4), Histogram(4)], vec![1, 0, 0, 0, 2]),
         (both, histogram(1, 3), vec![Histogram(0)], vec![1]),

@@ -44,7 +44,7 @@ pub fn task(draft: Draft, vdaf: Vdaf) -> Task {
 }
 
 /// A valid measurement, often an extreme one, and what it adds to the totals.
-pub fn measurement(vdaf: Vdaf, rng: &mut impl Rng) -> (Measurement, Vec<u128>) {
+pub fn measurement(vdaf: Vdaf, rng: &mut impl Rng) -> (Measurement, Vec<i128>) {
     let mut up_to = |max: u64| [0, max, rng.random_range(0..=max)][rng.random_range(0..3)];
     let (measurement, adds) = match vdaf {
         Vdaf::Count => {
@@ -72,7 +72,7 @@ pub fn measurement(vdaf: Vdaf, rng: &mut impl Rng) -> (Measurement, Vec<u128>) {
             (Measurement::Multihot(flags.clone()), flags.into_iter().map(u64::from).collect())
         }
     };
-    (measurement, adds.into_iter().map(u128::from).collect())
+    (measurement, adds.into_iter().map(i128::from).collect())
 }
 
 pub struct Pair {
@@ -101,7 +101,7 @@ impl Pair {
     }
 
     /// Valid measurements, and their true totals.
-    pub fn items(&self, count: usize, rng: &mut impl Rng) -> (Vec<(ReportId, Time, Measurement)>, Vec<u128>) {
+    pub fn items(&self, count: usize, rng: &mut impl Rng) -> (Vec<(ReportId, Time, Measurement)>, Vec<i128>) {
         let (items, adds): (Vec<_>, Vec<_>) = (0..count)
             .map(|_| {
                 let (measurement, adds) = measurement(self.task.vdaf, rng);
@@ -112,7 +112,7 @@ impl Pair {
         (items, totals)
     }
 
-    pub fn reports(&self, count: usize, rng: &mut impl Rng) -> (Vec<Vec<u8>>, Vec<u128>) {
+    pub fn reports(&self, count: usize, rng: &mut impl Rng) -> (Vec<Vec<u8>>, Vec<i128>) {
         let (items, totals) = self.items(count, rng);
         (self.sharder.reports(&items).unwrap(), totals)
     }
@@ -143,7 +143,7 @@ impl Pair {
         (verdicts, [leading.aggregation(&at_leader), verified.aggregation(&at_helper)])
     }
 
-    pub fn totals(&self, [leader, helper]: &[BatchAggregation; 2]) -> Vec<u128> {
+    pub fn totals(&self, [leader, helper]: &[BatchAggregation; 2]) -> Vec<i128> {
         assert_eq!((leader.count, leader.checksum), (helper.count, helper.checksum));
         splitsum_crypto::unshard(&self.task, [leader.expose_share(), helper.expose_share()], leader.count)
             .unwrap()

@@ -142,9 +142,9 @@ fn check_prio3(backend: Backend, draft: Draft, vdaf: Vdaf, file: &Value) {
         }
     }
     if failure.is_none() {
-        let expected: Vec<u128> = numbers(&file["agg_result"]).into_iter().map(u128::from).collect();
+        let expected: Vec<i128> = numbers(&file["agg_result"]).into_iter().map(i128::from).collect();
         let sum = |i: usize| totals.iter().map(|one| one.as_ref().unwrap()[i]).sum();
-        assert_eq!(Vec::<u128>::from_iter((0..expected.len()).map(sum)), expected);
+        assert_eq!(Vec::<i128>::from_iter((0..expected.len()).map(sum)), expected);
         let shares = [0, 1].map(|side| bytes(&file["agg_shares"][side]));
         assert_eq!(unshard(&task(draft, vdaf), [&shares[0], &shares[1]], reports.len() as u64), Ok(expected));
     }

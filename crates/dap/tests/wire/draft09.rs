@@ -110,7 +110,7 @@ fn aggregation_job_request() {
     let (report, message) = (report(&task()), encoded(message));
     let share = Report::decode_all(&task(), &report).unwrap()[0].share(Role::Helper);
     let init = Init { share, message: &message };
-    assert_eq!(job::encode_request(Draft::V09, &[init]), theirs);
+    assert_eq!(job::encode_request(&task(), &[init]), theirs);
     assert_eq!(job::decode_request(&task(), &theirs).unwrap(), [init]);
 }
 
@@ -138,8 +138,8 @@ fn aggregation_job_response_with_every_kind_of_answer() {
     let (ours, theirs): (Vec<_>, _) =
         pairs.map(|(ours, theirs)| ((ID, ours), janus::PrepareResp::new(ID.0.into(), theirs))).unzip();
     let theirs = encoded(janus::AggregationJobResp::new(theirs));
-    assert_eq!(job::encode_response(Draft::V09, ours.clone()), theirs);
-    assert_eq!(job::decode_response(Draft::V09, &theirs).unwrap(), ours);
+    assert_eq!(job::encode_response(&task(), ours.clone()), theirs);
+    assert_eq!(job::decode_response(&task(), &theirs).unwrap(), ours);
 }
 
 #[test]

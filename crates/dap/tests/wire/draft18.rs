@@ -167,7 +167,7 @@ fn aggregation_job_request() {
     let report = report(&task());
     let share = Report::decode_all(&task(), &report).unwrap()[0].share(Role::Helper);
     let init = Init { share, message: &[0xF1, 0xF2] };
-    assert_eq!(job::encode_request(Draft::V18, &[init]), layout);
+    assert_eq!(job::encode_request(&task(), &[init]), layout);
     assert_eq!(job::decode_request(&task(), &layout).unwrap(), [init]);
 }
 
@@ -191,8 +191,8 @@ fn aggregation_job_response() {
     let layout = bytes(&[REPORT_ID, "00 00000001f3", REPORT_ID, "01", REPORT_ID, "02 06"]);
     let answers = [Answer::Continue(&[0xF3]), Answer::Finish, Answer::Reject(Reason::VdafVerifyError)]
         .map(|it| (ID, it));
-    assert_eq!(job::encode_response(Draft::V18, answers), layout);
-    assert_eq!(job::decode_response(Draft::V18, &layout).unwrap(), answers);
+    assert_eq!(job::encode_response(&task(), answers), layout);
+    assert_eq!(job::decode_response(&task(), &layout).unwrap(), answers);
 }
 
 #[test]

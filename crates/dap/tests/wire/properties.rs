@@ -51,15 +51,13 @@ fn codecs(task: &Task) -> Vec<(Recode, Vec<u8>)> {
         (
             |task, bytes| {
                 let inits = job::decode_request(task, bytes).ok()?;
-                Some(job::encode_request(task.draft, &inits))
+                Some(job::encode_request(task, &inits))
             },
-            job::encode_request(task.draft, &[init]),
+            job::encode_request(task, &[init]),
         ),
         (
-            |task, bytes| {
-                Some(job::encode_response(task.draft, job::decode_response(task.draft, bytes).ok()?))
-            },
-            job::encode_response(task.draft, answers),
+            |task, bytes| Some(job::encode_response(task, job::decode_response(task, bytes).ok()?)),
+            job::encode_response(task, answers),
         ),
         (
             |task, bytes| Some(collect::encode_request(task, collect::decode_request(task, bytes).ok()?)),

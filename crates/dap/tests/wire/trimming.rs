@@ -8,7 +8,7 @@ use splitsum_dap::{
 use super::*;
 
 fn trimmed(task: &Task, request: &[u8], part: usize) -> Vec<u8> {
-    let mut trimmer = Trimmer::new(&Shape::of_task(task).unwrap());
+    let mut trimmer = Trimmer::new(task, &Shape::of_task(task).unwrap());
     written(|kept| {
         for bytes in request.chunks(part) {
             kept.extend_from_slice(bytes);
@@ -31,7 +31,7 @@ fn a_field_that_is_one_byte_too_long_is_emptied_and_takes_its_reports_payload_wi
                     (Metadata::decode(&task, metadata).unwrap(), Ciphertext { config_id: 9, enc, payload });
                 Init { share: ReportShare { metadata, public_share, ciphertext }, message: &bytes }
             });
-            encode_request(task.draft, &Vec::from_iter(inits))
+            encode_request(&task, &Vec::from_iter(inits))
         };
         let sound = [public, 32, payload];
         let request =
@@ -56,7 +56,7 @@ fn public_extensions_are_trimmed_with_their_reports_payload() {
         let (metadata, ciphertext) =
             (Metadata::decode(&task, &metadata).unwrap(), Ciphertext { payload, ..HELPER_SHARE });
         encode_request(
-            task.draft,
+            &task,
             &[Init { share: ReportShare { metadata, public_share: &[], ciphertext }, message: &[1] }],
         )
     };

@@ -79,7 +79,7 @@ async fn in_every_mode_each_report_is_resent_unchanged_until_it_is_accepted() {
         assert!(reports.keys().eq(recorder.acknowledged.lock().iter()));
         let in_bucket = |i| reports.values().filter(|it| **it == Value::Valid(vec![(i, 1)])).count();
         let truth = summary.truth(&server.task(Draft::V18), Bucket(0));
-        assert_eq!(truth.totals, [0, 1, 2, 3].map(|i| in_bucket(i) as u128));
+        assert_eq!(truth.totals, [0, 1, 2, 3].map(|i| in_bucket(i) as i128));
         assert!(truth.valid < 200 && truth.valid + truth.invalid.values().sum::<u64>() == 200);
     }
 }
@@ -192,7 +192,7 @@ async fn waiting_for_a_connection_does_not_use_up_the_time_for_a_reply() {
 #[test]
 fn the_check_fails_on_a_wrong_count_a_wrong_total_or_an_unknown_outcome() {
     let truth = BucketTruth { valid: 3, totals: vec![1, 2], ..BucketTruth::default() };
-    let batch = |count, totals: [u128; 2]| client::Batch {
+    let batch = |count, totals: [i128; 2]| client::Batch {
         count,
         span: dap::Interval::of(Bucket(0)),
         totals: totals.into(),

@@ -153,6 +153,8 @@ impl Collectors {
         let began = self.recorder.now();
         let reply = match stop.run_until_cancelled(collector.collect(interval, patience)).await {
             Some(Ok(client::Batch { count, span, totals })) => {
+                // A drill's tasks have no noise, so no total is negative.
+                let totals = totals.into_iter().map(i128::cast_unsigned).collect();
                 Reply::Released(Released { count, span, totals })
             }
             Some(Err(Error::Reply(cause))) => Reply::Unusable(cause),

@@ -187,10 +187,11 @@ fn other_software_is_not_asked_for_an_interval_that_reaches_back_before_the_star
 fn nor_for_one_with_a_bucket_in_which_it_has_counted_what_the_leader_rejects() {
     each_draft(async |sim, task| {
         sim.make_helper_foreign().await;
-        let ([sound, _], draft) = (two_buckets(sim, task, 9000).await, task.dap.draft);
+        let ([sound, _], dap) = (two_buckets(sim, task, 9000).await, task.dap.clone());
         sim.wire.script(move |sent| {
             let answer = (sent.reports[0], dap::job::Answer::Continue(b"another seed"));
-            Act::Rewrite(Box::new(move |_| dap::job::encode_response(draft, [answer]).into()))
+            let dap = dap.clone();
+            Act::Rewrite(Box::new(move |_| dap::job::encode_response(&dap, [answer]).into()))
         });
         sim.store(task, task.dap.start_of(sound.start).minus(1), 1).await;
         sim.drain(task).await;

@@ -141,11 +141,11 @@ type Tampering = fn(&mut Vec<(dap::ReportId, Answer<'_>)>);
 /// Changes the answers in each reply to a job.
 fn tamper(sim: &Sim, change: Tampering) {
     sim.wire.script(move |sent| {
-        let draft = sent.task.dap.draft;
+        let dap = sent.task.dap.clone();
         let rewrite = move |body: Bytes| {
-            let mut answers = decode_response(draft, &body).unwrap();
+            let mut answers = decode_response(&dap, &body).unwrap();
             change(&mut answers);
-            encode_response(draft, answers).into()
+            encode_response(&dap, answers).into()
         };
         if sent.reports.is_empty() { Act::Pass } else { Act::Rewrite(Box::new(rewrite)) }
     });

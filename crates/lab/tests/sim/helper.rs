@@ -124,7 +124,7 @@ fn an_empty_or_odd_field_costs_only_its_own_report() {
         let body = job.request.body().clone();
         let mut inits = dap::job::decode_request(&task.dap, &body).unwrap();
         inits.iter_mut().zip(spoilers).for_each(|(init, spoil)| spoil(&mut init.share));
-        *job.request.body_mut() = dap::job::encode_request(task.dap.draft, &inits).into();
+        *job.request.body_mut() = dap::job::encode_request(&task.dap, &inits).into();
         let verdicts = leader.verdicts(&job).await;
         assert_eq!(verdicts[..spoilers.len()], [Err(Reason::HpkeDecryptError); 7]);
         let totals = leader.totals(batch, &job.aggregation(&verdicts)).await;
@@ -140,7 +140,7 @@ fn a_huge_field_costs_only_its_own_report() {
         let (body, huge) = (job.request.body().clone(), vec![0; 17 << 20]);
         let mut inits = dap::job::decode_request(&task.dap, &body).unwrap();
         inits[0].share.ciphertext.payload = &huge;
-        *job.request.body_mut() = dap::job::encode_request(task.dap.draft, &inits).into();
+        *job.request.body_mut() = dap::job::encode_request(&task.dap, &inits).into();
         assert_ne!(leader.send(&job.request).await.status(), 413, "one huge report costs its job");
         assert_eq!(leader.verdicts(&job).await, [Err(Reason::HpkeDecryptError), Ok(())]);
     });
@@ -159,7 +159,7 @@ fn many_long_fields_cost_only_their_own_reports_and_the_job_is_named_by_all_its_
                 let ReportShare { public_share, ciphertext, .. } = &mut init.share;
                 *[public_share, &mut ciphertext.enc, &mut ciphertext.payload][at % 3] = &long;
             }
-            dap::job::encode_request(task.dap.draft, &inits).into()
+            dap::job::encode_request(&task.dap, &inits).into()
         };
         *job.request.body_mut() = padded(1);
         let verdicts = leader.verdicts(&job).await;

@@ -99,7 +99,7 @@ impl Fence<'_> {
             (Call::job(task, attempt.id, body.into(), attempt.timeout()), &attempt.context.helper);
         let reply =
             helper.at_any_address(task, |base| call.send_to(helper, base, Purpose::Real)).await.0.outcome?;
-        match decode_response(task.dap().draft, reply.body()).as_deref() {
+        match decode_response(task.dap(), reply.body()).as_deref() {
             Ok(&[(id, _)]) if id == report => Ok(()),
             _ => Err(PeerError::unavailable("its reply does not answer the job's fence")),
         }

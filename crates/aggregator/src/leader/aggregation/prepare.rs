@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use crypto::{Leading, Verifier, hpke::Keyring};
 use dap::{
-    Bucket, Draft, JobId, Reason, Report, ReportId, Role, Task, Time,
+    Bucket, JobId, Reason, Report, ReportId, Role, Task, Time,
     job::{Answer, Init},
 };
 use state::lane::{BucketOutcome, FinishJob, Job, Retry};
@@ -90,7 +90,7 @@ impl PreparedJob {
             }
         }
         inits.extend(filler.as_ref().zip(inits.first().copied()).map(|(filler, model)| filler.init(model)));
-        let request = dap::job::encode_request(task.dap().draft, &inits).into();
+        let request = dap::job::encode_request(task.dap(), &inits).into();
         let filler = filler.map(|filler| filler.id);
         let urls_of_clients = if sent.is_empty() { urls_of_clients(task, &cache.keys, &all) } else { None };
         Self { leading, members, sent, rejected, filler, request, urls_of_clients, retries, _memory }
@@ -200,13 +200,13 @@ pub(super) struct Faults {
 /// The verdicts in `response`, and its [`Faults`]. A report without a
 /// possible answer is listed as rejected. Answers that come in another order than the request's are as good.
 pub(super) fn read_verdicts(
-    draft: Draft,
+    task: &Task,
     leading: &Leading,
     sent: &[(usize, ReportId)],
     filler: Option<ReportId>,
     response: &[u8],
 ) -> Result<(Verdicts, Faults), PeerError> {
-    let mut answers = dap::job::decode_response(draft, response).map_err(PeerError::unavailable)?;
+    let mut answers = dap::job::decode_response(task, response).map_err(PeerError::unavailable)?;
     if let Some(filler) = filler {
         // Its rejection is expected. Any other answer for it counts as an extra one.
         answers.retain(|(id, answer)| {

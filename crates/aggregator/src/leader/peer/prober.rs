@@ -211,7 +211,7 @@ impl Prober<'_> {
             id = greeting::mark(settings, id);
         }
         let job = self.make_with_id(id, key, 0).await;
-        let report_bytes = job.request.len() - dap::job::encode_request(self.task.dap().draft, &[]).len();
+        let report_bytes = job.request.len() - dap::job::encode_request(self.task.dap(), &[]).len();
         let Some(mut reply) = self.send_unless_shunned(base, &job).await? else {
             // Real jobs that are called invalid are kept, so they may go ahead.
             let why = if keys.headers().contains_key(test_job::SPANS_HEADER) { BARRED } else { SHUNNED };
@@ -425,7 +425,7 @@ impl Prober<'_> {
     }
 
     fn answer<'r>(self, job: &TestJob, reply: &'r Response<Bytes>) -> Result<Answer<'r>, PeerError> {
-        match dap::job::decode_response(self.task.dap().draft, reply.body()).as_deref() {
+        match dap::job::decode_response(self.task.dap(), reply.body()).as_deref() {
             Ok(&[(id, answer)]) if id == job.report => Ok(answer),
             _ => Err(PeerError::unavailable("its reply does not answer the test job")),
         }
@@ -451,7 +451,7 @@ impl Prober<'_> {
             let encode = |payload: &[u8]| {
                 let ciphertext = Ciphertext { payload, ..report.helper_share };
                 let share = ReportShare { ciphertext, ..report.share(Role::Helper) };
-                dap::job::encode_request(task.draft, &[Init { share, message }])
+                dap::job::encode_request(&task, &[Init { share, message }])
             };
             let mut payload = report.helper_share.payload.to_vec();
             payload.resize(payload.len() + bytes.saturating_sub(encode(&payload).len()), 0);

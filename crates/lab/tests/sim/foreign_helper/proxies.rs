@@ -125,11 +125,11 @@ fn a_restart_does_not_forget_that_the_helper_vouches() {
         let (time, batch) = sim.past(task);
         *sim.wire.strips.lock() = Some("splitsum");
         sim.wire.proxy(|sent| {
-            let draft = sent.task.dap.draft;
+            let dap = sent.task.dap.clone();
             let reject = move |body: Bytes| {
-                let answers = decode_response(draft, &body).unwrap();
+                let answers = decode_response(&dap, &body).unwrap();
                 encode_response(
-                    draft,
+                    &dap,
                     answers.iter().map(|&(id, _)| (id, Answer::Reject(Reason::ReportDropped))),
                 )
                 .into()
@@ -386,7 +386,7 @@ fn a_proxy_that_passes_only_well_formed_dap_stops_no_task() {
             } else if dap::job::decode_request(&dap, sent.request.body()).is_err() {
                 Act::Refuse(invalid_message())
             } else {
-                let is_sound = move |body: &Bytes| decode_response(dap.draft, body).is_ok();
+                let is_sound = move |body: &Bytes| decode_response(&dap, body).is_ok();
                 Act::Rewrite(Box::new(move |body| {
                     Some(body).filter(is_sound).unwrap_or("an error page".into())
                 }))
@@ -413,7 +413,7 @@ fn a_job_that_ends_as_an_inquiry_does_is_answered_as_a_job() {
         body.splice(body.len() - end.len().., end.iter().copied());
         assert!(Inquiry::decode(&body).is_some());
         let reply = leader.send(&job.map(|_| body.into())).await;
-        let answers = decode_response(task.dap.draft, reply.body());
+        let answers = decode_response(&task.dap, reply.body());
         assert!(matches!(answers.as_deref(), Ok([(_, Answer::Continue(_)), (_, Answer::Reject(_))])));
     });
 }

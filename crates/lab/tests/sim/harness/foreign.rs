@@ -56,7 +56,7 @@ impl ForeignLeader {
             share: reports[at].share(Role::Helper),
             message: leading.message(at).unwrap(),
         };
-        let body = dap::job::encode_request(dap.draft, &Vec::from_iter((0..reports.len()).map(init)));
+        let body = dap::job::encode_request(dap, &Vec::from_iter((0..reports.len()).map(init)));
         Job {
             request: self.task.create("aggregation_jobs", id, LEADER_TOKEN, (Media::JobRequest, body)),
             leading,
@@ -86,7 +86,7 @@ impl ForeignLeader {
     pub async fn verdicts(&self, job: &Job) -> Verdicts {
         let reply = self.send(&job.request).await;
         assert_eq!(reply.status(), 201, "{reply:?}");
-        let answers = dap::job::decode_response(self.task.dap.draft, reply.body()).unwrap();
+        let answers = dap::job::decode_response(&self.task.dap, reply.body()).unwrap();
         let verdict = |(at, (_, answer))| match answer {
             Answer::Continue(message) if job.leading.confirms(at, message) => Ok(()),
             Answer::Reject(reason) => Err(reason),
@@ -119,7 +119,7 @@ impl ForeignLeader {
         &self,
         interval: Interval,
         aggregation: &BatchAggregation,
-    ) -> Result<Vec<u128>, Problem> {
+    ) -> Result<Vec<i128>, Problem> {
         let reply = self.send(&self.share_request(interval, aggregation)).await;
         if !reply.status().is_success() {
             return Err(problem(&reply));
@@ -129,7 +129,7 @@ impl ForeignLeader {
     }
 
     /// The totals that these reports add up to.
-    pub fn truth(&self, reports: &[Arc<Report>]) -> Vec<u128> {
+    pub fn truth(&self, reports: &[Arc<Report>]) -> Vec<i128> {
         let mut totals = vec![0; self.task.counters()];
         reports.iter().for_each(|report| totals[report.counter] += 1);
         totals

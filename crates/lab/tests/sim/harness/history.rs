@@ -280,7 +280,7 @@ impl History {
             return self.inquiry_answered(sent, now, reply);
         }
         if is_test(&sent.request) || sent.reports.iter().any(|id| self.record.lock().witnesses.contains(id)) {
-            let answers = decode_response(sent.task.dap.draft, reply.body()).unwrap();
+            let answers = decode_response(&sent.task.dap, reply.body()).unwrap();
             return assert!(matches!(answers[..], [(_, Answer::Reject(_))]), "a test report counts");
         }
         if sent.reports.is_empty() {
@@ -302,7 +302,7 @@ impl History {
             return assert!(first == reply.body() || is_expired, "R6: two replies to one job differ");
         }
         job.reply = Some(reply.body().clone());
-        let mut answers = decode_response(task.dap.draft, reply.body()).unwrap();
+        let mut answers = decode_response(&task.dap, reply.body()).unwrap();
         let of_filler = answers.split_off(reports.len());
         assert!(matches!(of_filler[..], [] | [(_, Answer::Reject(_))]), "a filler counts");
         assert!(answers.iter().map(|(id, _)| id).eq(&sent.reports), "the Helper answers for other reports");

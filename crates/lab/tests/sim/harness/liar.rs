@@ -92,7 +92,7 @@ impl Liar {
             Lie::Reject(reason) => {
                 let inits = decode_request(&self.task.dap, request.body()).unwrap();
                 let answers = inits.iter().map(|init| (init.share.metadata.id, Answer::Reject(reason)));
-                (201, encode_response(self.task.dap.draft, answers))
+                (201, encode_response(&self.task.dap, answers))
             }
         };
         reply.status(status).body(body.into()).unwrap()

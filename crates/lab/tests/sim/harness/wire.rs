@@ -332,7 +332,7 @@ impl Wire {
             }
             Act::RejectAll => {
                 let answers = sent.reports.iter().map(|&id| (id, Answer::Reject(Reason::VdafVerifyError)));
-                Ok(Response::new(encode_response(sent.task.dap.draft, answers).into()))
+                Ok(Response::new(encode_response(&sent.task.dap, answers).into()))
             }
             Act::Damage => {
                 self.history.helper_refused(&sent);
@@ -385,12 +385,12 @@ impl Wire {
             self.history.note_helper_start(sent.task.key, start.unwrap_or_default());
         }
         // Only splitsum adds a second answer to a test job's, as a greeting.
-        let (draft, mut plain) = (sent.task.dap.draft, reply.clone());
+        let (dap, mut plain) = (&sent.task.dap, reply.clone());
         if is_test(&sent.request)
             && !is_inquiry(&sent.request)
-            && let Ok([first, (_, Answer::Reject(_))]) = decode_response(draft, reply.body()).as_deref()
+            && let Ok([first, (_, Answer::Reject(_))]) = decode_response(dap, reply.body()).as_deref()
         {
-            *plain.body_mut() = encode_response(draft, [*first]).into();
+            *plain.body_mut() = encode_response(dap, [*first]).into();
         }
         if knows_inquiries || !is_inquiry(&sent.request) || reply.status() != StatusCode::NOT_FOUND {
             self.history.helper_answered(&sent, self.helper.time(), &plain);
