@@ -90,9 +90,9 @@ impl Probe {
     async fn misuse(&mut self, task: &Task, reports: &[SealedReport]) {
         let local = self.clusters.local.clone();
         let collector = local.entry(&task.name).unwrap().credential().unwrap().token().clone();
-        let peer =
-            self.secrets.metadata(Role::Leader).tasks.values().find(|record| record.settings.task == *task);
-        let peer = peer.unwrap().settings.helper.as_ref().unwrap().token.clone();
+        let metadata = self.secrets.metadata(Role::Leader);
+        let peer = metadata.tasks.values().find(|record| record.settings.task == *task);
+        let peer = metadata.settings_of(peer.unwrap()).helper.unwrap().token;
         let admin = local.leader.admin().unwrap().profile().token.clone();
         let report = Report::decode_all(task, &reports[2].bytes).unwrap().remove(0);
         let init = Init { share: report.share(Role::Helper), message: &[0, 0, 0, 0, 1, 7] };

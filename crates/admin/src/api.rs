@@ -7,7 +7,7 @@ use dap::{HpkeConfig, JobId, Role, Secret, Task, TaskId, Time};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
     GroupId, GroupKind, NodeId,
-    control::{KeyState, Member, Policy, TaskSettings, TokenHash},
+    control::{KeyState, Member, Policy, Software, TaskSettings, TokenHash},
 };
 
 use crate::{
@@ -232,6 +232,9 @@ pub struct TaskInfo {
     pub ends_at: Option<Time>,
     /// Whether an operator has [paused](PauseTask) it.
     pub paused: bool,
+    /// What the other operator is declared to run.
+    #[serde(default)]
+    pub partner_software: Software,
 }
 
 /// Asks one node about itself. It answers without the help of any other.
@@ -393,6 +396,9 @@ pub struct ImportTask {
     pub task: AddTask,
     /// When its file says that it starts.
     pub start: state::control::Start,
+    /// What its file says that the other operator runs.
+    #[serde(default)]
+    pub software: Software,
 }
 
 /// Gives a task the start that the operator has typed, which may be a past one.
@@ -482,6 +488,9 @@ pub struct LinkTask {
     pub system_ca: bool,
     /// Where to send jobs, each without the path of the task's Helper URL.
     pub addresses: Vec<String>,
+    /// What the Helper runs.
+    #[serde(default)]
+    pub software: Option<Software>,
 }
 
 /// Makes a task take no reports from some time on. An end can only be brought forward.

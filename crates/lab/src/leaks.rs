@@ -70,7 +70,7 @@ impl Secrets {
             }
             needles.add(format!("the {role}'s hash key"), metadata.identity.secret.expose(), own);
             needles.add(format!("the {role}'s admin token"), operator.admin()?.profile().token.expose(), &[]);
-            for settings in metadata.tasks.values().map(|record| &record.settings) {
+            for settings in metadata.tasks.values().map(|record| metadata.settings_of(record)) {
                 needles.add("a verify key".into(), settings.verify_key.expose(), &ROLES);
                 if let Some(link) = &settings.helper {
                     needles.add("the Leader's token for the Helper".into(), link.token.expose(), own);

@@ -24,6 +24,8 @@ pub(crate) enum Tag {
     Commit = 31,
     ReadDecided = 32,
     // 33 to 49: partners, and the starts and ends of tasks.
+    PutTask = 33,
+    DeclareSoftware = 34,
     Found = 50,
     ReadMetadata = 51,
     Invite = 55,

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use admin::{api, files};
 use anyhow::{Result, bail, ensure};
 use dap::{JobId, Role, Secret, Time};
-use state::control::StartTask;
+use state::control::{Software, StartTask};
 
 use super::{list, read_authority};
 use crate::{operator::Operator, print, times};
@@ -122,6 +122,9 @@ pub(crate) struct LinkChanges {
     /// Send jobs to these URLs, each followed by the path of the task's Helper URL. Give it once for each
     #[arg(long, value_name = "URL")]
     helper_address: Vec<String>,
+    /// What the Helper runs: "splitsum" or "other"
+    #[arg(long, value_name = "NAME")]
+    helper_software: Option<Software>,
 }
 
 /// Pauses or resumes a task, and lists the tasks.
@@ -146,6 +149,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 ca_pem: changes.helper_ca.as_deref().map(read_authority).transpose()?,
                 system_ca: changes.system_ca,
                 addresses: changes.helper_address,
+                software: changes.helper_software,
             };
             admin.call(&call).await?;
             print::say!("The link has been changed. Checking it:");

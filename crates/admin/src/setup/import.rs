@@ -32,7 +32,8 @@ pub async fn import(
         check_offer(admin, &offer, task.terms).await?;
     }
     let start = Start { at: spec.agreed.as_ref().and_then(|agreed| agreed.starts_at), may_expire };
-    admin.call(&api::ImportTask { task, start }).await?;
+    let software = spec.agreed.as_ref().map(|agreed| agreed.partner_software).unwrap_or_default();
+    admin.call(&api::ImportTask { task, start, software }).await?;
     Ok(offer.task)
 }
 

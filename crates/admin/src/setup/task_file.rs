@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use dap::{Draft, Secret, Task, TaskId, Time, Vdaf};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
-use state::control::TaskSettings;
+use state::control::{Software, TaskSettings};
 
 use super::task_name;
 use crate::files;
@@ -66,6 +66,8 @@ pub(super) struct Agreed {
     pub helper_ca: Option<PathBuf>,
     #[serde(default, deserialize_with = "read_time")]
     pub starts_at: Option<Time>,
+    #[serde(default, deserialize_with = "read_software")]
+    pub partner_software: Software,
 }
 
 /// A bearer token, written as its own text.
@@ -85,6 +87,11 @@ fn read_draft<'de, D: Deserializer<'de>>(from: D) -> Result<Draft, D::Error> {
         _ => None,
     };
     Draft::try_from(number.unwrap_or(0)).map_err(D::Error::custom)
+}
+
+/// Reads what an operator runs, in either case.
+fn read_software<'de, D: Deserializer<'de>>(from: D) -> Result<Software, D::Error> {
+    String::deserialize(from)?.parse().map_err(D::Error::custom)
 }
 
 /// Reads a time with its offset from UTC, whether it is a string or one of TOML's own.

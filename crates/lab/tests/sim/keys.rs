@@ -164,7 +164,7 @@ fn an_earlier_leaders_key_is_refused_for_a_week_from_the_import_whatever_the_sta
 #[should_panic(expected = "the new Helper's own key is refused")]
 fn a_new_helpers_first_key_is_taken_though_an_earlier_helpers_had_its_id() {
     each_draft(async |sim, task| {
-        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
         let new = vec![HelperKey { name: KeyName { id: 1, digest: [0; 8] }, ..known()[0] }];
         assert!(sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new }).await);
@@ -178,7 +178,7 @@ fn a_new_helpers_first_key_is_taken_though_an_earlier_helpers_had_its_id() {
 #[test]
 fn a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_them() {
     each_draft(async |sim, task| {
-        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
         let earlier = [1, 2].map(|id| HelperKey {
             name: KeyName { id, digest: [0; 8] },
@@ -202,7 +202,7 @@ fn a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_the
 #[test]
 fn so_it_does_for_a_new_task_if_only_an_older_one_knew_the_earlier_helper() {
     each_draft(async |sim, old| {
-        let known = || sim.leader.metadata().tasks[&old.key].helper_keys.clone();
+        let known = || sim.leader.metadata().partner_of(old.key).unwrap().helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
         // Its keys are no longer reviewed, as if the Helper did not know it.
         sim.leader.order(&state::control::EndTask { task: old.key, at: sim.leader.time() }).await.unwrap();
@@ -225,7 +225,7 @@ fn so_it_does_for_a_new_task_if_only_an_older_one_knew_the_earlier_helper() {
 #[test]
 fn an_earlier_helpers_key_is_taken_again_once_the_helper_has_imported_it() {
     each_draft(async |sim, task| {
-        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
         let key = PrivateKey::generate();
         let name = aggregator::lost_keys::name_of(&key.config(77));
@@ -255,7 +255,7 @@ fn uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_on
             if is_foreign {
                 sim.make_helper_foreign().await;
             }
-            let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+            let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
             until("the Leader has seen the Helper's key", async || known().len() == 1).await;
             let list = |key: &PrivateKey| Some(HpkeConfig::encode_list(&[key.config(1)]).into());
             *sim.wire.link_fails.lock() = Some("refused");
@@ -284,7 +284,7 @@ fn uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_on
 fn so_do_they_while_a_helper_with_only_new_keys_answers_nothing_for_the_task() {
     for is_another_cluster in [false, true] {
         each_draft(async |sim, task| {
-            let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+            let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
             until("the Leader has seen the Helper's key", async || known().len() == 1).await;
             *sim.wire.strips.lock() = (!is_another_cluster).then_some("splitsum");
             sim.wire.proxy(|_| Act::Refuse(dap::Problem::plain(403, "another token")));
@@ -310,7 +310,7 @@ fn so_do_they_while_a_helper_with_only_new_keys_answers_nothing_for_the_task() {
 /// Rotates the Helper's key behind a proxy that does this to each job and inquiry, and `strips` these headers.
 fn assert_that_a_rotation_stops_no_upload(act: fn() -> Act, strips: Option<&'static str>) {
     each_draft(async |sim, task| {
-        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
         *sim.wire.strips.lock() = strips;
         sleep(secs(5)).await;
@@ -356,7 +356,7 @@ fn a_move_that_takes_one_address_first_is_seen_once_the_others_fail() {
 #[test]
 fn an_address_that_has_long_been_a_strangers_stops_no_upload_in_an_outage() {
     each_draft(async |sim, task| {
-        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
         *sim.wire.stranger.lock() = Some("helper-3");
         sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
@@ -371,7 +371,7 @@ fn an_address_that_has_long_been_a_strangers_stops_no_upload_in_an_outage() {
 fn an_earlier_helpers_key_is_refused_if_other_software_with_keys_for_each_task_lacks_its_id() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
         let task = sim.task(0);
-        let known = || sim.leader.metadata().tasks[&task.key].helper_keys.clone();
+        let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
         sim.wire.has_keys_by_task.store(true, Relaxed);
         sim.make_helper_foreign().await;
         sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));

@@ -19,6 +19,7 @@ mod late;
 mod losses;
 mod operators;
 mod padding;
+mod partners;
 mod requests;
 mod rounds;
 mod seeds;

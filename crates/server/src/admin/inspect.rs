@@ -56,6 +56,7 @@ impl Session<'_> {
                 .filter(|&start| start != StartTask::NEVER_RAN_ELSEWHERE),
             ends_at: record.first_end(),
             paused: record.standing.is_paused,
+            partner_software: metadata.partners[&record.partner].software,
         });
         Ok(api::Cluster {
             role: metadata.identity.role,

@@ -34,7 +34,7 @@ impl Session<'_> {
             // The word covers the tasks that exist now. Control refuses the key if another is added meanwhile.
             let tasks = self.cache.metadata.tasks_without_start();
             try_join_all(Vec::from_iter(
-                tasks.map(|record| self.lift_start(&record.settings, None, |_| Ok(()))),
+                tasks.map(|record| self.start_known(record, control::StartTask::NEVER_RAN_ELSEWHERE, false)),
             ))
             .await?;
         }
@@ -89,7 +89,7 @@ impl Session<'_> {
         api::FindToken { token }: api::FindToken,
     ) -> Outcome<Vec<dap::TaskId>> {
         self.require_fresh()?;
-        let all = self.tasks().map(|(_, record)| &record.settings);
+        let all = self.tasks().map(|(_, record)| self.cache.metadata.settings_of(record));
         Ok(all
             .filter(|settings| settings.tokens.last() == Some(&token))
             .map(|settings| settings.task.id)

@@ -18,8 +18,9 @@ pub(super) fn named(metadata: &ClusterMetadata) -> impl Iterator<Item = &Task> +
 }
 
 /// What the cluster holds under the ID of `new`.
-pub(super) fn known<'a>(metadata: &'a ClusterMetadata, new: &TaskSettings) -> Option<&'a TaskSettings> {
-    metadata.tasks.values().map(|record| &record.settings).find(|old| old.task.id == new.task.id)
+pub(super) fn known(metadata: &ClusterMetadata, new: &TaskSettings) -> Option<TaskSettings> {
+    let record = metadata.tasks.values().find(|old| old.settings.task.id == new.task.id)?;
+    Some(metadata.settings_of(record))
 }
 
 /// Refuses a task that cannot be added. Control takes one with known parameters for a repeat, and would keep its other
@@ -94,7 +95,7 @@ pub(super) fn check_among_others<'t>(
 ) -> Outcome<()> {
     let Task { name, draft, vdaf, .. } = &settings.task;
     let old = known(metadata, settings);
-    let is_held = old.is_some_and(|old| old.task.vdaf == *vdaf);
+    let is_held = old.as_ref().is_some_and(|old| old.task.vdaf == *vdaf);
     check(settings)
         .and_then(|()| {
             (old.is_some() || !settings.tokens.is_empty()).then_some(()).context("it has no token")

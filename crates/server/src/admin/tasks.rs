@@ -9,8 +9,11 @@ use dap::{Role, Task, Time};
 use futures::future::join_all;
 use http::StatusCode;
 use state::{
-    TaskKey,
-    control::{self, ClusterMetadata, HelperLink, Phase, Start, StartTask, TaskRecord, TaskSettings},
+    Capability, TaskKey,
+    control::{
+        self, ClusterMetadata, HelperLink, Phase, Put, PutTask, Software, Start, StartTask, TaskRecord,
+        TaskSettings,
+    },
     lane::HoldUploads,
 };
 
@@ -53,7 +56,7 @@ impl Session<'_> {
     /// Finds a task for a call that only a Leader serves.
     pub(super) fn led_task(&self, word: &str) -> Outcome<(TaskKey, &HelperLink)> {
         let (key, record) = self.task(word)?;
-        let link = record.settings.helper.as_ref();
+        let link = self.cache.metadata.partners[&record.partner].link.as_ref();
         Ok((
             key,
             link.ok_or_else(|| {
@@ -65,7 +68,7 @@ impl Session<'_> {
     pub(super) async fn link_task(&self, call: api::LinkTask) -> Outcome<()> {
         let (task, _) = self.led_task(&call.task)?;
         let relink = |metadata: &ClusterMetadata| {
-            let settings = &metadata.tasks[&task].settings;
+            let settings = metadata.settings_of(&metadata.tasks[&task]);
             let old = settings.helper.as_ref().expect("a Leader's tasks keep their keys and have links");
             let urls =
                 call.addresses.iter().map(|address| helper_address(address, &settings.task.helper_url));
@@ -78,7 +81,20 @@ impl Session<'_> {
             check_link(&link).map_err(ApiError::invalid)?;
             Ok(control::SetHelperLink { task, link })
         };
-        Ok(self.decide(relink).await??)
+        let partner = self.cache.metadata.tasks[&task].partner;
+        if let Some(software) = call.software {
+            relink(&self.cache.metadata)?;
+            self.propose_as_admin(&control::DeclareSoftware { partner, software }).await??;
+        }
+        self.decide(relink).await??;
+        // At format 5, a new link makes control forget what the Helper runs.
+        if !self.cache.metadata.format.has(Capability::Partners)
+            && self.cache.metadata.partners[&partner].is_splitsum()
+        {
+            let urls = relink(&self.cache.metadata)?.link.urls;
+            self.propose_as_admin(&control::NoteHelperVouches { task, urls }).await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
@@ -193,18 +209,19 @@ impl Session<'_> {
         let check = |metadata: &ClusterMetadata| {
             check_addition(metadata, &task)?;
             let old = known(metadata, &task.settings).filter(|_| !task.terms.waive_all);
-            old.map_or(Ok(()), |old| check_same_offer(old, &task.settings))
+            old.map_or(Ok(()), |old| check_same_offer(&old, &task.settings))
         };
+        // Only splitsum writes and accepts offers.
+        let software = Software::Splitsum;
         if !task.terms.never_ran_elsewhere && !self.cache.metadata.needs_start(&task.settings.task) {
-            let added = self
-                .decide(|metadata| check(metadata).map(|()| control::AddTask(task.settings.clone())))
-                .await?;
+            let add = || PutTask { settings: task.settings.clone(), software, how: Put::Add };
+            let added = self.decide(|metadata| check(metadata).map(|()| add())).await?;
             // Control declines it too if a key has been imported meanwhile.
             if added.is_ok() || !self.node.refresh().await?.metadata.needs_start(&task.settings.task) {
                 return Ok(added.map(drop)?);
             }
         }
-        self.add_with_start(&task, Start::default(), check).await
+        self.add_with_start(&task, software, Start::default(), check).await
     }
 
     /// The time that a start or an end is counted from. If that were behind, the start would open buckets that may have
@@ -238,8 +255,7 @@ impl Session<'_> {
         if may_expire {
             self.check_no_step_forward(&record.settings.task, Some(at))?;
         }
-        let start = StartTask { settings: record.settings.clone(), at, may_expire, now: self.now()? };
-        self.propose_as_admin(&start).await??;
+        self.start_known(record, at, may_expire).await?;
         if may_expire { self.spread_start(task).await } else { Ok(()) }
     }
 
@@ -250,45 +266,46 @@ impl Session<'_> {
         self.tell_lanes(task).await.then_some(()).ok_or_else(|| ApiError::unavailable(cause))
     }
 
-    /// Records the operator's word that a task has never run elsewhere, and adds the task if it is new and passes `check`.
-    /// It then starts only `at` a time that its file names, which may be a past one.
-    pub(super) async fn lift_start(
-        &self,
-        settings: &TaskSettings,
-        at: Option<Time>,
-        check: impl Fn(&ClusterMetadata) -> Outcome<()>,
-    ) -> Outcome<()> {
-        let (at, now) = (at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE), self.now()?);
-        let lift = || StartTask { settings: settings.clone(), at, may_expire: false, now };
-        Ok(self.decide(|metadata| check(metadata).map(|()| lift())).await??)
+    /// Gives a task the start that the operator has typed.
+    pub(super) async fn start_known(&self, record: &TaskRecord, at: Time, may_expire: bool) -> Outcome<()> {
+        let how = Put::Start { at, may_expire, now: self.now()? };
+        let start =
+            PutTask { settings: self.cache.metadata.settings_of(record), software: Software::Other, how };
+        Ok(self.propose_as_admin(&start).await?.map(drop)?)
     }
 
-    pub(super) async fn import_task(&self, api::ImportTask { task, start }: api::ImportTask) -> Outcome<()> {
+    pub(super) async fn import_task(
+        &self,
+        api::ImportTask { task, start, software }: api::ImportTask,
+    ) -> Outcome<()> {
         self.check_key_for(&task.settings).await?;
         let check = |metadata: &ClusterMetadata| {
             check_addition(metadata, &task)?;
-            known(metadata, &task.settings).map_or(Ok(()), |old| check_same_access(old, &task.settings))
+            known(metadata, &task.settings).map_or(Ok(()), |old| check_same_access(&old, &task.settings))
         };
-        self.add_with_start(&task, start, check).await
+        self.add_with_start(&task, software, start, check).await
     }
 
     async fn add_with_start(
         &self,
         api::AddTask { settings, terms }: &api::AddTask,
+        software: Software,
         start: Start,
         check: impl Fn(&ClusterMetadata) -> Outcome<()>,
     ) -> Outcome<()> {
         let id = settings.task.id;
-        if terms.never_ran_elsewhere {
-            self.lift_start(settings, start.at, check).await?;
+        let how = if terms.never_ran_elsewhere {
+            let at = start.at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE);
+            Put::Start { at, may_expire: false, now: self.now()? }
         } else {
             let now = self.undisputed_time().await?;
             if start.may_expire {
                 self.check_no_step_forward(&settings.task, None)?;
             }
-            let import = || control::ImportTask { settings: settings.clone(), start, now };
-            self.decide(|metadata| check(metadata).map(|()| import())).await??;
-        }
+            Put::Import { start, now }
+        };
+        let put = || PutTask { settings: settings.clone(), software, how };
+        self.decide(|metadata| check(metadata).map(|()| put())).await??;
         if let Some(leader) = self.node.leader()
             && let Some(task) = self.node.refresh().await?.task(&id)
         {
@@ -309,7 +326,7 @@ impl Session<'_> {
         self.require_fresh()?;
         let api::AddTask { settings, terms } = call;
         let (_, record) = self.task(&settings.task.id.to_string())?;
-        let old = &record.settings;
+        let old = &self.cache.metadata.settings_of(record);
         if old.has_same_parameters(&settings)
             && old.has_same_ages(&settings)
             && old.collect_early == settings.collect_early
@@ -317,7 +334,7 @@ impl Session<'_> {
             return check_same_access(old, &settings);
         }
         let repair = |metadata: &ClusterMetadata| {
-            let old = known(metadata, &settings).unwrap_or(old);
+            let old = &known(metadata, &settings).unwrap_or_else(|| old.clone());
             check_among_others(
                 metadata,
                 &settings,
@@ -325,13 +342,12 @@ impl Session<'_> {
                 named(metadata).filter(|other| other.id != old.task.id),
             )?;
             let link = (self.cache.role() == Role::Leader).then(|| link_after_repair(old, &settings));
-            Ok(control::RepairTask(TaskSettings {
-                helper: link.transpose().map_err(ApiError::invalid)?,
-                ..settings.clone()
-            }))
+            let settings =
+                TaskSettings { helper: link.transpose().map_err(ApiError::invalid)?, ..settings.clone() };
+            Ok(PutTask { settings, software: Software::Other, how: Put::Repair })
         };
-        self.node.check_repair(&repair(&self.cache.metadata)?.0).await??;
-        Ok(self.decide(repair).await??)
+        self.node.check_repair(&repair(&self.cache.metadata)?.settings).await??;
+        Ok(self.decide(repair).await?.map(drop)?)
     }
 }
 

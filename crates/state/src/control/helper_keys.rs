@@ -49,7 +49,7 @@ impl HelperKey {
     }
 }
 
-/// Sets a task's [`super::TaskRecord::helper_keys`]. The reply is false if they are no longer what the proposer read.
+/// Sets a Helper's [`super::Partner::helper_keys`]. The reply is false if they are no longer what the proposer read.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NoteHelperKeys {
     /// The task whose Helper was asked.
@@ -62,9 +62,9 @@ pub struct NoteHelperKeys {
 
 impl Founded {
     pub(super) fn note_helper_keys(&mut self, NoteHelperKeys { task, old, new }: NoteHelperKeys) -> bool {
-        let is_current = self.metadata.tasks.get(&task).is_some_and(|record| record.helper_keys == old);
+        let is_current = self.metadata.partner_of(task).is_some_and(|partner| partner.helper_keys == old);
         if is_current {
-            self.change_metadata().tasks.entry(task).and_modify(|record| record.helper_keys = new);
+            self.change_metadata().partner_of_mut(task).expect("it was just found").helper_keys = new;
         }
         is_current
     }

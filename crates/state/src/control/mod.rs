@@ -19,8 +19,10 @@ mod helper_keys;
 mod keys;
 mod members;
 mod overlap;
+mod partners;
 mod placement;
 mod policy;
+mod put;
 mod repair;
 mod requests;
 mod standing;
@@ -56,18 +58,16 @@ pub use self::{
         Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeepMembers, KeyPin, Member, Remove,
         RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
     },
+    partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
     placement::{Arrange, ArrangeAroundControl, Group, Placement, ReturnOrder, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, Policy},
+    put::{Put, PutTask},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     standing::{
-        FixTask, NoteHelperEnd, NoteHelperVouches, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase,
-        Standing, WithdrawTask,
+        FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
     },
     start::{ImportTask, Start, StartTask},
-    tasks::{
-        AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, SetHelperLink, TaskRecord,
-        TaskSettings,
-    },
+    tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
     tokens::{AsAdmin, Bearer, RotateToken, RotateTokenUnlessOvertaken},
     tries::{NoteTry, Try, UnlessRetried},
 };
@@ -96,8 +96,10 @@ const HANDLERS: &[Handler] = &[
     helper_keys::HANDLER,
     keys::HANDLER,
     members::HANDLER,
+    partners::HANDLER,
     placement::HANDLER,
     policy::HANDLER,
+    put::HANDLER,
     requests::HANDLER,
     standing::HANDLER,
     start::HANDLER,
@@ -198,6 +200,8 @@ pub struct ClusterMetadata {
     pub placement: Placement,
     /// Every task, with its closed buckets.
     pub tasks: BTreeMap<TaskKey, TaskRecord>,
+    /// The other operator of each task.
+    pub partners: BTreeMap<PartnerKey, Partner>,
     /// The HPKE keys, the oldest first.
     pub keys: Vec<Key>,
     /// How long a key is advertised before the next is made. With `None`, only a command rotates keys.
@@ -315,6 +319,7 @@ impl Control {
             last_node: first,
             placement: Placement::new(first),
             tasks: BTreeMap::new(),
+            partners: BTreeMap::new(),
             keys: vec![Key {
                 id: 1,
                 secret: hpke_key,

@@ -25,27 +25,16 @@ requests! {
 
 requests! {
     since V5;
-    Command NoteHelperVouches => ();
     Command PauseTaskUnlessOvertaken => Result<Option<u64>, Declined>;
 }
 
 handlers! {
     fix_task,
     note_test,
-    note_helper_vouches,
     note_helper_end,
     pause_task,
     pause_task_unless_overtaken,
     withdraw_task,
-}
-
-/// Sets a task's [`super::TaskRecord::helper_vouches`], unless its link has other addresses by now.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct NoteHelperVouches {
-    /// The task whose Helper was tested.
-    pub task: TaskKey,
-    /// The [`super::HelperLink::urls`] that it was tested at.
-    pub urls: Vec<String>,
 }
 
 /// Ends all repairs of a task. The reply is false if it has been repaired or withdrawn since the proposer read it.
@@ -195,13 +184,6 @@ impl Founded {
     pub(super) fn note_helper_end(&mut self, NoteHelperEnd { task, at }: NoteHelperEnd) {
         if self.metadata.tasks.get(&task).is_some_and(|record| record.helper_ends_at != at) {
             self.change_metadata().tasks.entry(task).and_modify(|record| record.helper_ends_at = at);
-        }
-    }
-
-    pub(super) fn note_helper_vouches(&mut self, NoteHelperVouches { task, urls }: NoteHelperVouches) {
-        let unknown = self.metadata.tasks.get(&task).filter(|record| !record.helper_vouches);
-        if unknown.and_then(|record| record.settings.helper.as_ref()).is_some_and(|link| link.urls == urls) {
-            self.change_metadata().tasks.entry(task).and_modify(|record| record.helper_vouches = true);
         }
     }
 

@@ -4,7 +4,7 @@ use dap::{Bucket, HpkeConfig, Interval, Role, Secret, Task, Time, Vdaf};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use super::{Bearer, Declined, Founded, Phase, Standing, TokenHash};
+use super::{Bearer, Declined, Founded, Partner, PartnerKey, Phase, Standing, TokenHash};
 use crate::{
     Closed, TaskKey,
     format::{AsSettingsV5, Capability, StoredLayout},
@@ -13,7 +13,6 @@ use crate::{
 
 requests! {
     Command AddTask => Result<TaskKey, Declined>;
-    Command SetHelperLink => Result<(), Declined>;
     Command Advance => ();
     Command EndTask => Result<(), Declined>;
 }
@@ -30,7 +29,6 @@ requests! {
 
 handlers! {
     add_task,
-    set_helper_link,
     repair_task,
     end_task,
     end_task_now,
@@ -40,15 +38,6 @@ handlers! {
 /// Adds a task that [needs no start](super::ClusterMetadata::needs_start). Asking again for the very same one succeeds and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AddTask(#[serde(with = "AsSettingsV5")] pub TaskSettings);
-
-/// Changes how the Leader reaches a task's Helper.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct SetHelperLink {
-    /// The task to change.
-    pub task: TaskKey,
-    /// The link that replaces its present one.
-    pub link: HelperLink,
-}
 
 /// Replaces the parameters and the Helper link of the task that has this ID. Its tokens stay.
 ///
@@ -103,9 +92,9 @@ pub struct TaskSettings {
     pub expire_after_secs: u64,
     /// Lets a batch be sealed before its interval has ended, which refuses the rest of its reports.
     pub collect_early: bool,
-    /// On the Leader the collector's tokens, and on the Helper the Leader's.
+    /// On the Leader the collector's tokens, and on the Helper the Leader's, which control moves to the [`Partner`].
     pub tokens: Vec<TokenHash>,
-    /// On the Leader only.
+    /// On the Leader only. Control moves it to the [`Partner`].
     pub helper: Option<HelperLink>,
 }
 
@@ -218,8 +207,10 @@ impl TaskSettings {
 /// A task's settings, with what has happened to it since it was added.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TaskRecord {
-    /// What the operator gave.
+    /// What the operator gave, without what its [`Partner`] holds.
     pub settings: TaskSettings,
+    /// The other operator.
+    pub partner: PartnerKey,
     /// The buckets that take no more reports.
     pub closed: Closed,
     /// When it starts, if it may have run elsewhere. Reports of a bucket that begins earlier are refused.
@@ -228,10 +219,6 @@ pub struct TaskRecord {
     pub ends_at: Option<Time>,
     /// On the Leader, when the Helper last said that the task ends there. Unlike an end of its own, this can be undone.
     pub helper_ends_at: Option<Time>,
-    /// On the Leader, the Helper has shown that it answers inquiries about jobs. Only a new link ends that.
-    pub helper_vouches: bool,
-    /// On the Leader, the latest keys that the Helper has advertised, the oldest first.
-    pub helper_keys: Vec<super::HelperKey>,
     /// On the Leader, the latest buckets in which the Helper may have counted a report that the Leader has rejected.
     pub spoiled: Vec<dap::Bucket>,
     /// When it was imported, if that was at format 5. Until then clients may have got keys from an earlier server.
@@ -267,7 +254,7 @@ impl Founded {
     /// The key of the task that has these settings, and whether this call has added it.
     pub(super) fn find_or_insert_task(
         &mut self,
-        settings: TaskSettings,
+        mut settings: TaskSettings,
     ) -> Result<(TaskKey, bool), Declined> {
         settings.check(self.metadata.identity.role).map_err(|cause| Declined(cause.into()))?;
         let Some(watermark) = self.metadata.watermark else {
@@ -296,34 +283,25 @@ impl Founded {
         let phase =
             if self.metadata.format.has(Capability::TaskStanding) { Phase::Unused } else { Phase::Inherited };
         let standing = Standing { phase, ..Standing::default() };
+        let partner = PartnerKey::made_for(key);
+        self.metadata
+            .partners
+            .insert(partner, Partner::take_from(&mut settings, self.metadata.identity.role));
         self.change_metadata().tasks.insert(
             key,
             TaskRecord {
                 settings,
+                partner,
                 closed,
                 starts_at: None,
                 ends_at: None,
                 helper_ends_at: None,
-                helper_vouches: false,
-                helper_keys: Vec::new(),
                 spoiled: Vec::new(),
                 imported_at: None,
                 standing,
             },
         );
         Ok((key, true))
-    }
-
-    pub(super) fn set_helper_link(
-        &mut self,
-        SetHelperLink { task, link }: SetHelperLink,
-    ) -> Result<(), Declined> {
-        let current =
-            self.change_metadata().tasks.get_mut(&task).and_then(|record| record.settings.helper.as_mut());
-        *current.ok_or_else(|| Declined("this cluster does not lead that task".into()))? = link;
-        // Another Helper may be behind it.
-        self.metadata.tasks.entry(task).and_modify(|record| record.helper_vouches = false);
-        Ok(())
     }
 
     pub(super) fn end_task(&mut self, EndTask { task, at }: EndTask) -> Result<(), Declined> {
@@ -360,10 +338,12 @@ impl Founded {
         if tasks.iter().any(|(&other, record)| other != key && record.holds_name(&new.task.name)) {
             return Err(Declined("another task has that name".into()));
         }
-        let settings = TaskSettings { tokens: old.settings.tokens.clone(), ..new };
+        let mut settings = TaskSettings { tokens: old.settings.tokens.clone(), ..new };
+        let link = settings.helper.take();
         let keeps_aggregates = old.settings.has_same_aggregates(&settings)
             && (role == Role::Leader || old.settings.has_same_ages(&settings));
         let record = TaskRecord { settings, standing, ..old.clone() };
+        self.metadata.partner_of_mut(key).expect("each task has a partner").link = link;
         if keeps_aggregates {
             self.change_metadata().tasks.insert(key, record);
         } else {
@@ -373,8 +353,14 @@ impl Founded {
     }
 
     /// Moves a Helper's task to a new key, so that nothing that its shards hold under the old one is used again.
-    fn start_afresh(&mut self, old_key: TaskKey, record: TaskRecord) {
+    fn start_afresh(&mut self, old_key: TaskKey, mut record: TaskRecord) {
         let key = self.metadata.next_task_key();
+        // A replica that loads a checkpoint of format 5 numbers the partner by the new key, so all must.
+        if !self.metadata.format.has(Capability::Partners) {
+            let partner = self.metadata.partners.remove(&record.partner).expect("each task has a partner");
+            record.partner = PartnerKey::made_for(key);
+            self.metadata.partners.insert(record.partner, partner);
+        }
         let mut closed = Closed::default();
         closed.expire_before(record.settings.expired_before(self.metadata.watermark.unwrap_or_default()));
         let tasks = &mut self.change_metadata().tasks;

@@ -73,6 +73,9 @@ impl ClusterMetadata {
     pub fn tokens(&self, bearer: Bearer) -> &[TokenHash] {
         match bearer {
             Bearer::Admin => &self.admin_tokens,
+            Bearer::Task(key) if self.identity.role == Role::Helper => {
+                self.partner_of(key).map_or(&[], |partner| &partner.leader_tokens)
+            }
             Bearer::Task(key) => self.tasks.get(&key).map_or(&[], |record| &record.settings.tokens),
         }
     }
@@ -165,6 +168,9 @@ impl Founded {
         let metadata = self.change_metadata();
         match bearer {
             Bearer::Admin => Some(&mut metadata.admin_tokens),
+            Bearer::Task(key) if metadata.identity.role == Role::Helper => {
+                Some(&mut metadata.partner_of_mut(key)?.leader_tokens)
+            }
             Bearer::Task(key) => Some(&mut metadata.tasks.get_mut(&key)?.settings.tokens),
         }
     }

@@ -52,4 +52,6 @@ capabilities! {
     Mending: V5,
     /// A shard keeps report IDs after their batch is collected.
     CollectedIds: V5,
+    /// A partner's software is declared, and a task is confirmed and ended by agreement with it.
+    Partners: V6,
 }

@@ -177,7 +177,7 @@ fn a_bucket_that_is_asked_for_drains_before_an_older_one() {
 #[test]
 fn a_task_that_is_added_again_keeps_its_verify_key() {
     let mut control = control(Role::Leader, 1);
-    let first = metadata(&control).tasks[&TASK].settings.clone();
+    let first = metadata(&control).settings_of(&metadata(&control).tasks[&TASK]);
     assert_eq!(control.run(&AddTask(first.clone())), Ok(TASK));
     assert!(control.run(&AddTask(TaskSettings { verify_key: Secret::new([2; 32]), ..first })).is_err());
     assert_eq!(metadata(&control).tasks[&TASK].settings.verify_key.expose(), [1; 32]);

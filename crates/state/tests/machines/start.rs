@@ -52,7 +52,7 @@ fn a_files_start_is_rounded_up_and_can_be_put_off_but_never_brought_forward() {
 fn only_a_leaders_salted_id_shows_that_a_task_is_new() {
     for role in [Role::Leader, Role::Helper] {
         let mut control = control(role, 1);
-        let template = metadata(&control).tasks[&TASK].settings.clone();
+        let template = metadata(&control).settings_of(&metadata(&control).tasks[&TASK]);
         for name in ["salted", "unsalted"] {
             let mut settings = template.clone();
             settings.task.name = name.into();

@@ -58,11 +58,11 @@ impl<'a> Preflight<'a> {
     /// Whether the Helper is known to [vouch](crate::vouching).
     pub(super) fn helper_vouches(&self) -> bool {
         let has_shown = self.tested.as_ref().is_ok_and(|finding| finding.vouches);
-        if has_shown && !self.task.helper_vouches {
+        if has_shown && !self.task.partner.is_splitsum() {
             // Either the test has only just told control, or the task has a new link since.
             self.attempt.context.contacts.of(self.task).doubt();
         }
-        has_shown || self.task.helper_vouches
+        has_shown || self.task.partner.is_splitsum()
     }
 
     /// Whether a job of `count` reports would risk too many, so that the task is on [trial](super::trial).
@@ -201,7 +201,7 @@ pub(super) async fn fit_to_body_limit(
         attempt.note_refusal(false).await?;
     }
     admitted?;
-    if !task.helper_vouches {
+    if !task.partner.is_splitsum() {
         Fence { attempt, task, job: &job }.put_up().await?;
     }
     // If another driver has sent it meanwhile, it stays open, and the next attempt finds it in doubt.

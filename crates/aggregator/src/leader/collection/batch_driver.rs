@@ -279,7 +279,7 @@ impl BatchDriver {
         let (core, interval) = (&self.context.core, self.interval);
         let task = core.task(self.task).await?;
         let is_one_bucket = interval == Interval::of(interval.start);
-        if self.is_asked || is_one_bucket || task.helper_vouches || !core.can(Capability::LooseEdges) {
+        if self.is_asked || is_one_bucket || task.partner.is_splitsum() || !core.can(Capability::LooseEdges) {
             return Ok(None);
         }
         let cache = core.refresh().await?;
@@ -359,7 +359,7 @@ impl BatchDriver {
                 Ok(Fetched::Bare(share)) => share,
                 Err(error) => {
                     if asked_at.elapsed() >= self.share_timeout
-                        && (!task.helper_vouches && self.share_timeout < LONG_SHARE_TIMEOUT
+                        && (!task.partner.is_splitsum() && self.share_timeout < LONG_SHARE_TIMEOUT
                             || self.context.helper.is_up(task, FIRST_SHARE_TIMEOUT).await)
                     {
                         self.share_timeout *= 2;
@@ -377,7 +377,9 @@ impl BatchDriver {
                 self.context.core.propose_idempotent(GroupId::CONTROL, &keep).await?;
             }
         }
-        if let Some(error) = failure.as_ref().filter(|_| self.answers.has_copy() && !task.helper_vouches) {
+        if let Some(error) =
+            failure.as_ref().filter(|_| self.answers.has_copy() && !task.partner.is_splitsum())
+        {
             let is_refused = !matches!(error, PeerError::Unavailable { .. });
             // Before format 5 only this driver has the copy, so it does not wait for a refusal to last.
             let next = self.answers.note_no_further_copy(is_refused, Instant::now());
@@ -426,7 +428,7 @@ impl BatchDriver {
     async fn fetch_share(&self, task: &KnownTask, request: &ShareRequest) -> Result<Fetched, PeerError> {
         let beside = async {
             loop {
-                sleep(if task.helper_vouches { FIRST_SHARE_TIMEOUT } else { ASK_BESIDE_EVERY }).await;
+                sleep(if task.partner.is_splitsum() { FIRST_SHARE_TIMEOUT } else { ASK_BESIDE_EVERY }).await;
                 let outcome = self.fetch_within(task, request, FIRST_SHARE_TIMEOUT, false).await;
                 if let Ok(_) | Err(PeerError::Expired(_)) = outcome {
                     return outcome;
@@ -456,12 +458,12 @@ impl BatchDriver {
             body: request.encode(task.dap()).into(),
             timeout,
             is_patient,
-            vouches: task.helper_vouches,
+            vouches: task.partner.is_splitsum(),
         };
         let reply = call.send(&self.context.helper).await?;
         match reply.extensions().get() {
             Some(Receipt::Right) => checked(task, reply.into_body()).map(Fetched::Vouched),
-            None if !task.helper_vouches => checked(task, reply.into_body()).map(Fetched::Bare),
+            None if !task.partner.is_splitsum() => checked(task, reply.into_body()).map(Fetched::Bare),
             Some(Receipt::Wrong) | None => self.inquire(task, request, true, timeout).await.map(Fetched::Vouched).map_err(|error| {
                 PeerError::unavailable(format!(
                     "its share has no valid receipt, and an inquiry fails: {error}. Mend the proxy before the Helper or, \

@@ -93,7 +93,7 @@ impl Review {
         Self {
             polled: polled.clone(),
             known: task.helper_keys.clone(),
-            vouches: task.helper_vouches,
+            vouches: task.partner.is_splitsum(),
             is_other_under_09: !gives_digest && task.dap().draft.rules().key_request_names_task,
             round: now.0 / gap,
         }
@@ -138,7 +138,7 @@ impl Review {
         if is_in_doubt {
             // The test that led here may only just have told control that an inquiry can settle this.
             let cache = client.core.refresh().await?;
-            ensure!(cache.task_by_key(task.key).is_some_and(|task| !task.helper_vouches));
+            ensure!(cache.task_by_key(task.key).is_some_and(|task| !task.partner.is_splitsum()));
         }
         if self.is_other_under_09 {
             let resource = task.dap().hpke_config_resource();

@@ -77,7 +77,7 @@ async fn ask(
     }
     let gives_digest = digest.is_some();
     let inquire = |task: Arc<KnownTask>| async move {
-        if !task.helper_vouches {
+        if !task.partner.is_splitsum() {
             return gives_digest && test(client, &task).await.is_some();
         }
         let answer = client.inquire_anywhere::<Description>(&task, &Inquiry::Task, true, TIMEOUT).await;

@@ -55,7 +55,7 @@ pub(super) async fn look(client: Arc<HelperClient>, tasks: Vec<Arc<KnownTask>>, 
                 Link::Down => false,
                 Link::Untrusted => true,
                 // Other software may have further keys for each task.
-                Link::Gives(reply) => task.helper_vouches && are_all_new(&task, reply),
+                Link::Gives(reply) => task.partner.is_splitsum() && are_all_new(&task, reply),
             };
             if shows_a_move || has_only_new_keys(core, &task, shared).await {
                 doubt(core, &task).await;

@@ -190,7 +190,7 @@ impl Prober<'_> {
             let end = NoteHelperEnd { task: *key, at: finding.helper_end };
             core.propose_idempotent(GroupId::CONTROL, &end).await?;
         }
-        if finding.vouches && !self.task.helper_vouches {
+        if finding.vouches && !self.task.partner.is_splitsum() {
             let note = NoteHelperVouches { task: *key, urls: link_of(self.task).urls.clone() };
             core.propose_idempotent(GroupId::CONTROL, &note).await?;
         }
@@ -207,7 +207,10 @@ impl Prober<'_> {
         let (core, settings) = (&self.client.core, &self.task.settings);
         let mut id = ReportId(core.env.platform.random());
         // Any other task's Helper is sent inquiries in any case.
-        if core.can(Capability::Vouching) && !self.task.helper_vouches && !self.task.dap().id.is_bound() {
+        if core.can(Capability::Vouching)
+            && !self.task.partner.is_splitsum()
+            && !self.task.dap().id.is_bound()
+        {
             id = greeting::mark(settings, id);
         }
         let job = self.make_with_id(id, key, 0).await;
@@ -249,7 +252,7 @@ impl Prober<'_> {
     ) -> Result<Finding, PeerError> {
         let core = &self.client.core;
         let (vouches, is_splitsum) =
-            (core.can(Capability::Vouching), self.task.helper_vouches || receipt.is_some());
+            (core.can(Capability::Vouching), self.task.partner.is_splitsum() || receipt.is_some());
         let is_whole = receipt == Some(Receipt::Right);
         if is_whole && finding.knows_span || !vouches && !is_splitsum {
             return Ok(Finding { vouches, ..finding });
@@ -408,7 +411,7 @@ impl Prober<'_> {
         base: &str,
         job: &TestJob,
     ) -> Result<Option<Response<Bytes>>, PeerError> {
-        let answers_tests = self.task.helper_vouches || self.was_found_to_differ();
+        let answers_tests = self.task.partner.is_splitsum() || self.was_found_to_differ();
         for _ in 0..REFUSALS_TO_BELIEVE {
             match self.send(base, job).await.outcome {
                 Err(error) if error.is_invalid_body() && !answers_tests => {}

@@ -83,7 +83,11 @@ pub async fn learn_start(client: &HelperClient, task: &KnownTask) {
 async fn test(client: &HelperClient, task: &KnownTask, timeout: Duration, is_blind: bool) -> Option<bool> {
     let prober = Prober { client, task, now: client.core.now()?, timeout, is_patient: false };
     let ask = async |base| {
-        if is_blind && task.helper_vouches { prober.survey(base).await } else { prober.examine(base).await }
+        if is_blind && task.partner.is_splitsum() {
+            prober.survey(base).await
+        } else {
+            prober.examine(base).await
+        }
     };
     let finding = client.at_any_address(task, ask).await.0.outcome.ok()?;
     prober.record(&finding).await.ok()?;
@@ -233,7 +237,7 @@ impl Watcher {
                 let confirms_keys = next_confirmation <= Instant::now()
                     && self.client.core.can(Capability::HelperKeys)
                     && tasks.iter().any(|task| {
-                        !task.helper_vouches && tested.get(&task.key).is_some_and(|it| it.is_settled)
+                        !task.partner.is_splitsum() && tested.get(&task.key).is_some_and(|it| it.is_settled)
                     });
                 if confirms_keys {
                     next_confirmation = Instant::now() + POLL_OTHERS_EVERY;
@@ -250,9 +254,9 @@ impl Watcher {
             let mut due = Vec::new();
             for &task in &tasks {
                 let tested = tested.entry(task.key).or_insert_with(|| Tested::new(under.clone(), now));
-                tested.is_splitsum |= task.helper_vouches;
+                tested.is_splitsum |= task.partner.is_splitsum();
                 let awaits_start = is_start_unknown(task) || may_hold_reports(&cache, task);
-                let may_begin_to_vouch = !task.helper_vouches && under.1.has(Capability::Vouching);
+                let may_begin_to_vouch = !task.partner.is_splitsum() && under.1.has(Capability::Vouching);
                 if tested.is_due(&under, awaits_start, may_begin_to_vouch, now)
                     && (awaits_start || self.outage.is_none())
                 {

@@ -396,7 +396,7 @@ fn a_proxy_that_passes_only_well_formed_dap_stops_no_task() {
         let (time, batch) = sim.past(task);
         sim.store(task, time, 4).await;
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
-        assert!(sim.leader.metadata().tasks[&task.key].helper_vouches);
+        assert!(sim.leader.metadata().partner_of(task.key).unwrap().is_splitsum());
     });
 }
 
@@ -428,7 +428,7 @@ fn a_helper_that_begins_to_vouch_behind_a_proxy_that_hides_it_is_found_out() {
         sleep(secs(600)).await;
         sim.wire.is_foreign.store(false, Relaxed);
         sleep(secs(70)).await;
-        assert!(sim.leader.metadata().tasks[&task.key].helper_vouches);
+        assert!(sim.leader.metadata().partner_of(task.key).unwrap().is_splitsum());
     });
 }
 
@@ -674,7 +674,7 @@ fn a_test_over_the_old_link_says_nothing_of_the_helper_behind_a_new_one() {
         sim.leader.order(&SetHelperLink { task: task.key, link }).await.unwrap();
         drop(note);
         sim.drain(task).await;
-        assert!(!sim.leader.metadata().tasks[&task.key].helper_vouches);
+        assert!(!sim.leader.metadata().partner_of(task.key).unwrap().is_splitsum());
     });
 }
 

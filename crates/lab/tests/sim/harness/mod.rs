@@ -32,7 +32,7 @@ use dap::{Draft, Interval, Role, Time};
 use parking_lot::Mutex;
 use state::{
     Format, TaskKey,
-    control::{AddTask, Advance},
+    control::{AddTask, Advance, DeclareSoftware, Software},
 };
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -165,13 +165,17 @@ impl Sim {
         self.link_anew().await;
     }
 
-    /// Has the Leader forget that its Helper vouches.
+    /// Declares that the Helper runs other software.
     pub async fn link_anew(&self) {
         // A test that is under way may still find that it does.
         sleep(secs(1)).await;
         for task in self.tasks() {
             let link = task.leader_settings(&self.helper).helper.unwrap();
             self.leader.order(&state::control::SetHelperLink { task: task.key, link }).await.unwrap();
+            if self.leader.metadata().format == Format::LATEST {
+                let partner = self.leader.metadata().tasks[&task.key].partner;
+                self.leader.order(&DeclareSoftware { partner, software: Software::Other }).await.unwrap();
+            }
         }
         for node in self.leader.nodes() {
             node.refresh().await.unwrap();

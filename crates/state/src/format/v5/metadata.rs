@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use dap::{Bucket, Time};
+use dap::{Bucket, Role, Time};
 use serde::{Deserialize, Serialize};
 
 use super::task::TaskSettingsV5;
 use crate::{
     Closed, Format, NodeId, TaskKey,
     control::{
-        Authority, Bearer, ClusterMetadata, HelperKey, Identity, Key, KeyPin, Member, Placement, Policy,
-        Standing, TaskRecord, TokenHash,
+        Authority, Bearer, ClusterMetadata, HelperKey, Identity, Key, KeyPin, Member, Partner, PartnerKey,
+        Placement, Policy, Software, Standing, TaskRecord, TokenHash,
     },
 };
 
@@ -36,6 +36,9 @@ pub(crate) struct MetadataV5 {
 
 impl From<ClusterMetadata> for MetadataV5 {
     fn from(live: ClusterMetadata) -> Self {
+        let join = |(key, record): (_, TaskRecord)| {
+            (key, TaskRecordV5::join(&live.partners[&record.partner], record))
+        };
         Self {
             version: live.version,
             format: live.format,
@@ -47,7 +50,7 @@ impl From<ClusterMetadata> for MetadataV5 {
             pins: live.pins,
             last_node: live.last_node,
             placement: live.placement,
-            tasks: live.tasks.into_iter().map(|(key, record)| (key, record.into())).collect(),
+            tasks: live.tasks.into_iter().map(join).collect(),
             keys: live.keys,
             rotate_keys_every_secs: live.rotate_keys_every_secs,
             policy: live.policy,
@@ -58,6 +61,11 @@ impl From<ClusterMetadata> for MetadataV5 {
 
 impl From<MetadataV5> for ClusterMetadata {
     fn from(stored: MetadataV5) -> Self {
+        let split = |(key, record): (_, TaskRecordV5)| {
+            let (record, partner) = record.split(key, stored.identity.role);
+            ((record.partner, partner), (key, record))
+        };
+        let (partners, tasks) = stored.tasks.into_iter().map(split).unzip();
         Self {
             version: stored.version,
             format: stored.format,
@@ -69,7 +77,8 @@ impl From<MetadataV5> for ClusterMetadata {
             pins: stored.pins,
             last_node: stored.last_node,
             placement: stored.placement,
-            tasks: stored.tasks.into_iter().map(|(key, record)| (key, record.into())).collect(),
+            tasks,
+            partners,
             keys: stored.keys,
             rotate_keys_every_secs: stored.rotate_keys_every_secs,
             policy: stored.policy,
@@ -92,36 +101,40 @@ pub(crate) struct TaskRecordV5 {
     pub standing: Standing,
 }
 
-impl From<TaskRecord> for TaskRecordV5 {
-    fn from(live: TaskRecord) -> Self {
+impl TaskRecordV5 {
+    fn join(partner: &Partner, live: TaskRecord) -> Self {
         Self {
-            settings: live.settings.into(),
+            settings: partner.put_into(live.settings).into(),
             closed: live.closed,
             starts_at: live.starts_at,
             ends_at: live.ends_at,
             helper_ends_at: live.helper_ends_at,
-            helper_vouches: live.helper_vouches,
-            helper_keys: live.helper_keys,
+            helper_vouches: partner.is_splitsum(),
+            helper_keys: partner.helper_keys.clone(),
             spoiled: live.spoiled,
             imported_at: live.imported_at,
             standing: live.standing,
         }
     }
-}
 
-impl From<TaskRecordV5> for TaskRecord {
-    fn from(stored: TaskRecordV5) -> Self {
-        Self {
-            settings: stored.settings.into(),
-            closed: stored.closed,
-            starts_at: stored.starts_at,
-            ends_at: stored.ends_at,
-            helper_ends_at: stored.helper_ends_at,
-            helper_vouches: stored.helper_vouches,
-            helper_keys: stored.helper_keys,
-            spoiled: stored.spoiled,
-            imported_at: stored.imported_at,
-            standing: stored.standing,
-        }
+    fn split(self, key: TaskKey, role: Role) -> (TaskRecord, Partner) {
+        let mut settings = self.settings.into();
+        let partner = Partner {
+            software: if self.helper_vouches { Software::Splitsum } else { Software::Other },
+            helper_keys: self.helper_keys,
+            ..Partner::take_from(&mut settings, role)
+        };
+        let record = TaskRecord {
+            settings,
+            partner: PartnerKey::made_for(key),
+            closed: self.closed,
+            starts_at: self.starts_at,
+            ends_at: self.ends_at,
+            helper_ends_at: self.helper_ends_at,
+            spoiled: self.spoiled,
+            imported_at: self.imported_at,
+            standing: self.standing,
+        };
+        (record, partner)
     }
 }
