@@ -3,7 +3,7 @@
 use std::{os::unix::fs::MetadataExt, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use multiraft::{Lost, NodeId, Objection, Survivors, Traces};
+use multiraft::{NodeId, Objection, Survivors, Traces};
 use server::config::Config;
 use state::{GroupId, GroupKind, control::split_version};
 
@@ -24,10 +24,12 @@ pub(crate) struct Args {
     /// Every group of which this node has a replica
     #[arg(long, conflicts_with = "groups")]
     all: bool,
-    /// The IDs of nodes that are gone for good, such as 2,3. Nothing is changed unless every other node answers.
-    /// Without this, a node whose machine refuses connections is presumed lost, from format 5 on
+    /// The IDs of nodes that are gone for good, such as 2,3. Nothing is changed unless every other node answers
     #[arg(long, value_name = "IDS", value_delimiter = ',')]
     lost: Vec<u32>,
+    /// The IDs of all the cluster's nodes that are not lost. Control needs this, since it may not know of them all
+    #[arg(long, value_name = "IDS", value_delimiter = ',')]
+    survivors: Vec<u32>,
     /// Go ahead. Without this, the command only says what it risks
     #[arg(long)]
     accept_risk: bool,
@@ -48,7 +50,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         eprintln!("  {group}: {}", risk(group.kind()));
     }
     eprintln!(
-        "The lost nodes must never run again with their data. If two of them do, a group has two histories.\n\
+        "The lost nodes must never run again with their data. If one does, and holds more, the group halts.\n\
          If they can come back, wait instead: the cluster then heals by itself and loses nothing."
     );
     if !args.accept_risk {
@@ -59,7 +61,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let survivors =
         multiraft::ask_survivors(&config.cluster()?, &server::env::Machines, &asked, &called_lost).await;
     let survivors = survivors.with_context(|| format!("cannot recover {} on {}", groups[0], config.name))?;
-    let Survivors { members, lost, presumed, silent, version, times_forced, objections, .. } = &survivors;
+    let Survivors { members, lost, silent, version, times_forced, objections, .. } = &survivors;
     let name = |node: &NodeId| format!("node {node} ({})", members[node]);
     let list = |nodes: Vec<&NodeId>| {
         let names = Vec::from_iter(nodes.into_iter().map(name));
@@ -73,22 +75,41 @@ pub(crate) async fn run(args: Args) -> Result<()> {
             list(silent.iter().collect())
         );
     }
-    let lost = Lost { named: called_lost, presumed: presumed.clone() };
+    let control = multiraft::GroupId(GroupId::CONTROL.0);
+    ensure!(
+        !args.survivors.is_empty() || !asked.contains(&control) || objections.contains_key(&control),
+        "nothing was changed: control would leave out the reports of any node that joined without this one's knowledge. \
+         Add --survivors with the ID of every node that is not lost, from your own records or each node.toml. This \
+         one's is {}",
+        config.id
+    );
+    for node in args.survivors.into_iter().filter(|&id| id != config.id).map(NodeId) {
+        ensure!(!lost.contains(&node), "nothing was changed: node {node} is in both --lost and --survivors");
+        ensure!(
+            members.contains_key(&node),
+            "nothing was changed: no node that runs has heard of node {node}. Start it, copy its keys/members.json to \
+             this node, and try again"
+        );
+    }
     for group in groups.into_iter().filter(|group| !objections.contains_key(&multiraft::GroupId(group.0))) {
         let (id, cluster) = (multiraft::GroupId(group.0), config.cluster()?);
         let mut traces = Traces { times_forced: times_forced[&id], ..Traces::default() };
         if group == GroupId::CONTROL {
             // Nodes hold what control decided, under versions that it must not use again.
             let (era, index) = split_version(*version);
-            let command = server::env::recall(cluster.node, &survivors)?;
-            traces = Traces { times_forced: traces.times_forced.max(era.into()), index, command };
+            let commands = server::env::recall(cluster.node, &survivors)?;
+            let members = members.keys().copied().collect();
+            traces = Traces { times_forced: traces.times_forced.max(era.into()), index, commands, members };
         }
-        let forced = multiraft::force_beyond(&cluster, id, traces, &lost);
+        let forced = multiraft::force_beyond(&cluster, id, traces, &called_lost);
         let forced = forced.with_context(|| format!("cannot recover {group} on {}", config.name))?;
         print::text(format!(
             "{group} goes on from entry {} of term {}",
             forced.last_index, forced.last_term
         ))?;
+        for node in forced.given_up {
+            print::text(format!("{group} gives up what node {node} came back with"))?;
+        }
     }
     if objections.len() < asked.len() {
         print::text(format!("Now start the node:\n  splitsum node --config {}", args.config.display()))?;

@@ -60,6 +60,12 @@ class Node:
         self.kill()
         shutil.rmtree(self.marks, ignore_errors=True)
 
+    def recover(self, *groups, lost=(), **options):
+        """Runs `recover` here. A node's ID is the number in its name, and all survive that are not `lost`."""
+        survivors = [name[1:] for name in self.cluster.nodes if int(name[1:]) not in lost]
+        ids = [*(f"--lost={one}" for one in lost), "--survivors", ",".join(survivors)]
+        return splitsum("recover", "--config", self.config, *(groups or ["--all"]), *ids, "--accept-risk", **options)
+
     def destroy(self):
         self.power_off()
         shutil.rmtree(self.folder)

@@ -117,7 +117,9 @@ async fn recover_says_what_it_risks_and_revives_groups_from_one_survivor() {
     assert!(problems.contains("cannot reach a majority of control"), "{problems}");
     local.leader.nodes[1].kill().await.unwrap();
     fails(dir, &recover, &["acknowledged reports may vanish", "count twice", "nothing was changed"]).await;
-    succeeds(dir, &format!("{recover} --accept-risk")).await;
+    fails(dir, &format!("{recover} --survivors 2 --accept-risk"), &["is silent, and may hold more"]).await;
+    fails(dir, &format!("{recover} --lost 1,3 --accept-risk"), &["nothing was changed", "--survivors"]).await;
+    succeeds(dir, &format!("{recover} --lost 1,3 --survivors 2 --accept-risk")).await;
     succeeds(dir, "local up --dir .").await;
     clusters.upload(&local.client("sums").unwrap(), 4).await;
     assert_eq!(clusters.collect().await, (20, 70));
@@ -141,7 +143,7 @@ async fn a_founder_that_reboots_before_others_join_stops_until_it_is_recovered()
         &["its mark is gone", "splitsum recover", "set the cluster up again"],
     )
     .await;
-    let said = succeeds(dir, "recover --config h1/node.toml --all --accept-risk").await;
+    let said = succeeds(dir, "recover --config h1/node.toml --all --survivors 1 --accept-risk").await;
     assert!(said.starts_with("control goes on"), "{said}");
     let invites = async || crate::run(dir, "member invite --profile admin.toml").await.status.success();
     tokio::select! {

@@ -16,10 +16,13 @@ async fn after_two_of_controls_machines_are_lost_recover_gives_a_cluster_that_kn
         node.kill().await.unwrap();
     }
     nodes[1..3].iter().for_each(|node| fs::remove_dir_all(&node.data_dir).unwrap());
-    succeeds(dir, "recover --config leader/leader-1/node.toml --all --accept-risk").await;
-    for node in [&nodes[0], &nodes[3], &nodes[4]] {
+    for node in &nodes[3..] {
         node.start(SPLITSUM.as_ref()).await.unwrap();
     }
+    let recover =
+        "recover --config leader/leader-1/node.toml --all --lost 2,3 --survivors 1,4,5 --accept-risk";
+    succeeds(dir, recover).await;
+    nodes[0].start(SPLITSUM.as_ref()).await.unwrap();
     let operator =
         async |line| run(dir, &format!("{line} --profile leader/admin.toml")).await.status.success();
     eventually("an invitation can be dated", async || operator("member invite").await).await;

@@ -102,8 +102,9 @@ async fn restore_old_copies_and_recover(is_first_older: bool) -> BTreeMap<usize,
 
     let recover = async |node: &LocalNode, groups: &str| {
         node.kill().await.unwrap();
+        let config = node.config.display();
         let done =
-            run(dir, &format!("recover --config {} {groups} --accept-risk", node.config.display())).await;
+            run(dir, &format!("recover --config {config} {groups} --survivors 1,2,3 --accept-risk")).await;
         node.start(SPLITSUM.as_ref()).await.unwrap();
         done
     };
@@ -156,7 +157,9 @@ async fn after_a_second_failure_status_names_the_missing_node_and_recover_refuse
  {
     let clusters = Clusters::up().await;
     let (dir, nodes) = (clusters.dir(), &clusters.local.leader.nodes);
-    let recover = |name| format!("recover --config leader/{name}/node.toml --all --accept-risk");
+    let recover = |name| {
+        format!("recover --config leader/{name}/node.toml --all --lost 3 --survivors 1,2 --accept-risk")
+    };
     nodes[1].kill().await.unwrap();
     fails(dir, &recover("leader-2"), &["control is not down"]).await;
     clusters.upload(&clusters.local.client("sums").unwrap(), 3).await;

@@ -112,12 +112,6 @@ fn a_control_that_is_recovered_before_the_format_is_raised_goes_on_collecting() 
 }
 
 #[test]
-#[ignore = "builds the last release"]
-fn recover_does_not_overrule_a_survivor_of_the_last_release_that_has_rebooted() {
-    assert_case_passes("recover-rebooted-survivor", "released");
-}
-
-#[test]
 #[ignore = "builds the last release, and takes minutes"]
 fn a_checkpoint_that_was_harmed_under_the_last_release_changes_no_total() {
     assert_case_passes("harmed-before-the-upgrade", "released");

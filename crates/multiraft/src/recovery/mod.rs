@@ -13,9 +13,11 @@
 //!
 //! If marks show that the highest position is on no disk, that never happens, and the group stays down.
 //! `sole_voter` holds the operator's last resort, for when the others are gone for good, and `survivors`
-//! checks that it is used on the right replica. `overruled` halts the group if that turns out to have been the wrong one.
+//! checks that it is used on the right replica. `overruled` halts the group if that turns out to have been the wrong one,
+//! or to have left a node `forgotten`.
 
 pub(crate) mod borrowing;
+pub(crate) mod forgotten;
 mod inquiry;
 pub(crate) mod overruled;
 pub(crate) mod sole_voter;

@@ -8,7 +8,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::Replica;
+use super::{Replica, Rivals};
 use crate::api::{Directory, GroupId, Machines, NodeId, ReplicaStatus, Timing};
 use crate::directory::DirectoryCache;
 use crate::disk::Disk;
@@ -69,7 +69,12 @@ impl Context {
 
     /// Takes a directory unless it is older or the same, and has each leader compare its membership with it.
     pub(crate) fn set_directory(&self, new: Directory) {
-        if self.directory.update(new, &self.net) {
+        let own = self.directory.get();
+        let is_forgotten =
+            new.version > own.version && own.nodes.contains_key(&self.node) && !new.has_heard_of(self.node);
+        if is_forgotten && !self.replicas.groups().is_empty() {
+            self.directory.set_aside(new, &self.net);
+        } else if self.directory.update(new, &self.net) {
             self.replicas.all_open().iter().for_each(|replica| replica.reconcile.notify_one());
         }
     }
@@ -86,6 +91,8 @@ struct Slot {
     state: SlotState,
     /// Where the log of a stranded replica ends.
     stranded_at: Option<LogId>,
+    /// Kept here, since a replica stands still by being opened again.
+    rivals: watch::Sender<Rivals>,
     /// Tells the replica's task to stop.
     stop: CancellationToken,
     /// Cancelled once it has.
@@ -162,6 +169,11 @@ impl ReplicaTable {
         self.slots.read().get(&group)?.stranded_at
     }
 
+    /// What other nodes have told the group's replica of other histories.
+    pub(super) fn rivals(&self, group: GroupId) -> watch::Sender<Rivals> {
+        self.slots.read()[&group].rivals.clone()
+    }
+
     /// Only the replica's own task calls this.
     pub(crate) fn set_state(&self, group: GroupId, state: SlotState) {
         self.slots.write().get_mut(&group).expect("a slot outlives its task").state = state;
@@ -172,7 +184,16 @@ impl ReplicaTable {
     pub(crate) fn insert(&self, group: GroupId, stop: CancellationToken) -> DropGuard {
         let stopped = CancellationToken::new();
         let running = stopped.clone().drop_guard();
-        self.slots.write().insert(group, Slot { state: SlotState::Closed, stranded_at: None, stop, stopped });
+        self.slots.write().insert(
+            group,
+            Slot {
+                state: SlotState::Closed,
+                stranded_at: None,
+                rivals: watch::Sender::default(),
+                stop,
+                stopped,
+            },
+        );
         running
     }
 

@@ -1,11 +1,11 @@
-//! The nodes that a forced group merely presumed to be lost, since nothing ran at their addresses.
+//! The nodes that a forced group presumes to be lost, on the operator's word.
 //!
 //! Such a node may only have been stopped or hidden, and may hold entries that the group gave up. So it is neither rebuilt
 //! nor told to delete its replica until it has shown that it holds none. If it does hold some, the group halts.
 //! It is watched until that replica is gone, since two such replicas can still elect a leader and commit.
 //! `recovery::overruled` does the asking.
 //!
-//! The record is a file in the replica's folder, which each new learner inherits. Older releases ignore it.
+//! The record is a file in the replica's folder, which each new learner inherits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::api::{GroupId, NodeId};
 use crate::disk::{Disk, files};
 use crate::message::RecoveryStatus;
-use crate::raft::{LogId, ReplicaId, members, term_of, times_forced};
+use crate::raft::{LogId, ReplicaId, log_id, members, term_of, times_forced};
 
 /// One replica's record.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub(crate) struct Presumed {
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Presumption {
-    /// The last entry that the group kept when it was first forced without the node.
+    /// The last entry that the group kept when it was first forced without the node, or [`forgotten`].
     kept: LogId,
     holds: Holds,
 }
@@ -39,6 +39,27 @@ enum Holds {
     More,
     /// A replica that may be deleted.
     NoMore,
+}
+
+/// The nodes that have told a replica of a history other than its own. They keep telling it, so this is not stored.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct Rivals {
+    /// Those that the group has forgotten, until that is in its [record](Presumed).
+    pub forgotten: BTreeSet<NodeId>,
+    /// Those on which the group was forced to go on without this replica.
+    pub forced: BTreeSet<NodeId>,
+}
+
+impl Rivals {
+    /// What the operator is told while the replica stands still for one.
+    pub(crate) fn why_halted(&self) -> Option<String> {
+        let node = self.forced.first()?;
+        Some(format!(
+            "`splitsum recover` took this node for lost, and the group went on without it on node {node}. To give up \
+             what it has done since, stop this node and run `recover` here. To keep that instead, start this node with \
+             an empty data_dir"
+        ))
+    }
 }
 
 /// Where a replica's log ends, and the replicas that it names there, itself included.
@@ -74,11 +95,34 @@ impl Presumed {
         files::unless_missing(removed.and_then(|()| disk.storage.sync_dir(&disk.group_dir(group))))
     }
 
-    /// Notes that the group is forced to go on from the entry `kept`, without these nodes.
-    pub(crate) fn add(&mut self, nodes: &BTreeSet<NodeId>, kept: LogId) {
-        self.nodes.retain(|node, it| it.holds != Holds::NoMore || !nodes.contains(node));
-        let new = Presumption { kept, holds: Holds::Unknown };
-        nodes.iter().for_each(|&node| _ = self.nodes.entry(node).or_insert(new));
+    /// Notes that the group is forced to go on from the entry `kept`, without the `lost` nodes. Returns those of them that
+    /// it had halted for, which are given up. A forgotten node that is among the `members` is asked like any other.
+    pub(crate) fn force(
+        &mut self,
+        lost: &BTreeSet<NodeId>,
+        members: &BTreeSet<NodeId>,
+        kept: LogId,
+    ) -> BTreeSet<NodeId> {
+        let given_up = BTreeSet::from_iter(lost.iter().copied().filter(|&it| self.fork_with(it).is_some()));
+        self.nodes.retain(|node, it| it.holds == Holds::Unknown || !lost.contains(node));
+        for node in lost - &given_up {
+            self.nodes.entry(node).or_insert(Presumption { kept, holds: Holds::Unknown });
+        }
+        // It joined after the fork, so any replica that it has of this group holds more.
+        for node in &self.forgotten() & members {
+            self.nodes.insert(node, Presumption { kept: log_id(0, 1), holds: Holds::Unknown });
+        }
+        given_up
+    }
+
+    /// Notes that a node has said that it was [forgotten](crate::recovery::forgotten).
+    pub(crate) fn add_forgotten(&mut self, node: NodeId) {
+        self.nodes.insert(node, Presumption { kept: forgotten(), holds: Holds::More });
+    }
+
+    /// The nodes that have said so.
+    pub(crate) fn forgotten(&self) -> BTreeSet<NodeId> {
+        self.nodes.keys().copied().filter(|&node| self.fork_with(node) == Some(forgotten())).collect()
     }
 
     /// Forgets a node that the operator has given up.
@@ -128,13 +172,26 @@ impl Presumed {
 
     /// What the operator is told while the replica stands still for such a node.
     pub(crate) fn why_halted(&self) -> Option<String> {
+        let forgotten = Vec::from_iter(self.forgotten().iter().map(NodeId::to_string)).join(", ");
+        if !forgotten.is_empty() {
+            return Some(format!(
+                "`splitsum recover` had not heard of node {forgotten}, whose data would be left out. To keep it, stop \
+                 this node, copy keys/members.json to it from such a node, and recover control again with them in \
+                 --survivors. To give it up, destroy it, and recover control again with them in --lost"
+            ));
+        }
         let node = self.overruled()?;
         Some(format!(
             "`splitsum recover` took node {node} for lost, but it is back and holds entries that were given up. To go on \
              from those, and give up what the group has done since, stop that node and run `recover` there, naming \
-             this one in --lost if both have halted. To give them up instead, start it with an empty data_dir"
+             this one in --lost if each took the other for lost. To give them up instead, start it with an empty data_dir"
         ))
     }
+}
+
+/// What is recorded as kept for a forgotten node, since nobody knows where its history parts from the group's.
+fn forgotten() -> LogId {
+    log_id(0, 0)
 }
 
 fn path(disk: &Disk, group: GroupId) -> PathBuf {

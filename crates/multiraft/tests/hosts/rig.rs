@@ -119,11 +119,6 @@ impl Rig {
         Self::grow(Self::new(nodes, timing))
     }
 
-    /// The same at format 5, from which `recover` presumes losses.
-    pub fn grown_presuming(nodes: u32, timing: Timing) -> Self {
-        Self::grow(Self { format: 5, ..Self::new(nodes, timing) })
-    }
-
     /// The same with no shared log, for a test that must find each entry in its group's own segments.
     pub fn grown_unshared(nodes: u32, timing: Timing) -> Self {
         Self::grow(Self { format: 3, ..Self::new(nodes, timing) })

@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, TcpStream};
 
-use multiraft::{Lost, Objection, Survivors};
+use multiraft::{Objection, Survivors};
 
 use crate::machine::Diaries;
 use crate::rig::*;
@@ -62,16 +62,16 @@ fn a_group_is_found_on_nodes_that_joined_while_this_one_was_off() {
 }
 
 #[test]
-fn a_survivor_that_is_paused_is_not_taken_for_lost() {
+fn a_survivor_that_is_paused_is_taken_for_lost_only_if_it_is_named() {
     let mut rig = Rig::grown(3, timing());
     rig.stop(3);
     rig.propose(1, "missed");
     rig.kill(1);
     let paused = rig.pause(2);
-    assert_eq!(objection(&rig, 3), Some(Objection::IsUnheard(NodeId(2))));
+    assert_eq!(objection(&rig, 3), Some(Objection::IsSilent(NodeId(2))));
+    assert!(ask_naming(&rig, 3, &[1, 2]).unwrap().objections.is_empty());
     drop(paused);
-    rig.kill(2);
-    assert_eq!(objection(&rig, 3), None);
+    assert_eq!(ask_naming(&rig, 3, &[1, 2]).unwrap().objections[&GROUP], Objection::IsFurtherOn(NodeId(2)));
 }
 
 #[test]
@@ -93,8 +93,8 @@ fn a_survivor_that_went_on_alone_and_has_rebooted_objects() {
 fn a_forced_replica_counts_on_from_beyond_the_traces_of_its_group() {
     let mut rig = Rig::grown(4, timing());
     (1..=3).for_each(|node| rig.stop(node));
-    let traces = multiraft::Traces { times_forced: 2, index: 25_000, command: None };
-    multiraft::force_beyond(&rig.configs[&3], GROUP, traces.clone(), &Lost::default()).unwrap();
+    let traces = multiraft::Traces { times_forced: 2, index: 25_000, ..Default::default() };
+    multiraft::force_beyond(&rig.configs[&3], GROUP, traces.clone(), &[].into()).unwrap();
     rig.start(3);
     assert!(rig.propose(3, "next") > traces.index);
     assert_eq!(rig.on(4, |host| async move { host.times_forced(GROUP, TIMEOUT).await }), Some(3));
@@ -106,8 +106,8 @@ fn a_forced_replica_counts_on_from_beyond_the_traces_of_its_group() {
 fn every_replica_of_a_forced_group_applies_the_command_of_its_traces_first() {
     let mut rig = Rig::grown(3, timing());
     (1..=3).for_each(|node| rig.stop(node));
-    let traces = multiraft::Traces { command: Some("found".into()), ..Default::default() };
-    multiraft::force_beyond(&rig.configs[&3], GROUP, traces, &Lost::default()).unwrap();
+    let traces = multiraft::Traces { commands: vec!["found".into()], ..Default::default() };
+    multiraft::force_beyond(&rig.configs[&3], GROUP, traces, &[].into()).unwrap();
     rig.start(3);
     rig.propose(3, "next");
     (1..=2).for_each(|node| rig.start(node));
@@ -115,23 +115,8 @@ fn every_replica_of_a_forced_group_applies_the_command_of_its_traces_first() {
 }
 
 #[test]
-fn before_format_5_a_node_that_has_lost_its_directory_presumes_no_loss() {
+fn a_node_that_has_lost_its_directory_hears_from_a_survivor_or_needs_every_member_named() {
     let mut rig = Rig::grown(3, timing());
-    let key = |node| (NodeId(node), rig.on(node, |host| async move { host.mark_format(2).await }).unwrap());
-    let pins = (1..=3).map(key).collect();
-    (1..=3).for_each(|node| rig.stop(node));
-    let refusing = [1, 2].map(|node| rig.configs[&node].listen.to_string());
-    let config = rig.configs.get_mut(&3).unwrap();
-    (config.pins, config.seeds) = (pins, refusing.into());
-    std::fs::write(config.data_dir.join("directory"), "damaged").unwrap();
-    let refusal = ask_naming(&rig, 3, &[]).unwrap_err();
-    assert!(refusal.to_string().contains("could not ask node 1, 2"), "{refusal}");
-    assert!(ask_naming(&rig, 3, &[1, 2]).unwrap().objections.is_empty());
-}
-
-#[test]
-fn a_node_that_has_lost_its_directory_hears_from_a_survivor_or_needs_the_address_of_every_member() {
-    let mut rig = Rig::grown_presuming(3, timing());
     let key = |node| (NodeId(node), rig.on(node, |host| async move { host.mark_format(2).await }).unwrap());
     let pins = (1..=3).map(key).collect();
     rig.stop(3);
@@ -150,7 +135,7 @@ fn a_node_that_has_lost_its_directory_hears_from_a_survivor_or_needs_the_address
     assert!(ask_naming(&rig, 3, &[]).is_err(), "silent seeds are taken for lost");
     let refusing = [1, 2].map(|node| rig.configs[&node].listen.to_string());
     rig.configs.get_mut(&3).unwrap().seeds = refusing.into();
-    assert!(ask_naming(&rig, 3, &[]).unwrap().objections.is_empty());
+    assert!(ask_naming(&rig, 3, &[]).is_err(), "seeds that refuse connections are taken for lost");
 }
 
 #[test]
@@ -184,7 +169,7 @@ fn unused_address(rig: &Rig) -> SocketAddr {
 /// A port whose queue is full drops packets, as does a dead machine, a firewall, or a node that has long been paused.
 #[test]
 fn a_survivor_that_the_network_hides_is_not_taken_for_lost() {
-    let mut rig = Rig::grown_presuming(3, timing());
+    let mut rig = Rig::grown(3, timing());
     rig.kill(1);
     rig.cut(&[(2, 3)]);
     let (refusing, address) = (rig.configs[&1].listen, unused_address(&rig));
@@ -196,7 +181,7 @@ fn a_survivor_that_the_network_hides_is_not_taken_for_lost() {
     });
     let connect = || TcpStream::connect_timeout(&address, A_WHILE / 3).ok();
     let _queued = Vec::from_iter(std::iter::from_fn(connect).take(9));
-    let survivors = ask_naming(&rig, 3, &[]).unwrap();
+    let survivors = ask_naming(&rig, 3, &[1]).unwrap();
     assert_eq!(survivors.lost, [NodeId(1)].into(), "it is taken for lost");
     assert_eq!(survivors.objections[&GROUP], Objection::IsSilent(NodeId(2)));
     let survivors = ask_naming(&rig, 3, &[2]).unwrap();
@@ -204,34 +189,21 @@ fn a_survivor_that_the_network_hides_is_not_taken_for_lost() {
     assert!(ask_naming(&rig, 3, &[1, 2]).unwrap().objections.is_empty());
 }
 
-/// A firewall's resets are just like those of a machine on which nothing runs. Here only datagrams reach node 2.
+/// A node that is only stopped looks like that, and so does one behind a firewall that sends resets.
 #[test]
-fn a_survivor_whose_connections_are_reset_is_not_taken_for_lost_if_it_answers_a_datagram() {
-    let mut rig = Rig::grown_presuming(3, timing());
-    rig.kill(1);
-    rig.cut(&[(2, 3)]);
-    let (refusing, address, survivor) =
-        (rig.configs[&1].listen, unused_address(&rig), rig.configs[&2].listen);
-    stop_misled(&mut rig, &[(1, refusing), (2, address)]);
-    let firewall = rig.runtime.block_on(tokio::net::UdpSocket::bind(address)).unwrap();
-    rig.runtime.spawn(async move {
-        let (mut bytes, mut asker) = ([0; 64], survivor);
-        while let Ok((length, from)) = firewall.recv_from(&mut bytes).await {
-            let to = if from == survivor { asker } else { survivor };
-            asker = if from == survivor { asker } else { from };
-            _ = firewall.send_to(&bytes[..length], to).await;
-        }
-    });
+fn a_node_whose_machine_refuses_connections_is_not_taken_for_lost() {
+    let mut rig = Rig::grown(3, timing());
+    (1..=2).for_each(|node| rig.kill(node));
+    let refusing = [1, 2].map(|node| (node, rig.configs[&node].listen));
+    stop_misled(&mut rig, &refusing);
     let survivors = ask_naming(&rig, 3, &[]).unwrap();
-    assert_eq!(survivors.lost, [NodeId(1)].into(), "it is taken for lost");
-    assert_eq!(survivors.objections[&GROUP], Objection::IsSilent(NodeId(2)));
-    rig.kill(2);
-    assert!(ask_naming(&rig, 3, &[]).unwrap().objections.is_empty());
+    assert_eq!(survivors.silent, [1, 2].map(NodeId).into());
+    assert_eq!(survivors.objections[&GROUP], Objection::IsSilent(NodeId(1)));
 }
 
 #[test]
 fn a_proxy_that_hangs_up_does_not_show_that_its_node_is_lost() {
-    let mut rig = Rig::grown_presuming(3, timing());
+    let mut rig = Rig::grown(3, timing());
     (1..=3).for_each(|node| rig.kill(node));
     assert_eq!(ask_naming(&rig, 3, &[]).unwrap().silent, [1, 2].map(NodeId).into());
     assert_eq!(ask_naming(&rig, 3, &[1]).unwrap().objections[&GROUP], Objection::IsSilent(NodeId(2)));

@@ -1,7 +1,7 @@
 //! The checks that `recover` makes before it forces one stopped replica to go on alone (X5).
 //!
 //! Forcing gives up what only lost nodes held. It must not give up a commit that any other node holds, however
-//! little of that node the command can see. For a node that it presumes lost, the objection comes only when that node is back.
+//! little of that node the command can see. For a node that is called lost or is unknown, the objection comes only when that node is back.
 
 use crate::log::{Id, Position};
 use crate::rules::{Clause, Rules};
@@ -13,14 +13,14 @@ use crate::system::System;
 #[derive(Clone, Copy)]
 enum Sight {
     Answers,
-    /// The network hides it.
+    /// It is stopped, paused or hidden.
     Silent,
-    /// It keeps files, and its release cannot say how far they reach.
+    /// It runs, and does not say what it holds.
     Vague,
-    /// Its machine refuses connections, and the operator has named other nodes as lost.
-    RefusesUnnamed,
-    /// The same, but the operator has named none. It comes back after the replica was forced.
-    Presumed,
+    /// It is silent, and the operator has called it lost. It comes back after the replica was forced.
+    Named,
+    /// It is stopped, and no node that runs has heard of it. It comes back too.
+    Unknown,
 }
 
 impl System {
@@ -31,7 +31,7 @@ impl System {
             held(other) > held(forced)
                 && !self.objects(rules, other, sight, self[forced].disk.synced_position())
         };
-        let sights = [Sight::Answers, Sight::Silent, Sight::Vague, Sight::RefusesUnnamed, Sight::Presumed];
+        let sights = [Sight::Answers, Sight::Silent, Sight::Vague, Sight::Named, Sight::Unknown];
         !self.ids().any(|forced| {
             self.ids().any(|other| sights.into_iter().any(|sight| overrules(forced, other, sight)))
         })
@@ -42,8 +42,8 @@ impl System {
             Sight::Answers => self[id].disk.log.position() > forced,
             Sight::Silent => rules.has(Clause::SilenceObjects),
             Sight::Vague => rules.has(Clause::UntoldFilesObject),
-            Sight::RefusesUnnamed => rules.has(Clause::NamedListIsWhole),
-            Sight::Presumed => rules.has(Clause::HaltForPresumed) && self[id].disk.synced_position() > forced,
+            Sight::Unknown => rules.has(Clause::HaltForForgotten),
+            Sight::Named => rules.has(Clause::HaltForNamed) && self[id].disk.synced_position() > forced,
         }
     }
 }
@@ -59,9 +59,9 @@ fn no_commit_that_a_survivor_holds_is_overruled() {
 }
 
 #[test]
-fn one_is_overruled_if_silence_a_refusal_or_untold_files_count_as_consent() {
+fn one_is_overruled_if_a_node_that_was_not_heard_counts_as_consenting() {
     for clause in
-        [Clause::SilenceObjects, Clause::UntoldFilesObject, Clause::NamedListIsWhole, Clause::HaltForPresumed]
+        [Clause::SilenceObjects, Clause::UntoldFilesObject, Clause::HaltForForgotten, Clause::HaltForNamed]
     {
         assert!(search(Rules::DATA.without(clause)).nearest_first().broken.is_some(), "{clause:?}");
     }

@@ -81,10 +81,10 @@ pub enum Clause {
     SilenceObjects,
     /// Nor while a node keeps files of the group, and cannot say how far they reach.
     UntoldFilesObject,
-    /// If the operator names the lost nodes, one whose machine refuses connections is silent like any other.
-    NamedListIsWhole,
-    /// If not, such a node is presumed lost. Should it come back with a longer log, it is kept and the group halts.
-    HaltForPresumed,
+    /// Should a node that was called lost come back with a longer log, it is kept and the group halts.
+    HaltForNamed,
+    /// So it does for a node that nobody knew of.
+    HaltForForgotten,
     /// A witness that is ahead of its disk gives a position to reach, whatever the other disks have lost.
     CountWitness,
     /// A witness tells only of what its replica knew to be committed. Off: of all that it had synced.
