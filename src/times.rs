@@ -102,6 +102,7 @@ mod tests {
             helper_url: "https://helper.example/".into(),
             time_precision_secs: 3600,
             min_batch_size: 1,
+            options: Default::default(),
         }
     }
 

@@ -90,6 +90,7 @@ mod tests {
             helper_url: "https://helper/v09/".into(),
             time_precision_secs: 3600,
             min_batch_size: 100,
+            options: Default::default(),
         };
         assert_eq!(define(&task(Draft::V09, Vdaf::Sum { max: 1023 })).unwrap()["bits"], 10);
         for (draft, vdaf, cause) in [

@@ -84,6 +84,7 @@ impl Server {
             helper_url: url,
             time_precision_secs: 3600,
             min_batch_size: 10,
+            options: Default::default(),
         };
         Plan {
             mode: Mode::Browser,

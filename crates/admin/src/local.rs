@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use dap::{Draft, Task, TaskId};
+use dap::{Draft, Task, TaskId, TaskOptions};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use transport::CollectorCredential;
 
@@ -41,6 +41,9 @@ pub struct LocalTask {
     pub time_precision_secs: u64,
     /// The fewest reports whose total is released.
     pub min_batch_size: u64,
+    /// The parameters that most tasks leave out.
+    #[serde(flatten)]
+    pub options: TaskOptions,
     /// The file with the collector's private key and token.
     pub collector_credential: PathBuf,
     /// The file with the public parameters, as `upload` and `collect` read it without `--dir`.
@@ -69,6 +72,7 @@ impl LocalTask {
             helper_url: format!("{helper_url}{}", self.path),
             time_precision_secs: self.time_precision_secs,
             min_batch_size: self.min_batch_size,
+            options: self.options.clone(),
         };
         task.check().map_err(anyhow::Error::msg).with_context(|| format!("task {:?}", task.name))?;
         Ok(task)

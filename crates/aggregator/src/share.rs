@@ -1,7 +1,6 @@
 //! The steps towards a batch's aggregate share that both roles take: sealing its buckets in every group, adding up
-//! their sums, and encrypting the total to the collector.
+//! their sums, and encrypting the total, with any noise, to the collector.
 
-use crypto::BatchAggregation;
 use dap::{Interval, Role};
 use futures::future::try_join_all;
 use state::{
@@ -15,17 +14,21 @@ use crate::{
     error::TransientError,
 };
 
-/// Encrypts a share to the collector. This is the only way that a sum leaves the cluster.
-pub(crate) fn encrypt_share(
+/// Adds the task's noise to a share, and encrypts it to the collector. This is the only way that a sum leaves the cluster.
+pub(crate) async fn encrypt_share(
+    core: &Core,
     task: &KnownTask,
     role: Role,
     query: Interval,
-    aggregation: &BatchAggregation,
+    sums: &Sums,
 ) -> Result<Vec<u8>, TransientError> {
+    let secret = core.cache().ok_or(TransientError::Starting)?.metadata.identity.secret.clone();
+    let (dap, aggregation, span) = (task.dap().clone(), sums.aggregation.clone(), sums.span);
+    let release = move || aggregation.share_to_release(&dap, span, &secret);
+    let share = if task.dap().options.privacy.is_some() { core.compute(release).await } else { release() };
     let info = task.dap().draft.aggregate_share_info(role);
     let aad = dap::collect::share_aad(task.dap(), query);
-    crypto::hpke::seal(&task.settings.collector, &info, &aad, aggregation.expose_share())
-        .map_err(TransientError::local)
+    crypto::hpke::seal(&task.settings.collector, &info, &aad, &share).map_err(TransientError::local)
 }
 
 /// The sums of an interval over all of `groups`.

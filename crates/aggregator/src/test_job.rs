@@ -7,7 +7,7 @@
 use std::time::UNIX_EPOCH;
 
 use dap::{
-    Ciphertext, Metadata, ReportId, ReportShare, Task, Time,
+    Ciphertext, Metadata, ReportId, ReportShare, Task, TaskOptions, Time,
     job::{Init, encode_request},
 };
 use http::{HeaderMap, HeaderValue, header::DATE};
@@ -80,13 +80,32 @@ fn parameters(settings: &TaskSettings) -> [(&'static str, String, Harm); 10] {
         hashed("vdaf", &task.vdaf, Harm::Total),
         hashed(VERIFY_KEY, verify_key, Harm::Total),
         hashed("collector_hpke_config", collector, Harm::Total),
-        hashed("name", &task.name, unless_bound(Harm::None)),
+        hashed(
+            "name",
+            &task.name,
+            if task.options.task_info.is_some() { Harm::None } else { unless_bound(Harm::None) },
+        ),
         hashed("leader_url", &task.leader_url, unless_bound(Harm::None)),
         hashed("helper_url", &task.helper_url, unless_bound(Harm::None)),
         hashed("time_precision", &task.time_precision_secs, unless_bound(Harm::Partial)),
         hashed("min_batch_size", &task.min_batch_size, unless_bound(Harm::Partial)),
         (MAX_REPORT_AGE, settings.max_report_age_secs.to_string(), Harm::Partial),
         ("expire_after", settings.expire_after_secs.to_string(), Harm::Partial),
+    ]
+}
+
+/// Each option's name, and its value in the header if it is set. So a release that lacks an option describes it rightly.
+fn options(
+    TaskOptions { privacy, task_info, task_interval, dialect }: &TaskOptions,
+) -> [(&'static str, Option<String>); 4] {
+    fn hashed(name: &'static str, value: &Option<impl Serialize>) -> (&'static str, Option<String>) {
+        (name, value.as_ref().map(|value| digest(name, value)))
+    }
+    [
+        hashed("privacy", privacy),
+        hashed("task_info", task_info),
+        hashed("task_interval", task_interval),
+        hashed("dialect", dialect),
     ]
 }
 
@@ -98,7 +117,9 @@ fn digest(name: &str, value: &impl Serialize) -> String {
 
 /// The value of the [`TEST_HEADER`] or the [`PARAMETERS_HEADER`]: `name=value` for each parameter.
 pub fn describe(settings: &TaskSettings) -> HeaderValue {
-    let pairs = parameters(settings).map(|(name, value, _)| format!("{name}={value}"));
+    let required = parameters(settings).map(|(name, value, _)| (name, Some(value)));
+    let all = required.into_iter().chain(options(&settings.task.options));
+    let pairs = Vec::from_iter(all.filter_map(|(name, value)| Some(format!("{name}={}", value?))));
     pairs.join(", ").try_into().expect("names and digits fit a header")
 }
 
@@ -182,6 +203,11 @@ fn compare_description(settings: &TaskSettings, header: &HeaderValue) -> Option<
             None => comparison.undescribed.push(name),
             Some((_, theirs)) if theirs != ours => comparison.differing.push((name, harm)),
             Some(_) => {}
+        }
+    }
+    for (name, ours) in options(&settings.task.options) {
+        if theirs(name).map(|(_, theirs)| theirs) != ours.as_deref() {
+            comparison.differing.push((name, Harm::Total));
         }
     }
     Some(comparison)

@@ -180,7 +180,7 @@ pub struct Batch {
     pub count: u64,
     /// The smallest interval that holds every report.
     pub span: Interval,
-    /// One total for a count or a sum, and one for each position otherwise.
+    /// One total for a count or a sum, and one for each position otherwise. With [noise](Task::noise_scale) they may be negative.
     pub totals: Vec<i128>,
 }
 

@@ -69,7 +69,8 @@ impl Error {
     pub fn is_outdated_config(&self) -> bool {
         match self {
             Self::Refused(problem) => problem.is(ProblemType::OutdatedConfig),
-            other => *other == Self::Rejected(Reason::OutdatedConfig),
+            // Janus gives the second.
+            other => matches!(other, Self::Rejected(Reason::OutdatedConfig | Reason::HpkeUnknownConfigId)),
         }
     }
 

@@ -13,7 +13,7 @@ const AGGREGATORS: u8 = 2;
 /// One task's VDAF.
 pub(crate) struct Prio3 {
     instance: Instance,
-    shape: Shape,
+    task: Task,
     context: Vec<u8>,
 }
 
@@ -46,14 +46,14 @@ impl Prio3 {
             VdafVersion::V18 => Instance::v18(task.vdaf).map_err(|error| error.to_string()),
         };
         let instance = instance.map_err(|cause| ConfigError { key: "vdaf", cause })?;
-        Ok(Self { instance, shape, context: task.vdaf_context() })
+        Ok(Self { instance, task: task.clone(), context: task.vdaf_context() })
     }
 
     /// Splits a measurement and proves it valid, with fresh randomness. The report's ID is the nonce.
     pub(crate) fn shard(&self, measurement: &Measurement, id: ReportId) -> Result<Shares, MeasurementError> {
         use {Instance::*, Measurement::*};
         // `prio` would refuse an invalid measurement too, but its errors may quote the value.
-        measurement.check(&self.shape.vdaf)?;
+        measurement.check(&self.task.vdaf)?;
         let widen = |values: &[u64]| Vec::from_iter(values.iter().copied().map(u128::from));
         let context = &self.context;
         Ok(match (&self.instance, measurement) {
@@ -87,7 +87,7 @@ impl Prio3 {
             Multihot18(vdaf) => unshard18(vdaf, shares, reports),
         };
         let totals = totals.ok_or(ShareError::Malformed)?;
-        self.shape.read_totals(&totals, count)
+        self.task.read_totals(&totals, count)
     }
 }
 

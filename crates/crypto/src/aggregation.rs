@@ -101,5 +101,5 @@ pub fn unshard(task: &Task, shares: [&[u8]; 2], count: u64) -> Result<Vec<i128>,
     }
     let totals: Vec<_> =
         field.decode(shares[0]).zip(field.decode(shares[1])).map(|(a, b)| field.add(a, b)).collect();
-    shape.read_totals(&totals, count)
+    task.read_totals(&totals, count)
 }

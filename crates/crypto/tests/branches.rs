@@ -78,6 +78,7 @@ fn aggregate(vdaf: Vdaf, measurement: Measurement) {
         helper_url: "https://helper/".into(),
         time_precision_secs: 3600,
         min_batch_size: 1,
+        options: Default::default(),
     };
     let keys = [(); 2].map(|()| PrivateKey::generate());
     let sharder = Sharder::new(&task, keys[0].config(1), keys[1].config(1)).unwrap();

@@ -13,7 +13,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::error_codes::{ProblemType, Reason};
+use crate::{Dialect, ProblemType, Reason};
 
 /// A draft of the Distributed Aggregation Protocol. Files name it by its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,16 +43,35 @@ impl Draft {
     pub fn path(self) -> &'static str {
         self.rules().path
     }
+}
 
+impl Dialect {
+    /// The draft that this departs from.
+    pub(crate) fn draft(self) -> Draft {
+        match self {
+            Self::Janus09 => Draft::V18,
+        }
+    }
+
+    /// This dialect's row of the table.
+    #[inline]
+    pub(crate) fn rules(self) -> &'static Rules {
+        match self {
+            Self::Janus09 => &JANUS_09,
+        }
+    }
+}
+
+impl Rules {
     /// The code of `reason` on the wire. A reason that the draft lacks is sent as `report_dropped`.
-    pub(crate) fn code_of(self, reason: Reason) -> u8 {
-        let find = |wanted| self.rules().reason_codes.iter().find(|(known, _)| *known == wanted);
+    pub(crate) fn code_of(&self, reason: Reason) -> u8 {
+        let find = |wanted| self.reason_codes.iter().find(|(known, _)| *known == wanted);
         find(reason).or_else(|| find(Reason::ReportDropped)).expect("every draft has report_dropped").1
     }
 
     /// The reason that `code` stands for, if the draft registers it.
-    pub(crate) fn reason_of(self, code: u8) -> Option<Reason> {
-        self.rules().reason_codes.iter().find(|(_, known)| *known == code).map(|&(reason, _)| reason)
+    pub(crate) fn reason_of(&self, code: u8) -> Option<Reason> {
+        self.reason_codes.iter().find(|(_, known)| *known == code).map(|&(reason, _)| reason)
     }
 }
 
@@ -273,4 +292,25 @@ const DAP_18: Rules = Rules {
         share_request: "application/ppm-dap;message=aggregate-share-req",
         share: "application/ppm-dap;message=aggregate-share",
     },
+};
+
+/// It differs only in what this crate reads through [`crate::Task::rules`]. A body cannot show the dialect, since the four
+/// bytes of a list's length are otherwise the start of a report's ID, which a client picks.
+const JANUS_09: Rules = Rules {
+    has_list_lengths: true,
+    reason_codes: &[
+        (Reason::BatchCollected, 1),
+        (Reason::ReportReplayed, 2),
+        (Reason::ReportDropped, 3),
+        (Reason::HpkeUnknownConfigId, 4),
+        (Reason::HpkeDecryptError, 5),
+        (Reason::VdafVerifyError, 6),
+        (Reason::TaskExpired, 7),
+        (Reason::InvalidMessage, 8),
+        (Reason::ReportTooEarly, 9),
+        (Reason::TaskNotStarted, 10),
+        // Janus's client cannot decode 11, and its Leader sends this.
+        (Reason::OutdatedConfig, 4),
+    ],
+    ..DAP_18
 };

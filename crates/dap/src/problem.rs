@@ -93,7 +93,9 @@ impl std::fmt::Display for Problem {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         // A peer wrote these, so control characters are escaped.
         let kind = self.uri.strip_prefix(NAMESPACE).unwrap_or(&self.title);
-        write!(f, "{}: {}", kind.escape_debug(), self.detail.replace(char::is_control, " "))
+        // Janus puts its words in the title.
+        let words = if self.detail.is_empty() && self.title != kind { &self.title } else { &self.detail };
+        write!(f, "{}: {}", kind.escape_debug(), words.replace(char::is_control, " "))
     }
 }
 

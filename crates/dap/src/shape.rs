@@ -36,23 +36,6 @@ pub fn verify_key_len(draft: Draft) -> usize {
     }
 }
 
-/// Why two aggregate shares give no result.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ShareError {
-    /// The task is outside the limits.
-    #[error(transparent)]
-    Config(#[from] ConfigError),
-    /// A share has the wrong length, or an element that is outside the field.
-    #[error("an aggregate share is not a vector of the task's type")]
-    Malformed,
-    /// An aggregator has sent a wrong share, or a wrong count of reports, which this holds.
-    #[error("the aggregate shares add up to a total that {0} valid reports cannot have")]
-    Impossible(u64),
-    /// So many reports can add up to more than the field holds, so the true total is unknown.
-    #[error("the sum of {0} reports may have passed the field's modulus; the task's max is too large")]
-    Wrapped(u64),
-}
-
 /// A Prio3 type that is within the limits, with the sizes of its shares and proofs.
 ///
 /// Lengths count field elements, unless they say bytes.
@@ -126,25 +109,6 @@ impl Shape {
     pub fn of_task(task: &Task) -> Result<Self, ConfigError> {
         task.check().map_err(|cause| ConfigError { key: "task", cause: cause.into() })?;
         Self::new(task.draft, &task.vdaf)
-    }
-
-    /// The integers that these field elements stand for, as the totals of `count` valid reports. It fails unless there is
-    /// exactly one possible value for each.
-    pub fn read_totals(&self, totals: &[u128], count: u64) -> Result<Vec<i128>, ShareError> {
-        let ceiling = match self.vdaf {
-            Vdaf::Sum { max } | Vdaf::SumVec { max, .. } => u128::from(count) * u128::from(max),
-            Vdaf::Count | Vdaf::Histogram { .. } | Vdaf::Multihot { .. } => count.into(),
-        };
-        let is_histogram = matches!(self.vdaf, Vdaf::Histogram { .. });
-        if totals.iter().any(|&total| total > ceiling)
-            || (is_histogram && totals.iter().sum::<u128>() != ceiling)
-        {
-            Err(ShareError::Impossible(count))
-        } else if totals.iter().any(|total| ceiling - total >= self.field.modulus()) {
-            Err(ShareError::Wrapped(count))
-        } else {
-            totals.iter().map(|&total| total.try_into().map_err(|_| ShareError::Wrapped(count))).collect()
-        }
     }
 
     /// One seed for each wire, then the gadget's polynomial.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Draft, Rules, TaskId, Time, Vdaf, VdafVersion, codec::Writer};
+use crate::{Bucket, Dialect, Draft, Rules, TaskId, TaskOptions, Time, Vdaf, VdafVersion, codec::Writer};
 
 /// The only batch mode (DAP-09: query type) that is supported.
 pub(crate) const TIME_INTERVAL: u8 = 1;
@@ -48,7 +48,7 @@ impl std::fmt::Display for Role {
 pub struct Task {
     /// The task's name in URLs and in the associated data of every ciphertext.
     pub id: TaskId,
-    /// A name for people, which is also DAP-18's `task_info`.
+    /// A name for people, which by default is also DAP-18's `task_info`.
     pub name: String,
     /// The draft of DAP that all parties speak for this task.
     pub draft: Draft,
@@ -62,6 +62,9 @@ pub struct Task {
     pub time_precision_secs: u64,
     /// The fewest reports whose total an aggregator will release.
     pub min_batch_size: u64,
+    /// The parameters that most tasks leave out.
+    #[serde(flatten)]
+    pub options: TaskOptions,
 }
 
 impl Task {
@@ -77,14 +80,14 @@ impl Task {
         } else if self.min_batch_size == 0 {
             Err("min_batch_size must be at least 1")
         } else {
-            Ok(())
+            self.options.check(self.draft, self.time_precision_secs)
         }
     }
 
     /// The rules that this task's messages follow.
     #[inline]
     pub fn rules(&self) -> &'static Rules {
-        self.draft.rules()
+        self.options.dialect.map_or(self.draft.rules(), Dialect::rules)
     }
 
     /// The bucket that `time` falls in.
@@ -129,11 +132,12 @@ impl Task {
         out
     }
 
-    /// Appends DAP-18's `TaskConfiguration`, which holds every field but the ID and the draft.
+    /// Appends DAP-18's `TaskConfiguration`.
     pub(crate) fn encode_configuration(&self, out: &mut Vec<u8>) {
         let (vdaf_type, vdaf_config) = self.vdaf.encode();
-        out.push(u8::try_from(self.name.len()).expect("a checked task has a short name"));
-        out.extend_from_slice(self.name.as_bytes());
+        let info = self.options.task_info.as_ref().map_or(self.name.as_bytes(), |info| &info.0);
+        out.push(u8::try_from(info.len()).expect("a checked task has a short task_info"));
+        out.extend_from_slice(info);
         out.put_opaque16(self.leader_url.as_bytes());
         out.put_opaque16(self.helper_url.as_bytes());
         out.put_u64(self.time_precision_secs);
@@ -142,6 +146,6 @@ impl Task {
         out.put_opaque16(&[]);
         out.extend_from_slice(&vdaf_type.to_be_bytes());
         out.put_opaque16(&vdaf_config);
-        out.put_opaque16(&[]);
+        out.put_opaque16(&self.options.encode_extensions(self.time_precision_secs));
     }
 }

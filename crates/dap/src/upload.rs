@@ -1,6 +1,6 @@
 //! Uploads: one report a request under DAP-09, and any number under DAP-18.
 
-use crate::{Draft, Malformed, Reason, Report, ReportId, Task, Uploads, codec::Reader};
+use crate::{Draft, Malformed, Reason, Report, ReportId, Rules, Task, Uploads, codec::Reader};
 
 /// Decodes an upload's body into its reports. One that is malformed fails them all.
 pub fn decode_request<'a>(task: &Task, body: &'a [u8]) -> Result<Vec<Report<'a>>, Malformed> {
@@ -22,15 +22,16 @@ pub fn reports<'a>(
 }
 
 /// Encodes `UploadErrors`, the reply to a bulk upload that lists its refused reports.
-pub fn encode_failures(draft: Draft, failures: impl IntoIterator<Item = (ReportId, Reason)>) -> Vec<u8> {
-    failures.into_iter().flat_map(|(id, reason)| id.0.into_iter().chain([draft.code_of(reason)])).collect()
+pub fn encode_failures(rules: &Rules, failures: impl IntoIterator<Item = (ReportId, Reason)>) -> Vec<u8> {
+    failures.into_iter().flat_map(|(id, reason)| id.0.into_iter().chain([rules.code_of(reason)])).collect()
 }
 
 /// Decodes `UploadErrors`. An empty body means that every report was taken.
 pub fn decode_failures(draft: Draft, body: &[u8]) -> Result<Vec<(ReportId, Reason)>, Malformed> {
     Reader::list(body, |reader| {
         let id = ReportId(reader.array()?);
-        let reason = draft.reason_of(reader.u8()?).ok_or(Malformed("a report error has an unknown code"))?;
+        let reason =
+            draft.rules().reason_of(reader.u8()?).ok_or(Malformed("a report error has an unknown code"))?;
         Ok((id, reason))
     })
 }

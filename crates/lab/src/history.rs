@@ -8,6 +8,7 @@
 mod record;
 
 use std::{
+    convert::Infallible,
     fs::File,
     io::{BufReader, ErrorKind, Read},
     path::{Path, PathBuf},
@@ -17,6 +18,7 @@ use aggregator::LedgerRow;
 use anyhow::{Context, Result, bail, ensure};
 use dap::{Bucket, Interval, Role, Task};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_with::{As, serde_conv};
 use state::{BucketState, aggregates::Counts};
 
 pub use self::record::{FleetRecorder, Recorder};
@@ -38,8 +40,35 @@ pub struct Header {
     /// The names of the Leader's nodes. Events refer to them by their positions here.
     pub nodes: Vec<String>,
     /// The clusters' tasks. Events refer to them by their positions here.
+    #[serde(with = "As::<Vec<RecordedTask>>")]
     pub tasks: Vec<Task>,
 }
+
+// A drill's tasks have no options, so a history has no place for them.
+serde_conv!(
+    RecordedTask,
+    Task,
+    |task: &Task| {
+        let Task {
+            id, name, draft, vdaf, leader_url, helper_url, time_precision_secs, min_batch_size, ..
+        } = task.clone();
+        (id, name, draft, vdaf, leader_url, helper_url, time_precision_secs, min_batch_size)
+    },
+    |(id, name, draft, vdaf, leader_url, helper_url, time_precision_secs, min_batch_size)| {
+        let options = Default::default();
+        Ok::<_, Infallible>(Task {
+            id,
+            name,
+            draft,
+            vdaf,
+            leader_url,
+            helper_url,
+            time_precision_secs,
+            min_batch_size,
+            options,
+        })
+    }
+);
 
 /// One thing that happened in a drill.
 #[derive(Clone, Debug, Serialize, Deserialize)]

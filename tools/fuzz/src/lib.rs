@@ -23,6 +23,7 @@ pub fn tasks() -> Vec<Task> {
         helper_url: "https://helper.example/".into(),
         time_precision_secs: 60,
         min_batch_size: 1,
+        options: Default::default(),
     };
     pairs.filter(|(draft, vdaf)| crypto::check(*draft, vdaf).is_ok()).map(task).collect()
 }

@@ -21,7 +21,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             collect::Collection::decode(task, bytes).ok().map(|collection| collection.encode(task)),
             upload::decode_failures(task.draft, bytes)
                 .ok()
-                .map(|failures| upload::encode_failures(task.draft, failures)),
+                .map(|failures| upload::encode_failures(task.rules(), failures)),
             HpkeConfig::decode_list(bytes).ok().map(|configs| HpkeConfig::encode_list(&configs)),
         ];
         again.into_iter().flatten().for_each(|again| assert_eq!(again, bytes));

@@ -76,8 +76,15 @@ pub struct Proposal {
 /// to know that they hold the same task.
 pub fn fingerprint(settings: &TaskSettings) -> String {
     let TaskSettings { task, verify_key, collector, max_report_age_secs, expire_after_secs, .. } = settings;
-    let shared = ("splitsum task 1", task, verify_key, collector, max_report_age_secs, expire_after_secs);
-    short_hash(digest(&SHA256, &postcard::to_stdvec(&shared).expect("a task is plain data")))
+    let Task { id, name, draft, vdaf, leader_url, helper_url, time_precision_secs, min_batch_size, options } =
+        task;
+    let required = (id, name, draft, vdaf, leader_url, helper_url, time_precision_secs, min_batch_size);
+    let shared = ("splitsum task 1", required, verify_key, collector, max_report_age_secs, expire_after_secs);
+    let mut bytes = postcard::to_stdvec(&shared).expect("a task is plain data");
+    if !options.is_empty() {
+        bytes.extend(task.hashed_parameters());
+    }
+    short_hash(digest(&SHA256, &bytes))
 }
 
 impl Offer {

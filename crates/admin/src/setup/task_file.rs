@@ -169,6 +169,7 @@ impl TaskSpec {
             helper_url,
             time_precision_secs: self.time_precision.as_secs(),
             min_batch_size: self.min_batch_size,
+            options: Default::default(),
         }
     }
 

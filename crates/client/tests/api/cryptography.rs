@@ -29,6 +29,7 @@ fn task(draft: Draft, vdaf: Vdaf, url: &str) -> Task {
         helper_url: url.into(),
         time_precision_secs: 3600,
         min_batch_size: 1,
+        options: Default::default(),
     }
 }
 

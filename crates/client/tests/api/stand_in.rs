@@ -75,6 +75,7 @@ impl StandIn {
             helper_url: format!("{}{}", self.url, draft.path()),
             time_precision_secs: 3600,
             min_batch_size: 10,
+            options: Default::default(),
         }
     }
 

@@ -90,7 +90,7 @@ async fn so_is_one_that_the_leader_may_have_taken_before_its_key_was_closed() {
             return reply(200, "");
         }
         let failures = [(id_of(request.body()), Reason::OutdatedConfig)];
-        let mut refusal = reply(200, dap::upload::encode_failures(Draft::V18, failures))?;
+        let mut refusal = reply(200, dap::upload::encode_failures(Draft::V18.rules(), failures))?;
         refusal.headers_mut().insert(transport::taken::HEADER, 1.into());
         Some(refusal)
     })
@@ -116,7 +116,7 @@ async fn each_report_of_a_bulk_upload_has_its_own_outcome() {
             Report::decode_all(&task, request.body()).unwrap().iter().map(|it| it.metadata.id).collect();
         assert_eq!(ids.len(), [3, 1][n], "only the report with the outdated key is made again");
         let errors = (n == 0).then(|| [(ids[0], Reason::ReportTooEarly), (ids[2], Reason::OutdatedConfig)]);
-        reply(200, dap::upload::encode_failures(Draft::V18, errors.into_iter().flatten()))
+        reply(200, dap::upload::encode_failures(Draft::V18.rules(), errors.into_iter().flatten()))
     })
     .await;
     let outcomes = client(&server, Draft::V18).upload_all(&[SLOW_PAGE; 3], Time(0)).await.unwrap();

@@ -2,6 +2,7 @@
 
 mod differential;
 mod limits;
+mod noise;
 mod pair;
 mod reports;
 mod stock;

@@ -40,6 +40,7 @@ pub fn task(draft: Draft, vdaf: Vdaf) -> Task {
         helper_url: "https://helper.example/".into(),
         time_precision_secs: 3600,
         min_batch_size: 1,
+        options: Default::default(),
     }
 }
 

@@ -151,7 +151,7 @@ fn upload_errors_carry_the_registry_codes() {
     ];
     let layout: Vec<_> = (1..=11).flat_map(|code| bytes(&[REPORT_ID, &format!("{code:02x}")])).collect();
     let errors = in_order_from_one.map(|reason| (ID, reason));
-    assert_eq!(upload::encode_failures(Draft::V18, errors), layout);
+    assert_eq!(upload::encode_failures(Draft::V18.rules(), errors), layout);
     assert_eq!(upload::decode_failures(Draft::V18, &layout).unwrap(), errors);
     assert!(upload::decode_failures(Draft::V18, &bytes(&[REPORT_ID, "00"])).is_err());
 }

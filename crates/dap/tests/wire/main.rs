@@ -3,6 +3,7 @@
 mod bound_id;
 mod draft09;
 mod draft18;
+mod options;
 mod properties;
 mod trimming;
 
@@ -28,6 +29,7 @@ fn task(draft: Draft) -> Task {
         helper_url: "https://h/x".into(),
         time_precision_secs: 3600,
         min_batch_size: 10_000,
+        options: Default::default(),
     }
 }
 

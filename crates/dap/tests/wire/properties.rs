@@ -34,9 +34,9 @@ fn codecs(task: &Task) -> Vec<(Recode, Vec<u8>)> {
             |_, bytes| {
                 upload::decode_failures(Draft::V18, bytes)
                     .ok()
-                    .map(|failures| upload::encode_failures(Draft::V18, failures))
+                    .map(|failures| upload::encode_failures(Draft::V18.rules(), failures))
             },
-            upload::encode_failures(Draft::V18, [(ID, Reason::OutdatedConfig)]),
+            upload::encode_failures(Draft::V18.rules(), [(ID, Reason::OutdatedConfig)]),
         ),
         (
             |_, bytes| HpkeConfig::decode_list(bytes).ok().map(|list| HpkeConfig::encode_list(&list)),

@@ -115,6 +115,7 @@ fn write(path: PathBuf, events: Vec<Event>) -> PathBuf {
         helper_url: "https://helper/".into(),
         time_precision_secs: 60,
         min_batch_size: 4,
+        options: Default::default(),
     };
     let recorder = Recorder::create(&path, vec!["leader-1".into()], vec![task]).unwrap();
     events.into_iter().for_each(|event| recorder.record(event));

@@ -391,6 +391,7 @@ impl Builder<'_> {
             vdaf: VdafSpec(task.vdaf),
             time_precision_secs: task.time_precision_secs,
             min_batch_size: task.min_batch_size,
+            options: task.options,
             collector_credential: credential,
             task_file: proposal.task_file,
         })

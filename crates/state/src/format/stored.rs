@@ -6,9 +6,14 @@
 //!
 //! Times, buckets, IDs and drafts need no copy, since each is stored as its plain number or bytes.
 
-use dap::{Draft, HpkeConfig, Interval, Reason, Role, Task, TaskId, Vdaf, collect::ShareRequest};
+use std::num::NonZeroU32;
+
+use dap::{
+    Dialect, Draft, Epsilon, HpkeConfig, Interval, Opaque, Privacy, Reason, Role, Task, TaskId, TaskInterval,
+    TaskOptions, Vdaf, collect::ShareRequest,
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_with::{DeserializeAs, SerializeAs};
+use serde_with::{As, DeserializeAs, SerializeAs};
 
 /// Marks a field as having the layout that is declared here: `#[serde(with = "As::<StoredLayout>")]`.
 pub(crate) struct StoredLayout;
@@ -32,6 +37,8 @@ macro_rules! store_as {
 
 store_as! {
     Task => StoredTask,
+    Privacy => StoredPrivacy,
+    Epsilon => StoredEpsilon,
     Vdaf => StoredVdaf,
     Role => StoredRole,
     HpkeConfig => StoredHpkeConfig,
@@ -51,6 +58,31 @@ struct StoredTask {
     helper_url: String,
     time_precision_secs: u64,
     min_batch_size: u64,
+    #[serde(with = "StoredOptions")]
+    options: TaskOptions,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "TaskOptions")]
+struct StoredOptions {
+    #[serde(with = "As::<Option<StoredLayout>>")]
+    privacy: Option<Privacy>,
+    task_info: Option<Opaque>,
+    task_interval: Option<TaskInterval>,
+    dialect: Option<Dialect>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Privacy")]
+struct StoredPrivacy {
+    #[serde(with = "StoredEpsilon")]
+    epsilon: Epsilon,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Epsilon")]
+struct StoredEpsilon {
+    millionths: NonZeroU32,
 }
 
 /// New types go last.

@@ -68,6 +68,7 @@ pub fn control(role: Role, min_batch_size: u64) -> Control {
         helper_url: "helper".into(),
         time_precision_secs: 3600,
         min_batch_size,
+        options: Default::default(),
     };
     let settings = TaskSettings {
         task,

@@ -329,7 +329,7 @@ impl BatchDriver {
             Err(wait) => return Ok(Step::HelperFailed(wait)),
         };
         let core = &self.context.core;
-        let leader_share = encrypt_share(task, Role::Leader, interval, &sums.aggregation)?;
+        let leader_share = encrypt_share(core, task, Role::Leader, interval, &sums).await?;
         let collection = Collection {
             count: request.count,
             span: sums.span.unwrap_or(interval),

@@ -394,6 +394,8 @@ fn admit(
     let fits = lengths.contains(&report.bytes.len()) && task.verifier.has_right_lengths(report);
     if report.metadata.has_extensions || !fits {
         Err(Reason::InvalidMessage)
+    } else if let Some(reason) = task.dap().options.excludes(time) {
+        Err(reason)
     } else if task.precedes_start(bucket) {
         Err(Reason::TaskNotStarted)
     } else if task.standing.phase == Phase::Withdrawn

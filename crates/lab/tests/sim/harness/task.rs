@@ -91,6 +91,7 @@ impl TaskInfo {
             helper_url: format!("https://helper/{}", spec.draft.path()),
             time_precision_secs: spec.precision_secs,
             min_batch_size: spec.min_batch_size,
+            options: Default::default(),
         };
         let collector = hpke::PrivateKey::generate();
         let settings = TaskSettings {

@@ -228,7 +228,7 @@ impl DapEndpoint {
             Some(follow_up) => follow_up.await,
             None => false,
         };
-        let answer = upload::answer(task.dap().draft, outcome, receipt, may_be_taken);
+        let answer = upload::answer(task.dap().draft, task.dap().rules(), outcome, receipt, may_be_taken);
         Ok(answer.unwrap_or_else(|refusal| refuse(&self.node, refusal, Some(task.dap().id))))
     }
 

@@ -50,6 +50,7 @@ fn released_cluster() -> Founded {
             helper_url: "h".into(),
             time_precision_secs: 3600,
             min_batch_size: 1,
+            options: Default::default(),
         },
         verify_key: secret(),
         collector: HpkeConfig::x25519(1, [9; 32]),

@@ -94,6 +94,7 @@ impl From<TaskV5> for Task {
             helper_url: stored.helper_url,
             time_precision_secs: stored.time_precision_secs,
             min_batch_size: stored.min_batch_size,
+            options: Default::default(),
         }
     }
 }

@@ -1,0 +1,52 @@
+//! The noise that an operator adds to its share of a batch, for differential privacy.
+//!
+//! It is a keyed function of the batch. So every node, at every try, gives one sum the same noise, and copies of a share
+//! cannot be averaged. Any other sum gets independent noise.
+
+use dap::{Field, Interval, NoiseScale, Secret, Task};
+use prio::{
+    dp::{Rational, distributions::DiscreteLaplace},
+    vdaf::xof::{Xof, XofTurboShake128},
+};
+use rand10::distr::Distribution;
+use sha2::{Digest, Sha256};
+
+use crate::{BatchAggregation, field::Arithmetic};
+
+impl BatchAggregation {
+    /// The share as it may leave the cluster, which is with the task's noise, if it has any.
+    ///
+    /// `secret` must never change, and the other operator must not have it. `span` is the smallest interval that holds the
+    /// reports. Without it, a Leader could test a guess at a measurement: it would fill another bucket with reports of its
+    /// own that have the guessed share, count and checksum, and see whether the noise repeats.
+    pub fn share_to_release(&self, task: &Task, span: Option<Interval>, secret: &Secret) -> Vec<u8> {
+        let Some(NoiseScale { numerator, denominator }) = task.noise_scale() else {
+            return self.expose_share().into();
+        };
+        let span = span.map_or([0; 2], |span| [span.start.0, span.end.0]).map(u64::to_be_bytes);
+        let scale = [numerator, denominator].map(u128::to_be_bytes);
+        let mut stream = XofTurboShake128::seed_stream(
+            &Sha256::digest(secret.expose()).into(),
+            &[b"splitsum noise, format 1"],
+            &[
+                &task.id.0,
+                scale.as_flattened(),
+                span.as_flattened(),
+                &self.count.to_be_bytes(),
+                &self.checksum,
+                self.expose_share(),
+            ],
+        );
+        let laplace = Rational::from_unsigned(numerator, denominator)
+            .and_then(DiscreteLaplace::new)
+            .expect("a checked task's scale is positive");
+        let field = Field::of(task.draft, &task.vdaf);
+        let add_noise = |element| {
+            let noise = laplace.sample(&mut stream);
+            // The remainder has the sign of the noise.
+            let residue = (noise % field.modulus() + field.modulus()) % field.modulus();
+            field.add(element, residue.try_into().expect("it is below the modulus"))
+        };
+        field.encode(&Vec::from_iter(field.decode(self.expose_share()).map(add_noise)))
+    }
+}

@@ -1,0 +1,101 @@
+//! Differential privacy: how much noise a task's totals get.
+//!
+//! Each operator adds a full dose of discrete Laplace noise to each total, so either one alone protects a batch. No draft
+//! defines this. It follows the `prio` crate, as Janus does.
+
+use std::{fmt, num::NonZeroU32};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Dialect, Task, Vdaf};
+
+const MILLION: u32 = 1_000_000;
+
+/// The protection that a task's results give each report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a table such as {{ epsilon = 1.0 }}")]
+pub struct Privacy {
+    /// Replacing one report's measurement makes no result more than e^epsilon times as likely.
+    pub epsilon: Epsilon,
+}
+
+/// A privacy budget. Less means more noise. Files hold it as a decimal number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "f64", into = "f64")]
+pub struct Epsilon {
+    /// It is an integer, so that every party hashes the same value and the sampler needs no rounding.
+    pub millionths: NonZeroU32,
+}
+
+impl TryFrom<f64> for Epsilon {
+    type Error = &'static str;
+
+    fn try_from(value: f64) -> Result<Self, Self::Error> {
+        let millionths = NonZeroU32::new((value * f64::from(MILLION)).round() as u32);
+        let epsilon = millionths.map(|millionths| Self { millionths });
+        epsilon
+            .filter(|&epsilon| value <= 1000.0 && f64::from(epsilon) == value)
+            .ok_or("epsilon must be above 0 and at most 1000, with at most six decimal places")
+    }
+}
+
+impl From<Epsilon> for f64 {
+    fn from(epsilon: Epsilon) -> f64 {
+        f64::from(epsilon.millionths.get()) / f64::from(MILLION)
+    }
+}
+
+impl fmt::Display for Epsilon {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f64::from(*self).fmt(f)
+    }
+}
+
+/// The scale of one operator's noise, as a fraction. The chance of the noise `x` is in proportion to e^(-|x| / scale).
+#[derive(Clone, Copy, Debug)]
+pub struct NoiseScale {
+    /// A million times the type's sensitivity.
+    pub numerator: u128,
+    /// A million times epsilon.
+    pub denominator: u128,
+}
+
+impl NoiseScale {
+    /// The standard deviation of both operators' noise together.
+    pub fn stddev(self) -> f64 {
+        // Each has the variance 1 / (2 sinh²(1 / (2 scale))).
+        (self.denominator as f64 / self.numerator as f64 / 2.0).sinh().recip()
+    }
+
+    /// A distance that both operators' noise together exceeds with a chance below 2^-128.
+    pub(crate) fn reach(self) -> u128 {
+        self.numerator.saturating_mul(100).div_ceil(self.denominator)
+    }
+}
+
+impl Task {
+    /// The scale of the noise in this task's totals, unless they are exact.
+    pub fn noise_scale(&self) -> Option<NoiseScale> {
+        let denominator = self.options.privacy?.epsilon.millionths.get().into();
+        Some(NoiseScale { numerator: self.sensitivity() * u128::from(MILLION), denominator })
+    }
+
+    /// How far all totals together can move when one measurement is replaced. The count is public, so a report's absence
+    /// needs no hiding.
+    fn sensitivity(&self) -> u128 {
+        match self.vdaf {
+            Vdaf::Count => 1,
+            Vdaf::Sum { max } => max.into(),
+            Vdaf::SumVec { length, max, .. } => {
+                let max = match self.options.dialect {
+                    None => u128::from(max),
+                    // Janus rounds it up, and both operators' noise is to have one scale.
+                    Some(Dialect::Janus09) => (u128::from(max) + 1).next_power_of_two() - 1,
+                };
+                u128::from(length) * max
+            }
+            Vdaf::Histogram { .. } => 2,
+            Vdaf::Multihot { length, max_weight, .. } => u128::from(length).min(2 * u128::from(max_weight)),
+        }
+    }
+}
