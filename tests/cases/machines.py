@@ -158,6 +158,19 @@ def agree(leader, helper, tasks=None):
         helper.run("task", "accept", offer)
 
 
+def key_file(cluster):
+    """An HPKE key for `key import`. The first call makes it, under the ID of that cluster's first key."""
+    path = WORK / "key.json"
+    if not path.exists():
+        splitsum("key", "new-collector", "pair.json")
+        pair = json.loads((WORK / "pair.json").read_text())
+        config = {"kem_id": "X25519HkdfSha256", "kdf_id": "HkdfSha256", "aead_id": "Aes128Gcm"}
+        config["id"] = json.loads(cluster.run("key", "list", "--json").stdout)["keys"][0]["id"]
+        config["public_key"] = pair["public_key"]
+        path.write_text(json.dumps({"config": config, "private_key": pair["private_key"]}))
+    return path
+
+
 def send(leader, helper, at, values, name="t", **options):
     lines = "".join(f"{value}\n" for value in values)
     return splitsum(

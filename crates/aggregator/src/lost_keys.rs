@@ -5,28 +5,8 @@
 //! lost key's ID, so a Helper that advertises another key under that ID moves on to a free one.
 
 use dap::{HpkeConfig, Time};
-use http::{HeaderMap, HeaderValue};
 use serde::{Deserialize, Serialize};
 use state::control::{HelperKey, KeyName};
-
-/// On a Helper's reply from `hpke_config`, the digests of the last keys that it has made and no longer advertises. No other
-/// cluster can have those, so they tell a rotation from a move even while no inquiry is answered.
-pub const RETIRED_HEADER: &str = "splitsum-retired";
-/// How many keys that header names. Every client gets it, so it is short.
-const MOST_RETIRED: usize = 4;
-
-/// The value of the [`RETIRED_HEADER`] for these keys, the oldest first, if there are any.
-pub(crate) fn name_retired(keys: &[HpkeConfig]) -> Option<HeaderValue> {
-    let names =
-        Vec::from_iter(keys.iter().rev().take(MOST_RETIRED).map(|key| hex::encode(name_of(key).digest)));
-    (!names.is_empty()).then(|| names.join(", ").try_into().expect("digits fit a header"))
-}
-
-/// Whether the [`RETIRED_HEADER`] of a reply names this key.
-pub(crate) fn is_retired(reply: &HeaderMap, name: KeyName) -> bool {
-    let names = reply.get(RETIRED_HEADER).and_then(|names| names.to_str().ok());
-    names.is_some_and(|names| names.contains(&hex::encode(name.digest)))
-}
 
 /// The Helper's answer to that inquiry.
 #[derive(Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use crypto::{Measurement, Sharder, hpke::PrivateKey};
-use dap::{Draft, HpkeConfig, Media, ProblemType, Reason, ReportId, Task};
+use dap::{Draft, Media, ProblemType, Reason, ReportId, Task};
 use futures::future::join_all;
 use http::Method;
 use state::{
@@ -241,130 +241,49 @@ fn an_earlier_helpers_key_is_taken_again_once_the_helper_has_imported_it() {
     });
 }
 
-/// Whether the Leader acknowledges an upload for the Helper's present key. Otherwise it must ask for a retry.
-async fn takes_an_upload(sim: &Sim, task: &Arc<TaskInfo>) -> bool {
-    let outcome = sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 1)).await;
-    assert!(matches!(outcome[..], [Upload::Stored | Upload::Unknown]), "{outcome:?}");
-    outcome == [Upload::Stored]
+/// Stores a report every other second for a minute and a half, and expects each to count once the wire has healed.
+async fn assert_that_uploads_go_on_and_count(sim: &Sim, task: &Arc<TaskInfo>) {
+    let (time, batch) = sim.past(task);
+    for _ in 0..45 {
+        sleep(secs(2)).await;
+        assert_eq!(sim.upload(NodeId(1), &sim.reports(task, time, 1)).await, [Upload::Stored]);
+    }
+    *sim.wire.link_fails.lock() = None;
+    sim.heal();
+    assert_eq!(sim.collect(task, batch).await.unwrap().count, 45);
 }
 
 #[test]
-fn uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_only_then() {
-    for (is_untrusted, is_foreign) in [(false, false), (false, true), (true, false), (true, true)] {
+fn an_untrusted_certificate_at_the_helper_stops_no_upload() {
+    for is_foreign in [false, true] {
         each_draft(async |sim, task| {
             if is_foreign {
                 sim.make_helper_foreign().await;
             }
             let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
             until("the Leader has seen the Helper's key", async || known().len() == 1).await;
-            let list = |key: &PrivateKey| Some(HpkeConfig::encode_list(&[key.config(1)]).into());
-            *sim.wire.link_fails.lock() = Some("refused");
-            for keys in [None, list(&sim.helper.key), Some("a page of a proxy".into())] {
-                *sim.wire.keys_for_clients.lock() = keys;
-                sleep(secs(15)).await;
-                assert!(takes_an_upload(sim, task).await);
-            }
-            if is_untrusted {
-                *sim.wire.link_fails.lock() = Some(transport::http::UNTRUSTED);
-            } else {
-                *sim.wire.keys_for_clients.lock() = list(&PrivateKey::generate());
-            }
-            sleep(secs(4)).await;
-            assert!(!takes_an_upload(sim, task).await, "an upload is taken that may never count");
-            *sim.wire.link_fails.lock() = None;
-            sleep(secs(5)).await;
-            assert!(takes_an_upload(sim, task).await);
-            sim.drain(task).await;
-            assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 4);
+            *sim.wire.link_fails.lock() = Some(transport::http::UNTRUSTED);
+            assert_that_uploads_go_on_and_count(sim, task).await;
         });
     }
 }
 
 #[test]
-fn so_do_they_while_a_helper_with_only_new_keys_answers_nothing_for_the_task() {
-    for is_another_cluster in [false, true] {
+fn a_rotation_at_a_helper_that_answers_no_job_stops_no_upload() {
+    let refuse = |status| Act::Refuse(dap::Problem::plain(status, "no"));
+    for (status, strips) in
+        [(None, None), (Some(503), None), (Some(503), Some("splitsum")), (Some(403), Some("splitsum"))]
+    {
         each_draft(async |sim, task| {
             let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
             until("the Leader has seen the Helper's key", async || known().len() == 1).await;
-            *sim.wire.strips.lock() = (!is_another_cluster).then_some("splitsum");
-            sim.wire.proxy(|_| Act::Refuse(dap::Problem::plain(403, "another token")));
-            sleep(secs(70)).await;
-            assert!(takes_an_upload(sim, task).await);
+            *sim.wire.strips.lock() = strips;
+            sleep(secs(5)).await;
+            sim.wire.proxy(move |_| status.map_or(Act::Delay(secs(3)), refuse));
             sim.helper.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
-            if is_another_cluster {
-                // The key that this Helper has retired has the ID of the earlier Helper's.
-                let new = vec![HelperKey { name: KeyName { id: 1, digest: [0; 8] }, ..known()[0] }];
-                assert!(sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new }).await);
-            }
-            sleep(secs(20)).await;
-            assert!(!takes_an_upload(sim, task).await, "an upload is taken that may never count");
-            if !is_another_cluster {
-                sim.heal();
-                sleep(secs(5)).await;
-                assert!(takes_an_upload(sim, task).await);
-            }
+            assert_that_uploads_go_on_and_count(sim, task).await;
         });
     }
-}
-
-/// Rotates the Helper's key behind a proxy that does this to each job and inquiry, and `strips` these headers.
-fn assert_that_a_rotation_stops_no_upload(act: fn() -> Act, strips: Option<&'static str>) {
-    each_draft(async |sim, task| {
-        let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
-        until("the Leader has seen the Helper's key", async || known().len() == 1).await;
-        *sim.wire.strips.lock() = strips;
-        sleep(secs(5)).await;
-        sim.wire.proxy(move |_| act());
-        sim.helper.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
-        for _ in 0..30 {
-            sleep(secs(1)).await;
-            assert!(takes_an_upload(sim, task).await, "a rotation is taken for a move");
-        }
-    });
-}
-
-#[test]
-fn a_rotation_at_a_helper_that_answers_no_job_in_time_stops_no_upload() {
-    assert_that_a_rotation_stops_no_upload(|| Act::Refuse(dap::Problem::plain(503, "no")), None);
-    assert_that_a_rotation_stops_no_upload(|| Act::Delay(secs(3)), None);
-}
-
-/// This is open: nothing else tells a rotation from a move.
-#[test]
-#[should_panic(expected = "a rotation is taken for a move")]
-fn nor_does_one_behind_a_proxy_that_strips_headers() {
-    assert_that_a_rotation_stops_no_upload(|| Act::Refuse(dap::Problem::plain(503, "no")), Some("splitsum"));
-}
-
-/// The new Helper gets one of the link's addresses while the old one still works, and the clients' URL is out of reach.
-#[test]
-fn a_move_that_takes_one_address_first_is_seen_once_the_others_fail() {
-    for is_trusted in [false, true] {
-        each_draft(async |sim, task| {
-            sleep(secs(10)).await;
-            let keys = HpkeConfig::encode_list(&[PrivateKey::generate().config(1)]);
-            *sim.wire.other_server.lock() = is_trusted.then_some(("helper-3", keys.into()));
-            *sim.wire.stranger.lock() = (!is_trusted).then_some("helper-3");
-            sleep(secs(15)).await;
-            *sim.wire.link_fails.lock() = Some("refused");
-            sleep(secs(80)).await;
-            assert!(!takes_an_upload(sim, task).await, "an upload is taken that may never count");
-        });
-    }
-}
-
-#[test]
-fn an_address_that_has_long_been_a_strangers_stops_no_upload_in_an_outage() {
-    each_draft(async |sim, task| {
-        let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
-        until("the Leader has seen the Helper's key", async || known().len() == 1).await;
-        *sim.wire.stranger.lock() = Some("helper-3");
-        sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
-        sleep(secs(20)).await;
-        *sim.wire.link_fails.lock() = Some("refused");
-        sleep(secs(20)).await;
-        assert!(takes_an_upload(sim, task).await);
-    });
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
 use dap::{HpkeConfig, Time};
 use futures::future::join_all;
 use state::{
@@ -60,7 +59,7 @@ impl Polled {
 }
 
 /// The keys in a reply from `hpke_config`, or none if it is no list of keys.
-pub(super) fn names_in(reply: &[u8]) -> Vec<KeyName> {
+fn names_in(reply: &[u8]) -> Vec<KeyName> {
     HpkeConfig::decode_list(reply).unwrap_or_default().iter().map(lost_keys::name_of).collect()
 }
 
@@ -88,7 +87,7 @@ pub(super) struct Review {
 
 impl Review {
     pub(super) fn new(task: &KnownTask, polled: &Polled, gives_digest: bool, now: Time) -> Self {
-        let is_urgent = |key: &HelperKey| key.is_in_doubt || key.may_spoil(key.name.id, now);
+        let is_urgent = |key: &HelperKey| key.may_spoil(key.name.id, now);
         let gap = if task.helper_keys.iter().any(is_urgent) { ASK_AGAIN_SECS } else { ASK_ANYWAY_SECS };
         Self {
             polled: polled.clone(),
@@ -126,7 +125,7 @@ impl Review {
         (!is_blocked).then_some(self)
     }
 
-    /// What can be found out of a Helper that does not vouch, unless it gives no keys and no doubt needs an end.
+    /// What can be found out of a Helper that does not vouch, unless it gives no keys.
     async fn without_inquiry(
         &self,
         client: &HelperClient,
@@ -134,12 +133,6 @@ impl Review {
         timeout: Duration,
     ) -> anyhow::Result<Option<Answer>> {
         let (known, mut polled) = (&self.known, self.polled.clone());
-        let is_in_doubt = known.iter().any(|key| key.is_in_doubt);
-        if is_in_doubt {
-            // The test that led here may only just have told control that an inquiry can settle this.
-            let cache = client.core.refresh().await?;
-            ensure!(cache.task_by_key(task.key).is_some_and(|task| !task.partner.is_splitsum()));
-        }
         if self.is_other_under_09 {
             let resource = task.dap().hpke_config_resource();
             let fetch = async |base| {
@@ -151,7 +144,7 @@ impl Review {
             polled = Polled::default();
             polled.note(&resource, reply.body(), true, (client, task, timeout)).await;
         }
-        if polled.keys.is_empty() && !is_in_doubt {
+        if polled.keys.is_empty() {
             return Ok(None);
         }
         let now = client.core.now().ok_or(TransientError::Starting)?;
@@ -161,7 +154,7 @@ impl Review {
         // Other software cannot be asked to leave an ID, so refusing one that it advertises would stop every upload.
         for key in known.iter().filter(|key| polled.keys.iter().all(|name| name.id != key.name.id)) {
             // Each test leaves a row in the Helper's ledger, so a key is tested only while there is cause.
-            let has_cause = has_changed || is_in_doubt || key.may_spoil(key.name.id, now);
+            let has_cause = has_changed || key.may_spoil(key.name.id, now);
             let is_lost = if self.is_other_under_09 && has_cause {
                 client.at_any_address(task, |base| prober.lacks_key(base, key.name.id)).await.0.outcome?
             } else {

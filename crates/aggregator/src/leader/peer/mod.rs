@@ -5,7 +5,7 @@
 //! [`prober`] sends it test jobs, which risk no report, and
 //! [`contact`] and [`body_limit`] remember what those have shown. [`remedy`] says who must mend a difference, and
 //! [`span`] learns when each task starts and ends at the Helper, and has [`keys`] find those that it has lost.
-//! [`lone_watch`] listens for ends while control is down, and [`move_watch`] for a move while the Helper is out of reach.
+//! [`lone_watch`] listens for ends while control is down.
 
 mod addresses;
 pub(crate) mod body_limit;
@@ -15,7 +15,6 @@ mod deferrals;
 pub(crate) mod detour;
 mod keys;
 pub(crate) mod lone_watch;
-mod move_watch;
 pub(crate) mod prober;
 mod remedy;
 pub(crate) mod span;

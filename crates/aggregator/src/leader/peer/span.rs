@@ -19,9 +19,8 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    client::{CallResult, HelperClient, PeerError, addresses_of, is_untrusted, link_of},
+    client::{CallResult, HelperClient, PeerError, addresses_of, link_of},
     keys::{Polled, Review},
-    move_watch::{self, Link},
     prober::Prober,
 };
 use crate::{
@@ -45,18 +44,10 @@ const LONGEST_GAP: Duration = Duration::from_secs(30);
 const TEST_OTHERS_EVERY: Duration = Duration::from_secs(60);
 /// How long each request to a quick Helper may take. An operator's command waits for the first test.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(2);
-/// How long each may take while uploads wait for a [doubt](move_watch) to be settled. No Helper that gets jobs done is slower.
-const TIMEOUT_IN_DOUBT: Duration = Duration::from_secs(80);
-/// A Helper that answers polls may have moved if its keys cannot be reviewed for this long.
-const UNREVIEWED_FOR: Duration = Duration::from_secs(3);
 /// A Helper whose polls have failed for this long raises an alarm.
 const DOWN_AFTER: Duration = Duration::from_secs(10);
 /// How many of one Helper's tasks are tested at once.
 pub(super) const TESTS_AT_ONCE: usize = 32;
-
-fn timeout_for(task: &KnownTask, usual: Duration) -> Duration {
-    if task.helper_keys.iter().any(|key| key.is_in_doubt) { TIMEOUT_IN_DOUBT } else { usual }
-}
 
 fn is_start_unknown(task: &KnownTask) -> bool {
     task.starts_at.is_some() && task.standing.helper_starts_at.is_none() && task.ends_at.is_none()
@@ -131,9 +122,6 @@ pub(crate) async fn watch_helpers(client: Arc<HelperClient>) {
                     patience: Patience::default(),
                     outage: None,
                     polled: Polled::default(),
-                    link: Link::Down,
-                    trusted: BTreeSet::new(),
-                    look_for_move: None,
                 };
                 AbortOnDropHandle::new(tokio::spawn(watcher.run()))
             });
@@ -149,11 +137,6 @@ struct Watcher {
     /// Since when every poll has failed, and how many have.
     outage: Option<(Instant, u32)>,
     polled: Polled,
-    link: Link,
-    /// The addresses that have answered a poll. Any other may have long been a stranger's.
-    trusted: BTreeSet<String>,
-    /// The last [look](move_watch::look), which runs apart so that it delays no poll.
-    look_for_move: Option<AbortOnDropHandle<()>>,
 }
 
 /// What a test is made under: the Helper's digest if it gives one, and this cluster's format version, which decides
@@ -174,8 +157,6 @@ struct Tested {
     is_splitsum: bool,
     /// The last review of its keys that has ended.
     reviewed: Option<Review>,
-    /// Since when there has been none.
-    unreviewed_since: Option<Instant>,
 }
 
 impl Tested {
@@ -188,7 +169,6 @@ impl Tested {
             is_settled: false,
             is_splitsum: false,
             reviewed: None,
-            unreviewed_since: None,
         }
     }
 
@@ -263,7 +243,6 @@ impl Watcher {
                     tested.last = Some(now);
                     let (client, task) = (self.client.clone(), task.clone());
                     let is_blind = under.0.is_none();
-                    let timeout = if self.outage.is_none() { timeout_for(&task, timeout) } else { timeout };
                     due.push(async move { (task.key, test(&client, &task, timeout, is_blind).await) });
                 }
             }
@@ -272,28 +251,7 @@ impl Watcher {
                 tested.entry(task).and_modify(|tested| tested.note(is_described));
             }
             self.review_keys(&tasks, &mut tested, timeout).await;
-            self.watch_for_move(&tasks, &mut tested);
             self.client.core.rest(POLL_EVERY).await;
-        }
-    }
-
-    /// Has a move looked for, for as long as polls fail, or a task's keys cannot be reviewed.
-    fn watch_for_move(&mut self, tasks: &[&Arc<KnownTask>], tested: &mut BTreeMap<TaskKey, Tested>) {
-        let mut unsure = Vec::new();
-        for &task in tasks {
-            let Some(Tested { reviewed, unreviewed_since: since, .. }) = tested.get_mut(&task.key) else {
-                continue;
-            };
-            *since = reviewed.is_none().then(|| since.unwrap_or_else(Instant::now));
-            if self.outage.is_some() || since.is_some_and(|since| since.elapsed() >= UNREVIEWED_FOR) {
-                unsure.push(task.clone());
-            }
-        }
-        if unsure.is_empty() {
-            self.look_for_move = None;
-        } else if self.look_for_move.as_ref().is_none_or(|look| look.is_finished()) {
-            let look = move_watch::look(self.client.clone(), unsure, self.link.clone());
-            self.look_for_move = Some(AbortOnDropHandle::new(tokio::spawn(look)));
         }
     }
 
@@ -314,7 +272,6 @@ impl Watcher {
             let review = Review::new(task, &self.polled, digest.is_some(), now);
             if *is_answered && reviewed.as_ref() != Some(&review) {
                 let (client, task) = (self.client.clone(), task.clone());
-                let timeout = timeout_for(&task, timeout);
                 due.push(async move { (task.key, review.run(&client, &task, timeout).await) });
             }
         }
@@ -334,39 +291,22 @@ impl Watcher {
         let (since, failures) = self.outage.unwrap_or((Instant::now(), 0));
         // Timeouts grow only so far that the end of an outage is soon seen.
         let timeout = self.patience.timeout(Instant::now(), TIMEOUT, failures % 4);
-        // Each address that is tried, and whether its certificate is untrusted.
-        let (client, tried) = (&self.client, parking_lot::Mutex::new(Vec::new()));
+        let client = &self.client;
         let ask = async |base| {
             let began = Instant::now();
-            let reply = client.get(task, base, "hpke_config", timeout).await;
-            tried
-                .lock()
-                .push((base, reply.as_ref().is_err_and(|it| it.downcast_ref().is_some_and(is_untrusted))));
-            let outcome = match reply {
+            let outcome = match client.get(task, base, "hpke_config", timeout).await {
                 Ok(reply) if reply.status().is_server_error() => Err(PeerError::unavailable(reply.status())),
                 Ok(reply) => Ok((reply, began.elapsed())),
                 Err(error) => Err(PeerError::unavailable(error)),
             };
             CallResult { outcome, may_have_acted: false, connection_failed: false }
         };
-        let (CallResult { outcome, .. }, address) = client.at_any_address(task, ask).await;
+        let outcome = client.at_any_address(task, ask).await.0.outcome;
         self.outage = outcome.is_err().then_some((since, failures + 1));
-        self.trusted.extend(outcome.is_ok().then(|| address.into()));
-        let tried = tried.into_inner();
-        let is_untrusted = tried.iter().all(|&(_, is_untrusted)| is_untrusted)
-            || tried.iter().any(|&(base, is_untrusted)| is_untrusted && self.trusted.contains(base));
-        self.link = match &outcome {
-            Ok((reply, _)) => Link::Gives(reply.clone()),
-            Err(_) if is_untrusted => Link::Untrusted,
-            Err(_) => Link::Down,
-        };
         match &outcome {
             Err(error) if is_needed && since.elapsed() >= DOWN_AFTER => {
                 let (name, address) = (&task.dap().name, &self.route.0[0]);
-                let mut detail = format!("the Helper of {name} at {address} does not give its keys: {error}");
-                if task.helper_keys.iter().any(|key| key.is_in_doubt) {
-                    detail += ". It may have moved, so uploads get 503 until `splitsum task link` reaches it";
-                }
+                let detail = format!("the Helper of {name} at {address} does not give its keys: {error}");
                 client.core.alarms.raise_for(
                     AlarmKind::HelperUnavailable,
                     None,

@@ -335,7 +335,7 @@ impl Uploads {
     }
 }
 
-/// Admits or refuses each of an upload's `reports`. It fails if a doubt about the time or the Helper allows neither.
+/// Admits or refuses each of an upload's `reports`. It fails if a doubt about the time allows neither.
 #[inline]
 fn check<'a>(
     cache: &MetadataCache,
@@ -343,17 +343,12 @@ fn check<'a>(
     bounds: TimeBounds,
     reports: impl Iterator<Item = Report<'a>>,
 ) -> Result<CheckedUpload, TransientError> {
-    let (mut latest_admitted, mut is_in_doubt, mut may_have_moved) = (None, false, false);
+    let (mut latest_admitted, mut is_in_doubt) = (None, false);
     let check = |report: Report<'_>| {
         let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);
         let fate = admit(cache, task, bounds, &report).map_err(|reason| (reason, row()));
         latest_admitted = latest_admitted.max(fate.is_ok().then_some(report.metadata.time));
         is_in_doubt |= fate.is_ok() && task.may_be_for_earlier_server(report.metadata.time);
-        may_have_moved |= fate.is_ok()
-            && task
-                .helper_keys
-                .iter()
-                .any(|key| key.is_in_doubt && key.name.id == report.helper_share.config_id);
         CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
     };
     let upload = CheckedUpload { task: task.key, reports: reports.map(check).collect(), is_in_doubt };
@@ -366,9 +361,6 @@ fn check<'a>(
         }
         Some(time) if time > bounds.trusted.plus(TaskSettings::MAX_LEAD_SECS) => {
             Err(TransientError::Busy("two clocks disagree on whether a report is too early"))
-        }
-        Some(_) if may_have_moved => {
-            Err(TransientError::Busy("the Helper may have moved and lost its key, and has yet to be reached"))
         }
         _ => Ok(upload),
     }

@@ -107,12 +107,6 @@ pub struct Wire {
     pub status_of_unknown_paths: Mutex<Option<u16>>,
     /// No connection can be made to the link's addresses, for this reason.
     pub link_fails: Mutex<Option<&'static str>>,
-    /// A stranger has this one of the link's addresses.
-    pub stranger: Mutex<Option<&'static str>>,
-    /// Another DAP server has this one of the link's addresses, and gives these keys.
-    pub other_server: Mutex<Option<(&'static str, Bytes)>>,
-    /// The keys that the task's `helper_url` gives. Otherwise the Leader cannot reach it.
-    pub keys_for_clients: Mutex<Option<Bytes>>,
     /// The Helper gives its keys only to a request that names a task.
     pub has_keys_by_task: AtomicBool,
     /// This one of the Leader's nodes gets no reply to anything.
@@ -153,10 +147,7 @@ impl Wire {
             cut_off,
             barred,
             status_of_unknown_paths: Default::default(),
-            stranger: Default::default(),
-            other_server: Default::default(),
             link_fails: Default::default(),
-            keys_for_clients: Default::default(),
             has_keys_by_task: Default::default(),
             spares_reads: Default::default(),
             refusing: Default::default(),
@@ -203,23 +194,7 @@ impl Wire {
         if *self.cut_off.lock() == Some(from) {
             return std::future::pending().await;
         }
-        if request.uri().host() == Some("helper") {
-            assert!(
-                request.uri().path().ends_with("/hpke_config")
-                    && !request.headers().contains_key("authorization"),
-                "the Leader uses the addresses that it was given for all but the public keys"
-            );
-            let keys = self.keys_for_clients.lock().clone();
-            return keys.map(Response::new).ok_or(Error::Connect("refused".into()));
-        }
-        if request.uri().host() == *self.stranger.lock() {
-            return Err(Error::Connect(transport::http::UNTRUSTED.into()));
-        }
-        let other = self.other_server.lock().clone();
-        if let Some((_, keys)) = other.filter(|(host, _)| request.uri().host() == Some(host)) {
-            let wants_keys = request.uri().path().ends_with("/hpke_config");
-            return Ok(if wants_keys { Response::new(keys) } else { refusal(&Problem::plain(404, "no")) });
-        }
+        assert_ne!(request.uri().host(), Some("helper"), "the Leader uses the addresses that it was given");
         if let Some(cause) = *self.link_fails.lock() {
             return Err(Error::Connect(cause.into()));
         }

@@ -18,7 +18,6 @@ use aggregator::{
     KnownTask, MetadataCache, Node, RequestError,
     helper::{AggregationJobs, Helper, JobBody, JobReader},
     leader::{Leader, Uploads},
-    lost_keys::RETIRED_HEADER,
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash,
     vouching::{self, Digest, Inquiry, RECEIPT_HEADER},
@@ -418,9 +417,6 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
     reply.headers_mut().insert(CACHE_CONTROL, KEYS_LIFETIME);
     if let Some(spans) = &cache.spans {
         reply.headers_mut().insert(SPANS_HEADER, spans.clone());
-    }
-    if let Some(retired) = &cache.retired {
-        reply.headers_mut().insert(RETIRED_HEADER, retired.clone());
     }
     if cache.role() == Role::Leader {
         reply.headers_mut().insert(PROMISE_HEADER, HeaderValue::from_static("1"));
