@@ -5,6 +5,7 @@ mod control;
 pub(crate) mod groups;
 mod machines;
 mod packs;
+pub(crate) mod peer;
 pub(crate) mod platform;
 
 pub use self::{
