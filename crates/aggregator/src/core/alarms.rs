@@ -22,7 +22,7 @@ pub enum AlarmKind {
     BatchRefused,
     /// Uploads are refused, because the disk is down to its reserve.
     DiskLow,
-    /// A port has no place or memory for new clients, or had none in the last half minute.
+    /// A port has no place, memory or valid certificate for new clients, or had no room in the last half minute.
     ClientsTurnedAway,
     /// This node has not been able to read control for some time, so it works from its cache.
     ControlUnreadable,
