@@ -263,8 +263,9 @@ impl NodeStatus {
         let name = &self.info.member.name;
         let mut problems: Vec<_> = self.error.iter().map(|error| format!("{name}: {error}")).collect();
         if let Some(health) = &self.health {
-            problems
-                .extend((!health.disk_healthy).then(|| format!("{name}: its disk is full, failing or hung")));
+            problems.extend((!health.disk_healthy).then(|| {
+                format!("{name}: its disk is full, failing or hung, or it cannot write its witness")
+            }));
             problems.extend((!health.ready).then(|| format!("{name}: it is not ready")));
             problems.extend(health.replicas.iter().filter_map(|replica| {
                 let group = state::GroupId(replica.group.0);

@@ -66,6 +66,7 @@ async fn start(root: &Path, groups: u64) -> Result<Vec<Host>> {
             seeds: Vec::new(),
             data_dir: root.join(format!("data-{node}")),
             witness_file: root.join(format!("witness-{node}")),
+            earlier_witness_file: None,
             mark_dir: root.join(format!("marks-{node}")),
             storage_key: rand::random(),
             ca_pem: authority.pem(),

@@ -1,15 +1,15 @@
 //! The witness: a file outside the data directory which says how far each replica is known to have committed.
 //!
 //! A mark proves that a disk is an old copy only until the next reboot. The witness is synced, so it outlasts one. A leader
-//! writes it before it answers a proposal, unless a disk is slow. Any replica does every few seconds, at a stop, before it is deleted, and before it applies
-//! an entry that begins a term or is [irrevocable](crate::Machines::is_irrevocable). It only ever lags, so an old copy of it, or none,
-//! accuses no disk wrongly. For the same reason nothing stops if it cannot be written.
+//! writes it before it answers a proposal. Any replica does every few seconds, at a stop, before it is deleted, and before it applies
+//! an entry that begins a term or is [irrevocable](crate::Machines::is_irrevocable). A node that cannot write it is out of service.
+//! It only ever lags, so an old copy of it, or none, accuses no disk wrongly.
 //!
 //! The file has two *slots*, which are written over in turn. So a write costs one sync, and one that is torn leaves the last.
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{Cipher, Disk, Pool, files};
-use crate::api::GroupId;
+use crate::api::{Config, GroupId};
 use crate::raft::{LogId, ReplicaId};
 
 /// The most replicas that it tells of. Deleted ones stay until then, since an old copy of the disk still holds them.
@@ -51,12 +51,12 @@ struct State {
     record: Record,
     /// How often that has changed, or failed to be written.
     changes: u64,
-    /// How many of those changes the last write included.
+    /// How many of those changes are on disk.
     written: u64,
     /// When the last write began, and how long the last that has ended took.
     last_write: Instant,
     took: Duration,
-    /// Whether the last write failed, so that a run of failures is logged once.
+    /// Whether the last write failed.
     is_failing: bool,
 }
 
@@ -67,6 +67,12 @@ impl Record {
         let encrypted = rest.get_mut(..u32::from_le_bytes(*length) as usize)?;
         let length = cipher.decrypt_in_place(LABEL, encrypted).ok()?;
         files::decode(&encrypted[..length]).ok()
+    }
+
+    /// The newer slot of a file. One that cannot be read is as good as none.
+    fn load(cipher: &Cipher, path: &Path) -> Option<Self> {
+        let mut bytes = files::patiently(|| fs::read(path)).ok()?;
+        bytes.chunks_mut(SLOT_BYTES).filter_map(|slot| Self::read(cipher, slot)).max_by_key(|it| it.number)
     }
 
     fn write(&self, disk: &Disk) -> io::Result<()> {
@@ -89,11 +95,9 @@ impl Record {
 }
 
 impl Witness {
-    /// One that cannot be read is as good as none.
-    pub(super) fn open(cipher: &Cipher, path: PathBuf) -> io::Result<Self> {
-        let mut bytes = files::patiently(|| fs::read(&path)).unwrap_or_default();
-        let records = bytes.chunks_mut(SLOT_BYTES).filter_map(|slot| Record::read(cipher, slot));
-        let last = records.max_by_key(|record| record.number);
+    /// Reads it, and carries over what an earlier file holds.
+    pub(super) fn open(cipher: &Cipher, config: &Config) -> io::Result<Self> {
+        let last = Record::load(cipher, &config.witness_file);
         let record = last.map(|last| Record { number: last.number + 1, ..last }).unwrap_or_default();
         let state = State {
             record,
@@ -103,12 +107,27 @@ impl Witness {
             took: Duration::ZERO,
             is_failing: false,
         };
-        Ok(Self {
-            path,
+        let witness = Self {
+            path: config.witness_file.clone(),
             thread: Pool::new("disk-witness", 1, 0)?,
             turn: Default::default(),
             state: state.into(),
-        })
+        };
+        let earlier = config.earlier_witness_file.as_ref().and_then(|path| Record::load(cipher, path));
+        for (group, id, committed) in earlier.unwrap_or_default().replicas {
+            witness.note(group, id, Some(committed));
+        }
+        Ok(witness)
+    }
+
+    /// The last committed entry of each replica of the group that this node has or had.
+    pub(crate) fn of_group(&self, group: GroupId) -> Vec<(ReplicaId, LogId)> {
+        self.state.lock().record.replicas.iter().filter(|it| it.0 == group).map(|it| (it.1, it.2)).collect()
+    }
+
+    /// Whether its last write succeeded, and none has been under way for `timeout`.
+    pub(crate) fn works(&self, timeout: Duration) -> bool {
+        !self.state.lock().is_failing && self.thread.longest_running() < timeout
     }
 
     /// The last committed entry that this very replica is known to have had.
@@ -116,7 +135,7 @@ impl Witness {
         self.state.lock().record.replicas.iter().find(|it| (it.0, it.1) == (group, id)).map(|it| it.2)
     }
 
-    /// Notes an entry that is committed, and that the replica has synced.
+    /// Notes an entry that the replica knows to be committed.
     pub(crate) fn note(&self, group: GroupId, id: ReplicaId, committed: Option<LogId>) {
         let Some(committed) = committed else { return };
         let State { record: Record { replicas, .. }, changes, .. } = &mut *self.state.lock();
@@ -131,24 +150,23 @@ impl Witness {
         *changes += 1;
     }
 
-    /// How long it takes to witness an entry just now, at the slower of its two steps: the log's sync, and this file's.
-    pub(crate) fn delay(disk: &Disk) -> Duration {
-        let own = disk.witness.state.lock().took.max(disk.witness.thread.longest_running());
-        own.max(disk.usual_sync()).max(disk.syncs.longest_running())
-    }
-
     /// Syncs what has been noted. Callers that wait together share one write. It gives up after the disk's timeout.
-    pub(crate) async fn save(disk: &Arc<Disk>) {
+    pub(crate) async fn save(disk: &Arc<Disk>) -> io::Result<()> {
         let Self { thread, turn, state, .. } = &disk.witness;
         let wanted = state.lock().changes;
+        let hangs = || io::Error::other("the witness's disk hangs");
         let save = async {
             let _turn = turn.lock().await;
-            if state.lock().written < wanted && thread.longest_running() < disk.timeout {
-                let owner = disk.clone();
-                _ = thread.run(move || Self::write(&owner)).await;
+            if state.lock().written >= wanted {
+                return Ok(());
             }
+            if thread.longest_running() >= disk.timeout {
+                return Err(hangs());
+            }
+            let owner = disk.clone();
+            thread.run(move || Self::write(&owner)).await.map_err(|error| files::as_failure(&error))
         };
-        _ = tokio::time::timeout(disk.timeout, save).await;
+        tokio::time::timeout(disk.timeout, save).await.map_err(|_| hangs())?
     }
 
     /// Writes the next slot. Blocks.
@@ -164,13 +182,18 @@ impl Witness {
         };
         let result = record.write(disk);
         let mut state = state.lock();
-        (state.written, state.took) = (changes, state.last_write.elapsed());
-        match &result {
-            Ok(()) => state.record.number += 1,
-            Err(_) => state.changes += 1,
+        state.took = state.last_write.elapsed();
+        tracing::trace!(took = ?state.took, "wrote the witness");
+        if result.is_ok() {
+            state.written = changes;
+            state.record.number += 1;
+        } else {
+            // A write that was not needed may fail too, and only another ends the failure.
+            state.changes += 1;
         }
         if let (false, Err(error)) = (std::mem::replace(&mut state.is_failing, result.is_err()), &result) {
-            tracing::warn!(%error, "cannot write the witness, so old copies of every disk may go unnoticed");
+            let path = disk.witness.path.display();
+            tracing::error!(%error, %path, "cannot write the witness: this node is out of service");
         }
         result
     }

@@ -33,7 +33,7 @@ impl Loss {
     }
 
     /// What a witness that is ahead of its disk proves.
-    pub(super) fn witnessed(committed: LogId) -> Self {
+    pub(crate) fn witnessed(committed: LogId) -> Self {
         Self { term: term_of(&committed), synced: Some(committed), committed: Some(committed) }
     }
 

@@ -14,13 +14,15 @@
 //! A replica whose disk is behind its mark also tells how far it had come. What it knew to be committed always
 //! counts as a position. What it had merely synced may never have been committed, and waiting for that would stop
 //! a group for one bad disk. So that counts only if the voters that are known to have lost entries make a quorum.
-//! Otherwise every commit has reached some other voter too.
+//! Otherwise every commit has reached some other voter too. An empty member tells what its node's witness knew to be
+//! committed, which always counts as well.
 //!
 //! `tests/recovery_model` checks these rules against Raft.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::{Directory, GroupId, NodeId};
+use crate::log::Loss;
 use crate::message::RecoveryStatus;
 use crate::raft::{LogId, ReplicaId, is_quorum, members};
 
@@ -34,6 +36,8 @@ pub(crate) struct Inquiry {
     /// The furthest log heard of. Its membership says who must answer.
     best: RecoveryStatus,
     previous: Round,
+    /// What the witnesses of empty nodes say that their replicas had committed.
+    pub witnessed: BTreeMap<ReplicaId, LogId>,
 }
 
 /// What to do after a round.
@@ -61,7 +65,7 @@ pub(crate) struct Target {
 impl Inquiry {
     /// Starts from the replica's own status, whose membership says whom to ask first.
     pub(crate) fn new(group: GroupId, own: RecoveryStatus) -> Self {
-        Self { group, best: own.clone(), own, previous: Round::new() }
+        Self { group, best: own.clone(), own, previous: Round::new(), witnessed: BTreeMap::new() }
     }
 
     /// The nodes that the next round should ask.
@@ -99,6 +103,9 @@ impl Inquiry {
     fn target(&self, round: &Round) -> Target {
         let answers = self.previous.values().chain(round.values()).flatten();
         let losses = round.values().flatten().chain([&self.own]).filter_map(|answer| answer.loss);
+        // A replica that is no member may be of a history that the operator has given up.
+        let witnessed = members(self.best.membership.membership()).filter_map(|id| self.witnessed.get(&id));
+        let losses = losses.chain(witnessed.max().copied().map(Loss::witnessed));
         let terms = answers.clone().map(|answer| answer.term).chain(losses.clone().map(|loss| loss.term));
         let held = answers.filter(|answer| answer.counts).filter_map(|answer| answer.last).max();
         let has_quorum_lost = is_quorum(self.best.membership.membership(), |&id| self.has_lost(round, id));
@@ -156,7 +163,6 @@ impl Inquiry {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::log::Loss;
     use crate::message::CommittedMembers;
     use crate::raft::{Membership, StoredMembership, log_id};
 

@@ -33,10 +33,11 @@ use inquiry::{Inquiry, Round, Target, Verdict};
 use openraft::Vote;
 
 use crate::api::{Directory, GroupId, NodeId, OLD_DISKS};
+use crate::disk::files;
 use crate::log::Store;
 use crate::message::{self, RecoveryStatus, Refusal, Request};
 use crate::net::{ConnectionClass, Packet};
-use crate::raft::ReplicaId;
+use crate::raft::{LogId, ReplicaId};
 use crate::replica::{Context, Phase, Replica};
 
 /// A replica that is catching up asks afresh when it has heard no leader for this long.
@@ -122,6 +123,7 @@ async fn inquire(context: &Context, replica: &Replica) -> Target {
         let round = ask_all(context, group, &asked).await;
         asked.retain(|other| !round.contains_key(other));
         let directory = usable_directory(context, group);
+        inquiry.witnessed.clone_from(&replica.witnessed.lock());
         match inquiry.take(round, directory.as_deref()) {
             Verdict::Done(target) => {
                 replica.waits_for.lock().clear();
@@ -203,5 +205,10 @@ pub(crate) async fn status_of(
     let request = Packet::new(&(request, &*own.incarnations.known()), Vec::new());
     let reply = context.net.call(node, ConnectionClass::Urgent, request).await?;
     own.hear_incarnations(reply.blobs.first().map_or(&[], |known| known))?;
+    if let Some(witnessed) = reply.blobs.get(1) {
+        let witnessed: Vec<(ReplicaId, LogId)> =
+            files::decode(witnessed).map_err(|_| Refusal::Unavailable)?;
+        own.witnessed.lock().extend(witnessed);
+    }
     message::decode_reply(&reply)
 }

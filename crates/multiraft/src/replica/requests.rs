@@ -7,25 +7,20 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
 use openraft::raft::{StreamAppendResult, VoteRequest};
 use openraft::{EntryPayload, LogIdOptionExt, ReadPolicy};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use super::liveness::Follower;
 use super::{Raft, Replica, snapshot};
 use crate::api::{Entry, NO_ROOM, Need, NodeId};
-use crate::disk::Witness;
 use crate::message::{RaftMessage, Refusal, reply};
 use crate::net::Packet;
-use crate::raft::{LogId, ReplicaId, Types, Vote, is_quorum};
+use crate::raft::{ReplicaId, Types, Vote, is_quorum};
 
 /// The least that a proposal counts for against the limit on unanswered bytes, so that their number is
 /// bounded too.
 const PROPOSAL_BYTES: usize = 16 << 10;
 /// How often a leader looks whether it is stuck behind entries that its followers refuse.
 const STUCK_CHECK_TICKS: u32 = 30;
-/// While a sync takes this long, entries are witnessed only after they have been acknowledged.
-const SLOW_WITNESS_TICKS: u32 = 2;
-/// The longest wait for the witness: the disk's gap, a write that is under way, and the next.
-const WITNESS_WAIT_TICKS: u32 = 1 + 2 * SLOW_WITNESS_TICKS;
 
 impl Replica {
     /// Admission control by disk space. Refuses unless this replica leads, its own disk is in service, and a
@@ -109,9 +104,11 @@ impl Replica {
         loop {
             match timeout_at(deadline, self.standby.hedge(raft.client_write(entry.clone()))).await {
                 Ok(Ok(response)) => {
-                    let late = |_| Refusal::Unknown("the entry was not witnessed in time".into());
-                    timeout_at(deadline, self.witness(response.log_id)).await.map_err(late)?;
-                    return Ok(response.data);
+                    // Without the witness, copies of every disk from just before would pass for current after a crash.
+                    return match timeout_at(deadline, self.log.witness(response.log_id)).await {
+                        Ok(Ok(())) => Ok(response.data),
+                        _ => Err(Refusal::Unknown("the leader's witness did not record the entry".into())),
+                    };
                 }
                 // Raft says this only of an entry that it never appended. One that it appended and then cut off
                 // may live on in another log, and gets another error.
@@ -125,17 +122,6 @@ impl Replica {
             }
             // An idle group sends no heartbeats, and Raft wants one answered before it appends again.
             timeout_at(deadline, self.confirm_lead(raft)).await.map_err(|_| self.redirect())??;
-        }
-    }
-
-    /// Has the witness record a committed entry before that is acknowledged. Otherwise copies of every disk from just before it
-    /// would pass for current after a crash. A majority has the entry, so nobody waits for a disk that is slow or fails.
-    async fn witness(&self, committed: LogId) {
-        let log = self.log.clone();
-        let mut witnessed = Box::pin(async move { log.witness(committed).await });
-        let is_prompt = Witness::delay(&self.applier.resources.disk) < SLOW_WITNESS_TICKS * self.timing.tick;
-        if !is_prompt || timeout(WITNESS_WAIT_TICKS * self.timing.tick, &mut witnessed).await.is_err() {
-            tokio::spawn(timeout(self.timing.disk_timeout, witnessed));
         }
     }
 

@@ -101,6 +101,7 @@ impl Rig {
                 seeds: Vec::new(),
                 data_dir: rig.root.path().join(format!("data-{node}")),
                 witness_file: rig.root.path().join(format!("witness-{node}")),
+                earlier_witness_file: None,
                 mark_dir: rig.root.path().join(format!("marks-{node}")),
                 storage_key: [node as u8; 32],
                 ca_pem: rig.authority.0.pem(),

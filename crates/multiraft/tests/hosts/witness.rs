@@ -136,17 +136,15 @@ fn a_torn_write_of_the_witness_leaves_the_one_before() {
 }
 
 #[test]
-fn a_witness_that_hangs_holds_up_no_run_of_proposals() {
-    let rig = Rig::grown(3, slow());
-    let witness = &rig.configs[&1].witness_file;
+fn a_leader_whose_witness_hangs_acknowledges_nothing_and_hands_over() {
+    let rig = Rig::grown(3, Timing { disk_timeout: Duration::from_secs(2), ..timing() });
     // Opening a pipe that nobody reads never returns.
     let pipe = rig.root.path().join("pipe");
     rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, rustix::fs::Mode::RWXU).unwrap();
-    fs::rename(pipe, witness).unwrap();
-    // The first waits for five ticks, and no later one waits at all.
-    for timeout_ticks in [10, 4, 4, 4] {
-        assert!(rig.commits_within(timeout_ticks, 1, "acknowledged"));
-    }
+    fs::rename(pipe, &rig.configs[&1].witness_file).unwrap();
+    assert!(matches!(rig.try_propose(1, "unwitnessed", Vec::new(), TIMEOUT), Err(Error::Unknown(_))));
+    until("another node leads", || !rig.host(1).healthy() && (rig.leads(2) || rig.leads(3)));
+    rig.propose(2, "acknowledged");
 }
 
 /// These copies are of running nodes.
@@ -162,24 +160,44 @@ fn nor_do_copies_that_lack_only_the_last_seconds_before_a_crash() {
     assert_halts(&rig);
 }
 
-/// A known issue: a leader goes on without a witness that fails or is slow.
 #[test]
-#[should_panic(expected = "the past is served")]
-fn nor_do_they_if_the_leaders_witness_failed_just_then() {
-    let mut rig = backed_up(3, slow());
-    rig.propose(1, "copied");
-    (1..=3).for_each(|node| rig.await_state(node, "old copied"));
-    (1..=3).for_each(|node| rig.back_up(node));
+fn a_node_is_out_of_service_for_as_long_as_its_witness_fails() {
+    let rig = Rig::grown(3, timing());
     // Nothing can be written through a link into a folder that is not there.
-    let aside = |witness: &std::path::Path| witness.with_extension("aside");
-    for Config { witness_file, .. } in rig.configs.values() {
-        fs::hard_link(witness_file, aside(witness_file)).unwrap();
-        std::os::unix::fs::symlink("missing/witness", witness_file.with_extension("link")).unwrap();
-        fs::rename(witness_file.with_extension("link"), witness_file).unwrap();
-    }
+    let witness = &rig.configs[&1].witness_file;
+    std::os::unix::fs::symlink("missing/witness", witness.with_extension("link")).unwrap();
+    fs::rename(witness.with_extension("link"), witness).unwrap();
+    assert!(matches!(rig.try_propose(1, "unwitnessed", Vec::new(), TIMEOUT), Err(Error::Unknown(_))));
+    assert!(!rig.host(1).healthy());
+    until("another node leads", || rig.leads(2) || rig.leads(3));
+    rig.propose(2, "acknowledged");
+    fs::remove_file(witness).unwrap();
+    rig.await_leader(1);
+    assert_eq!(rig.read(1), "unwitnessed acknowledged");
+}
+
+#[test]
+fn two_old_copies_halt_for_the_witness_of_a_node_whose_disk_is_empty() {
+    let mut rig = backed_up(3, timing());
     rig.propose(1, "acknowledged");
     (1..=3).for_each(|node| rig.kill(node));
-    rig.configs.values().for_each(|it| fs::rename(aside(&it.witness_file), &it.witness_file).unwrap());
+    (2..=3).for_each(|node| fs::remove_file(&rig.configs[&node].witness_file).unwrap());
+    fs::remove_dir_all(rig.root.path().join("backup-1/groups")).unwrap();
+    boot_from_backups(&mut rig);
+    let halts = |node| rig.status(node).unwrap().halted.as_deref() == Some(multiraft::OLD_DISKS);
+    until("it is decided", || (2..=3).all(halts) || (2..=3).any(|node| rig.leads(node)));
+    assert!((2..=3).all(halts), "the past is served");
+}
+
+#[test]
+fn a_witness_that_has_moved_keeps_what_the_earlier_file_recorded() {
+    let mut rig = backed_up(3, timing());
+    rig.propose(1, "acknowledged");
+    (1..=3).for_each(|node| rig.kill(node));
+    for config in rig.configs.values_mut() {
+        config.earlier_witness_file = Some(config.witness_file.clone());
+        config.witness_file.set_extension("moved");
+    }
     boot_from_backups(&mut rig);
     assert_halts(&rig);
 }

@@ -76,7 +76,7 @@ impl System {
 
     pub fn erase(&mut self, id: Id) {
         self.step_down(id);
-        self[id] = Replica { status: Status::Empty, ..Replica::default() };
+        self[id] = Replica { status: Status::Empty, witness: self[id].witness, ..Replica::default() };
     }
 
     pub fn blame(&mut self, rules: Rules, id: Id) {

@@ -129,6 +129,9 @@ impl Inquiry {
             if !rules.has(Clause::FreshDirectory) && peer.directory.version > self.directory.version {
                 self.directory = peer.directory;
             }
+            if rules.has(Clause::EmptyTellsWitness) && self.furthest.1.members().has(id) {
+                self.hear_witness(rules, id, peer);
+            }
             self.empty = self.empty.with(id);
             return;
         }

@@ -87,6 +87,10 @@ pub enum Clause {
     HaltForForgotten,
     /// A witness that is ahead of its disk gives a position to reach, whatever the other disks have lost.
     CountWitness,
+    /// An empty member tells what its witness recorded.
+    EmptyTellsWitness,
+    /// A commit is acknowledged only once a witness has it. Off: every disk may be restored after any commit.
+    WitnessBeforeAnswer,
     /// A witness tells only of what its replica knew to be committed. Off: of all that it had synced.
     WitnessOnlyCommits,
     /// Raft's messages are refused between a superseded incarnation and a replica that knows it to be one.

@@ -4,7 +4,7 @@ use crate::log::{Id, Position};
 use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
-use crate::system::Step::{self, PowerCut, Sync, Witness, Write};
+use crate::system::Step::{self, PowerCut, Sync, Wipe, Witness, Write};
 use crate::system::System;
 
 impl System {
@@ -15,7 +15,7 @@ impl System {
             steps.push(Witness(id));
         }
         let is_witnessed = || self.replicas.iter().any(|it| it.witness >= self.committed.position());
-        if !rules.has(Clause::OneBadDisk) && is_witnessed() {
+        if !rules.has(Clause::OneBadDisk) && (is_witnessed() || !rules.has(Clause::WitnessBeforeAnswer)) {
             steps.push(Step::Restart { id, reboot: true, restore: true });
         }
     }
@@ -24,7 +24,7 @@ impl System {
         let disk = &self[id].disk;
         let known =
             if rules.has(Clause::WitnessOnlyCommits) { self.known_committed(id) } else { disk.synced };
-        disk.log.position_at(known.min(disk.synced))
+        disk.log.position_at(known)
     }
 }
 
@@ -38,6 +38,30 @@ fn one_witness_keeps_three_old_disks_from_serving_the_past_after_a_reboot() {
     let rules = Rules::BARE.without(Clause::OneBadDisk);
     assert!(search(rules.without(Clause::CountWitness)).nearest_first().broken.is_some());
     search(rules).exhaust().assert_unbroken("witnessed");
+}
+
+#[test]
+fn the_witness_of_an_empty_disk_keeps_two_old_ones_from_serving_the_past() {
+    let search = |rules| {
+        let script = Script::new(rules, 3).then(Write(0)).commit(0, &[1, 2]).then(Witness(0));
+        let script = script.then(Wipe(0)).restore(1).restore(2).ask(1, &[0, 2]);
+        Search::new(script, &[Promise::KeepsCommits], Budget { elections: 1, ..Budget::NOTHING })
+    };
+    let rules = Rules::BARE.without(Clause::OneBadDisk);
+    assert!(search(rules.without(Clause::EmptyTellsWitness)).nearest_first().broken.is_some());
+    search(rules).exhaust().assert_unbroken("witnessed by an empty disk");
+}
+
+#[test]
+fn old_disks_undo_a_commit_that_is_answered_before_it_is_witnessed() {
+    let search = |rules| {
+        let script = Script::new(rules, 3).then(Write(0)).commit(0, &[1]);
+        let budget = Budget { elections: 1, restores: 2, witnesses: 1, ..Budget::NOTHING };
+        Search::new(script, &[Promise::KeepsCommits], budget)
+    };
+    let rules = Rules::BARE.without(Clause::OneBadDisk);
+    assert!(search(rules.without(Clause::WitnessBeforeAnswer)).nearest_first().broken.is_some());
+    search(rules).exhaust().assert_unbroken("witnessed first");
 }
 
 #[test]

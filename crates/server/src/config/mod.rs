@@ -25,6 +25,9 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::tls::CertificateFiles;
 
+/// The name of the witness in `keys_dir`.
+const WITNESS: &str = "witness";
+
 /// The contents of `node.toml`. Relative paths in it start at the file's own folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -45,6 +48,9 @@ pub struct Config {
     /// Holds the marks, in which replicas note how far their logs have got, so that an old copy of the data
     /// is noticed. A reboot must clear it. By default it is a folder in `/dev/shm`.
     pub mark_dir: Option<PathBuf>,
+    /// Holds the witness, which shows an old copy of the data after a reboot too. By default that is in `keys_dir`, which
+    /// is kept apart from the data already.
+    pub witness_dir: Option<PathBuf>,
     /// The local addresses of its four ports.
     pub listen: Listen,
     /// What DAP clients see, in place of the certificate under the cluster's own authority.
@@ -123,8 +129,11 @@ impl Config {
         let absolute = std::path::absolute(path)?;
         let folder = absolute.parent().unwrap_or(&absolute);
         let public = self.public_tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]);
-        for path in
-            [&mut self.data_dir, &mut self.keys_dir].into_iter().chain(&mut self.mark_dir).chain(public)
+        for path in [&mut self.data_dir, &mut self.keys_dir]
+            .into_iter()
+            .chain(&mut self.mark_dir)
+            .chain(&mut self.witness_dir)
+            .chain(public)
         {
             *path = folder.join(&path).components().collect();
             files::check_expanded(path).with_context(|| absolute.display().to_string())?;
@@ -141,10 +150,12 @@ impl Config {
             !in_data(&self.keys_dir),
             "keys_dir: it must lie outside data_dir, or a copy of the data holds its own key"
         );
-        ensure!(
-            !self.mark_dir.as_deref().is_some_and(in_data),
-            "mark_dir: it must lie outside data_dir, or an old copy of the data passes for the newest"
-        );
+        for (key, dir) in [("mark_dir", &self.mark_dir), ("witness_dir", &self.witness_dir)] {
+            ensure!(
+                !dir.as_deref().is_some_and(in_data),
+                "{key}: it must lie outside data_dir, or an old copy of the data passes for the newest"
+            );
+        }
         for (key, address) in
             self.seeds.iter().map(|seed| ("seeds", seed)).chain([("address", &self.address)])
         {
@@ -172,7 +183,10 @@ impl Config {
         if self.is_disposable {
             return Ok(());
         }
-        for (key, dir) in [("data_dir", &self.data_dir), ("keys_dir", &self.keys_dir)] {
+        let witness = self.witness_dir.iter().map(|dir| ("witness_dir", dir));
+        for (key, dir) in
+            [("data_dir", &self.data_dir), ("keys_dir", &self.keys_dir)].into_iter().chain(witness)
+        {
             if let Some(kind) = in_memory_kind(dir)? {
                 bail!(
                     "{key}: {} is on {kind}, so a reboot would lose every report that this node has acknowledged. \
@@ -185,7 +199,7 @@ impl Config {
         Ok(())
     }
 
-    /// The configuration of the node's Raft host. This reads its keys, and creates its folder for marks.
+    /// The configuration of the node's Raft host. This reads its keys, and creates its folders for marks and the witness.
     pub fn cluster(&self) -> Result<multiraft::Config> {
         let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
         self.check_durable()?;
@@ -203,7 +217,8 @@ impl Config {
             seeds: self.seeds.clone(),
             data_dir: self.data_dir.clone(),
             mark_dir,
-            witness_file: self.keys_dir.join("witness"),
+            witness_file: self.witness_file(&storage_key)?,
+            earlier_witness_file: self.witness_dir.is_some().then(|| self.keys_dir.join(WITNESS)),
             storage_key,
             ca_pem: read(KeyFile::Authority)?,
             cert_pem: read(KeyFile::NodeCertificate)?,
@@ -211,6 +226,26 @@ impl Config {
             pins: pins::for_replication(&pins::read(&self.keys_dir)?),
             timing: multiraft::Timing { tick: self.settings.tick(), ..Default::default() },
         })
+    }
+
+    /// Fails unless the node can write there. In a `witness_dir` the name is this node's own, so that nodes can share one.
+    fn witness_file(&self, storage_key: &[u8; 32]) -> Result<PathBuf> {
+        let (dir, name) = match &self.witness_dir {
+            Some(dir) => {
+                files::create_private_dir(dir).context("witness_dir")?;
+                (dir, format!("{WITNESS}-{}", hex::encode(&derive(storage_key, WITNESS).as_ref()[..12])))
+            }
+            None => (&self.keys_dir, WITNESS.into()),
+        };
+        let path = dir.join(name);
+        rustix::fs::access(if path.exists() { &path } else { dir }, rustix::fs::Access::WRITE_OK).with_context(|| {
+            format!(
+                "cannot write the witness, {}, without which old copies of the data would pass for current. Set \
+                 witness_dir to a folder that this node can write, and that is never restored with data_dir",
+                path.display()
+            )
+        })?;
+        Ok(path)
     }
 
     /// The token with which this node lets the admin token be reset, and does nothing else. It is derived

@@ -32,6 +32,8 @@ pub struct NodePlan {
     pub keys_dir: Option<PathBuf>,
     /// Where its marks go, if not in `/dev/shm`.
     pub mark_dir: Option<PathBuf>,
+    /// Where its witness goes, if not beside its keys.
+    pub witness_dir: Option<PathBuf>,
     /// A certificate for DAP clients, in place of the one under the cluster's own authority.
     pub public_tls: Option<CertificateFiles>,
     /// The `[settings]` that differ from their defaults.
@@ -87,6 +89,7 @@ impl NodePlan {
             data_dir: None,
             keys_dir: None,
             mark_dir: None,
+            witness_dir: None,
             public_tls: None,
             settings: toml::Table::new(),
             is_disposable: false,
@@ -136,6 +139,7 @@ impl<'a> PendingNode<'a> {
             data_dir: plan.data_dir.clone().unwrap_or_else(|| "data".into()),
             keys_dir: plan.keys_dir.clone().unwrap_or_else(|| "keys".into()),
             mark_dir: plan.mark_dir.clone(),
+            witness_dir: plan.witness_dir.clone(),
             listen: plan.listen,
             public_tls: plan.public_tls.clone(),
             settings: files::parse_toml(&plan.settings.to_string(), "[settings]")?,
