@@ -1,4 +1,4 @@
-//! Comparison: how a replica that an earlier release wrote comes to be trusted.
+//! Comparison: how a replica that a release before 0.5.0 wrote comes to be trusted.
 //!
 //! Earlier releases did not tie a replica's files to each other. So a lost segment or an old checkpoint may have left it a log
 //! or a state that never was, and nothing on its own disk shows that. Its partners' disks do.
@@ -6,14 +6,13 @@
 //! 1. Such a replica is *inherited*. It votes and takes entries, but answers no proposal or read, fills no other replica, and
 //!    gives up the lead if it wins it.
 //! 2. Once it has applied all the log that it opened with, it and each other voter give an [`Account`] as of one entry.
-//! 3. If it and those that agree with it are a quorum, it is trusted for good. So it is if no other voter has the
-//!    means to differ.
-//! 4. If a quorum of trusted voters differ from it, it is damaged, and is rebuilt. Short of that nothing is deleted, since it
-//!    may be the sound one.
+//! 3. It is trusted for good once every other voter agrees, or has nothing to compare. A majority would not do, since the earlier
+//!    release may have filled one replica from a harmed one. A voter that is trusted already has been through this, so its
+//!    agreement is enough.
+//! 4. At a difference it waits for the operator, and nothing is deleted, since nothing shows which side is sound. Only if a
+//!    quorum of trusted voters differ from it is it damaged, and rebuilt.
 //!
 //! That shows nothing of its older checkpoints, so a replica that is sent one of those becomes inherited too.
-//!
-//! A voter on an earlier release gives no account. It leads meanwhile, as it did before.
 
 use std::io;
 use std::time::Instant;
@@ -33,9 +32,10 @@ const IDLE_TICKS: u32 = 10;
 /// A leader that is neither being compared nor relieved for this long tells the operator.
 const LONELY_TICKS: u32 = 50;
 
-const DIFFERS: &str = "an earlier release left it and another voter with different data, so one of them is damaged: \
-                       start or upgrade the third, which decides";
-const UNCONFIRMED: &str = "an earlier release wrote it, and no other voter can confirm its data: start the one that is \
+const DIFFERS: &str = "an earlier release left it and another voter with different data. Choose whose to give up: stop that \
+                       node, delete this group's folder in its data_dir/groups, and start it. If you give up two, run \
+                       `splitsum recover` on the third";
+const UNCONFIRMED: &str = "an earlier release wrote it, and not every voter has confirmed its data: start the one that is \
                            missing, with an empty data_dir if need be";
 
 /// How far a replica's data is known to be its group's.
@@ -47,7 +47,7 @@ pub(crate) enum Trust {
     Comparing,
     /// Only the operator can help, in the way that this says.
     Stuck(&'static str),
-    /// It was made by this release, or a quorum has agreed with it.
+    /// It was made by release 0.5.0 or later, or has been borne out.
     Trusted,
 }
 
@@ -67,7 +67,9 @@ enum Outcome {
     Lagging,
     /// Their digests are being worked out.
     Pending,
-    Agrees,
+    Agrees {
+        is_trusted: bool,
+    },
     Differs {
         is_trusted: bool,
     },
@@ -113,9 +115,10 @@ async fn compare(context: &Context, replica: &Replica) -> io::Result<()> {
             join_all(comparisons.iter_mut().map(|one| one.advance(context, replica))).await;
         }
         let said = |id: &ReplicaId| comparisons.iter().find(|one| one.other == *id).map(|one| one.outcome);
-        let is_borne_out =
-            is_quorum(stored.membership(), |id| *id == replica.id || said(id) == Some(Outcome::Agrees));
-        if is_borne_out || is_only_copy(context, replica, &comparisons).await {
+        let is_vouched_for =
+            comparisons.iter().any(|one| one.outcome == Outcome::Agrees { is_trusted: true });
+        if is_vouched_for || has_applied && none_can_differ(context, replica, &comparisons).await {
+            let is_borne_out = comparisons.iter().any(|one| matches!(one.outcome, Outcome::Agrees { .. }));
             replica.log.write(|store| store.set_trusted(true)).await?;
             *replica.trust.lock() = Trust::Trusted;
             replica.reconcile.notify_one();
@@ -145,20 +148,25 @@ async fn compare(context: &Context, replica: &Replica) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether this replica leads, and every other voter says that it is empty or is behind the start of this log. They can then get
-/// the group's state only from here, so no wait would bring a second opinion. A silent voter may yet give one.
-async fn is_only_copy(context: &Context, replica: &Replica, comparisons: &[Comparison]) -> bool {
+/// Whether every other voter agrees. A leader also does without those that are empty, removed or behind the start of its log.
+/// They can get the group's state only from here, so no wait would bring their opinion. A silent voter may yet give one.
+async fn none_can_differ(context: &Context, replica: &Replica, comparisons: &[Comparison]) -> bool {
+    let open =
+        Vec::from_iter(comparisons.iter().filter(|one| !matches!(one.outcome, Outcome::Agrees { .. })));
+    if replica.leader() != Some(context.node) {
+        return open.is_empty() && !comparisons.is_empty();
+    }
     let purged = replica.log.position().purged;
     let request = Request::RecoveryStatus { group: replica.group, asker: context.node };
     let has_none = async |one: &Comparison| {
         let call = message::call::<RecoveryStatus>(&context.net, one.other.node, &request);
         match tokio::time::timeout(ANSWER_TICKS * context.timing.tick, call).await {
             Ok(Ok(status)) => status.id != one.other || status.last < purged,
-            answer => matches!(answer, Ok(Err(Refusal::Empty))),
+            Ok(Err(Refusal::Empty)) => true,
+            _ => context.directory.get().removed.contains(&one.other.node),
         }
     };
-    replica.leader() == Some(context.node)
-        && join_all(comparisons.iter().map(&has_none)).await.into_iter().all(|it| it)
+    join_all(open.into_iter().map(&has_none)).await.into_iter().all(|it| it)
 }
 
 impl Comparison {
@@ -191,7 +199,7 @@ impl Outcome {
             None if own.has_applied && theirs.has_applied => Self::Pending,
             None => Self::Lagging,
             Some((one, other)) if one == other && own.terms.agrees_with(&theirs.terms, shared) => {
-                Self::Agrees
+                Self::Agrees { is_trusted: theirs.is_trusted }
             }
             Some(_) => Self::Differs { is_trusted: theirs.is_trusted },
         }

@@ -95,19 +95,6 @@ fn damage_attachments(rig: &Rig, node: u32) {
     }
 }
 
-/// A known issue: release 0.4.0 sends its snapshots unread, and cannot be told that one is damaged.
-#[test]
-#[should_panic(expected = "the follower stays behind")]
-fn a_follower_catches_up_although_its_leader_never_notices_that_its_snapshot_is_damaged() {
-    let mut rig = rig_with_a_snapshot_to_send();
-    fs::write(rig.group_dir(1).join("blind"), "").unwrap();
-    damage_attachments(&rig, 1);
-    rig.cut(&[(2, 3)]);
-    rig.start(3);
-    std::thread::sleep(3 * A_WHILE);
-    assert_eq!(rig.read_stale(3).as_deref(), Some("attach hold"), "the follower stays behind");
-}
-
 #[test]
 fn a_snapshot_that_takes_long_to_verify_holds_up_no_other_groups() {
     const OTHER: GroupId = GroupId(8);
@@ -394,19 +381,26 @@ fn a_replica_with_an_unreadable_file_is_deleted_from_a_disk_that_has_not_a_byte_
 #[test]
 #[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
 fn two_sound_nodes_recover_from_a_power_cut_even_if_the_full_ones_log_is_the_longest() {
-    recover_beside_the_longest_log_on_a_full_disk(|_| {});
+    let (rig, _small, _) = restart_beside_the_longest_log_on_a_full_disk(|_| {});
+    rig.try_propose(2, "during", Vec::new(), TIMEOUT).expect("the sound nodes wait");
 }
 
 #[test]
 #[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
-fn so_they_do_if_the_last_release_wrote_that_log() {
-    recover_beside_the_longest_log_on_a_full_disk(|config| {
+fn inherited_replicas_recover_beside_a_full_disk_and_serve_once_it_has_room_to_be_compared() {
+    let (rig, _small, ballast) = restart_beside_the_longest_log_on_a_full_disk(|config| {
         multiraft::rewrite_as_last_release(config, GROUP).unwrap()
     });
+    until("the sound nodes have a leader", || rig.status(2).unwrap().leader.is_some());
+    assert!(rig.try_read(2, A_WHILE).is_err());
+    fs::remove_file(ballast).unwrap();
+    rig.propose(2, "after");
 }
 
 /// Only node 1 has the last entry, and the others cannot tell that they never acknowledged it.
-fn recover_beside_the_longest_log_on_a_full_disk(while_off: fn(&Config)) {
+fn restart_beside_the_longest_log_on_a_full_disk(
+    while_off: fn(&Config),
+) -> (Rig, tempfile::TempDir, std::path::PathBuf) {
     let (mut rig, small) = rig_with_a_small_disk(timing());
     let appended = |rig: &Rig| rig.host(1).appended().entries;
     until("the leader alone has an entry", || {
@@ -422,9 +416,9 @@ fn recover_beside_the_longest_log_on_a_full_disk(while_off: fn(&Config)) {
     rig.configs.values().for_each(while_off);
     (1..=3).for_each(|node| rig.clear_marks(node));
     rig.cut(&[]);
-    fill(&small);
+    let ballast = fill(&small);
     (1..=3).for_each(|node| rig.start(node));
-    rig.try_propose(2, "during", Vec::new(), TIMEOUT).expect("the sound nodes wait");
+    (rig, small, ballast)
 }
 
 /// Node 2 has an entry of an earlier term in the place of several loans' worth that only nodes 1 and 3 have. Node 3 is then restored

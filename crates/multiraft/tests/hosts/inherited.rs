@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use crate::disks::{assert_votes, identity_of};
 use crate::rig::*;
@@ -23,7 +22,7 @@ fn newest_state(rig: &Rig, node: u32) -> PathBuf {
     states(rig, node).pop().unwrap()
 }
 
-/// Three stopped nodes, as the last release left them. The newest checkpoint of each that is `harmed` has the state of one that is gone.
+/// Three stopped nodes, as release 0.4.0 left them. The newest checkpoint of each that is `harmed` has the state of one that is gone.
 fn inherited(harmed: &[u32]) -> Rig {
     let mut rig = Rig::grown(3, timing());
     let mut older = Vec::new();
@@ -45,49 +44,64 @@ fn inherited(harmed: &[u32]) -> Rig {
     rig
 }
 
-#[test]
-fn one_with_the_state_of_a_checkpoint_that_is_gone_answers_nothing_and_is_rebuilt() {
-    let mut rig = inherited(&[1]);
-    let identities = [1, 2, 3].map(|node| identity_of(&rig, node));
+/// Starts all three, and shows that they serve nothing and that each keeps what it holds.
+fn assert_all_halt(rig: &mut Rig, harmed: &[u32]) {
     (1..=3).for_each(|node| rig.start(node));
-    until("the preferred node leads again", || {
-        let leads = rig.leads(1);
-        assert_eq!(rig.read(1), ALL);
-        leads
+    let differs = |node| rig.status(node).unwrap().halted.is_some_and(|why| why.contains("different data"));
+    until("all say that they differ", || {
+        assert!(rig.try_read(1, A_WHILE).is_err(), "one side is served");
+        (1..=3).all(differs)
     });
+    assert!(rig.try_read(1, A_WHILE).is_err(), "one side is served");
+    for node in 1..=3 {
+        assert_eq!(rig.read_stale(node).unwrap(), if harmed.contains(&node) { HARMED } else { ALL });
+    }
+}
+
+fn give_up(rig: &mut Rig, node: u32) {
+    rig.kill(node);
+    fs::remove_dir_all(rig.group_dir(node)).unwrap();
+    rig.start(node);
+}
+
+#[test]
+fn one_harmed_replica_halts_its_group_until_the_operator_gives_it_up() {
+    let mut rig = inherited(&[1]);
+    let identities = [2, 3].map(|node| identity_of(&rig, node));
+    assert_all_halt(&mut rig, &[1]);
+    give_up(&mut rig, 1);
+    assert_eq!(rig.read(1), ALL);
     rig.await_voters(&[1, 2, 3]);
-    assert_eq!(
-        [1, 2, 3].map(|node| identity_of(&rig, node) == identities[node as usize - 1]),
-        [false, true, true]
-    );
+    assert_eq!([2, 3].map(|node| identity_of(&rig, node)), identities);
     assert_votes(&mut rig, 1, ALL);
 }
 
 #[test]
-fn two_that_differ_serve_nothing_and_delete_nothing_until_the_third_decides() {
-    let mut rig = inherited(&[1]);
-    let sound = identity_of(&rig, 2);
-    (1..=2).for_each(|node| rig.start(node));
-    let differs = |node| rig.status(node).unwrap().halted.is_some_and(|why| why.contains("different data"));
-    until("both say so", || {
-        assert!(rig.try_read(1, A_WHILE).is_err());
-        (1..=2).all(differs)
-    });
+fn two_that_were_harmed_alike_do_not_outvote_the_sound_one() {
+    let mut rig = inherited(&[1, 2]);
+    assert_all_halt(&mut rig, &[1, 2]);
+    (1..=2).for_each(|node| give_up(&mut rig, node));
+    rig.stop(3);
+    multiraft::force_sole_voter(&rig.configs[&3], GROUP).unwrap();
     rig.start(3);
+    (1..=3).for_each(|node| rig.await_state(node, ALL));
     assert_eq!(rig.read(1), ALL);
-    rig.await_state(1, ALL);
-    assert_eq!(identity_of(&rig, 2), sound);
 }
 
 #[test]
-fn two_that_agree_serve_without_the_third_and_are_not_compared_again() {
-    let mut rig = inherited(&[3]);
+fn two_that_agree_wait_for_the_third_but_only_once() {
+    let mut rig = inherited(&[]);
     (1..=2).for_each(|node| rig.start(node));
+    let waits = |node| rig.status(node).unwrap().halted.is_some_and(|why| why.contains("not every voter"));
+    until("one says so", || {
+        assert!(rig.try_read(1, A_WHILE).is_err());
+        (1..=2).any(waits)
+    });
+    rig.start(3);
     rig.await_leader(1);
-    // Node 1 serves beside the harmed one alone, which it could not if it had to be compared.
-    (1..=2).for_each(|node| rig.kill(node));
-    [1, 3].into_iter().for_each(|node| rig.start(node));
-    assert_eq!(rig.read(3), ALL);
+    (1..=3).for_each(|node| rig.kill(node));
+    (1..=2).for_each(|node| rig.start(node));
+    assert_eq!(rig.read(2), ALL);
 }
 
 #[test]
@@ -151,7 +165,7 @@ fn one_that_nobody_can_confirm_fills_no_other_until_the_missing_voter_turns_out_
     let mut rig = beside_a_laggard();
     until("it says so", || {
         assert!(rig.try_read(1, A_WHILE).is_err());
-        rig.status(1).unwrap().halted.is_some_and(|why| why.contains("no other voter can confirm"))
+        rig.status(1).unwrap().halted.is_some_and(|why| why.contains("not every voter"))
     });
     fs::remove_dir_all(&rig.configs[&3].data_dir).unwrap();
     rig.start(3);
@@ -167,13 +181,6 @@ fn nor_does_it_wait_once_the_operator_has_forced_it() {
     multiraft::force_sole_voter(&rig.configs[&1], GROUP).unwrap();
     rig.start(1);
     assert_eq!(rig.read(1), "missed");
-}
-
-/// A known issue, and the price of the comparison: only the missing voter can show whether node 1 was harmed.
-#[test]
-#[should_panic(expected = "a majority runs, and serves nothing")]
-fn one_serves_beside_a_laggard_while_the_third_is_down() {
-    beside_a_laggard().try_read(1, 2 * A_WHILE).expect("a majority runs, and serves nothing");
 }
 
 #[test]
@@ -201,32 +208,4 @@ fn one_that_is_filled_from_a_harmed_older_checkpoint_is_rebuilt_again() {
     ["release", "checkpoint"].into_iter().for_each(|head| _ = rig.propose(1, head));
     rig.await_state(3, &format!("{ALL} hold checkpoint release checkpoint"));
     rig.await_voters(&[1, 2, 3]);
-}
-
-/// A known issue. The last release may have filled one replica from another that was harmed, and nothing says so. To give no
-/// answer would be right too.
-#[test]
-#[should_panic(expected = "the harm is served")]
-fn two_that_were_harmed_alike_do_not_outvote_the_sound_one() {
-    let mut rig = inherited(&[1, 2]);
-    (1..=3).for_each(|node| rig.start(node));
-    if let Ok(answer) = rig.try_read(1, TIMEOUT) {
-        assert!([ALL, HARMED].contains(&&*answer), "the set-up left {answer}");
-        assert_eq!(answer, ALL, "the harm is served");
-    }
-}
-
-/// The same known issue. The only replica that holds all that was committed is rebuilt from the other two.
-#[test]
-#[should_panic(expected = "the sound replica is given up")]
-fn nor_is_the_sound_one_given_up() {
-    let mut rig = inherited(&[1, 2]);
-    rig.start(3);
-    rig.await_state(3, ALL);
-    (1..=2).for_each(|node| rig.start(node));
-    let began = Instant::now();
-    while began.elapsed() < TIMEOUT {
-        assert_ne!(rig.read_stale(3).as_deref(), Some(HARMED), "the sound replica is given up");
-        std::thread::sleep(Duration::from_millis(10));
-    }
 }

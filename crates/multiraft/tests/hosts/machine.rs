@@ -18,7 +18,7 @@ pub struct Diaries;
 /// `hold` makes it need the log from that entry on, `release` ends that, and `attach` gives its checkpoints a file.
 /// `publish` is irrevocable.
 ///
-/// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up, and `blind` skips it.
+/// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up.
 /// `huge` holds up its digests, and is given the heads of the last one that was begun.
 #[derive(Default, Serialize, Deserialize)]
 struct Diary {
@@ -55,7 +55,7 @@ impl Machines for Diaries {
             fs::write(files.join("../../../verifying"), "")?;
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
-        if diary.attached && !is_set("blind") && fs::read(files.join("attachment"))? != attachment() {
+        if diary.attached && fs::read(files.join("attachment"))? != attachment() {
             return Err(io::ErrorKind::InvalidData.into());
         }
         Ok(())
