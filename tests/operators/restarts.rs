@@ -218,7 +218,7 @@ async fn status_names_the_remedy_for_a_spare_that_was_off_while_all_other_nodes_
     spare.start(SPLITSUM.as_ref()).await.unwrap();
     let status = async || run(dir, "status --profile leader/admin.toml").await;
     eventually("status names the remedy", async || {
-        String::from_utf8(status().await.stdout).unwrap().contains("`splitsum member remove leader-4`")
+        String::from_utf8(status().await.stdout).unwrap().contains("`splitsum join` it again")
     })
     .await;
     succeeds(dir, "member remove leader-4 --profile leader/admin.toml").await;

@@ -253,8 +253,7 @@ impl NodeStatus {
         (has_newer_voter && control.leader.is_some() && self.error.as_deref() == Some(api::OUT_OF_TOUCH)).then(|| {
             format!(
                 "{name}: it trusts no node that joined while it was off, or since the backup of its keys: if this \
-                 lasts, copy keys/members.json to it from a healthy node and restart it, or run `splitsum member \
-                 remove {name}`, delete its folder, and join it again"
+                 lasts, stop it, delete its folder, and `splitsum join` it again with the same name, host, port and zone"
             )
         })
     }

@@ -33,8 +33,6 @@ pub(crate) struct Context {
     pub machines: Arc<dyn Machines>,
     pub directory: DirectoryCache,
     pub reach: Mutex<Reach>,
-    /// The nodes that have lately refused a call, as one does that does not know this node.
-    pub refusers: Mutex<BTreeSet<NodeId>>,
     /// How many calls of other members have reached this node.
     pub calls: AtomicU64,
     pub replicas: ReplicaTable,
@@ -60,7 +58,6 @@ impl Context {
             machines,
             directory: DirectoryCache::default(),
             reach: Reach::new(node).into(),
-            refusers: Mutex::default(),
             calls: AtomicU64::default(),
             replicas: ReplicaTable::default(),
             new_term: Arc::default(),

@@ -207,62 +207,16 @@ fn an_old_disk_does_not_make_a_node_forget_the_keys_that_it_was_given() {
     assert!(!reaches(&rig, 1, 3), "a directory from the source has the last word");
 }
 
-#[derive(PartialEq)]
-enum Stranger {
-    HasPass,
-    HasNoPass,
-    /// It has one, but node 2 has heard that its key was revoked.
-    IsRevoked,
-}
-
-/// Node 2 has lost its data, and knows only its own key. Beside it runs only node 3.
-fn restored_beside_a_stranger(stranger: Stranger) -> Rig {
-    let revokes_it = stranger == Stranger::IsRevoked;
+/// Such a member can show nothing that a removed node could not.
+#[test]
+fn a_node_with_an_empty_disk_and_old_keys_trusts_no_later_member() {
     let mut rig = Rig::grown(3, timing());
     pin(&mut rig, &[1, 2, 3]);
-    let pins = rig.directory.pins.clone();
-    rig.on(2, |host| async move { host.mark_format(5).await }).unwrap();
-    until("the pass is stored", || rig.configs[&3].data_dir.join("passes").exists());
-    rig.kill(3);
-    if stranger == Stranger::HasNoPass {
-        std::fs::remove_file(rig.configs[&3].data_dir.join("passes")).unwrap();
-    }
-    let floor = rig.root.path().join("witness-2-floor");
-    if revokes_it {
-        let before = std::fs::read(&floor).unwrap();
-        rig.directory.pins.remove(&NodeId(3));
-        rig.publish();
-        until("the floor is raised", || std::fs::read(&floor).unwrap() != before);
-    }
     (1..=2).for_each(|node| rig.kill(node));
-    if !revokes_it {
-        std::fs::remove_file(floor).unwrap();
-    }
     let config = rig.configs.get_mut(&2).unwrap();
     std::fs::remove_dir_all(&config.data_dir).unwrap();
-    config.pins = [(NodeId(2), pins[&NodeId(2)])].into();
-    (2..=3).for_each(|node| rig.start(node));
-    rig
-}
-
-#[test]
-fn a_node_with_old_keys_trusts_a_later_member_that_shows_its_pass() {
-    let rig = restored_beside_a_stranger(Stranger::HasPass);
-    until("they reach each other", || reaches(&rig, 3, 2) && reaches(&rig, 2, 3));
-}
-
-/// A known issue: such a member can show nothing that a removed node could not.
-#[test]
-#[should_panic(expected = "it is not trusted")]
-fn a_node_with_old_keys_trusts_a_member_that_it_has_never_run_beside() {
-    let rig = restored_beside_a_stranger(Stranger::HasNoPass);
-    std::thread::sleep(A_WHILE);
-    assert!(reaches(&rig, 3, 2), "it is not trusted");
-}
-
-#[test]
-fn a_pass_is_void_once_its_holder_is_known_to_be_revoked() {
-    let rig = restored_beside_a_stranger(Stranger::IsRevoked);
+    config.pins = [(NodeId(2), rig.directory.pins[&NodeId(2)])].into();
+    rig.start(2);
     for _ in 0..60 {
         assert!(!reaches(&rig, 3, 2));
         std::thread::sleep(timing().tick);
