@@ -45,12 +45,11 @@ fn a_founder_that_keeps_its_mark_carries_on_and_one_that_reboots_is_scrapped() {
     assert!(restart(true).system.is_scrapped());
 }
 
-/// A known issue. Control can scrap any group but itself.
+/// Control can scrap any group but itself. Its disk may be an old copy, from before it grew.
 #[test]
-#[should_panic(expected = "it has given up")]
-fn a_founder_that_reboots_alone_goes_on() {
+fn a_founder_that_reboots_alone_serves_nothing() {
     let script = Script::new(Rules::CONTROL, 1).then(Step::Restart { id: 0, reboot: true, restore: false });
-    assert!(script.system[0].takes_part(), "it has given up");
+    assert!(!script.system[0].takes_part());
 }
 
 #[test]

@@ -56,6 +56,8 @@ pub struct Host {
     pub clock_error_secs: i64,
     pub disk_is_full: bool,
     pub cannot_found: bool,
+    /// It agrees to a format, and then fails to mark its data directory.
+    pub cannot_mark: bool,
     /// The version at which it keeps the cluster, if any.
     pub holds_format: Option<Format>,
     /// The version that its data directory is marked with.
