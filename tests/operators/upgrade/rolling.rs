@@ -12,7 +12,7 @@ use std::{
 };
 
 use admin::{api, status::Status};
-use dap::{Interval, Time};
+use dap::{Interval, Role, Time};
 use lab::{
     fleet::{Fleet, Mode, Plan, Summary, When},
     local::{Local, LocalNode, Operator},
@@ -21,11 +21,9 @@ use state::{Format, GroupKind};
 
 use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually};
 
-/// The commit of release 0.4.0.
-const RELEASE: &str = "20e89ab";
 const TASKS: [&str; 2] = ["page-load", "errors-09"];
 
-/// That release's binary.
+/// The last release's binary.
 static RELEASED: LazyLock<PathBuf> =
     LazyLock::new(|| std::env::var_os("SPLITSUM_RELEASED").map_or_else(build_release, PathBuf::from));
 
@@ -45,7 +43,17 @@ struct Upgrade {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "builds the last release, and takes minutes"]
-async fn both_clusters_go_forward_back_and_forward_again_under_load_and_lose_nothing() {
+async fn the_leader_and_then_the_helper_upgrade_under_load_and_lose_nothing() {
+    go_forward_back_and_forward_again(Role::Leader).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "builds the last release, and takes minutes"]
+async fn the_helper_and_then_the_leader_upgrade_under_load_and_lose_nothing() {
+    go_forward_back_and_forward_again(Role::Helper).await;
+}
+
+async fn go_forward_back_and_forward_again(first: Role) {
     let upgrade = Upgrade::from_release().await;
     let local = &upgrade.clusters.local;
     let [collected_hour, open_hour] = [48, 2].map(|hours| client::now().minus(hours * 3600));
@@ -56,7 +64,11 @@ async fn both_clusters_go_forward_back_and_forward_again_under_load_and_lose_not
     // Late reports give the backlog many buckets, none of which is the collected one.
     let steady = Plan { late_share: 0.1, late_span: Duration::from_secs(86_400), ..plan(local, open_hour) };
     let steady = Fleet::start(steady).await.unwrap();
-    for (side, other) in [(&local.leader, &local.helper), (&local.helper, &local.leader)] {
+    let mut sides = [(&local.leader, &local.helper), (&local.helper, &local.leader)];
+    if first == Role::Helper {
+        sides.reverse();
+    }
+    for (side, other) in sides {
         // Each build reads what the other wrote: log entries, checkpoints, and snapshots for an empty disk.
         for node in &side.nodes {
             upgrade.restart(side, node, Build::Holding).await;
@@ -103,10 +115,8 @@ fn a_control_that_is_recovered_before_the_format_is_raised_uses_no_number_again(
     assert_case_passes("recover-forgets-tasks", "held");
 }
 
-/// A known issue: lanes ignore its seals until the format is raised.
 #[test]
 #[ignore = "builds the last release, and takes a minute"]
-#[should_panic(expected = "FAIL: the hour gave {'error'")]
 fn a_control_that_is_recovered_before_the_format_is_raised_goes_on_collecting() {
     assert_case_passes("recover-forgets-tasks", "seals");
 }
@@ -121,12 +131,6 @@ fn a_checkpoint_that_was_harmed_under_the_last_release_changes_no_total() {
 #[ignore = "builds the last release"]
 fn comparisons_and_loans_leave_the_replicas_alike_and_the_way_back_open() {
     assert_case_passes("way-back-after-a-comparison", "released");
-}
-
-#[test]
-#[ignore = "builds the last release"]
-fn a_repair_of_collect_early_is_never_left_to_a_node_of_the_last_release() {
-    assert_case_passes("old-node-ignores-a-repair", "released");
 }
 
 #[test]
@@ -214,7 +218,7 @@ impl Upgrade {
         start.args(["node", "--config"]).arg(&node.config);
         let refusal = tokio::time::timeout(PATIENCE, common::output(start)).await.expect("it does not run");
         let said = String::from_utf8_lossy(&refusal.stderr);
-        assert!(said.contains("is in format 5, and this release reads format 4"), "{said}");
+        assert!(said.contains("is in format 6, and this release reads format 5"), "{said}");
 
         // With an empty disk it starts, and the members shut it out.
         let aside = node.data_dir.with_extension("aside");
@@ -232,16 +236,10 @@ impl Upgrade {
 }
 
 fn build_release() -> PathBuf {
-    let source = Path::new(env!("CARGO_TARGET_TMPDIR")).join(RELEASE);
-    let archive = source.join("source.tar");
-    fs::create_dir_all(&source).unwrap();
-    let mut export = Command::new("git");
-    succeed(export.args(["archive", RELEASE, "-o"]).arg(&archive).current_dir(env!("CARGO_MANIFEST_DIR")));
-    succeed(Command::new("tar").arg("-xf").arg(&archive).current_dir(&source));
-    let mut build = Command::new(env!("CARGO"));
-    build.args(["build", "--locked", "--bin", "splitsum", "--target-dir", "target"]);
-    succeed(build.env("CARGO_INCREMENTAL", "0").current_dir(&source));
-    source.join("target/debug/splitsum")
+    let mut build = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("tools/release/build-last.sh"));
+    let built = build.arg(env!("CARGO_TARGET_TMPDIR")).stderr(Stdio::inherit()).output().unwrap();
+    assert!(built.status.success(), "the last release does not build");
+    String::from_utf8(built.stdout).unwrap().trim_end().into()
 }
 
 fn succeed(command: &mut Command) {

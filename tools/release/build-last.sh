@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Builds the last release from this repository's history, under the absolute folder $1, and prints its binary's path.
+set -euo pipefail
+
+# The commit of release 0.5.0.
+RELEASE=589f3813
+
+mkdir -p "$1/$RELEASE"
+git -C "$(dirname "$0")/../.." archive "$RELEASE" | tar -x -C "$1/$RELEASE"
+cd "$1/$RELEASE"
+CARGO_INCREMENTAL=0 cargo build --locked --bin splitsum --target-dir target >&2
+echo "$PWD/target/debug/splitsum"
