@@ -36,6 +36,10 @@ fn daphne_key(id: u8, key: &PrivateKey) -> Value {
     json!({ "config": config, "private_key": hex(key.to_secret().expose()) })
 }
 
+async fn first_key_id(operator: &lab::local::Operator) -> u8 {
+    operator.admin().unwrap().call(&api::Describe {}).await.unwrap().keys[0].id
+}
+
 impl Clusters {
     /// Uploads ten reports of `value` to `sums`, as a client that has these keys built in.
     async fn upload_pinned(&self, [leader, helper]: [HpkeConfig; 2], value: u64) -> Result<(), Error> {
@@ -66,7 +70,11 @@ async fn a_key_is_not_imported_under_a_task_that_may_have_run_elsewhere() {
         clusters.json(&local.helper, &format!("task accept {name}.offer.json --floor 10")).await;
     };
     accept_with_random_id("before", 1).await;
-    fs::write(dir.join("janus.yaml"), janus_file(134, &PrivateKey::generate())).unwrap();
+    fs::write(
+        dir.join("janus.yaml"),
+        janus_file(!first_key_id(&local.helper).await, &PrivateKey::generate()),
+    )
+    .unwrap();
     fails(dir, "key import janus.yaml --profile helper/admin.toml", &["before", "no start"]).await;
     clusters.json(&local.helper, "key import janus.yaml --no-task-moved").await;
 
@@ -90,8 +98,8 @@ async fn a_task_that_is_accepted_while_a_key_is_imported_gets_a_start_or_the_key
         clusters.json(&local.helper, &format!("task start {} --never-ran-elsewhere", task.task.name)).await;
     }
     let offer = Offer::read(&dir.join("raced.offer.json")).unwrap();
-    let key =
-        api::ImportKey { id: 134, secret: dap::Secret::new([7; 32]), replace: false, no_task_moved: false };
+    let id = !first_key_id(&local.helper).await;
+    let key = api::ImportKey { id, secret: dap::Secret::new([7; 32]), replace: false, no_task_moved: false };
     let terms = Terms { floor: Some(10), ..Terms::default() };
     let import = async {
         // Accepting begins with the same call.
@@ -109,14 +117,20 @@ async fn clients_with_another_servers_keys_are_counted_until_the_key_is_closed()
     let clusters = Clusters::up().await;
     let (leader, helper, dir) = (&clusters.local.leader, &clusters.local.helper, clusters.dir());
     let (of_janus, of_daphne) = (PrivateKey::generate(), PrivateKey::generate());
-    let pinned = || [of_janus.config(134), of_daphne.config(0)];
+    let taken = first_key_id(leader).await;
+    let (id, helpers_id) = (!taken, !first_key_id(helper).await);
+    let pinned = || [of_janus.config(id), of_daphne.config(helpers_id)];
     assert!(clusters.upload_pinned(pinned(), 100).await.unwrap_err().is_outdated_config());
 
-    fs::write(dir.join("clash.yaml"), janus_file(1, &of_janus)).unwrap();
-    fails(dir, "key import clash.yaml --replace --profile leader/admin.toml", &["another key with the ID 1"])
-        .await;
-    fs::write(dir.join("janus.yaml"), janus_file(134, &of_janus)).unwrap();
-    fs::write(dir.join("daphne.json"), json!([daphne_key(0, &of_daphne)]).to_string()).unwrap();
+    fs::write(dir.join("clash.yaml"), janus_file(taken, &of_janus)).unwrap();
+    fails(
+        dir,
+        "key import clash.yaml --replace --profile leader/admin.toml",
+        &[&format!("another key with the ID {taken}")],
+    )
+    .await;
+    fs::write(dir.join("janus.yaml"), janus_file(id, &of_janus)).unwrap();
+    fs::write(dir.join("daphne.json"), json!([daphne_key(helpers_id, &of_daphne)]).to_string()).unwrap();
     // The Helper's tasks have bound IDs, and even those may have run elsewhere.
     fails(dir, "key import daphne.json --profile helper/admin.toml", &["no start"]).await;
     for (operator, file) in [(leader, "janus.yaml"), (helper, "daphne.json --no-task-moved")] {
@@ -132,8 +146,8 @@ async fn clients_with_another_servers_keys_are_counted_until_the_key_is_closed()
         eventually("the key shows as used", async || keys().await[0]["last_used"].is_u64()).await;
     }
 
-    fails(dir, "key close 134 --profile leader/admin.toml", &["--force"]).await;
-    assert_eq!(clusters.json(leader, "key close 134 --force").await["keys"][0]["state"], "closed");
+    fails(dir, &format!("key close {id} --profile leader/admin.toml"), &["--force"]).await;
+    assert_eq!(clusters.json(leader, &format!("key close {id} --force")).await["keys"][0]["state"], "closed");
     let mut accepted = 10;
     eventually("uploads are refused", async || {
         let outcome = clusters.upload_pinned(pinned(), 0).await;
@@ -141,7 +155,7 @@ async fn clients_with_another_servers_keys_are_counted_until_the_key_is_closed()
         outcome.is_err_and(|error| error.is_outdated_config())
     })
     .await;
-    clusters.json(leader, "key reopen 134").await;
+    clusters.json(leader, &format!("key reopen {id}")).await;
     eventually("uploads are taken", async || clusters.upload_pinned(pinned(), 2).await.is_ok()).await;
     assert_eq!(clusters.collect().await, (accepted + 10, 30));
 }
@@ -168,4 +182,17 @@ fn a_key_file_that_cannot_work_is_refused_without_being_quoted() {
         let said = format!("{:#}", read_keys(&path).unwrap_err());
         assert!(said.contains(cause) && !said.contains(&secret[1..]), "{said}");
     }
+}
+
+#[tokio::test]
+async fn clusters_do_not_all_give_their_first_key_the_same_id() {
+    let mut ids = std::collections::BTreeSet::new();
+    for _ in 0..2 {
+        let clusters = Clusters::up().await;
+        ids.extend([first_key_id(&clusters.local.leader).await, first_key_id(&clusters.local.helper).await]);
+        if ids.len() > 1 {
+            return;
+        }
+    }
+    panic!("four clusters have drawn {ids:?}");
 }

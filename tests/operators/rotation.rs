@@ -17,19 +17,24 @@ async fn rotating_every_key_and_token_loses_no_report() {
 
     let away = local.node("helper-3").unwrap();
     away.kill().await.unwrap();
-    for operator in [&local.leader, &local.helper] {
-        assert_eq!(clusters.json(operator, "key rotate").await["keys"][1]["id"], 2);
-    }
+    let rotate = async |operator| {
+        let keys = clusters.json(operator, "key rotate").await["keys"].take();
+        let [old, new] = [0, 1].map(|at| keys[at]["id"].as_u64().unwrap() as u8);
+        assert_eq!(new, old.wrapping_add(1));
+        (old, new)
+    };
+    let ((_, leaders), (old, new)) = (rotate(&local.leader).await, rotate(&local.helper).await);
     let advertised = async |node: &lab::local::LocalNode| {
         let http = common::http(local);
         let aggregator = Aggregator::new(http, [format!("{}v18/", node.url)]).unwrap();
         aggregator.hpke_config(with_old_keys.task(), PATIENCE).await.unwrap().id
     };
-    eventually("the Leader advertises its key", async || advertised(&local.leader.nodes[0]).await == 2).await;
+    eventually("the Leader advertises its key", async || advertised(&local.leader.nodes[0]).await == leaders)
+        .await;
     // The Helper's key is one that helper-3 has never seen.
-    assert_eq!(advertised(&local.helper.nodes[0]).await, 1);
+    assert_eq!(advertised(&local.helper.nodes[0]).await, old);
     away.start(SPLITSUM.as_ref()).await.unwrap();
-    eventually("the Helper advertises its key", async || advertised(away).await == 2).await;
+    eventually("the Helper advertises its key", async || advertised(away).await == new).await;
     clusters.upload(&with_old_keys, 2).await;
     clusters.upload(&local.client("sums").unwrap(), 4).await;
 

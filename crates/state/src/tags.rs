@@ -69,6 +69,7 @@ pub(crate) enum Tag {
     RenewJob = 141,
     IsJobAging = 142,
     // 143 to 149: keys.
+    NumberFirstKey = 143,
     NoteKeyUse = 150,
     CloseKey = 151,
     ReopenKey = 152,

@@ -251,6 +251,7 @@ pub fn upload_errors(body: &[u8]) -> Result<Vec<(ReportId, String)>> {
         1 => (id, "batch_collected".into()),
         3 => (id, "report_dropped".into()),
         9 => (id, "report_too_early".into()),
+        11 => (id, "outdated_config".into()),
         _ => (id, format!("report error {code}")),
     };
     Ok(entries.iter().map(entry).collect())

@@ -137,7 +137,7 @@ fn check(cli: Cli) -> Result<Vec<Finding>> {
         Cli::Drive { load, clusters, task, start } => load.in_folder(|dir| {
             let mut clusters: Clusters = read_json(&clusters)?;
             clusters.tasks.retain(|files| task.is_empty() || task.contains(&files.name));
-            let (fleet, plans) = Fleet::prepare(&clusters, &load, dir)?;
+            let (fleet, plans) = Fleet::prepare(&clusters, &load, dir, false)?;
             fleet.load(plans, now().max(start * SECOND))?;
             fleet.settle(&clusters, &load.splitsum, dir, &[])
         }),
@@ -182,7 +182,8 @@ impl Load {
 
 /// The load under faults, a blackout, and then the questions whose answers must have survived it all.
 fn run(site: &Site, load: &Load, dir: &Path, seed: u64) -> Result<Vec<Finding>> {
-    let (fleet, plans) = Fleet::prepare(&site.clusters, load, dir)?;
+    let is_leader_new = !site.is_outdated(&site.leaders[0]);
+    let (fleet, plans) = Fleet::prepare(&site.clusters, load, dir, is_leader_new)?;
     let (index, loaded) = (Index::new(fleet.needles()), AtomicBool::new(false));
     let first_format = site.status(Role::Leader)?["format"].as_u64().context("status has no format")?;
     let (roles, start) = ([Role::Leader, Role::Helper], now());
@@ -245,11 +246,17 @@ struct Fleet {
 }
 
 impl Fleet {
-    fn prepare(clusters: &Clusters, load: &Load, dir: &Path) -> Result<(Self, Vec<Plan>)> {
+    fn prepare(
+        clusters: &Clusters,
+        load: &Load,
+        dir: &Path,
+        is_leader_new: bool,
+    ) -> Result<(Self, Vec<Plan>)> {
         ensure!(!clusters.tasks.is_empty(), "there is no such task");
         let (runtime, rate) = (Runtime::new()?, load.rate / clusters.tasks.len() as u64);
-        let drivers = runtime
+        let mut drivers = runtime
             .block_on(try_join_all(clusters.tasks.iter().map(|task| Driver::new(clusters, task, rate))))?;
+        drivers.iter_mut().for_each(|driver| driver.maker.is_leader_new = is_leader_new);
         eprintln!("Making {} reports", load.rate * load.seconds);
         let plans = drivers.iter().map(|driver| driver.plan(rate, load.seconds)).collect::<Result<_>>()?;
         let fleet = Self { runtime, drivers: drivers.into_iter().map(Arc::new).collect() };

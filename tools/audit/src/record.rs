@@ -60,6 +60,8 @@ pub enum Kind {
     ReleasedId,
     /// Sound, but dated too far ahead or back.
     Untimely,
+    /// Sound, but for an earlier Leader's key that has the ID of this one's. A new Leader must refuse it.
+    EarlierKey,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -40,6 +40,8 @@ pub struct Maker {
     task: Arc<Task>,
     prio3: Prio3,
     keys: [Key; 2],
+    /// The Leader has just been founded by this release, and so tries its key on each upload.
+    pub is_leader_new: bool,
     needles: Mutex<Vec<Needle>>,
 }
 
@@ -52,7 +54,13 @@ impl Maker {
             Needle::secret("the collector's token", task.collector.token.as_bytes(), &[Role::Leader]),
             Needle::secret("the collector's key", &BASE64.decode(&task.collector.private_key)?, &[]),
         ];
-        Ok(Self { prio3: Prio3::new(task.shape, task.draft, &task.id), task, keys, needles: needles.into() })
+        Ok(Self {
+            prio3: Prio3::new(task.shape, task.draft, &task.id),
+            task,
+            keys,
+            is_leader_new: false,
+            needles: needles.into(),
+        })
     }
 
     pub fn needles(&self) -> Vec<Needle> {
@@ -72,6 +80,7 @@ impl Maker {
                 0..20 => vec![self.invalid(bucket)?],
                 20 => vec![self.fresh(bucket - 1000, Kind::Untimely)?],
                 21 => vec![self.fresh(bucket + 1000, Kind::Untimely)?],
+                27 if self.is_leader_new => vec![self.fresh(bucket, Kind::EarlierKey)?],
                 22..27 => vec![valid(false)?, valid(false)?],
                 _ => vec![valid(random_ratio(1, plant))?],
             })
@@ -142,6 +151,8 @@ impl Maker {
         }
         let mut sealed = self.task.seal(&self.keys, &id, bucket, &shares)?;
         match kind {
+            // With another encapsulated key the Leader derives another secret, just as with another key of its own.
+            Kind::EarlierKey => sealed.ciphertexts[0][3] ^= 1,
             Kind::Invalid(Flaw::LeaderCiphertext) => sealed.ciphertexts[0][50] ^= 1,
             Kind::Invalid(Flaw::HelperCiphertext) => sealed.ciphertexts[1][50] ^= 1,
             Kind::Invalid(Flaw::UnknownHelperKey) => sealed.ciphertexts[1][0] ^= 0x80,

@@ -133,8 +133,21 @@ async fn is_stored(sim: &Sim, task: &TaskInfo, dap: &Task, [leader, helper]: [&P
 }
 
 #[test]
+fn a_new_leader_refuses_an_earlier_leaders_key_for_a_week() {
+    each_draft(async |sim, task| {
+        sim.leader.order(&PauseTask { task: task.key, is_paused: true }).await.unwrap();
+        let earlier = [&PrivateKey::generate(), &sim.helper.key];
+        for (wait, is_taken) in [(3, false), (7 * DAY_SECS - 7200, false), (4 * 3600, true)] {
+            sim.skip(secs(wait)).await;
+            assert_eq!(is_stored(sim, task, &task.dap, earlier).await, is_taken);
+        }
+    });
+}
+
+#[test]
 fn a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters() {
     each_draft(async |sim, task| {
+        sim.skip(secs(8 * DAY_SECS)).await;
         let pause = PauseTask { task: task.key, is_paused: true };
         sim.leader.order(&pause).await.unwrap();
         let (settings, now) = (task.leader_settings(&sim.helper), sim.leader.time());
@@ -151,6 +164,7 @@ fn a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parame
 #[test]
 fn an_earlier_leaders_key_is_refused_for_a_week_from_the_import_whatever_the_start() {
     scenario(Setup::new([]), async |sim| {
+        sim.skip(secs(8 * DAY_SECS)).await;
         let start = sim.leader.time().minus(30 * DAY_SECS);
         let task = sim.import_task(&TaskSpec::new(Draft::V09), start).await;
         sim.leader.order(&PauseTask { task: task.key, is_paused: true }).await.unwrap();

@@ -19,7 +19,7 @@ use dap::{Role, Secret, Time};
 use serde::Serialize;
 use state::{
     Format, GroupId, NodeId, Request, Step,
-    control::{Found, Identity, KeyPin, Raise, ReadMetadata},
+    control::{Found, Identity, KeyPin, NumberFirstKey, Raise, ReadMetadata},
 };
 
 use super::{
@@ -102,7 +102,8 @@ async fn found_control(config: &Config, command: &Found) -> Result<()> {
         let key = KeyPin(host.mark_format(Format::LATEST.into()).await?);
         let raise = Raise { marked: [(NodeId(1), key)].into() };
         let raises = Format::ALL.into_iter().filter_map(Format::next).map(|to| raise.encode_for(to));
-        for command in [command.encode()].into_iter().chain(raises) {
+        let number = NumberFirstKey(rand::random()).encode();
+        for command in [command.encode()].into_iter().chain(raises).chain([number]) {
             let entry = multiraft::Entry { head: command.into(), ..Default::default() };
             host.propose(control, entry, FOUNDING_TIMEOUT).await?;
         }

@@ -56,7 +56,13 @@ requests! {
     Command RotateKeyAvoiding => Result<(), Declined>;
 }
 
+requests! {
+    since V6;
+    Command NumberFirstKey => ();
+}
+
 handlers! {
+    number_first_key,
     rotate_key,
     rotate_key_avoiding,
     hold_key,
@@ -67,6 +73,11 @@ handlers! {
     import_key,
     schedule_keys,
 }
+
+/// Gives the first key this ID, which the founder draws at random, so that it is unlikely to be that of an earlier server's key.
+/// It does nothing once the cluster can take tasks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NumberFirstKey(pub u8);
 
 /// A Helper's [`RotateKey`] to an ID that its Leader does not refuse.
 #[derive(Debug, Serialize, Deserialize)]
@@ -265,6 +276,12 @@ impl ClusterMetadata {
 }
 
 impl Founded {
+    fn number_first_key(&mut self, NumberFirstKey(id): NumberFirstKey) {
+        if self.metadata.watermark.is_none() && self.metadata.keys.len() == 1 {
+            self.change_metadata().keys[0].id = id;
+        }
+    }
+
     pub(super) fn rotate_key(&mut self, rotation: RotateKey) -> Result<(), Declined> {
         self.rotate_key_avoiding(RotateKeyAvoiding { rotation, lost: Vec::new() })
     }

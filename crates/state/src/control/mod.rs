@@ -51,8 +51,8 @@ pub use self::{
     era::{BeginEra, split_version},
     helper_keys::{HelperKey, KeyName, NoteHelperKeys},
     keys::{
-        CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, ReopenKey,
-        RotateKey, RotateKeyAvoiding, ScheduleKeys,
+        CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, NumberFirstKey,
+        ReopenKey, RotateKey, RotateKeyAvoiding, ScheduleKeys,
     },
     members::{
         Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeepMembers, KeyPin, Member, Remove,
@@ -128,7 +128,7 @@ pub struct Found {
     pub authority: Authority,
     /// The founder, which becomes node 1.
     pub member: Member,
-    /// The secret of the first HPKE key, which gets the ID 1.
+    /// The secret of the first HPKE key, which has the ID 1 until [`NumberFirstKey`].
     pub hpke_key: Secret,
 }
 
@@ -204,6 +204,8 @@ pub struct ClusterMetadata {
     pub partners: BTreeMap<PartnerKey, Partner>,
     /// The HPKE keys, the oldest first.
     pub keys: Vec<Key>,
+    /// When the cluster could first take tasks, if it was founded at format 6 or later.
+    pub founded_at: Option<Time>,
     /// How long a key is advertised before the next is made. With `None`, only a command rotates keys.
     pub rotate_keys_every_secs: Option<u64>,
     /// The limits within which a Helper takes new tasks.
@@ -328,6 +330,7 @@ impl Control {
                 usage: KeyUsage::default(),
             }],
             policy: Policy::default(),
+            founded_at: None,
             rotate_keys_every_secs: Some(Key::DEFAULT_ROTATION_SECS),
             watermark: None,
         };

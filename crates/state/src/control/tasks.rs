@@ -382,6 +382,9 @@ impl Founded {
 
     pub(super) fn advance(&mut self, Advance { now }: Advance) {
         let metadata = self.change_metadata();
+        if metadata.watermark.is_none() && metadata.format.has(Capability::FoundingTime) {
+            metadata.founded_at = Some(now);
+        }
         // The first step is free: no task exists before it, so nothing can expire.
         let watermark =
             metadata.watermark.map_or(now, |last| now.clamp(last, last.plus(Advance::MAX_STEP_SECS)));

@@ -48,6 +48,8 @@ capabilities! {
     LooseEdges: V5,
     /// A key's use, and its wait for silent members, go by cluster time and not by the watermark.
     KeyTimes: V5,
+    /// Control knows when a new cluster could first take tasks.
+    FoundingTime: V6,
     /// what a recovery made it forget, and its voters share their timers.
     Mending: V5,
     /// A shard keeps report IDs after their batch is collected.

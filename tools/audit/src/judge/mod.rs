@@ -78,6 +78,9 @@ impl Expected {
     }
 }
 
+/// The refusal of a report for an outdated key, as the ledger and DAP-18 name it, and as DAP-09 does.
+const OUTDATED: [&str; 2] = ["outdated_config", "outdatedConfig"];
+
 fn reason(flaw: Flaw, draft: u8) -> &'static str {
     match flaw {
         Flaw::OutOfRange | Flaw::BrokenProof | Flaw::FalseJointRandomness => "vdaf_verify_error",
@@ -166,6 +169,9 @@ impl Case<'_> {
                     Answer::Accepted if report.kind == Kind::Untimely => {
                         note(1, "accepted out of time".into())
                     }
+                    Answer::Accepted if report.kind == Kind::EarlierKey => {
+                        note(1, "accepted for an earlier Leader's key".into())
+                    }
                     Answer::Accepted if self.result.is_some_and(|(released, _)| released < *sent) => {
                         note(3, "accepted after the result".into());
                     }
@@ -176,6 +182,7 @@ impl Case<'_> {
                             ["reportRejected", "reportTooEarly", "report_dropped", "report_too_early"];
                         let rightly = match report.kind {
                             Kind::Untimely => untimely.contains(&why.as_str()),
+                            Kind::EarlierKey if OUTDATED.contains(&why.as_str()) => true,
                             _ => late && closed.contains(&why.as_str()),
                         };
                         if !rightly {

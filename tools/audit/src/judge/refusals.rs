@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Finding;
+use super::{Finding, OUTDATED};
 use crate::record::{Answer, Bucket, Kind, Record, SECOND};
 
 /// Stands for `unavailable` and `too_slow`, after which a client tries again.
@@ -36,13 +36,21 @@ fn tallies(record: &Record) -> BTreeMap<(&str, Option<Bucket>), Tally> {
             _ => "batch_collected",
         };
         for one in report.tries.iter().filter(|one| one.answer != Answer::Accepted) {
+            let reason = match &one.answer {
+                Answer::Refused(why) if OUTDATED.contains(&why.as_str()) => OUTDATED[0],
+                _ => reason,
+            };
             let tally = tallies.entry(key(reason, report.bucket)).or_default();
             if let Answer::Refused(_) = one.answer {
                 let since = record.steady_since.get(usize::from(one.node));
                 tally.demanded += u64::from(since.is_some_and(|since| *since <= one.sent));
                 tally.seen += 1;
             } else {
-                tally.unanswered += u64::from(one.answer != Answer::NotTaken);
+                let may_be_refused = u64::from(one.answer != Answer::NotTaken);
+                tally.unanswered += may_be_refused;
+                if report.kind == Kind::EarlierKey {
+                    tallies.entry(key(OUTDATED[0], report.bucket)).or_default().unanswered += may_be_refused;
+                }
                 tallies.entry((DEFERRED, None)).or_default().unanswered += 1;
             }
         }

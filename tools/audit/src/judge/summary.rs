@@ -23,7 +23,7 @@ pub fn summary(record: &Record) -> String {
     format!(
         "{}: {} reports sent; during the load {}/s had an outcome and {}/s were accepted\n  \
          accepted: {} invalid ({} with false joint randomness), {repeats} repeats and reused IDs\n  \
-         refused: {} late, {} untimely; sent again after no answer: {}\n  \
+         refused: {} late, {} untimely, {} for an earlier key; sent again after no answer: {}\n  \
          {counted} reports in {exact} batches held to equality, and {bounded} held to bounds by {unsure} unanswered \
          reports; {} results read, the slowest in {} s\n  {}",
         record.task,
@@ -32,8 +32,9 @@ pub fn summary(record: &Record) -> String {
         rate(count(&|report| in_time(report) && accepted(report))),
         count(&|report| accepted(report) && matches!(report.kind, Kind::Invalid(_))),
         count(&|report| accepted(report) && report.kind == Kind::Invalid(Flaw::FalseJointRandomness)),
-        count(&|report| !accepted(report) && report.kind != Kind::Untimely),
+        count(&|report| !accepted(report) && !matches!(report.kind, Kind::Untimely | Kind::EarlierKey)),
         count(&|report| !accepted(report) && report.kind == Kind::Untimely),
+        count(&|report| !accepted(report) && report.kind == Kind::EarlierKey),
         count(&|report| report.tries.iter().any(|one| one.answer == Answer::Unknown)),
         released.clone().count(),
         released.map(|ask| ask.ended - ask.asked).max().unwrap_or(0) / SECOND,

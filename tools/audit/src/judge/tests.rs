@@ -202,3 +202,13 @@ fn a_refusal_is_counted_once_at_most_and_is_lost_only_in_a_crash() {
     assert_eq!(with("unavailable", 3, 13), [1]);
     assert_eq!(with("invalid_message", 1, 13), [1]);
 }
+
+#[test]
+fn a_report_for_an_earlier_key_must_be_called_outdated_and_no_other_may() {
+    let with = |kind, answer| broken_by(|record| record.reports.push(report(32, kind, 5, &[answer])));
+    let outdated = || Answer::Refused("outdated_config".into());
+    assert!(with(Kind::EarlierKey, outdated()).is_empty());
+    assert_eq!(with(Kind::EarlierKey, Answer::Accepted), [1]);
+    assert_eq!(with(Kind::Valid, outdated()), [5]);
+    assert_eq!(with(Kind::Invalid(Flaw::LeaderCiphertext), outdated()), [5]);
+}

@@ -1,12 +1,12 @@
 //! Admits or refuses each uploaded report, and waits until those that it admits are durable.
 //!
-//! The checks need no public-key work, unless the task has just moved here: a report is first decrypted in its aggregation
+//! The checks need no public-key work, unless the cluster is new or the task has just moved here: a report is first decrypted in its aggregation
 //! job. Success means that a majority of a lane has synced the report, and that its bucket was open when the lane applied the entry.
 //!
 //! Every upload takes three steps: it is checked, its reports are submitted, and it is concluded. [`Uploads::upload`] takes
 //! them for one request. A server's worker takes them for all the small uploads of a cycle, with no future for each.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use dap::{Bucket, Malformed, Reason, Report, ReportId, Time};
@@ -77,8 +77,8 @@ pub struct CheckedUpload {
     /// The task that it is for.
     pub task: TaskKey,
     reports: SmallVec<[CheckedReport; 1]>,
-    /// An admitted report may be for an earlier server's key that has the ID of one of ours, until the keys are tried.
-    is_in_doubt: bool,
+    /// An admitted report may be for an earlier server's key that has the ID of one of ours.
+    has_untried_keys: bool,
 }
 
 struct CheckedReport {
@@ -92,23 +92,37 @@ struct CheckedReport {
 impl CheckedUpload {
     /// The admitted reports, each with its queue. `body` must start with the body that was checked.
     pub fn reports<'a>(&'a self, body: &'a [u8]) -> impl Iterator<Item = (QueueKey, &'a [u8])> + Clone {
+        assert!(!self.has_untried_keys, "an upload is stored before its keys are tried");
         let cut = |rest: &mut &'a [u8], report: &CheckedReport| {
             Some((report.fate, rest.split_off(..report.bytes)?))
         };
         self.reports.iter().scan(body, cut).filter_map(|(fate, bytes)| Some((fate.ok()?, bytes)))
     }
 
-    /// Refuses the admitted reports that are not for our keys, so that their clients fetch those. `cache` and `body` must be
-    /// the ones that were checked.
-    #[cold]
-    fn try_keys(&mut self, cache: &MetadataCache, body: &[u8]) {
-        let task = cache.task_by_key(self.task).expect("the upload was checked by this cache");
-        let reports = Vec::from_iter(dap::upload::reports(task.dap(), body).expect("the body was checked"));
-        for (report, is_ours) in
-            self.reports.iter_mut().zip(task.verifier.are_for_keys(&cache.keys, &reports))
-        {
-            if let (Ok(queue), false) = (report.fate, is_ours) {
-                report.fate = Err((Reason::OutdatedConfig, queue.bucket));
+    /// Refuses the admitted reports that may be for an earlier server's keys and are not for ours, so that their clients fetch
+    /// those. Each of the `uploads` must have been checked by `cache`, and comes with bytes that start with its body.
+    ///
+    /// Key exchanges are much cheaper in batches, so all of a task's are made together.
+    pub fn try_keys<'a>(cache: &MetadataCache, uploads: impl IntoIterator<Item = (&'a mut Self, &'a [u8])>) {
+        let mut by_task = BTreeMap::<_, (Vec<&mut CheckedReport>, Vec<_>)>::new();
+        let task_of = |key| cache.task_by_key(key).expect("the upload was checked by this cache");
+        for (upload, bytes) in uploads {
+            if std::mem::take(&mut upload.has_untried_keys) {
+                let body = &bytes[..upload.reports.iter().map(|report| report.bytes).sum()];
+                let (checked, reports) = by_task.entry(upload.task).or_default();
+                reports.extend(
+                    dap::upload::reports(task_of(upload.task).dap(), body).expect("the body was checked"),
+                );
+                checked.extend(&mut upload.reports);
+            }
+        }
+        for (task, (checked, reports)) in by_task {
+            for (report, is_ours) in
+                checked.into_iter().zip(task_of(task).verifier.are_for_keys(&cache.keys, &reports))
+            {
+                if let (Ok(queue), false) = (report.fate, is_ours) {
+                    report.fate = Err((Reason::OutdatedConfig, queue.bucket));
+                }
             }
         }
     }
@@ -193,19 +207,19 @@ impl Uploads {
             (true, _) => check_by(Box::pin(self.core.refresh()).await?)?.1,
             (false, checked) => checked,
         };
-        if !upload.is_in_doubt {
+        if !upload.has_untried_keys {
             return Ok(upload);
         }
         let (body, is_short) = (body.clone(), upload.reports.len() <= MAX_KEYS_TRIED_IN_PLACE);
         let try_keys = move || {
-            upload.try_keys(&cache, &body);
+            CheckedUpload::try_keys(&cache, [(&mut upload, &body[..])]);
             upload
         };
         Ok(if is_short { try_keys() } else { Box::pin(self.core.compute(try_keys)).await })
     }
 
     /// Checks an upload that needs no [credit](Self::await_credit), if all of its reports pass. It refuses nothing, so
-    /// `cache` may be stale: on `None`, [`Self::upload`] decides.
+    /// `cache` may be stale: on `None`, [`Self::upload`] decides. The caller must then [try its keys](CheckedUpload::try_keys).
     #[inline]
     pub fn check_quickly(
         cache: &MetadataCache,
@@ -217,10 +231,7 @@ impl Uploads {
             return None;
         }
         let reports = dap::upload::reports(task.dap(), body).ok()?;
-        let mut upload = check(cache, task, bounds, reports).ok()?;
-        if upload.is_in_doubt {
-            upload.try_keys(cache, body);
-        }
+        let upload = check(cache, task, bounds, reports).ok()?;
         upload.reports.iter().all(|report| report.fate.is_ok()).then_some(upload)
     }
 
@@ -343,15 +354,15 @@ fn check<'a>(
     bounds: TimeBounds,
     reports: impl Iterator<Item = Report<'a>>,
 ) -> Result<CheckedUpload, TransientError> {
-    let (mut latest_admitted, mut is_in_doubt) = (None, false);
+    let (mut latest_admitted, mut has_untried_keys) = (None, false);
     let check = |report: Report<'_>| {
         let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);
         let fate = admit(cache, task, bounds, &report).map_err(|reason| (reason, row()));
         latest_admitted = latest_admitted.max(fate.is_ok().then_some(report.metadata.time));
-        is_in_doubt |= fate.is_ok() && task.may_be_for_earlier_server(report.metadata.time);
+        has_untried_keys |= fate.is_ok() && task.may_be_for_earlier_server(report.metadata.time);
         CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
     };
-    let upload = CheckedUpload { task: task.key, reports: reports.map(check).collect(), is_in_doubt };
+    let upload = CheckedUpload { task: task.key, reports: reports.map(check).collect(), has_untried_keys };
     match latest_admitted {
         Some(_) if task.ends_at.is_some_and(|end| end <= bounds.likely) => {
             Err(TransientError::Busy("the task may have ended, but the time is in doubt"))

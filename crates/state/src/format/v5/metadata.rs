@@ -80,6 +80,7 @@ impl From<MetadataV5> for ClusterMetadata {
             tasks,
             partners,
             keys: stored.keys,
+            founded_at: None,
             rotate_keys_every_secs: stored.rotate_keys_every_secs,
             policy: stored.policy,
             watermark: stored.watermark,
