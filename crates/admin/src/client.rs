@@ -55,6 +55,7 @@ impl Profile {
 
     /// Changes only the addresses in the profile at `path`. Its token may have been rotated since it was read.
     pub async fn set_urls(path: &Path, urls: Vec<String>) -> Result<()> {
+        let path = &files::behind_links(path)?;
         let _lock = LockedDir::around(path).await?;
         Self { urls, ..files::read_toml(path)? }.write(path)
     }

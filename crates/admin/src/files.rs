@@ -110,6 +110,16 @@ pub fn check_expanded(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// The file that `path` leads to. Replacing a link itself would leave that file, which others read, as it was.
+pub fn behind_links(path: &Path) -> Result<PathBuf> {
+    if !path.is_symlink() {
+        return Ok(path.into());
+    }
+    // Only the first call has the kernel follow the link, which it may refuse for another user's in a shared folder.
+    let target = path.metadata().and_then(|_| path.canonicalize());
+    target.with_context(|| format!("cannot follow the link {}", path.display()))
+}
+
 fn folder_of(file: &Path) -> std::io::Result<PathBuf> {
     let file = std::path::absolute(file)?;
     Ok(file.parent().unwrap_or(&file).into())

@@ -182,7 +182,7 @@ async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {
     if let Ok(Profile { token, .. }) = files::read_toml(&staging.file) {
         let profile = Profile { token, ..files::read_toml(path)? };
         if Admin::new(profile.clone())?.is_admitted().await? {
-            profile.write(path)?;
+            profile.write(&staging.path)?;
         }
     }
     let rotation = Rotation::begin(&Admin::open(path)?, overlap).await?;
@@ -256,18 +256,19 @@ impl Rotation {
 }
 
 /// The sole right to give a file a new token.
-struct Staging<'a> {
-    path: &'a Path,
+struct Staging {
+    path: PathBuf,
     /// Where the file's new text waits for the cluster. A rotation that was cut short may have left one.
     file: PathBuf,
     _lock: LockedDir,
 }
 
-impl<'a> Staging<'a> {
+impl Staging {
     /// A task's token is staged under that task's ID.
-    async fn lock(path: &'a Path, task: Option<TaskId>) -> Result<Self> {
+    async fn lock(path: &Path, task: Option<TaskId>) -> Result<Self> {
+        let path = files::behind_links(path)?;
         let file = path.with_added_extension(task.map_or("new".into(), |id| format!("{id}.new")));
-        Ok(Self { path, file, _lock: LockedDir::around(path).await? })
+        Ok(Self { _lock: LockedDir::around(&path).await?, path, file })
     }
 
     /// Draws a token. `contents` makes the file's text, and `activate` tells the cluster of the token in a staged file.
@@ -276,10 +277,24 @@ impl<'a> Staging<'a> {
         contents: impl FnOnce(&Secret) -> Result<String>,
         activate: impl AsyncFnOnce(&Path) -> Result<()>,
     ) -> Result<()> {
-        files::write(&self.file, contents(&new_token())?, Access::Private)?;
+        let text = contents(&new_token())?;
+        self.rehearse()?;
+        files::write(&self.file, text, Access::Private)?;
         activate(&self.file).await.with_context(|| {
             format!("the token in {} may or may not be in force: run this command again", self.file.display())
         })?;
-        files::rename(&self.file, self.path)
+        files::rename(&self.file, &self.path)
+    }
+
+    /// Replaces the file with itself, to learn that it can be replaced before its token depends on that.
+    fn rehearse(&self) -> Result<()> {
+        if !self.path.exists() {
+            return Ok(());
+        }
+        ensure!(self.path.is_file(), "{} is not a plain file: name one for the token", self.path.display());
+        files::write(&self.path, files::read_text(&self.path)?, Access::Private).context(
+            "no token has changed, since its file cannot be replaced. In a container, mount the file's folder \
+             for writing, and not the file alone",
+        )
     }
 }

@@ -189,9 +189,14 @@ impl ClusterClock {
         self.time_by(|readings, moment| readings.last.at(moment).max(readings.believed.at(moment)))
     }
 
-    /// The time by which a Helper judges one job: cluster time, or a disputed later clock that the `leader` bears out.
-    /// Nothing is kept of the Leader's word, so it cannot make anything expire, or affect another Leader's tasks.
-    pub(crate) fn borne_out_by(&self, leader: Option<Time>) -> Option<Time> {
+    /// Cluster time or, while two clocks disagree without a third, the later of them. A Helper calls a report too early only
+    /// by this, since that loses it at some Leaders, whereas one that is taken early still counts in its own bucket.
+    pub(crate) fn later_of_two(&self) -> Option<Time> {
+        self.time_by(|readings, moment| readings.last.at(moment) + readings.disputed.unwrap_or_default())
+    }
+
+    /// The time that a Helper tells its Leader: cluster time, or a disputed later clock that the `leader`'s agrees with.
+    pub(crate) fn told_to(&self, leader: Option<Time>) -> Option<Time> {
         self.time_by(|readings, moment| {
             let now = readings.last.at(moment);
             let later = now + readings.disputed.unwrap_or_default();

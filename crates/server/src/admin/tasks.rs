@@ -24,7 +24,7 @@ use super::{
     },
 };
 
-/// An end that a step of the clocks may have put off by more than this is no success.
+/// An end that a step of the clocks may put off by more than this is refused.
 const MAX_UNSAID_STEP_SECS: u64 = 10;
 /// How long an import waits to hear of the Helper's start.
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
@@ -102,16 +102,8 @@ impl Session<'_> {
         let from = self.undisputed_time().await?;
         let end = control::EndTask { task, at: from.plus(after_secs) };
         if after_secs > 0 {
-            self.propose_as_admin(&end).await??;
-            let stepped_secs = from.0.saturating_sub(self.now()?.0);
-            if stepped_secs <= MAX_UNSAID_STEP_SECS {
-                return Ok(());
-            }
-            let cause = format!(
-                "the clocks have just stepped back by {stepped_secs} s, so the end is counted from the time before \
-                 that. If they are right now, it comes that much too late: run this again in ten minutes"
-            );
-            return Err(ApiError(StatusCode::CONFLICT, cause));
+            self.check_no_step()?;
+            return Ok(self.propose_as_admin(&end).await??);
         }
         self.propose_as_admin(&control::EndTaskNow(end)).await??;
         if !self.tell_lanes(task).await {
@@ -232,8 +224,26 @@ impl Session<'_> {
         self.node.undisputed_time().await?.ok_or_else(|| ApiError(StatusCode::CONFLICT, cause.into()))
     }
 
+    /// Fails while a step of the clocks is in doubt. An end that is counted from the earlier time may reject acknowledged
+    /// reports, and one from the later may come hours late.
+    fn check_no_step(&self) -> Outcome<()> {
+        let bounds = self.node.time_bounds()?;
+        let step = if bounds.now.0 - bounds.earliest.0 > MAX_UNSAID_STEP_SECS {
+            "stepped forward, or the whole cluster has been down"
+        } else if self.node.stepped_back_secs() > MAX_UNSAID_STEP_SECS {
+            "stepped back"
+        } else {
+            return Ok(());
+        };
+        let cause = format!(
+            "the clocks have just {step}, so no end can be counted from now: check them, and run this again in ten \
+             minutes. A Leader must also have reached a Helper, but can end a task at once"
+        );
+        Err(ApiError(StatusCode::CONFLICT, cause))
+    }
+
     /// Fails if the start `at`, which by default is the next bucket's edge, is further ahead than that edge would be without
-    /// a step of the clocks that is still in doubt. Should the step be wrong, the buckets until then would expire for good.
+    /// a step of the clocks that is still in doubt. Should the step be wrong, the reports until then would be refused.
     fn check_no_step_forward(&self, task: &Task, at: Option<Time>) -> Outcome<()> {
         let bounds = self.node.time_bounds()?;
         let [steady, stepped] =
@@ -299,7 +309,8 @@ impl Session<'_> {
             Put::Start { at, may_expire: false, now: self.now()? }
         } else {
             let now = self.undisputed_time().await?;
-            if start.may_expire {
+            let is_typed = start.at >= Some(settings.task.start_of(settings.task.bucket_of(now).next()));
+            if start.may_expire || (self.cache.task(&id).is_none() && !is_typed) {
                 self.check_no_step_forward(&settings.task, None)?;
             }
             Put::Import { start, now }

@@ -180,9 +180,8 @@ fn after_a_long_stop_of_the_helper_one_voter_down_and_one_clock_behind_stop_noth
     });
 }
 
-/// This is open. Other software does not give its time, so nothing tells the Helper which of its two clocks is right.
+/// Other software does not give its time, and may take "too early" as final.
 #[test]
-#[should_panic(expected = "current reports are too early")]
 fn nor_do_they_if_the_leader_runs_other_software() {
     each_draft(async |sim, task| {
         come_back_with_one_clock_behind(sim, &sim.helper);

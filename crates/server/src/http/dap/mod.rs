@@ -381,7 +381,7 @@ impl DapEndpoint {
         body::read(&self.bodies, request.body, limit, sender).await
     }
 
-    /// Tells the Leader the time that this cluster judges reports by.
+    /// Tells the Leader this cluster's time.
     fn with_cluster_time(&self, mut reply: Reply, leader_time: Option<Time>) -> Reply {
         if let Some(Time(secs)) = self.node.time_for_job(leader_time) {
             reply.headers_mut().insert(TIME_HEADER, secs.into());
