@@ -16,14 +16,22 @@ def pass_on(operator, request, body):
         return reply.status, reply.read(), reply.getheaders()
 
 
+def as_other_software(operator, request, body):
+    """Like `pass_on`, for a Helper that answers no inquiry and gives none of splitsum's headers."""
+    if body.endswith(b"splitsum inquiry"):
+        return 404, b"Not Found", []
+    status, reply, headers = pass_on(operator, request, body)
+    return status, reply, [header for header in headers if not header[0].startswith("splitsum-")]
+
+
 def is_real_job(request):
     return "aggregation_jobs" in request.path and "splitsum-test" not in request.headers
 
 
-def link_through(local, name, intercept):
+def link_through(local, name, intercept, *options):
     """Has the Leader reach this task's Helper through a proxy."""
     url = plain_front(local["helper"], intercept)
-    splitsum("task", "link", name, "--profile", local["leader"]["profile"], "--helper-address", url)
+    splitsum("task", "link", name, "--profile", local["leader"]["profile"], "--helper-address", url, *options)
 
 
 def rows_of(operator, name):

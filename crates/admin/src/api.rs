@@ -82,6 +82,7 @@ calls! {
     "end-task": EndTask => ();
     "list-jobs": ListJobs => Vec<JobInfo>;
     "halve-job": HalveJob => bool;
+    "settle-job": SettleJob => bool;
     "list-requests": ListRequests => Vec<RequestInfo>;
     "cancel-requests": CancelRequests => ();
     "rotate-key": RotateKey => ();
@@ -549,7 +550,7 @@ pub struct JobInfo {
     pub since: Time,
     /// Whether the Helper has refused it. Only such a job can be split.
     pub refused: bool,
-    /// A send is under way or got no answer, so the Helper may have counted it.
+    /// It has been sent, so the Helper may have counted it.
     pub in_doubt: bool,
 }
 
@@ -563,6 +564,16 @@ pub struct HalveJob {
     /// Split it even if it is in doubt.
     #[serde(default)]
     pub accept_risk: bool,
+}
+
+/// Has the Leader take the Helper's answers to a job at their word, at the risk of its batches. The reply is false if the job is
+/// not open.
+#[derive(Serialize, Deserialize)]
+pub struct SettleJob {
+    /// The task's name or ID.
+    pub task: String,
+    /// The job, as [`ListJobs`] gave it.
+    pub job: JobId,
 }
 
 /// Adds a pending HPKE key, which will take over from the current one.

@@ -5,7 +5,7 @@ use crate::{
     aggregates::Close,
     lane::{
         CreateJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SplitJob,
-        SplitJobUnlessRevised, Store, v1,
+        SplitJobUnlessRevised, Store, WaiveProof, v1,
     },
     refusals::CountRefusals,
     shard::{BareClaims, Claims, Commit},
@@ -38,6 +38,7 @@ impl Purpose {
             SplitJob::is,
             SplitJobUnlessRevised::is,
             GateJob::is,
+            WaiveProof::is,
             Resend::is,
             NoteInvalid::is,
             NoteRefusal::is,

@@ -62,6 +62,7 @@ pub(crate) enum Tag {
     ReadJob = 104,
     ReadOldest = 105,
     // 106 to 119: jobs and shares.
+    WaiveProof = 106,
     RepairTask = 120,
     // 121 to 129: a task's parameters and the policy.
     // 130 to 139: placement and space.

@@ -76,14 +76,28 @@ pub(crate) enum Command {
     Jobs(Named),
     /// As the Leader, halve jobs that the Helper keeps refusing, as when they are too large for it.
     ///
-    /// A job is split only if the Helper refused every send of it, since it may have counted any other.
+    /// The Helper may have counted any job that has been sent, so that takes --accept-risk.
     Split {
         #[command(flatten)]
         named: Named,
         /// A job's ID, from `task jobs`. Give it once for each job
         #[arg(long = "job", value_name = "ID", required = true, allow_hyphen_values = true)]
         jobs: Vec<JobId>,
-        /// Split a refused job although an earlier send got no answer. If the Helper counted it, its batch is lost
+        /// Split a refused job although it has been sent. If the Helper counted it, its batch is lost
+        #[arg(long)]
+        accept_risk: bool,
+    },
+    /// As the Leader, take the Helper's answers to jobs at their word, when `job_refused` says that they wait for this.
+    ///
+    /// A job that is called invalid or too large is halved until the reports at fault are alone, and those are rejected. A
+    /// reply with impossible answers is recorded as it is. First make sure that no proxy has made the answer.
+    Settle {
+        #[command(flatten)]
+        named: Named,
+        /// A job's ID, from the alarm or `task jobs`. Give it once for each job
+        #[arg(long = "job", value_name = "ID", required = true, allow_hyphen_values = true)]
+        jobs: Vec<JobId>,
+        /// Go ahead. If the Helper has counted what its answer denies, the job's batches are lost
         #[arg(long)]
         accept_risk: bool,
     },
@@ -207,6 +221,19 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 print::say!("halved {job}");
             }
             operator.report(&serde_json::json!({ "halved": jobs }), |_| "The halves are being sent.".into())
+        }
+        Command::Settle { accept_risk: false, .. } => bail!(
+            "nothing was changed. If a proxy has made the answer and the Helper has counted the job, its batches are \
+             lost: ask the Helper's operator, and add --accept-risk to go ahead"
+        ),
+        Command::Settle { named: Named { task }, jobs, accept_risk: true } => {
+            for &job in &jobs {
+                if !admin.call(&api::SettleJob { task: task.clone(), job }).await? {
+                    bail!("job {job} is not open: it has finished, has been halved, or never was");
+                }
+            }
+            let done = "The Helper's next answers will be believed. `task jobs` shows what is left.";
+            operator.report(&serde_json::json!({ "settling": jobs }), |_| done.into())
         }
     }
 }

@@ -194,6 +194,7 @@ fn nor_for_one_with_a_bucket_in_which_it_has_counted_what_the_leader_rejects() {
             Act::Rewrite(Box::new(move |_| dap::job::encode_response(&dap, [answer]).into()))
         });
         sim.store(task, task.dap.start_of(sound.start).minus(1), 1).await;
+        sim.settle_as_advised(task).await;
         sim.drain(task).await;
         refuses_unasked(sim, task, sound, ProblemType::BatchMismatch).await;
     });

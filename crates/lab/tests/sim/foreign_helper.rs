@@ -3,6 +3,7 @@
 mod ages;
 mod body_limits;
 mod mismatch;
+mod proof;
 mod proxies;
 mod slowness;
 mod spans;
@@ -13,12 +14,12 @@ use aggregator::AlarmKind;
 use bytes::Bytes;
 use crypto::Forgery;
 use dap::{
-    Draft, JobId, Problem, ProblemType, Reason,
+    Draft, Problem, ProblemType, Reason,
     job::{Answer, decode_response, encode_response},
 };
 use state::{
     NodeId,
-    lane::{CreateJob, NoteRefusal, SplitJob},
+    lane::{CreateJob, SplitJob},
 };
 use tokio::time::sleep;
 
@@ -167,6 +168,7 @@ fn the_leader_rejects_what_a_foreign_helper_wrongly_accepts() {
             });
             let forged = sim.forged(task, time, Forgery::FalseJointRandomness);
             sim.deliver(&[sim.reports(task, time, 2), vec![forged]].concat()).await;
+            sim.settle_as_advised(task).await;
             assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
             assert!(sim.leader.has_alarm(AlarmKind::HelperDisagrees));
             sim.finish().await;
@@ -182,6 +184,7 @@ fn answers_for_other_ids_are_rejected_and_the_helpers_count_decides_the_batch() 
             let (time, batch) = sim.past(task);
             tamper(sim, |answers| answers[0].0.0[0] ^= 1);
             sim.store(task, time, 3).await;
+            sim.settle_as_advised(task).await;
             assert!(sim.collect(task, batch).await.unwrap_err().is(ProblemType::BatchMismatch));
             assert!(
                 sim.leader.has_alarm(AlarmKind::HelperDisagrees)
@@ -194,7 +197,7 @@ fn answers_for_other_ids_are_rejected_and_the_helpers_count_decides_the_batch() 
 }
 
 #[test]
-fn a_reply_that_lists_the_wrong_reports_for_a_while_costs_nothing() {
+fn a_reply_that_lists_the_wrong_reports_costs_nothing_however_long_it_lasts() {
     let changes: [Tampering; 5] = [
         |answers| answers.push(answers[0]),
         |answers| _ = answers.pop(),
@@ -209,7 +212,7 @@ fn a_reply_that_lists_the_wrong_reports_for_a_while_costs_nothing() {
                 let (time, batch) = sim.past(task);
                 tamper(sim, change);
                 sim.upload(NodeId(1), &sim.reports(task, time, 3)).await;
-                sleep(secs(120)).await;
+                sleep(secs(600)).await;
                 assert_eq!(sim.counts(&sim.leader, task).await.pending, 3);
                 assert!(sim.leader.nodes().iter().any(|node| !node.alarms().is_empty()));
                 sim.heal();
@@ -228,6 +231,7 @@ fn a_reply_that_always_has_an_answer_too_many_counts_each_report_once_and_raises
             let (time, batch) = sim.past(task);
             tamper(sim, |answers| answers.push(answers[0]));
             sim.upload(NodeId(1), &sim.reports(task, time, 2)).await;
+            sim.settle_as_advised(task).await;
             sim.drain(task).await;
             let counts = sim.counts(&sim.leader, task).await;
             assert_eq!((counts.stored, counts.aggregated), (2, 2));
@@ -350,30 +354,6 @@ fn reports_that_are_refused_alone_never_block_their_task() {
             sleep(secs(120)).await;
             sim.upload(node, &sim.reports(&task, time, 2)).await;
             assert_eq!(sim.collect(&task, batch).await.unwrap().count, 2);
-        });
-    }
-}
-
-#[test]
-fn a_job_is_split_only_if_every_send_was_refused() {
-    let firsts = [(None, true), (Some(Act::LoseReply), false)];
-    for (mut first, may_split) in firsts {
-        scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
-            let task = sim.task(0);
-            let (time, batch) = sim.past(&task);
-            // With a Helper that vouches, only a cancellation ends the doubt.
-            sim.make_helper_foreign().await;
-            sim.wire.script(move |_| first.take().unwrap_or(Act::Refuse(Problem::plain(403, "no"))));
-            sim.upload(sim.leader.leader_of(sim.leader.lanes()[0]), &sim.reports(&task, time, 4)).await;
-            until("it is refused twice", async || sim.leader.committed::<NoteRefusal>().len() == 2).await;
-            let id = sim.leader.committed::<CreateJob>()[0].0.id;
-            let halve = SplitJob { id, halves: [JobId([1; 16]), JobId([2; 16])], even_in_doubt: false };
-            let is_split = sim.leader.any_node().unwrap().propose(sim.leader.lanes()[0], &halve).await;
-            assert_eq!(is_split.unwrap(), may_split);
-            if !may_split {
-                sim.heal();
-                assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
-            }
         });
     }
 }

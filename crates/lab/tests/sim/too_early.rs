@@ -202,10 +202,9 @@ fn a_job_keeps_its_verdict_until_the_bucket_of_its_early_report_expires() {
     });
 }
 
-/// A Helper that remembers such a report's ID would call it a replay in the next job.
+/// A limit: only the Helper knows its time when a job arrives, and a report cannot be sent under another ID.
 #[test]
-#[should_panic(expected = "a real report is called too early")]
-fn no_report_is_called_too_early_by_a_clock_that_falls_while_its_job_is_on_the_way() {
+fn a_report_that_a_foreign_helper_calls_too_early_and_then_a_replay_is_in_the_ledger_as_too_early() {
     each_draft(async |sim, task| {
         sim.make_helper_foreign().await;
         let creation = sim.leader.hold_next::<CreateJob>(Leg::Reply);
@@ -213,7 +212,10 @@ fn no_report_is_called_too_early_by_a_clock_that_falls_while_its_job_is_on_the_w
         creation.caught().await;
         set_helpers_clocks(sim, -600).await;
         drop(creation);
-        sleep(secs(20)).await;
-        assert_eq!(retries(sim), 0, "a real report is called too early");
+        until("they are called too early", async || retries(sim) == 1).await;
+        _ = sim.wire.always(|| Act::RejectAs(Reason::ReportReplayed));
+        set_helpers_clocks(sim, 0).await;
+        sim.drain(task).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.rejected, [(Reason::ReportTooEarly, 2)].into());
     });
 }

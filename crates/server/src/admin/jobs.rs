@@ -1,4 +1,4 @@
-//! The calls that list a task's open jobs, and split one.
+//! The calls that list a task's open jobs, and split or settle one.
 
 use admin::api;
 use aggregator::{
@@ -48,16 +48,26 @@ impl Session<'_> {
         }))
     }
 
+    async fn find_job(&self, task: TaskKey, id: JobId) -> Outcome<Option<api::JobInfo>> {
+        let lanes: Vec<_> = self.cache.metadata.placement.lanes().collect();
+        let found = try_join_all(lanes.into_iter().map(|lane| self.job(lane, id))).await?;
+        Ok(found.into_iter().flatten().find(|(of, _)| *of == task).map(|(_, info)| info))
+    }
+
+    pub(super) async fn settle(&self, api::SettleJob { task, job }: api::SettleJob) -> Outcome<bool> {
+        let (task, _) = self.led_task(&task)?;
+        let Some(info) = self.find_job(task, job).await? else { return Ok(false) };
+        let revision = self.confirm_admin().await?.metadata.tasks[&task].closed.revision();
+        let is_open = self.node.propose(info.lane, &lane::WaiveProof { id: job, task, revision }).await?;
+        Ok(is_open.ok_or(TransientError::Busy("the task has just changed"))?)
+    }
+
     pub(super) async fn halve(
         &self,
         api::HalveJob { task, job, accept_risk }: api::HalveJob,
     ) -> Outcome<bool> {
         let (task, _) = self.led_task(&task)?;
-        let lanes: Vec<_> = self.cache.metadata.placement.lanes().collect();
-        let found = try_join_all(lanes.into_iter().map(|lane| self.job(lane, job))).await?;
-        let Some((_, info)) = found.into_iter().flatten().find(|(of, _)| *of == task) else {
-            return Ok(false);
-        };
+        let Some(info) = self.find_job(task, job).await? else { return Ok(false) };
         if !info.refused {
             let cause = format!(
                 "the Helper has not refused job {job}, so it may have counted it: splitting could lose the batch"
@@ -85,9 +95,8 @@ impl Session<'_> {
             .ok_or(TransientError::Busy("the task has just changed"))?;
         if !is_halved && self.job(info.lane, job).await?.is_some() {
             let cause = format!(
-                "a send of job {job} is under way or got no answer, so the Helper may have counted it: splitting \
-                 could lose the batch. Try again. If this stays, ask the Helper's operator, and pass --accept-risk \
-                 only if the Helper cannot have taken the job"
+                "job {job} has been sent, so the Helper may have counted it: splitting could lose the batch. Ask the \
+                 Helper's operator, and pass --accept-risk only if the Helper cannot have taken the job"
             );
             return Err(ApiError(StatusCode::CONFLICT, cause));
         }

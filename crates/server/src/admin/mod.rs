@@ -223,6 +223,7 @@ impl<'a> Session<'a> {
             api::LinkTask::NAME => answer(body, |call| self.link_task(call)).await,
             api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,
             api::HalveJob::NAME => answer(body, |call| self.halve(call)).await,
+            api::SettleJob::NAME => answer(body, |call| self.settle(call)).await,
             api::CancelRequests::NAME => answer(body, |call| self.cancel_requests(call)).await,
             api::RotateKey::NAME => answer(body, |call| self.rotate_key(call)).await,
             api::CloseKey::NAME => answer(body, |call| self.close_key(call)).await,

@@ -26,7 +26,7 @@ pub struct Job {
     pub encoding: u8,
     /// The Helper has refused this very job, for a reason that is not about its bytes.
     pub is_refused: bool,
-    /// The sends that the Helper is not known to have refused. Each is recorded before it is made, and any of them
+    /// The sends that may have left the Leader. Each is recorded before it is made, and any of them
     /// may have been counted, whatever the Helper says later.
     pub sends_in_doubt: u64,
     /// How many jobs of the task the Helper had accepted when it first called this job, or one
@@ -37,6 +37,10 @@ pub struct Job {
 }
 
 impl Job {
+    /// The [`Self::encoding`] of a job, and of its halves, once an operator has said that the Helper's answers to it need no proof.
+    /// It gives the same requests as the first encoding. No job has it before format 6.
+    pub const WAIVED_ENCODING: u8 = 3;
+
     /// The positions of the job's reports.
     pub fn members(&self) -> impl Iterator<Item = u32> {
         self.positions.clone().filter(|&position| self.has_member(position))
@@ -104,6 +108,8 @@ impl Job {
             sends_in_doubt: 0,
             accepted_when_invalid: None,
             retry_at: Some(retry_at),
+            // The operator has not seen the answers to this job.
+            encoding: if self.encoding == Self::WAIVED_ENCODING { 1 } else { self.encoding },
             ..self
         })
     }

@@ -77,6 +77,11 @@ requests! {
     Command HoldUploads => ();
 }
 
+requests! {
+    since V6;
+    Command WaiveProof => Option<bool>;
+}
+
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the
 /// reports were already taken or none won its claim.
 #[derive(Debug, Serialize, Deserialize)]
@@ -162,6 +167,18 @@ pub struct SplitJobUnlessRevised {
     pub revision: u64,
 }
 
+/// An operator's order that gives a job the [`Job::WAIVED_ENCODING`]. The reply says whether the job is open, and is `None` as
+/// that of [`SplitJobUnlessRevised`] is.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WaiveProof {
+    /// The job to change.
+    pub id: JobId,
+    /// The job's task.
+    pub task: TaskKey,
+    /// See [`SplitJobUnlessRevised::revision`].
+    pub revision: u64,
+}
+
 /// Changes the [`Job::encoding`] of a job that is now known to go to a Helper that vouches, unless another send than the
 /// proposer's own is in doubt. The reply says whether the job has that encoding.
 #[derive(Debug, Serialize, Deserialize)]
@@ -191,7 +208,7 @@ pub struct ReadAccepted(pub TaskKey);
 pub struct NoteRefusal {
     /// The job that was refused.
     pub id: JobId,
-    /// Before that, the same send made a request that was not refused.
+    /// The send has left, and so stays in doubt.
     pub may_have_acted: bool,
 }
 
@@ -252,6 +269,11 @@ impl Machine for Lane {
                     (self.aggregates.revision(task) <= revision).then(|| self.split_job(split))
                 })
             }
+            WaiveProof::TAG => message.answer(|WaiveProof { id, task, revision }| {
+                (self.aggregates.revision(task) <= revision).then(|| {
+                    self.pending.job_mut(id).map(|job| job.encoding = Job::WAIVED_ENCODING).is_some()
+                })
+            }),
             GateJob::TAG => message.answer(|command| self.gate_job(command)),
             NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),

@@ -4,7 +4,7 @@ use dap::{JobId, Role};
 use splitsum_state::{
     Format,
     control::*,
-    lane::{CreateJob, Lane, ReadJob, ReadWork, Section, SplitJob, SplitJobUnlessRevised, Store},
+    lane::{CreateJob, Lane, ReadJob, ReadWork, Section, SplitJob, SplitJobUnlessRevised, Store, WaiveProof},
 };
 
 use crate::fixture::*;
@@ -65,6 +65,7 @@ fn a_split_that_was_ordered_before_a_reset_does_not_apply_after_it() {
     control.run_at(10, &rotation(Bearer::Admin, 2, 0)).unwrap();
     lane.run(&decisions(&control));
     assert_eq!(lane.run(&late), None);
-    assert!(lane.ask(&ReadJob(id)).is_some());
+    assert_eq!(lane.run(&WaiveProof { id, task: TASK, revision: late.revision }), None);
+    assert_eq!(lane.ask(&ReadJob(id)).unwrap().encoding, 1);
     assert_eq!(lane.run(&order(&control)), Some(true));
 }

@@ -12,9 +12,9 @@ use state::{
 
 use super::{
     dates::{DateTests, Hold},
+    delivery::{Objection, Wait},
     lane_client::{LaneClient, Replica},
     ration::ResendRation,
-    streak::Streak,
     trial::FREE_REJECTIONS,
 };
 use crate::{
@@ -82,8 +82,8 @@ pub(super) struct Attempt {
     pub id: JobId,
     /// How many earlier attempts at this job have failed.
     pub failures: u32,
-    /// The bad answer that they have had, if any.
-    pub streak: Option<Streak>,
+    /// How many of those found its one report refused, while a test job passed.
+    pub lone_refusals: u32,
 }
 
 impl Attempt {
@@ -176,7 +176,7 @@ impl Attempt {
             .then_some(halves))
     }
 
-    /// Notes that the Helper called the job invalid. Returns whether it has accepted a job of the task, in any
+    /// Notes that the Helper objects to the job's body. Returns whether it has accepted a job of the task, in any
     /// lane, since this one's first refusal.
     pub(super) async fn note_invalid(&self) -> Result<bool, TransientError> {
         let accepted = jobs_answered(&self.core, self.task).await?;
@@ -186,9 +186,6 @@ impl Attempt {
 
 /// The wait before a job that the Helper refused is sent again.
 const RESEND_REFUSED_AFTER: Duration = Duration::from_secs(10);
-/// A job that gets 500 after this many failures counts as refused. In an outage that gives 500, a lane so opens one more job
-/// in about 25 s.
-const FAILURES_TO_MAKE_WAY: u32 = 8;
 
 /// Why an attempt ended with its reports still pending.
 #[derive(Debug, thiserror::Error)]
@@ -205,27 +202,41 @@ pub(super) enum Failure {
     BeforeStart { latest: Bucket },
     #[error("its reports were made for {made_for}")]
     Mistyped { latest: Bucket, made_for: String, under: Standing },
-    #[error("{0} answers in the Helper's reply are missing, extra or impossible")]
-    WrongReply(usize),
     #[error("the task is on trial")]
     OnTrial,
-    #[error("{cause}")]
-    Unconfirmed { cause: Box<Self>, streak: Streak, will_end: bool },
-    #[error(
-        "its reply has no valid receipt, and {0}. Mend the proxy before the Helper or, if other software has taken the \
-         Helper's place, run `task link`"
-    )]
-    Unvouched(String),
-    #[error(
-        "it is too large to reach the Helper, which may have counted an earlier send (see `task split`): {0}"
-    )]
-    TooLargeInDoubt(PeerError),
-    #[error("it is refused, but the Helper already has a job with its ID. Mend the proxy before the Helper")]
-    Counted,
-    #[error(
-        "it is refused, and so are test jobs, which the Helper would answer. Mend the proxy before the Helper"
-    )]
-    Barred,
+    /// The Helper works, but this job does not get through.
+    #[error("{} ({})", advice(*.0), .1)]
+    Stuck(Wait, PeerError),
+}
+
+/// Why a job waits, and what ends the wait. The Helper's own words come after this, since an alarm's length is limited.
+fn advice(why: Wait) -> &'static str {
+    match why {
+        Wait::Outage => "it gets no verdicts",
+        Wait::Unvouched => {
+            "its reply has no valid receipt. Mend the proxy before the Helper or, if other software has taken the \
+             Helper's place, run `task link`"
+        }
+        Wait::FailsAlone => "it keeps failing while test jobs pass, so newer jobs go first. Tell the Helper",
+        Wait::WrongReply => {
+            "answers in the Helper's reply are missing, extra or impossible. Mend the proxy before the Helper or, if the \
+             reply is the Helper's own, run `task settle`"
+        }
+        Wait::RefusedAlone => {
+            "its one report is refused, and is rejected if that lasts while other jobs pass. If none comes, see `task settle`"
+        }
+        Wait::NoProof(Objection::Invalid) => {
+            "it is called invalid, but the Helper may have counted it. Mend the proxy before the Helper or, if the \
+             refusal is the Helper's own, run `task settle`"
+        }
+        Wait::NoProof(Objection::TooLarge) => {
+            "it is too large to reach the Helper, which may have counted an earlier send. Have the limit raised or, if \
+             the Helper never took the job, run `task settle`"
+        }
+        Wait::Arrived => {
+            "it is refused, but the Helper already has a job with its ID. Mend the proxy before the Helper"
+        }
+    }
 }
 
 impl Failure {
@@ -237,24 +248,24 @@ impl Failure {
         }
     }
 
-    /// The least time before this job, which has had `earlier` failures, is sent again.
-    pub(super) fn job_wait(&self, earlier: u32) -> Duration {
-        if self.is_refusal(earlier) { RESEND_REFUSED_AFTER } else { Duration::ZERO }
+    /// The least time before this job is sent again.
+    pub(super) fn job_wait(&self) -> Duration {
+        match self {
+            Self::Stuck(_, PeerError::Unavailable { retry_after: Some(wait), .. }) => {
+                RESEND_REFUSED_AFTER.max(*wait)
+            }
+            _ if self.is_refusal() => RESEND_REFUSED_AFTER,
+            _ => Duration::ZERO,
+        }
     }
 
     /// Whether the same is likely to happen to this job again, while others pass.
-    pub(super) fn is_refusal(&self, earlier: u32) -> bool {
-        if let Self::Peer(PeerError::Unavailable { is_internal: true, .. }) = self {
-            return earlier >= FAILURES_TO_MAKE_WAY;
-        }
-        matches!(
-            self,
-            Self::Peer(PeerError::Refused(_))
-                | Self::WrongReply(_)
-                | Self::Unconfirmed { .. }
-                | Self::TooLargeInDoubt(_)
-                | Self::Counted
-                | Self::Barred
-        )
+    pub(super) fn is_refusal(&self) -> bool {
+        matches!(self, Self::Peer(PeerError::Refused(_))) || self.is_jobs_own()
+    }
+
+    /// Whether the Helper has been seen to work, so that the task's other jobs need not slow down.
+    pub(super) fn is_jobs_own(&self) -> bool {
+        matches!(self, Self::Stuck(why, _) if *why != Wait::Unvouched)
     }
 }

@@ -15,7 +15,6 @@ use state::{
 use super::{
     attempt::{Attempt, Failure},
     dates::Hold,
-    fence::Fence,
     held::{awaited_start, latest_bucket},
 };
 use crate::{
@@ -201,9 +200,6 @@ pub(super) async fn fit_to_body_limit(
         attempt.note_refusal(false).await?;
     }
     admitted?;
-    if !task.partner.is_splitsum() {
-        Fence { attempt, task, job: &job }.put_up().await?;
-    }
     // If another driver has sent it meanwhile, it stays open, and the next attempt finds it in doubt.
     attempt.split(false).await?;
     Ok(Fit::Closed)

@@ -135,6 +135,8 @@ impl PreparedJob {
                 positions.push(position);
                 latest = latest.max(time);
             } else {
+                let was_early = verdicts.replays_were_early && reason == Reason::ReportReplayed;
+                let reason = if was_early { Reason::ReportTooEarly } else { reason };
                 buckets.entry(bucket).or_default().rejected.push(reason);
             }
         }
@@ -188,9 +190,13 @@ fn spelled(url: &str, otherwise: bool) -> String {
 pub(super) struct Verdicts {
     pub accepted: Vec<usize>,
     pub rejected: Vec<(usize, Reason)>,
+    /// These reports were called too early in an earlier job, by a Helper that may have kept their IDs. If it now calls one a
+    /// replay, the ledger gives the first reason, since the report has never counted.
+    pub replays_were_early: bool,
 }
 
 /// The answers in a reply that are missing, extra or impossible.
+#[derive(Default)]
 pub(super) struct Faults {
     pub count: usize,
     /// The places of the reports that have no possible answer. The Helper may have counted them.

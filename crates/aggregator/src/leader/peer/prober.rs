@@ -108,11 +108,6 @@ impl Finding {
         !self.is_of_splitsum() && !matches!(self.agreement, Agreement::Unknown(SHUNNED | BARRED))
     }
 
-    /// Whether the test was refused although the Helper is splitsum, so that a proxy must have done it.
-    pub(crate) fn is_barred(&self) -> bool {
-        matches!(self.agreement, Agreement::Unknown(BARRED))
-    }
-
     /// Whether the Helper has shown that it is splitsum.
     pub(crate) fn is_of_splitsum(&self) -> bool {
         self.knows_span || self.agreement.description().is_some()
@@ -374,18 +369,6 @@ impl Prober<'_> {
         let CallResult { outcome, may_have_acted, connection_failed } = self.send(base, &job).await;
         let outcome = outcome.and_then(|reply| self.answer(&job, &reply).map(drop));
         CallResult { outcome, may_have_acted, connection_failed }
-    }
-
-    /// Sends a *witness*: a job like any other, but of a test report. Returns whether the Helper has accepted the job, and
-    /// has got as far as the report's proof. Nothing marks it as a test, so the report shows in the Helper's ledger.
-    pub(crate) async fn send_witness(self, base: &str, vouches: bool) -> bool {
-        let Ok(key) = self.fetch_keys(base).await.and_then(|keys| usable_key(&keys)) else { return false };
-        let job = self.make(Some(key), 0).await;
-        let call = Call { vouches, ..self.call(&job) };
-        let reply = call.send_to(self.client, base, Purpose::Real).await.outcome;
-        reply.is_ok_and(|reply| {
-            matches!(self.answer(&job, &reply), Ok(Answer::Reject(Reason::VdafVerifyError)))
-        })
     }
 
     /// The reply from the Helper's `hpke_config`, whatever its status.

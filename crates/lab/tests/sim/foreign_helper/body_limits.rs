@@ -113,12 +113,6 @@ fn jobs_grow_again_once_a_limit_is_lifted() {
     });
 }
 
-/// Whether an alarm tells the operator of `task split`.
-fn advises_a_split(sim: &Sim) -> bool {
-    let alarms = sim.leader.nodes().into_iter().flat_map(|node| node.alarms());
-    alarms.into_iter().any(|alarm| alarm.detail.contains("task split"))
-}
-
 /// Has the Helper count a large job whose reply is lost.
 async fn put_a_large_job_in_doubt(sim: &Arc<Sim>, task: &Arc<TaskInfo>, time: Time) {
     // A task that has counted nothing would send only a few.
@@ -145,7 +139,7 @@ fn resets_that_padded_tests_do_not_share_are_no_size_limit() {
                 if is_test(&sent.request) && tests % 7 < 2 { Act::Pass } else { Act::Close }
             });
             for _ in 0..3000 {
-                assert!(!advises_a_split(sim));
+                assert!(!sim.advises_settling());
                 sleep(Duration::from_millis(100)).await;
             }
             assert!(sim.leader.has_alarm(AlarmKind::HelperUnavailable));
@@ -163,7 +157,9 @@ fn a_job_in_doubt_that_a_proxy_always_cuts_off_is_called_too_large() {
             let (time, batch) = sim.past(task);
             put_a_large_job_in_doubt(sim, task, time).await;
             limit_bodies(sim, 40_000, || Act::Close);
-            until("the operator is told", async || advises_a_split(sim)).await;
+            until("the operator is told", async || sim.leader.has_alarm(AlarmKind::JobRefused)).await;
+            // Under DAP-09 a fence shows that the job has arrived, so settling it would be wrong.
+            assert_eq!(sim.advises_settling(), task.dap.draft == Draft::V18);
             assert!(sim.leader.committed::<SplitJob>().is_empty());
             sim.heal();
             assert_eq!(sim.collect(task, batch).await.unwrap().count, BACKLOG as u64);

@@ -159,23 +159,6 @@ fn a_request_that_is_damaged_on_its_way_costs_no_report() {
 }
 
 #[test]
-fn an_outage_does_not_shorten_the_wait_for_a_foreign_helpers_sound_reply() {
-    each_foreign_draft(
-        |_| {},
-        async |sim, task| {
-            let (time, batch) = sim.past(task);
-            _ = sim.wire.always(|| Act::Refuse(Problem::plain(503, "down")));
-            sim.upload(NodeId(1), &sim.reports(task, time, 4)).await;
-            sleep(secs(200)).await;
-            tamper(sim, |answers| _ = answers.pop());
-            sleep(secs(170)).await;
-            sim.heal();
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
-        },
-    );
-}
-
-#[test]
 fn a_limit_that_falls_after_a_send_got_no_answer_needs_no_operator() {
     let limits: [fn() -> Act; 4] = [
         || Act::Refuse(too_large()),
@@ -203,22 +186,6 @@ fn a_limit_that_falls_after_a_send_got_no_answer_needs_no_operator() {
             sim.finish().await;
         });
     }
-}
-
-#[test]
-fn a_lone_report_that_is_refused_holds_its_batch_only_for_minutes() {
-    each_foreign_draft(
-        |_| {},
-        async |sim, task| {
-            let (time, batch) = sim.past(task);
-            sim.store(task, time, 2).await;
-            sim.drain(task).await;
-            let poison = sim.reports(task, time, 1);
-            sim.wire.poison.lock().insert(poison[0].id);
-            sim.deliver(&poison).await;
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
-        },
-    );
 }
 
 #[test]
@@ -250,22 +217,6 @@ fn no_alarm_repeats_a_token_that_a_gateway_quotes() {
         let alarms = || format!("{:?}", Vec::from_iter(sim.leader.nodes().iter().map(|node| node.alarms())));
         until("the refusal shows", async || alarms().contains("bad header")).await;
         assert!(!alarms().contains(LEADER_TOKEN));
-    });
-}
-
-/// Only the Helper can tell such a report in time, and the Leader must not count it: see `journal/bug-crafted-report-costs-a-bucket.md`.
-#[test]
-#[should_panic(expected = "one crafted report costs the batch")]
-fn a_report_that_only_the_leader_finds_invalid_spares_its_batch_at_a_foreign_helper() {
-    scenario(Setup::new([]), async |sim| {
-        sim.wire.is_foreign.store(true, Relaxed);
-        let task = sim.add_task(&TaskSpec::new(Draft::V09)).await;
-        sleep(secs(3)).await;
-        let (time, batch) = sim.past(&task);
-        // As with false joint randomness, the Helper counts a report whose last message the Leader cannot confirm.
-        tamper(sim, |answers| answers[0].1 = Answer::Continue(b"another seed"));
-        sim.upload(NodeId(1), &sim.reports(&task, time, 4)).await;
-        assert!(sim.collect(&task, batch).await.is_ok(), "one crafted report costs the batch");
     });
 }
 
@@ -314,43 +265,6 @@ async fn assert_that_refused_tests_split_no_counted_job(sim: &Arc<Sim>, task: &A
 #[test]
 fn nor_does_one_that_extends_to_tests() {
     with_unique_job_ids(assert_that_refused_tests_split_no_counted_job);
-}
-
-#[test]
-fn nor_does_that_at_a_splitsum_helper_that_does_not_vouch() {
-    let setup = Setup { format: state::Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) };
-    scenario(setup, async |sim| assert_that_refused_tests_split_no_counted_job(sim, &sim.task(0)).await);
-}
-
-#[test]
-fn nor_does_it_there_once_the_task_has_worked() {
-    let setup = Setup { format: state::Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) };
-    scenario(setup, async |sim| {
-        let task = &sim.task(0);
-        for node in sim.leader.ids().repeat(4) {
-            sim.upload(node, &sim.reports(task, sim.past(task).0.minus(7200), 1)).await;
-            sim.drain(task).await;
-        }
-        assert_that_refused_tests_split_no_counted_job(sim, task).await;
-    });
-}
-
-#[test]
-fn there_a_job_is_split_once_tests_pass_again() {
-    let setup = Setup { format: state::Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) };
-    scenario(setup, async |sim| {
-        let task = &sim.task(0);
-        let (time, batch) = sim.past(task);
-        sim.wire
-            .proxy(|sent| if is_test(&sent.request) { Act::Refuse(invalid_message()) } else { Act::Pass });
-        sim.upload(NodeId(1), &sim.reports(task, time, 2)).await;
-        sim.drain(task).await;
-        sim.heal();
-        let reports = sim.reports(task, time, 4);
-        sim.wire.poison.lock().insert(reports[0].id);
-        sim.upload(NodeId(1), &reports).await;
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
-    });
 }
 
 #[test]
@@ -432,36 +346,6 @@ fn a_helper_that_begins_to_vouch_behind_a_proxy_that_hides_it_is_found_out() {
     });
 }
 
-/// Under DAP-18 a job is named by its body, so only a Helper that vouches can tell the Leader that it has counted one.
-#[test]
-#[should_panic(expected = "is in a second job, though the Helper may have counted the first")]
-fn a_lasting_refusal_splits_no_job_that_a_foreign_helper_has_counted() {
-    each_foreign_draft(
-        |_| {},
-        async |sim, task| {
-            _ = sim.wire.always(|| Act::Overrule(invalid_message()));
-            sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 4)).await;
-            sleep(secs(120)).await;
-        },
-    );
-}
-
-#[test]
-fn many_refused_reports_hold_their_batch_only_for_minutes() {
-    each_foreign_draft(
-        |_| {},
-        async |sim, task| {
-            let (time, batch) = sim.past(task);
-            sim.store(task, time, 2).await;
-            sim.drain(task).await;
-            let poison = sim.reports(task, time, 20);
-            sim.wire.poison.lock().extend(poison.iter().map(|report| report.id));
-            sim.upload(NodeId(1), &poison).await;
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
-        },
-    );
-}
-
 /// DAP has no request that takes a job out of the Helper's sum.
 #[test]
 #[should_panic(expected = "an abandoned job costs its bucket")]
@@ -499,63 +383,6 @@ fn nor_does_a_job_that_it_gives_up_halfway_cost_its_reports() {
         let totals = leader.totals(batch, &kept).await.unwrap();
         assert_eq!(totals, leader.truth(&reports), "the job's reports are in no result");
     });
-}
-
-#[test]
-fn a_job_that_always_gets_500_holds_up_no_other() {
-    assert_that_a_failing_job_holds_up_no_other(500);
-}
-
-/// This is open: the Leader takes that for an outage, and tries the same job first.
-#[test]
-#[should_panic(expected = "one job holds up its lane")]
-fn nor_does_one_that_always_gets_502() {
-    assert_that_a_failing_job_holds_up_no_other(502);
-}
-
-fn assert_that_a_failing_job_holds_up_no_other(status: u16) {
-    each_foreign_draft(
-        |_| {},
-        async |sim, task| {
-            let (time, node) = (sim.past(task).0, sim.leader.leader_of(sim.leader.lanes()[0]));
-            let late = sim.reports(task, time.minus(7200), 1);
-            let id = late[0].id;
-            sim.wire.script(move |sent| match sent.reports.contains(&id) {
-                true => Act::Refuse(Problem::plain(status, "no")),
-                false => Act::Pass,
-            });
-            sim.upload(node, &late).await;
-            sleep(secs(30)).await;
-            sim.upload(node, &sim.reports(task, time, 4)).await;
-            sleep(secs(300)).await;
-            assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 4, "one job holds up its lane");
-            sim.heal();
-            sim.drain(task).await;
-            assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 5);
-        },
-    );
-}
-
-#[test]
-fn an_outage_puts_few_jobs_in_doubt_even_if_it_gives_500() {
-    for (status, most) in [(503, 1), (500, 6)] {
-        each_foreign_draft(
-            |_| {},
-            async |sim, task| {
-                let (time, node) = (sim.past(task).0, sim.leader.leader_of(sim.leader.lanes()[0]));
-                _ = sim.wire.always(move || Act::Refuse(Problem::plain(status, "no")));
-                for _ in 0..40 {
-                    sim.upload(node, &sim.reports(task, time, 1)).await;
-                    sleep(secs(3)).await;
-                }
-                let jobs = sim.leader.committed::<state::lane::CreateJob>().len();
-                assert!((1..=most).contains(&jobs), "{jobs} jobs are open after {status}");
-                sim.heal();
-                sim.drain(task).await;
-                assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 40);
-            },
-        );
-    }
 }
 
 #[test]

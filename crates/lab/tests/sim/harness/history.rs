@@ -82,8 +82,6 @@ pub struct Record {
     jobs: BTreeMap<JobKey, Job>,
     /// The jobs that the Helper has been asked to cancel, which need not have been sent.
     cancellations: Vec<JobName>,
-    /// The reports that the Leader has made itself, to see whether the Helper takes a job that is not marked as a test.
-    witnesses: BTreeSet<ReportId>,
     /// The paths of the jobs that the Leader has sent a fence for.
     fences: BTreeSet<String>,
     /// Under DAP-09, the body that went to each job's path.
@@ -203,16 +201,6 @@ impl History {
             assert!(*first == body, "R4: two sends of one job differ");
         }
         let (key, reports) = (job_key(&request), record.keys_of(&task, &body));
-        if let [report] = reports[..]
-            && !record.fates.keys().any(|made| made.1 == report.1)
-            && record
-                .jobs
-                .iter()
-                .any(|(key, job)| !job.is_decided && key.0.contains(&task.dap.id.to_string()))
-        {
-            record.witnesses.insert(report.1);
-            return Sent { task, reports: vec![report.1], request };
-        }
         if let Some(job) = record.jobs.get(&key) {
             self.env.mark(if job.senders.contains(&from) {
                 Mark::JobResent
@@ -279,7 +267,7 @@ impl History {
         if is_inquiry(&sent.request) {
             return self.inquiry_answered(sent, now, reply);
         }
-        if is_test(&sent.request) || sent.reports.iter().any(|id| self.record.lock().witnesses.contains(id)) {
+        if is_test(&sent.request) {
             let answers = decode_response(&sent.task.dap, reply.body()).unwrap();
             return assert!(matches!(answers[..], [(_, Answer::Reject(_))]), "a test report counts");
         }

@@ -14,6 +14,7 @@ mod liar;
 mod marks;
 mod refusals;
 mod seams;
+mod settling;
 mod task;
 mod transcript;
 mod users;
@@ -47,7 +48,7 @@ pub use self::{
     seams::{Hold, Leg},
     task::{COLLECTOR_TOKEN, LEADER_TOKEN, Report, TaskInfo, TaskSpec},
     users::{Refusal, Upload, problem},
-    wire::{Act, Sent, is_inquiry, is_test},
+    wire::{Act, Sent, is_fence, is_inquiry, is_test},
 };
 use self::{history::History, wire::Wire};
 

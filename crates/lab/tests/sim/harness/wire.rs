@@ -39,7 +39,7 @@ pub fn is_test(request: &Request<Bytes>) -> bool {
 }
 
 /// Whether this is the junk that the Leader puts under a DAP-09 job's ID. No real job is as short.
-pub(super) fn is_fence(request: &Request<Bytes>) -> bool {
+pub fn is_fence(request: &Request<Bytes>) -> bool {
     request.method() == Method::PUT && (1..64).contains(&request.body().len())
 }
 
@@ -78,6 +78,8 @@ pub enum Act {
     RefuseEarly(Problem),
     /// Each report fails verification, though the Helper's nodes never see it.
     RejectAll,
+    /// The same, for this reason.
+    RejectAs(Reason),
     /// Changes the last byte of the request's body.
     Damage,
     /// Changes the body of a successful reply.
@@ -305,8 +307,9 @@ impl Wire {
                 });
                 Ok(refusal(&problem))
             }
-            Act::RejectAll => {
-                let answers = sent.reports.iter().map(|&id| (id, Answer::Reject(Reason::VdafVerifyError)));
+            Act::RejectAll | Act::RejectAs(_) => {
+                let reason = if let Act::RejectAs(reason) = act { reason } else { Reason::VdafVerifyError };
+                let answers = sent.reports.iter().map(|&id| (id, Answer::Reject(reason)));
                 Ok(Response::new(encode_response(&sent.task.dap, answers).into()))
             }
             Act::Damage => {

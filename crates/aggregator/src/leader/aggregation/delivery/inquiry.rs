@@ -1,15 +1,16 @@
 //! Asks a Helper that [vouches](crate::vouching) what has become of a job, and has it cancel one.
 
 use dap::{JobNaming, Reason};
-use state::shard::Decided;
 
-use super::{
-    attempt::Attempt,
-    prepare::{PreparedJob, Verdicts},
-};
 use crate::{
     core::metadata::KnownTask,
-    leader::peer::client::PeerError,
+    leader::{
+        aggregation::{
+            attempt::Attempt,
+            prepare::{PreparedJob, Verdicts},
+        },
+        peer::client::PeerError,
+    },
     vouching::{Ask, Digest, Inquiry, JobName, Outcome},
 };
 
@@ -21,8 +22,6 @@ pub(super) struct Inquirer<'a> {
     pub attempt: &'a Attempt,
     pub task: &'a KnownTask,
     pub prepared: &'a PreparedJob,
-    /// The Helper is known to vouch, or has given a receipt.
-    pub vouches: bool,
 }
 
 impl Inquirer<'_> {
@@ -34,12 +33,8 @@ impl Inquirer<'_> {
     }
 
     async fn ask(&self, job: JobName, ask: Ask) -> Result<Outcome, PeerError> {
-        let Self { attempt, task, vouches, .. } = *self;
-        attempt
-            .context
-            .helper
-            .inquire_anywhere(task, &Inquiry::Job(job, ask), vouches, attempt.timeout())
-            .await
+        let Self { attempt, task, .. } = *self;
+        attempt.context.helper.inquire_anywhere(task, &Inquiry::Job(job, ask), true, attempt.timeout()).await
     }
 
     pub(super) async fn outcome(&self) -> Result<Outcome, PeerError> {
@@ -60,9 +55,8 @@ impl Inquirer<'_> {
     }
 }
 
-/// The verdicts that the Helper has stored for the request of `prepared`, unless they are another request's.
-pub(super) fn verdicts_of(prepared: &PreparedJob, decided: Decided) -> Option<Verdicts> {
-    let Decided::Rejected(rejected) = decided else { return None };
+/// The verdicts on `prepared`, given the positions in its request that the Helper has `rejected`.
+pub(super) fn verdicts_of(prepared: &PreparedJob, rejected: &[(u32, Reason)]) -> Verdicts {
     let mut verdicts = Verdicts::default();
     for (position, &(at, _)) in (0..).zip(&prepared.sent) {
         match rejected
@@ -74,5 +68,5 @@ pub(super) fn verdicts_of(prepared: &PreparedJob, decided: Decided) -> Option<Ve
             Err(_) => verdicts.accepted.push(at),
         }
     }
-    Some(verdicts)
+    verdicts
 }
