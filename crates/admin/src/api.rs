@@ -83,6 +83,7 @@ calls! {
     "list-jobs": ListJobs => Vec<JobInfo>;
     "halve-job": HalveJob => bool;
     "settle-job": SettleJob => bool;
+    "refetch-share": RefetchShare => RequestInfo;
     "list-requests": ListRequests => Vec<RequestInfo>;
     "cancel-requests": CancelRequests => ();
     "rotate-key": RotateKey => ();
@@ -528,6 +529,17 @@ pub struct CancelRequests {
     pub task: String,
     /// Only the intervals that hold this time. With `None`, all of them.
     pub at: Option<Time>,
+}
+
+/// Has a Leader fetch the Helper's share of a collected batch again, and give collectors the new copy.
+#[derive(Serialize, Deserialize)]
+pub struct RefetchShare {
+    /// The task's name or ID.
+    pub task: String,
+    /// Any time in the batch.
+    pub at: Time,
+    /// Fetch nothing, and go back to the first copy.
+    pub undo: bool,
 }
 
 /// Asks a Leader for a task's open aggregation jobs, the oldest first.

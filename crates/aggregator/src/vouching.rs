@@ -116,7 +116,8 @@ pub enum Inquiry {
     Job(JobName, Ask),
     /// Asks for what the reply to a [test job](crate::test_job) says of the task.
     Task,
-    /// Makes this request for a share.
+    /// Makes this request for a share. An empty answer says that `recover` has lost the batch's result. The refusal of the
+    /// request itself cannot say so with a receipt, since 0.5.0 takes every such refusal for an expiry.
     Share(Bytes),
     /// Asks which of the keys that the Leader has seen advertised, the oldest first, the Helper has lost, and which it advertises.
     Keys(Vec<KeyName>),

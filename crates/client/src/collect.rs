@@ -578,7 +578,16 @@ impl Collector {
         let aad = dap::collect::share_aad(&self.task, query);
         let decrypt = |sender: Role, share| {
             self.key.decrypt(&self.task.draft.aggregate_share_info(sender), &aad, share).ok_or_else(|| {
-                Error::reply(format!("the {sender}'s share does not decrypt with this credential and task"))
+                // The Leader's is decrypted first, and shows that the credential is right.
+                let way_out = match sender {
+                    Role::Helper => {
+                        ". If it was damaged, the Leader's operator can run `splitsum task refetch`"
+                    }
+                    _ => "",
+                };
+                Error::reply(format!(
+                    "the {sender}'s share does not decrypt with this credential and task{way_out}"
+                ))
             })
         };
         let shares = [decrypt(Role::Leader, &leader_share)?, decrypt(Role::Helper, &helper_share)?];

@@ -112,6 +112,18 @@ fn its_state_never_holds_a_tenth_of_many_results() {
 }
 
 #[test]
+fn a_second_copy_stands_in_for_a_packed_result_until_it_is_deleted() {
+    let (mut pair, ..) = Pair::filled(Format::V6);
+    for body in [Some(vec![7; 10].into()), None] {
+        pair.run(&SetSecondCopy { task: TASK, interval: interval(0), body }).unwrap();
+        let files = tempdir().unwrap();
+        let saved = pair.machine.checkpoint()(files.path()).unwrap();
+        pair = Pair::open(pair.plain.clone(), &saved, files.path()).unwrap();
+        pair.assert_answers_alike();
+    }
+}
+
+#[test]
 fn nothing_is_packed_before_format_5() {
     let (pair, saved, files) = Pair::filled(Format::V4);
     assert!(saved == state::save(&pair.plain) && fs::read_dir(files.path()).unwrap().count() == 0);

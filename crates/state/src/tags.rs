@@ -63,6 +63,8 @@ pub(crate) enum Tag {
     ReadOldest = 105,
     // 106 to 119: jobs and shares.
     WaiveProof = 106,
+    SetSecondCopy = 107,
+    FindResult = 108,
     RepairTask = 120,
     // 121 to 129: a task's parameters and the policy.
     // 130 to 139: placement and space.

@@ -72,6 +72,19 @@ pub(crate) enum Command {
         #[arg(long)]
         all: bool,
     },
+    /// As the Leader, fetch the Helper's share of a collected batch again, if the collector cannot decrypt it.
+    ///
+    /// The Helper is asked for the very same reports, so the total cannot change. The first copy is kept.
+    Refetch {
+        #[command(flatten)]
+        named: Named,
+        /// Any time in the batch: RFC 3339, Unix seconds or "2h ago"
+        #[arg(long, value_name = "TIME", value_parser = times::parse)]
+        at: Time,
+        /// Give collectors the first copy again
+        #[arg(long)]
+        undo: bool,
+    },
     /// As the Leader, list the jobs that the Helper has not answered, oldest first.
     Jobs(Named),
     /// As the Leader, halve jobs that the Helper keeps refusing, as when they are too large for it.
@@ -199,6 +212,15 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         Command::Cancel { named: Named { task }, at, all: _ } => {
             admin.call(&api::CancelRequests { task: task.clone(), at }).await?;
             requests(operator, task).await
+        }
+        Command::Refetch { named: Named { task }, at, undo } => {
+            operator.report(&admin.call(&api::RefetchShare { task, at, undo }).await?, |batch| {
+                let copy = if undo { "its first copy" } else { "a new copy" };
+                let (start, end) = (print::time(batch.start), print::time(batch.end));
+                format!(
+                    "The batch from {start} to {end} now has {copy} of the Helper's share. Collect it again."
+                )
+            })
         }
         Command::Jobs(Named { task }) => {
             operator.report(&admin.call(&api::ListJobs { task }).await?, |jobs| {

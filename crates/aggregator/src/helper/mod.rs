@@ -18,7 +18,9 @@ mod release;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use dap::Problem;
+use state::control::BatchError;
 use tokio::sync::Mutex;
 
 use self::aggregate_share::release_share;
@@ -84,9 +86,10 @@ impl Helper {
                 let record = record.ok_or(TransientError::Busy("the task has just been repaired"))?;
                 seal(settings, name, &Description::of(record))
             }
-            Inquiry::Share(request) => {
-                seal(settings, name, &self.aggregate_share(task, &request).await?.body)
-            }
+            Inquiry::Share(request) => match self.aggregate_share(task, &request).await {
+                Err(RequestError::Batch(BatchError::Forgotten)) => seal(settings, name, &Bytes::new()),
+                share => seal(settings, name, &share?.body),
+            },
             Inquiry::Keys(seen) => seal(settings, name, &keys::answer_inquiry(&self.core, &seen).await?),
         })
     }

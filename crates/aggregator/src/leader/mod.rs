@@ -32,7 +32,11 @@ use crate::{batching::rounds::Rounds, core::Core, limits::throttle::Throttle};
 
 pub use self::{
     aggregation::lane_client::{LaneClient, Replica},
-    collection::jobs::{CollectionJobs, CollectionState},
+    collection::{
+        helper_share::NoShare,
+        jobs::{CollectionJobs, CollectionState},
+        refetch::refetch,
+    },
     peer::{
         client::{Call, CallResult, HelperClient, PeerError, Purpose, addresses_of},
         prober::{Agreement, Difference, Finding, Prober, usable_key},

@@ -1,13 +1,18 @@
 //! Batches that some lanes know to be collected, although control has been recovered and has forgotten so.
 
 use aggregator::AlarmKind;
-use dap::{Draft, ProblemType};
+use dap::{Draft, Problem};
 use state::{
     GroupId,
     aggregates::{Close, ReadLedger},
 };
 
 use crate::harness::*;
+
+/// A collector would take `batchInvalid` for an expiry.
+fn assert_is_called_lost(problem: Problem) {
+    assert!(problem.status == 410 && !problem.is_dap() && problem.detail.contains("has lost"), "{problem}");
+}
 
 /// Counts two reports of one task, and tells the lanes that `picks` chooses, by whether they hold any, that their bucket has
 /// been collected. Collecting it must then fail, and raise an alarm.
@@ -31,7 +36,7 @@ fn assert_fails_after_forgetting(picks: fn(bool) -> bool) {
         for lane in lanes {
             node.propose(lane, &close).await.unwrap();
         }
-        assert!(sim.collect(&task, interval).await.unwrap_err().is(ProblemType::BatchInvalid));
+        assert_is_called_lost(sim.collect(&task, interval).await.unwrap_err());
         assert!(sim.leader.has_alarm(AlarmKind::BatchRefused));
     });
 }
@@ -47,10 +52,12 @@ fn a_forgotten_batch_whose_sums_a_lane_has_deleted_fails_and_raises_an_alarm() {
     assert_fails_after_forgetting(|has_reports| has_reports);
 }
 
-/// A known issue. The Helper answers as in an outage, and only the Leader's alarm tells.
 #[test]
-#[should_panic(expected = "the collector still waits")]
 fn a_batch_that_the_helper_has_forgotten_fails() {
+    [None, Some("splitsum")].into_iter().for_each(assert_fails_after_the_helper_forgets);
+}
+
+fn assert_fails_after_the_helper_forgets(strips: Option<&'static str>) {
     scenario(Setup::new([TaskSpec::new(Draft::V09), TaskSpec::new(Draft::V09)]), async |sim| {
         let (task, other) = (sim.task(0), sim.task(1));
         let (time, interval) = sim.past(&task);
@@ -63,8 +70,15 @@ fn a_batch_that_the_helper_has_forgotten_fails() {
         let close =
             Close { tasks: vec![(task.key, metadata.tasks[&other.key].closed.clone())], watermark: None };
         sim.helper.any_node().unwrap().propose(metadata.placement.shards[0], &close).await.unwrap();
+        sim.history.record.lock().helper_expired_before.insert(task.key, interval.end);
+        *sim.wire.strips.lock() = strips;
         let outcome = tokio::time::timeout(secs(120), sim.collect(&task, interval)).await;
         assert!(sim.leader.has_alarm(AlarmKind::BatchRefused));
-        assert!(outcome.expect("the collector still waits").is_err());
+        assert_is_called_lost(outcome.expect("the collector still waits").unwrap_err());
+        // A Leader of 0.5.0 would take a refusal with a receipt for an expiry.
+        let leader = ForeignLeader::new(sim, &task);
+        let refusal = leader.send(&leader.share_request(interval, &Default::default())).await;
+        assert!(!refusal.headers().contains_key(aggregator::vouching::RECEIPT_HEADER));
+        assert_is_called_lost(problem(&refusal));
     });
 }

@@ -1,10 +1,14 @@
 //! The request for the Helper's share, over a path that damages it or its reply.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 
+use aggregator::leader::refetch;
 use client::Stage;
-use dap::{Draft, Problem, ProblemType};
-use state::{Format, GroupId};
+use dap::{Draft, Interval, Problem, ProblemType};
+use state::{
+    Format, GroupId,
+    control::{Batch, FindResult, Finish, Finished, KeepShare, ReadBatch, SetSecondCopy},
+};
 
 use crate::harness::*;
 
@@ -17,20 +21,75 @@ fn damage() -> Act {
 }
 
 #[test]
-fn a_share_that_is_damaged_on_its_way_is_not_stored() {
-    for (damaged, is_foreign) in [(0, false), (1, false), (0, true), (1, true)] {
-        each_draft(async |sim, task| {
-            if is_foreign {
-                sim.make_helper_foreign().await;
-            }
-            let (time, batch) = sim.past(task);
-            sim.store(task, time, 3).await;
-            sim.drain(task).await;
-            let mut asks = 0..;
-            sim.wire.script(move |_| if asks.next() == Some(damaged) { damage() } else { Act::Pass });
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
-        });
-    }
+fn a_splitsum_helpers_share_that_is_damaged_on_its_way_is_not_stored() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 3).await;
+        sim.drain(task).await;
+        let mut first = Some(damage());
+        sim.wire.script(move |_| first.take().unwrap_or(Act::Pass));
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+    });
+}
+
+/// Has a foreign Helper's share of three reports stored with damage. Returns the result.
+async fn store_damaged(sim: &Sim, task: &Arc<TaskInfo>) -> Finished {
+    sim.make_helper_foreign().await;
+    let (time, batch) = sim.past(task);
+    sim.store(task, time, 3).await;
+    sim.drain(task).await;
+    _ = sim.wire.always(|| Act::Unreachable);
+    sim.keeps_waiting(&mut sim.collection(task, batch), secs(10)).await;
+    _ = sim.wire.always(damage);
+    let result = stored(sim, task, batch).await;
+    sim.heal();
+    result
+}
+
+async fn stored(sim: &Sim, task: &TaskInfo, interval: Interval) -> Finished {
+    let read = ReadBatch { task: task.key, interval };
+    until("it has a result", async || {
+        match sim.leader.group(GroupId::CONTROL, |control| control.ask(&read)) {
+            Ok(Some(Batch::Finished(result))) => Some(result),
+            _ => None,
+        }
+    })
+    .await
+}
+
+#[test]
+fn a_foreign_helpers_damaged_share_is_fetched_again_and_the_first_copy_is_kept() {
+    each_draft(async |sim, task| {
+        let first = store_damaged(sim, task).await;
+        let (node, interval) = (sim.leader.any_node().unwrap(), first.request.batch);
+        for (bucket, found) in [(interval.start, Some(interval)), (interval.end, None)] {
+            assert_eq!(
+                node.read(GroupId::CONTROL, &FindResult { task: task.key, bucket }).await.unwrap(),
+                found
+            );
+        }
+        let known = node.task(task.key).await.unwrap();
+        let body = refetch(node.leader().unwrap().helper_client(), &known, &first, secs(5)).await.unwrap();
+        assert_ne!(body, first.body);
+        sim.leader.order(&SetSecondCopy { task: task.key, interval, body: Some(body) }).await;
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+        assert_eq!(sim.collect(task, interval).await.unwrap().count, 3);
+        sim.leader.order(&SetSecondCopy { task: task.key, interval, body: None }).await;
+        assert_eq!(stored(sim, task, interval).await, first);
+    });
+}
+
+/// A limit: nobody then has a sound copy.
+#[test]
+fn a_damaged_share_stays_if_the_helper_gives_it_only_once() {
+    each_draft(async |sim, task| {
+        let first = store_damaged(sim, task).await;
+        _ = sim.wire.always(|| Act::Refuse(Problem::plain(409, "only once")));
+        let node = sim.leader.any_node().unwrap();
+        let known = node.task(task.key).await.unwrap();
+        let outcome = refetch(node.leader().unwrap().helper_client(), &known, &first, secs(5)).await;
+        assert!(outcome.unwrap_err().to_string().contains("only once"));
+    });
 }
 
 #[test]
@@ -39,12 +98,9 @@ fn no_lasting_damage_to_a_share_is_stored_if_a_receipt_or_an_inquiry_gets_throug
         each_draft(async |sim, task| {
             *sim.wire.strips.lock() = strips_receipts.then_some("splitsum");
             sim.wire.hides_inquiries.store(!strips_receipts, Relaxed);
-            sim.link_anew().await;
             let (time, batch) = sim.past(task);
             sim.store(task, time, 3).await;
             sim.drain(task).await;
-            // The Leader must not rely on what it knew.
-            sim.link_anew().await;
             _ = sim.wire.always(damage);
             assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
         });
@@ -73,29 +129,6 @@ fn no_refusal_or_outage_settles_a_share_that_a_helper_that_vouches_has_not_confi
 }
 
 #[test]
-fn no_outage_and_no_refusal_of_everything_settles_another_helpers_share() {
-    let invalid = Problem::new(Draft::V09, ProblemType::InvalidMessage, "no");
-    for problem in [Problem::plain(403, "no"), Problem::plain(503, "no"), invalid] {
-        each_draft(async |sim, task| {
-            let problem = problem.clone();
-            sim.make_helper_foreign().await;
-            let (time, batch) = sim.past(task);
-            sim.store(task, time, 3).await;
-            sim.drain(task).await;
-            let mut first = Some(damage());
-            sim.wire.proxy(move |sent| {
-                let first = first.take_if(|_| sent.request.uri().path().ends_with("aggregate_shares"));
-                first.unwrap_or(Act::Refuse(problem.clone()))
-            });
-            let mut job = sim.collection(task, batch);
-            sim.keeps_waiting(&mut job, secs(700)).await;
-            sim.heal();
-            assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
-        });
-    }
-}
-
-#[test]
 fn a_share_that_a_slow_helper_must_vouch_for_is_waited_for() {
     for strips in [None, Some("splitsum")] {
         each_draft(async |sim, task| {
@@ -110,28 +143,40 @@ fn a_share_that_a_slow_helper_must_vouch_for_is_waited_for() {
 }
 
 #[test]
-fn a_helper_that_gives_its_share_only_once_is_believed_whatever_it_then_says_and_across_a_restart() {
-    let overlap = Problem::new(Draft::V09, ProblemType::BatchOverlap, "again");
-    for second in [overlap, Problem::plain(409, "again"), Problem::plain(500, "again")] {
-        for format in [Format::PREVIOUS, Format::LATEST] {
-            scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
-                let (task, second, mut asks) = (&sim.task(0), second.clone(), 0..);
-                sim.make_helper_foreign().await;
-                let (time, batch) = sim.past(task);
-                sim.store(task, time, 3).await;
-                sim.drain(task).await;
-                sim.wire.script(
-                    move |_| if asks.next() == Some(0) { Act::Pass } else { Act::Refuse(second.clone()) },
-                );
-                let mut job = sim.collection(task, batch);
-                if format == Format::LATEST {
-                    sim.keeps_waiting(&mut job, secs(4)).await;
-                    sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
-                }
-                assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
-            });
-        }
+fn a_foreign_helper_is_asked_for_its_share_only_once_though_storing_the_result_fails_at_first() {
+    for format in [Format::PREVIOUS, Format::LATEST] {
+        scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
+            let task = &sim.task(0);
+            sim.make_helper_foreign().await;
+            let (time, batch) = sim.past(task);
+            sim.store(task, time, 3).await;
+            sim.drain(task).await;
+            let asks = sim.wire.always(|| Act::Pass);
+            let _lost = sim.leader.hold_next::<Finish>(Leg::Request);
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+            sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+            assert_eq!((sim.collect(task, batch).await.unwrap().count, asks()), (3, 1));
+        });
     }
+}
+
+#[test]
+fn a_copy_that_the_last_release_has_kept_is_used_if_the_helper_gives_no_second() {
+    each_draft(async |sim, task| {
+        sim.make_helper_foreign().await;
+        let ((time, interval), copy) = (sim.past(task), Arc::new(OnceLock::new()));
+        sim.store(task, time, 3).await;
+        sim.drain(task).await;
+        let taken = copy.clone();
+        let mut first = Some(Act::Rewrite(Box::new(move |share| taken.get_or_init(|| share).slice(..1))));
+        sim.wire.script(move |_| first.take().unwrap_or(Act::Refuse(Problem::plain(409, "again"))));
+        let mut job = sim.collection(task, interval);
+        sim.keeps_waiting(&mut job, secs(20)).await;
+        let share = copy.get().unwrap().clone();
+        sim.leader.order(&KeepShare { task: task.key, interval, share }).await;
+        sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
+    });
 }
 
 #[test]

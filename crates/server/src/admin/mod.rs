@@ -9,6 +9,7 @@ mod jobs;
 mod keys;
 mod members;
 mod needs;
+mod refetch;
 mod requests;
 mod status_page;
 mod task_checks;
@@ -224,6 +225,7 @@ impl<'a> Session<'a> {
             api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,
             api::HalveJob::NAME => answer(body, |call| self.halve(call)).await,
             api::SettleJob::NAME => answer(body, |call| self.settle(call)).await,
+            api::RefetchShare::NAME => answer(body, |call| self.refetch(call)).await,
             api::CancelRequests::NAME => answer(body, |call| self.cancel_requests(call)).await,
             api::RotateKey::NAME => answer(body, |call| self.rotate_key(call)).await,
             api::CloseKey::NAME => answer(body, |call| self.close_key(call)).await,

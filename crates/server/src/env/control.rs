@@ -141,8 +141,9 @@ impl ControlMachine {
         self.state.packs(&self.work_dir).read(&place).inspect_err(|_| self.unread.set(Some(place)))
     }
 
+    /// A body that is not empty is a second copy, which is never packed.
     fn fill(&self, key: ResultKey, body: &mut Bytes) -> io::Result<()> {
-        if let Some(&place) = self.state.places.get(&key) {
+        if let Some(&place) = self.state.places.get(&key).filter(|_| body.is_empty()) {
             *body = self.read(place)?;
         }
         Ok(())

@@ -5,7 +5,7 @@
 //! - A seal closes buckets for good, but from format 5 on it does not fix a batch's edges. A batch that the Helper
 //!   refuses, or whose first bucket has expired, [leaves its other buckets](super::overlap) to other intervals.
 //! - A request closes nothing. A sealed batch is driven on whether or not anybody still asks.
-//! - The first result stored for a batch is its result for good.
+//! - The first result stored for a batch is its result for good, but for a [second copy](super::second_copies) of a share.
 //! - A job waits exactly while its interval is among the [`PendingCollections`].
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -373,7 +373,10 @@ impl Founded {
     pub(super) fn batch(&self, ReadBatch { task, interval }: ReadBatch) -> Result<Option<Batch>, BatchError> {
         let closed = &self.metadata.tasks.get(&task).ok_or(BatchError::Expired)?.closed;
         match self.batches.batches.get(&(task, interval)) {
-            Some(batch @ Batch::Finished(_)) => Ok(Some(batch.clone())),
+            Some(Batch::Finished(first)) => {
+                let body = self.second_copies.get(&(task, interval)).unwrap_or(&first.body).clone();
+                Ok(Some(Batch::Finished(Finished { request: first.request, body })))
+            }
             None if self.is_taken(task, closed, interval) => Err(BatchError::Overlap),
             _ if closed.any_final(interval) || self.withholds(task) => Err(BatchError::Expired),
             batch => Ok(batch.cloned()),

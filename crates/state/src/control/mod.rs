@@ -25,6 +25,7 @@ mod policy;
 mod put;
 mod repair;
 mod requests;
+mod second_copies;
 mod standing;
 mod start;
 mod tasks;
@@ -63,6 +64,7 @@ pub use self::{
     policy::{ChangePolicy, Policy},
     put::{Put, PutTask},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
+    second_copies::{FindResult, SetSecondCopy},
     standing::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
     },
@@ -101,6 +103,7 @@ const HANDLERS: &[Handler] = &[
     policy::HANDLER,
     put::HANDLER,
     requests::HANDLER,
+    second_copies::HANDLER,
     standing::HANDLER,
     start::HANDLER,
     tasks::HANDLER,
@@ -223,6 +226,8 @@ pub struct Control(pub(crate) Option<Founded>);
 pub(crate) struct Founded {
     pub metadata: ClusterMetadata,
     pub batches: Batches,
+    /// The bodies that collectors get in place of these results' own, from format 6 on.
+    pub second_copies: BTreeMap<ResultKey, bytes::Bytes>,
     pub invitations: BTreeMap<TokenHash, Time>,
     /// The [version](ClusterMetadata::version) that each bearer's last rotation made, from format 5 on.
     pub rotated_at: BTreeMap<Bearer, u64>,
@@ -292,6 +297,7 @@ impl Machine for Control {
             }
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
+            FindResult::TAG => message.answer(|query| state.and_then(|state| state.find_result(query))),
             ReadPendingCollections::TAG => message
                 .answer(|ReadPendingCollections| state.map(Founded::pending_collections).unwrap_or_default()),
             _ => message.unknown(),
@@ -337,6 +343,7 @@ impl Control {
         self.0 = Some(Founded {
             metadata,
             batches: Default::default(),
+            second_copies: BTreeMap::new(),
             invitations: BTreeMap::new(),
             rotated_at: BTreeMap::new(),
             retried: Vec::new(),

@@ -131,9 +131,9 @@ pub(crate) fn located(mut reply: Reply, task: &Task, role: Role, resource: Strin
 pub(super) fn batch_problem(draft: Draft, error: BatchError) -> Problem {
     let kind = match error {
         BatchError::Overlap => ProblemType::BatchOverlap,
-        BatchError::Expired | BatchError::ExpiredAtHelper | BatchError::Forgotten => {
-            ProblemType::BatchInvalid
-        }
+        BatchError::Expired | BatchError::ExpiredAtHelper => ProblemType::BatchInvalid,
+        // DAP has no type for this, and collectors take `batchInvalid` for an expiry.
+        BatchError::Forgotten => return Problem::plain(410, error.to_string()),
         BatchError::TooSmall => ProblemType::InvalidBatchSize,
         BatchError::Mismatch => ProblemType::BatchMismatch,
         BatchError::OtherInterval | BatchError::TooManyRequests => {

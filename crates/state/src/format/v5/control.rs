@@ -45,6 +45,7 @@ impl From<ControlV5> for Founded {
         Self {
             metadata: stored.metadata,
             batches: stored.batches,
+            second_copies: BTreeMap::new(),
             invitations: stored.invitations,
             rotated_at: stored.rotated_at,
             retried: stored.retried,

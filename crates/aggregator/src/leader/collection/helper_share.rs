@@ -1,0 +1,150 @@
+//! Fetches the Helper's share of a batch.
+//!
+//! Only the collector can decrypt a share, so the Leader cannot see damage to one. A splitsum Helper must
+//! [vouch](crate::vouching) for its share. From other software the first well-formed copy is taken, since a second may be
+//! encrypted afresh or never come. If that copy does not decrypt, an operator can [fetch another](super::refetch).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use dap::{Ciphertext, Media, collect::ShareRequest};
+use http::{Method, StatusCode};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    core::metadata::KnownTask,
+    leader::peer::client::{Call, HelperClient, PeerError, Receipt},
+    vouching::Inquiry,
+};
+
+/// How much longer than its plaintext the Helper's encrypted share may be.
+const SHARE_SLACK_BYTES: usize = 4096;
+/// How long each of the Helper's addresses has to give its share, at first. That time doubles whenever it runs out, since
+/// a Helper or its link may always take longer.
+const FIRST_SHARE_TIMEOUT: Duration = Duration::from_secs(20);
+/// From this long on, it doubles only if the Helper still gives its keys, so that an outage does not lengthen it further.
+/// splitsum's Helper only reads stored sums, so there that holds from the start.
+const LONG_SHARE_TIMEOUT: Duration = Duration::from_secs(640);
+/// A long request may have been lost. So after each such time another is made beside it, with the first timeout. That
+/// costs a Helper that vouches little, so there the gap is only as long as that timeout.
+const ASK_BESIDE_EVERY: Duration = Duration::from_secs(90);
+
+/// Why the Helper has given no share.
+#[derive(Debug, thiserror::Error)]
+pub enum NoShare {
+    /// It has refused the request, or has not answered it.
+    #[error(transparent)]
+    Peer(#[from] PeerError),
+    /// It has vouched that it no longer has the batch's sums, nor any result.
+    #[error(
+        "the Helper has released the batch or let it expire, and `recover` has lost any result that it had"
+    )]
+    Lost,
+}
+
+/// One batch's requests for the share.
+pub(super) struct ShareFetcher {
+    /// How long each of the Helper's addresses has to give it.
+    timeout: Duration,
+    /// The copy that has come. It is kept in case storing the result fails, since the Helper may give no second.
+    pub copy: Option<Bytes>,
+}
+
+impl ShareFetcher {
+    pub(super) fn new() -> Self {
+        Self { timeout: FIRST_SHARE_TIMEOUT, copy: None }
+    }
+
+    /// The share, from a request that has all the time that it may need, or from a brief one beside it.
+    pub(super) async fn fetch(&mut self, source: Source<'_>) -> Result<Bytes, NoShare> {
+        let Source { helper, task, .. } = source;
+        if let Some(share) = self.copy.clone().and_then(|copy| checked(task, copy).ok()) {
+            return Ok(share);
+        }
+        let (asked_at, is_splitsum) = (Instant::now(), task.partner.is_splitsum());
+        let beside = async {
+            loop {
+                sleep(if is_splitsum { FIRST_SHARE_TIMEOUT } else { ASK_BESIDE_EVERY }).await;
+                let outcome = source.ask(FIRST_SHARE_TIMEOUT, false).await;
+                if let Ok(_) | Err(NoShare::Lost | NoShare::Peer(PeerError::Expired(_))) = outcome {
+                    return outcome;
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = source.ask(self.timeout, true) => outcome,
+            outcome = beside => outcome,
+        };
+        self.copy = outcome.as_ref().ok().cloned();
+        if outcome.is_err()
+            && asked_at.elapsed() >= self.timeout
+            && (!is_splitsum && self.timeout < LONG_SHARE_TIMEOUT
+                || helper.is_up(task, FIRST_SHARE_TIMEOUT).await)
+        {
+            self.timeout *= 2;
+        }
+        outcome
+    }
+}
+
+/// Whom to ask for which share.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    pub helper: &'a HelperClient,
+    pub task: &'a KnownTask,
+    pub request: &'a ShareRequest,
+}
+
+impl Source<'_> {
+    /// Asks once. See [`Call`] for the arguments.
+    pub(super) async fn ask(self, timeout: Duration, is_patient: bool) -> Result<Bytes, NoShare> {
+        let Self { helper, task, request } = self;
+        let is_splitsum = task.partner.is_splitsum();
+        let call = Call {
+            task,
+            method: Method::POST,
+            resource: "aggregate_shares".into(),
+            media: Media::ShareRequest,
+            body: request.encode(task.dap()).into(),
+            timeout,
+            is_patient,
+            vouches: is_splitsum,
+        };
+        let refusal = match call.send(helper).await {
+            Ok(reply) => match (reply.extensions().get(), is_splitsum) {
+                (Some(Receipt::Right), _) | (None, false) => return Ok(checked(task, reply.into_body())?),
+                (Some(Receipt::Wrong), false) => {
+                    return Err(PeerError::unavailable("its share has a wrong receipt").into());
+                }
+                (_, true) => None,
+            },
+            Err(PeerError::Refused(problem)) if is_splitsum && problem.status == StatusCode::GONE => {
+                Some(problem)
+            }
+            Err(error) => return Err(error.into()),
+        };
+        match helper.inquire_anywhere::<Bytes>(task, &Inquiry::Share(call.body), true, timeout).await {
+            Ok(share) if share.is_empty() => Err(NoShare::Lost),
+            Ok(share) => Ok(checked(task, share)?),
+            Err(error) => Err(NoShare::Peer(refusal.map(PeerError::Refused).unwrap_or_else(|| {
+                PeerError::unavailable(format!(
+                    "its share has no valid receipt, and an inquiry fails: {error}. Mend the proxy before the Helper or, \
+                     if other software has taken the Helper's place, run `task link`"
+                ))
+            }))),
+        }
+    }
+}
+
+/// The share, unless it cannot be one of this task's.
+fn checked(task: &KnownTask, share: Bytes) -> Result<Bytes, PeerError> {
+    // Control keeps the share for good, so the Helper does not get to choose its size.
+    if share.len() > task.verifier.work() + SHARE_SLACK_BYTES {
+        return Err(PeerError::unavailable("the share is too long for the task"));
+    }
+    if Ciphertext::decode(&share).map_err(PeerError::unavailable)?.config_id != task.settings.collector.id {
+        return Err(PeerError::unavailable("the share is not for the collector's key"));
+    }
+    Ok(share)
+}

@@ -1,0 +1,28 @@
+//! Fetches the Helper's share of a collected batch again, for an operator whose collector cannot decrypt the stored copy.
+//!
+//! The stored request is repeated, with its count and checksum, and the Leader's share stays. So the total cannot change.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use dap::{Ciphertext, collect::Collection};
+use state::control::Finished;
+
+use super::helper_share::{NoShare, Source};
+use crate::{
+    core::metadata::KnownTask,
+    leader::peer::client::{HelperClient, PeerError},
+};
+
+/// The body of `result`, with a new copy of the Helper's share. Each of the Helper's addresses has `timeout` to give it.
+pub async fn refetch(
+    helper: &HelperClient,
+    task: &KnownTask,
+    result: &Finished,
+    timeout: Duration,
+) -> Result<Bytes, NoShare> {
+    let stored = Collection::decode(task.dap(), &result.body).map_err(PeerError::unavailable)?;
+    let share = Source { helper, task, request: &result.request }.ask(timeout, false).await?;
+    let helper_share = Ciphertext::decode(&share).map_err(PeerError::unavailable)?;
+    Ok(Collection { helper_share, ..stored }.encode(task.dap()).into())
+}
