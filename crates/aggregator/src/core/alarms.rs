@@ -20,6 +20,8 @@ pub enum AlarmKind {
     HelperDisagrees,
     /// The Helper refuses to release a sealed batch.
     BatchRefused,
+    /// In the last hour, the Leader has deleted a job that this Helper had counted.
+    JobAbandoned,
     /// Uploads are refused, because the disk is down to its reserve.
     DiskLow,
     /// A port has no place, memory or valid certificate for new clients, or had no room in the last half minute.
@@ -60,6 +62,7 @@ impl AlarmKind {
         Self::JobRefused,
         Self::HelperDisagrees,
         Self::BatchRefused,
+        Self::JobAbandoned,
         Self::DiskLow,
         Self::ClientsTurnedAway,
         Self::ControlUnreadable,

@@ -5,10 +5,11 @@
 //! 1. `aggregation` verifies a job's reports, claims their IDs, and commits verdicts and sums together. `job_body`
 //!    has first trimmed a job that is too long.
 //! 2. `release` frees the IDs of reports that were too early, for a later job.
-//! 3. `gate` tells the Leader what has become of a job, or cancels it.
+//! 3. `gate` tells the Leader what has become of a job, or cancels it. `abandoned` warns of one that is deleted.
 //! 4. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
 //! 5. `keys` tells the Leader which keys were an earlier Helper's.
 
+mod abandoned;
 mod aggregate_share;
 mod aggregation;
 mod gate;

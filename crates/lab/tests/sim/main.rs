@@ -3,6 +3,7 @@
 //! [`seeds`] draws runs at random. The other modules are named scenarios on the same [`harness`], whose
 //! checks apply to them too: `finish` heals, demands progress, and accounts for every report.
 
+mod abandoned;
 mod collection;
 mod edges;
 mod ending;

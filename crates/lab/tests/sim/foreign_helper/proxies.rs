@@ -346,18 +346,6 @@ fn a_helper_that_begins_to_vouch_behind_a_proxy_that_hides_it_is_found_out() {
     });
 }
 
-/// DAP has no request that takes a job out of the Helper's sum.
-#[test]
-#[should_panic(expected = "an abandoned job costs its bucket")]
-fn a_job_that_a_foreign_leader_abandons_spares_its_bucket() {
-    each_draft(async |sim, task| {
-        let (leader, (time, batch)) = (ForeignLeader::new(sim, task), sim.past(task));
-        let (_, kept) = leader.aggregate(&sim.reports(task, time, 4)).await;
-        leader.aggregate(&sim.reports(task, time, 2)).await;
-        assert!(leader.totals(batch, &kept).await.is_ok(), "an abandoned job costs its bucket");
-    });
-}
-
 /// Two Leaders with one token are one Leader to the Helper.
 #[test]
 #[should_panic(expected = "the Helper refuses a sound batch")]
@@ -368,20 +356,6 @@ fn nor_does_a_job_that_an_earlier_leader_sends_after_a_move() {
         sim.drain(task).await;
         ForeignLeader::new(sim, task).aggregate(&sim.reports(task, time, 2)).await;
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
-    });
-}
-
-/// The Leader has acknowledged those reports, and only it has their other shares.
-#[test]
-#[should_panic(expected = "the job's reports are in no result")]
-fn nor_does_a_job_that_it_gives_up_halfway_cost_its_reports() {
-    each_draft(async |sim, task| {
-        let (leader, (time, batch)) = (ForeignLeader::new(sim, task), sim.past(task));
-        let reports = sim.reports(task, time, 6);
-        let (_, kept) = leader.aggregate(&reports[..4]).await;
-        leader.send(&leader.job(&reports[4..]).request.map(|body| body.slice(..body.len() / 2))).await;
-        let totals = leader.totals(batch, &kept).await.unwrap();
-        assert_eq!(totals, leader.truth(&reports), "the job's reports are in no result");
     });
 }
 

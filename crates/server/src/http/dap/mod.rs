@@ -200,7 +200,11 @@ impl DapEndpoint {
             }
             Action::Share => Box::pin(self.aggregate_share(helper(), request)).await,
             Action::Inquire => Box::pin(self.answer_inquiry(helper(), request)).await,
-            Action::Discard => Ok(empty(StatusCode::NO_CONTENT)),
+            Action::Discard(Some(job)) => {
+                Box::pin(helper().aggregation_jobs.delete_job(task, job)).await?;
+                Ok(empty(StatusCode::NO_CONTENT))
+            }
+            Action::Discard(None) => Ok(empty(StatusCode::NO_CONTENT)),
         }
     }
 

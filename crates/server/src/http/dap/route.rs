@@ -42,8 +42,8 @@ pub(super) enum Action {
     Continue(JobId),
     Share,
     Inquire,
-    /// A Helper deletes nothing: sums, IDs and results all outlive their resources.
-    Discard,
+    /// A Helper deletes nothing: sums, IDs and results all outlive their resources. A share has no job's ID.
+    Discard(Option<JobId>),
 }
 
 impl Route {
@@ -129,17 +129,17 @@ impl Route {
                 &[
                     ("PUT", Action::Job(Some(id))),
                     ("POST", Action::Continue(id)),
-                    ("DELETE", Action::Discard),
+                    ("DELETE", Action::Discard(Some(id))),
                 ],
                 "PUT, POST, DELETE",
             ),
             (ByServer, Jobs(None)) => pick(&[("POST", Action::Job(None))], "POST"),
             (ByServer, Jobs(Some(id))) => {
-                pick(&[("POST", Action::Continue(id)), ("DELETE", Action::Discard)], "POST, DELETE")
+                pick(&[("POST", Action::Continue(id)), ("DELETE", Action::Discard(Some(id)))], "POST, DELETE")
             }
             (_, Inquiries) => pick(&[("POST", Action::Inquire)], "POST"),
             (_, Shares(None)) => pick(&[("POST", Action::Share)], "POST"),
-            (ByServer, Shares(Some(_))) => pick(&[("DELETE", Action::Discard)], "DELETE"),
+            (ByServer, Shares(Some(_))) => pick(&[("DELETE", Action::Discard(None))], "DELETE"),
             _ => Err(Problem::plain(404, "this draft has no such resource").into()),
         }
     }
@@ -150,7 +150,7 @@ impl Action {
     pub(super) fn role(self) -> Role {
         match self {
             Self::Upload | Self::Collect(_) | Self::Poll(_) | Self::Abandon(_) => Role::Leader,
-            Self::Job(_) | Self::Continue(_) | Self::Share | Self::Inquire | Self::Discard => Role::Helper,
+            Self::Job(_) | Self::Continue(_) | Self::Share | Self::Inquire | Self::Discard(_) => Role::Helper,
         }
     }
 }
