@@ -65,6 +65,12 @@ impl Job {
         self.stretches.iter().map(|stretch| stretch.run.bytes).sum()
     }
 
+    /// Its own part of those bytes. The halves of a job share its stretches.
+    pub(super) fn own_bytes(&self) -> u64 {
+        let all: u64 = self.stretches.iter().map(|stretch| u64::from(stretch.run.count)).sum();
+        self.bytes() * self.positions.len() as u64 / all
+    }
+
     /// The first entry that it needs.
     pub fn first(&self) -> u64 {
         self.oldest().run.first
