@@ -254,6 +254,8 @@ pub struct Health {
     pub ready: bool,
     /// False while its disk is full, failing or hung.
     pub disk_healthy: bool,
+    /// Its `mark_dir`, while that has no room for new marks.
+    pub full_mark_dir: Option<String>,
     /// How much more its disk takes before uploads are refused.
     pub room_bytes: Option<u64>,
     /// Its replica of each group that it holds.

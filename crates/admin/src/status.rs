@@ -262,9 +262,15 @@ impl NodeStatus {
         let name = &self.info.member.name;
         let mut problems: Vec<_> = self.error.iter().map(|error| format!("{name}: {error}")).collect();
         if let Some(health) = &self.health {
-            problems.extend((!health.disk_healthy).then(|| {
-                format!("{name}: its disk is full, failing or hung, or it cannot write its witness")
-            }));
+            // A mark that cannot be written puts the node out of service, as a failing disk does.
+            if let Some(dir) = &health.full_mark_dir {
+                problems
+                    .push(format!("{name}: its mark_dir {dir} has no room for new marks: free 1 MB there"));
+            } else if !health.disk_healthy {
+                problems.push(format!(
+                    "{name}: its disk is full, failing or hung, or it cannot write its witness"
+                ));
+            }
             problems.extend((!health.ready).then(|| format!("{name}: it is not ready")));
             problems.extend(health.replicas.iter().filter_map(|replica| {
                 let group = state::GroupId(replica.group.0);

@@ -78,8 +78,15 @@ impl StopSignals {
     async fn lets_finish(&mut self, wait: impl Future<Output = ()>) -> bool {
         tokio::select! {
             () = wait => true,
-            _ = self.terminate.recv() => false,
-            _ = self.interrupt.recv() => false,
+            () = self.next() => false,
+        }
+    }
+
+    /// Returns at the next signal.
+    pub(crate) async fn next(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
         }
     }
 }

@@ -135,6 +135,11 @@ impl Witness {
         self.state.lock().record.replicas.iter().find(|it| (it.0, it.1) == (group, id)).map(|it| it.2)
     }
 
+    /// How long the last write took, and how long the one under way has taken so far.
+    pub(super) fn write_times(&self) -> (Duration, Duration) {
+        (self.state.lock().took, self.thread.longest_running())
+    }
+
     /// Notes an entry that the replica knows to be committed.
     pub(crate) fn note(&self, group: GroupId, id: ReplicaId, committed: Option<LogId>) {
         let Some(committed) = committed else { return };
@@ -183,7 +188,6 @@ impl Witness {
         let result = record.write(disk);
         let mut state = state.lock();
         state.took = state.last_write.elapsed();
-        tracing::trace!(took = ?state.took, "wrote the witness");
         if result.is_ok() {
             state.written = changes;
             state.record.number += 1;

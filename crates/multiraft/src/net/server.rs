@@ -25,6 +25,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A connection is not read while this many of its requests are unanswered.
 const REQUESTS: usize = 4096;
+/// A request of which no more has arrived for this long gets no more keepalives, so its caller gives up the connection.
+const RECEIVING_TICKS: u32 = 30;
 /// This end closes a connection that has been idle for this long. A caller closes its own much sooner, so
 /// only those of vanished nodes last.
 const ABANDONED_TICKS: u32 = 3000;
@@ -36,8 +38,8 @@ pub(crate) type Handler = Arc<dyn Fn(Credential, Packet) -> BoxFuture<'static, P
 pub(crate) struct Inbound {
     replies: mpsc::Sender<(u64, Packet)>,
     pub closed: CancellationToken,
-    /// Whether part of a request has arrived.
-    receiving: AtomicBool,
+    /// For how many more ticks a request that has arrived in part counts as on its way.
+    receiving_ticks: AtomicU32,
     /// Whether a reply has been queued since the last tick.
     replied: AtomicBool,
     idle_ticks: AtomicU32,
@@ -94,7 +96,7 @@ async fn serve(
     let inbound = Arc::new(Inbound {
         replies,
         closed,
-        receiving: AtomicBool::new(false),
+        receiving_ticks: AtomicU32::new(0),
         replied: AtomicBool::new(false),
         idle_ticks: AtomicU32::new(0),
     });
@@ -113,9 +115,10 @@ impl Inbound {
         handler: Handler,
     ) -> io::Result<()> {
         loop {
-            let (call, request) = frame::read(reader, || self.receiving.store(true, Relaxed)).await?;
+            let (call, request) =
+                frame::read(reader, || self.receiving_ticks.store(RECEIVING_TICKS, Relaxed)).await?;
             let slot = self.replies.clone().reserve_owned().await.map_err(io::Error::other)?;
-            self.receiving.store(false, Relaxed);
+            self.receiving_ticks.store(0, Relaxed);
             self.idle_ticks.store(0, Relaxed);
             let answer = handler(peer, request);
             let this = self.clone();
@@ -133,7 +136,9 @@ impl Inbound {
     /// Sends a keepalive to a caller who is waiting, and closes the connection if it is abandoned. Returns whether no
     /// caller is waiting.
     pub(crate) fn tick(&self, wake: Wake) -> bool {
-        let owes_reply = self.receiving.load(Relaxed) || self.replies.capacity() < REQUESTS;
+        let count_down = |left: u32| (left > 0).then(|| left.saturating_sub(wake.ticks));
+        let is_receiving = self.receiving_ticks.fetch_update(Relaxed, Relaxed, count_down).is_ok();
+        let owes_reply = is_receiving || self.replies.capacity() < REQUESTS;
         let has_just_replied = self.replied.swap(false, Relaxed) && wake.ticks == 1;
         if owes_reply && !has_just_replied {
             _ = self.replies.try_send((KEEPALIVE, Packet::default()));

@@ -12,11 +12,11 @@ use super::{Replica, Rivals};
 use crate::api::{Directory, GroupId, Machines, NodeId, ReplicaStatus, Timing};
 use crate::directory::DirectoryCache;
 use crate::disk::Disk;
+use crate::health::Health;
 use crate::log::SharedLog;
 use crate::message::Refusal;
 use crate::net::Net;
 use crate::raft::{LogId, ReplicaId};
-use crate::reach::Reach;
 
 /// What the operator is told of a stranded replica.
 const STRANDED: &str = "it was its group's only voter, and its node has rebooted: if `splitsum recover` made it that, \
@@ -32,7 +32,7 @@ pub(crate) struct Context {
     pub net: Arc<Net>,
     pub machines: Arc<dyn Machines>,
     pub directory: DirectoryCache,
-    pub reach: Mutex<Reach>,
+    pub health: Mutex<Health>,
     /// How many calls of other members have reached this node.
     pub calls: AtomicU64,
     pub replicas: ReplicaTable,
@@ -51,13 +51,13 @@ impl Context {
     ) -> Self {
         Self {
             node,
+            health: Health::new(node, timing.clone()).into(),
             timing,
             disk: shared.disk.clone(),
             shared,
             net,
             machines,
             directory: DirectoryCache::default(),
-            reach: Reach::new(node).into(),
             calls: AtomicU64::default(),
             replicas: ReplicaTable::default(),
             new_term: Arc::default(),

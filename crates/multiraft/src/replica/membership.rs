@@ -13,7 +13,7 @@
 //!    directory under which it later deletes its data then tells of the change.
 //!
 //! The leader also transfers the lead to the group's preferred node, and away from a disk that is out of
-//! service or a node that is [outclassed](crate::reach).
+//! service or a node that is [sick](crate::health).
 //!
 //! # The directory's source
 //!
@@ -45,6 +45,8 @@ const STABLE_ACKS: u32 = 15;
 /// How long to wait for a node to say whether it has deleted its replica. One that takes longer is asked
 /// again at a later step.
 const ANSWER_TICKS: u32 = 2;
+/// A node has the disk's timeout to make a learner. That doubles this often, or a slow disk might never make one.
+const ORDER_DOUBLINGS: u32 = 3;
 /// How often a leader with nothing to do looks again, unless it is prompted.
 const IDLE_TICKS: u32 = 20;
 /// A follower that lacks more than this many entries is busy catching up.
@@ -59,6 +61,8 @@ struct Reconciler<'a> {
     recent: Option<LogId>,
     /// The entry that committed the membership once more.
     repeated: Option<LogId>,
+    /// How many orders to make a learner have run out of time in a row.
+    late_orders: u32,
 }
 
 /// The group as the leader sees it at one step.
@@ -71,7 +75,7 @@ struct Observation {
 
 /// Reconciles whenever this replica leads. It never returns.
 pub(crate) async fn run(context: &Context, replica: &Replica, raft: &Raft) {
-    let mut reconciler = Reconciler { context, replica, raft, recent: None, repeated: None };
+    let mut reconciler = Reconciler { context, replica, raft, recent: None, repeated: None, late_orders: 0 };
     loop {
         let is_busy = replica.leader() == Some(context.node) && reconciler.step().await;
         reconciler.recent = replica.applier.applied();
@@ -138,20 +142,21 @@ impl Reconciler<'_> {
             group.voters.contains(&one.id)
                 && one.fit_acks > 0
                 && has_caught_up
-                && !self.context.reach.lock().stands_back(one.id.node)
+                && !self.context.health.lock().is_unfit(one.id.node)
         };
         let mut ready = group.followers.iter().filter(is_ready).filter(|_| self.recent.is_some());
-        let is_outclassed = self.context.reach.lock().is_outclassed();
-        let must_go = is_outclassed
+        let stands_back = |one: &Follower| self.context.health.lock().stands_back(one.id.node);
+        let is_sick = self.context.health.lock().is_sick();
+        let must_go = is_sick
             || !self.context.disk.healthy()
             || !self.replica.is_trusted()
             || !group.voters.contains(&self.replica.id);
         let transferee = if must_go {
-            ready.max_by_key(|one| (group.is_wanted(one.id), one.matched))
+            ready.max_by_key(|one| (group.is_wanted(one.id), !stands_back(one), one.matched))
         } else {
             let preferred =
                 ready.find(|one| Some(&one.id.node) == group.wanted.first() && one.fit_acks >= STABLE_ACKS);
-            preferred.filter(|one| !self.is_catching_up(one.id.node))
+            preferred.filter(|one| !stands_back(one) && !self.is_catching_up(one.id.node))
         };
         transferee.map(|transferee| transferee.id)
     }
@@ -197,7 +202,7 @@ impl Reconciler<'_> {
     }
 
     /// Has one wanted node without a member create a learner, and adds it. Returns whether there was one.
-    async fn add_learner(&self, group: &Observation) -> bool {
+    async fn add_learner(&mut self, group: &Observation) -> bool {
         let has_member =
             |node| members(group.stored.membership()).any(|id| id.node == node && group.is_wanted(id));
         let presumed = self.replica.presumed.lock().clone();
@@ -209,9 +214,17 @@ impl Reconciler<'_> {
                 return false;
             }
             let request = Request::AddLearner(self.replica.group, self.replica.committed_members());
-            let request = Packet::new(&(request, &presumed), Vec::new());
-            let reply = self.context.net.call(node, ConnectionClass::Urgent, request).await;
+            let directory = self.context.directory.get();
+            let gets_source = directory.source.is_some_and(|source| directory.wanted(source).contains(&node));
+            let request = Packet::new(&(request, &presumed), vec![message::to_blob(&gets_source)]);
+            let patience = self.context.timing.disk_timeout * (1 << self.late_orders.min(ORDER_DOUBLINGS));
+            let call = self.context.net.call(node, ConnectionClass::Urgent, request);
+            let Ok(reply) = tokio::time::timeout(patience, call).await else {
+                self.late_orders += 1;
+                continue;
+            };
             if let Ok(Ok(learner)) = reply.as_ref().map(message::decode_reply::<ReplicaId>) {
+                self.late_orders = 0;
                 tracing::info!(group = %self.replica.group, %learner, "adding a learner");
                 self.change(
                     &group.stored,

@@ -156,9 +156,7 @@ fn the_reserve_has_room_for_a_snapshot_of_the_sources_files() {
     until("the reserve has grown", || rig.host(1).reserve_bytes() >= wanted);
 }
 
-/// A known issue: on a full cluster, such a node cannot take a lost voter's place.
 #[test]
-#[should_panic(expected = "keeps no room")]
 fn so_has_that_of_a_node_that_does_not_hold_the_source_yet() {
     let mut rig = Rig::new(2, timing());
     rig.start(1);
@@ -169,6 +167,10 @@ fn so_has_that_of_a_node_that_does_not_hold_the_source_yet() {
     let (at_voter, at_spare) = (wanted(1), wanted(2));
     ["attach", "checkpoint"].into_iter().for_each(|head| _ = rig.propose(1, head));
     until("the voter's reserve has grown", || rig.host(1).reserve_bytes() >= at_voter);
+    // Control's leader asks every member for the time.
+    until("the spare answers", || {
+        rig.on(1, |host| async move { host.clock_of(NodeId(2), TIMEOUT).await }).is_ok()
+    });
     std::thread::sleep(A_WHILE);
     assert!(rig.host(2).reserve_bytes() >= at_spare, "the spare keeps no room");
 }

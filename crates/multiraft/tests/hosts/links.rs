@@ -51,22 +51,28 @@ fn a_node_that_can_call_no_member_of_a_group_reaches_it_through_a_partner() {
     assert_eq!(rig.read(4), "around");
 }
 
-fn assert_commits_over_links_of(ticks: f64) {
+/// A group with one entry, whose links then all take this many ticks.
+fn with_links_of(ticks: f64) -> Rig {
     let rig = Rig::grown(3, Timing::default());
     rig.propose(1, "near");
     rig.delay(Timing::default().tick.mul_f64(ticks));
     std::thread::sleep(A_WHILE);
-    assert!(rig.commits_within(60, 1, "far"), "nothing commits");
+    rig
 }
 
 #[test]
 fn a_group_commits_although_all_its_links_take_over_three_ticks() {
-    assert_commits_over_links_of(3.5);
+    assert!(with_links_of(3.5).commits_within(60, 1, "far"), "nothing commits");
 }
 
-/// A known issue: Raft's lease lapses before it can be renewed.
+/// Raft's lease lapses before it can be renewed.
 #[test]
-#[should_panic(expected = "nothing commits")]
-fn a_group_commits_although_all_its_links_take_over_five_ticks() {
-    assert_commits_over_links_of(5.5);
+fn a_group_whose_links_all_take_over_five_ticks_acknowledges_nothing_and_loses_nothing() {
+    let rig = with_links_of(5.5);
+    let outcome = rig.try_propose(1, "far", Vec::new(), 4 * A_WHILE).unwrap_err();
+    rig.delay(std::time::Duration::ZERO);
+    rig.propose(1, "again");
+    let state = rig.read(1);
+    let is_in_doubt = matches!(outcome, Error::Unknown(_));
+    assert!(state == "near again" || is_in_doubt && state == "near far again", "{state}, after {outcome}");
 }

@@ -10,6 +10,7 @@ mod links;
 mod machine;
 mod moving;
 mod overruled;
+mod progress;
 mod recovery;
 mod removal;
 mod rig;

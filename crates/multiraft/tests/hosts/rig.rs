@@ -55,6 +55,7 @@ pub struct Rig {
     /// The format version with which each node marks its directory. From 4 on it has a shared log.
     format: u8,
     cuts: watch::Sender<Cuts>,
+    narrows: watch::Sender<Cuts>,
     delay: watch::Sender<Duration>,
     pub root: tempfile::TempDir,
 }
@@ -81,6 +82,7 @@ impl Rig {
             directory: Directory { source: Some(GROUP), ..Directory::default() },
             format: 6,
             cuts: watch::Sender::default(),
+            narrows: watch::Sender::default(),
             delay: watch::Sender::default(),
             root: tempfile::tempdir().unwrap(),
         };
@@ -91,7 +93,14 @@ impl Rig {
         for (node, relay, own) in sockets {
             let address = relay.local_addr().unwrap().to_string();
             let listen = own.local_addr().unwrap();
-            rig.runtime.spawn(run_relay(relay, node, listen, rig.cuts.subscribe(), rig.delay.subscribe()));
+            rig.runtime.spawn(run_relay(
+                relay,
+                node,
+                listen,
+                rig.cuts.subscribe(),
+                rig.narrows.subscribe(),
+                rig.delay.subscribe(),
+            ));
             rig.directory.nodes.insert(NodeId(node), address.clone());
             let (cert_pem, key_pem) = rig.authority.issue(multiraft::node_name(NodeId(node)));
             let config = Config {
@@ -174,6 +183,11 @@ impl Rig {
     /// The first node of each pair cannot call the second, but answers its calls.
     pub fn cut_calls(&self, pairs: &[(u32, u32)]) {
         self.cuts.send_replace(pairs.iter().copied().collect());
+    }
+
+    /// A connection between the two nodes of any of these pairs hangs in its first large request, as if large packets were dropped.
+    pub fn cut_large_calls(&self, pairs: &[(u32, u32)]) {
+        self.narrows.send_replace(pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect());
     }
 
     /// Every reply between nodes is held up for this long.
@@ -370,10 +384,11 @@ async fn run_relay(
     node: u32,
     target: SocketAddr,
     cuts: watch::Receiver<Cuts>,
+    narrows: watch::Receiver<Cuts>,
     delay: watch::Receiver<Duration>,
 ) {
     while let Ok((mut caller, _)) = listener.accept().await {
-        let (mut cuts, delay) = (cuts.clone(), delay.clone());
+        let (mut cuts, mut narrows, delay) = (cuts.clone(), narrows.clone(), delay.clone());
         tokio::spawn(async move {
             // A node's first 16 bytes end with its ID.
             let mut preamble = [0; 16];
@@ -385,7 +400,13 @@ async fn run_relay(
             callee.write_all(&preamble).await?;
             let ((mut calls, mut to_caller), (mut replies, mut to_callee)) = (caller.split(), callee.split());
             let there = async {
-                tokio::io::copy(&mut calls, &mut to_callee).await?;
+                let mut bytes = vec![0; 8 << 10];
+                while let length @ 1.. = calls.read(&mut bytes).await? {
+                    if length == bytes.len() {
+                        _ = narrows.wait_for(|narrows| !narrows.contains(&pair)).await;
+                    }
+                    to_callee.write_all(&bytes[..length]).await?;
+                }
                 to_callee.shutdown().await
             };
             // Replies wait side by side, as on a long link, so that their delays do not add up.

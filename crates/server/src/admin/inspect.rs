@@ -83,6 +83,7 @@ impl Session<'_> {
             ready: crate::metrics::readiness(self.node, &self.endpoint.host).await
                 == aggregator::Readiness::Ready,
             disk_healthy: self.endpoint.host.healthy(),
+            full_mark_dir: self.endpoint.host.full_mark_dir().map(|dir| dir.display().to_string()),
             room_bytes: Some(self.endpoint.host.room_bytes()),
             replicas: self.endpoint.host.replicas(),
             alarms: self.node.alarms(),

@@ -2,23 +2,54 @@
 
 use std::{
     io::ErrorKind,
-    net::{IpAddr, Ipv4Addr, ToSocketAddrs, UdpSocket},
+    net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket},
+    time::Duration,
 };
 
+use anyhow::{Context, Result};
+use tokio::time::{sleep, timeout};
+
 use super::Config;
+
+/// How long a node waits for its name to lead to its machine. A platform may publish the name only once the node runs,
+/// and resolvers often remember for 30 s that there was none.
+const NAME_TIMEOUT: Duration = Duration::from_secs(60);
+/// The pause between two look-ups meanwhile.
+const NAME_POLL: Duration = Duration::from_secs(1);
+
+fn is_gone(ip: IpAddr) -> bool {
+    UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable)
+}
+
+/// Waits until `name` has an address of this machine's.
+async fn own_address(name: &str) -> IpAddr {
+    let mut has_warned = false;
+    loop {
+        let named = tokio::net::lookup_host(name).await.into_iter().flatten().map(|address| address.ip());
+        if let Some(own) = named.filter(|&ip| !ip.is_loopback() && !is_gone(ip)).min() {
+            return own;
+        }
+        if !std::mem::replace(&mut has_warned, true) {
+            tracing::warn!(
+                name,
+                "the address in listen.cluster is gone: waiting for this node's name to lead here"
+            );
+        }
+        sleep(NAME_POLL).await;
+    }
+}
 
 impl Config {
     /// If the machine no longer has the address in `listen.cluster`, moves the ports that were on it to the one that
     /// the node's name has now. The admin and metrics ports never follow it from a private address to a public one.
-    pub(crate) fn follow_name(&mut self) {
-        let is_gone =
-            |ip| UdpSocket::bind((ip, 0)).is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable);
-        let old = self.listen.cluster.ip();
-        if !is_gone(old) {
-            return;
+    pub(crate) async fn follow_name(&mut self) -> Result<()> {
+        let (old, name) = (self.listen.cluster.ip(), &self.address);
+        if !is_gone(old) || name.parse::<SocketAddr>().is_ok() {
+            return Ok(());
         }
-        let named = self.address.to_socket_addrs().into_iter().flatten().map(|address| address.ip());
-        let Some(new) = named.filter(|&ip| !ip.is_loopback() && !is_gone(ip)).min() else { return };
+        let new = timeout(NAME_TIMEOUT, own_address(name)).await.ok().with_context(|| {
+            format!("listen.cluster: this machine no longer has the address {old}, and the name {name} does not lead to it")
+        })?;
         tracing::info!(%old, %new, "this node's name has a new address");
         let internal = if is_private(old) && !is_private(new) { Ipv4Addr::LOCALHOST.into() } else { new };
         let listen = &mut self.listen;
@@ -32,6 +63,7 @@ impl Config {
                 port.set_ip(ip);
             }
         }
+        Ok(())
     }
 }
 

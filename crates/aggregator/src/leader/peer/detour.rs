@@ -1,11 +1,13 @@
-//! Sends a node's requests to the Helper through another member, while only this node cannot reach it, or is turned
-//! away by a proxy before it.
+//! Sends a node's requests to the Helper through another member, while only this node cannot reach it, is turned
+//! away by a proxy before it, or has a path to it that loses jobs.
 //!
-//! Such a node is otherwise sound, so it keeps the lanes that it leads, and every batch would wait for them.
+//! Such a node is otherwise sound, so it keeps the lanes that it leads, and every batch would wait for them. This module
+//! sends the requests and the probes, and [`Ways`] decides what follows from them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use http::{
     HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri,
     header::{AUTHORIZATION, CONTENT_TYPE},
@@ -14,9 +16,10 @@ use http::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use state::{NodeId, format};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use transport::http::Error;
 
+use super::ways::Ways;
 use crate::{core::Core, test_job::TEST_HEADER, vouching::INQUIRY_RESOURCE};
 
 /// The first byte of a [call](crate::env::Groups::call) that carries a request.
@@ -35,6 +38,8 @@ type Reply = Result<Response<Bytes>, Error>;
 /// One of the Helper's base URLs, and the authority that it is trusted by.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Destination {
+    /// The Helper's public URL, which its addresses have in common.
+    pub helper: String,
     pub base: String,
     pub ca_pem: Option<String>,
 }
@@ -77,9 +82,9 @@ impl Obstacle {
     }
 }
 
-/// The destinations that are being probed, each with the member that reaches it, if one does.
+/// This node's ways to its Helpers.
 #[derive(Clone, Default)]
-pub(super) struct Detours(Arc<Mutex<BTreeMap<Destination, Option<NodeId>>>>);
+pub(super) struct Detours(Arc<Mutex<Ways>>);
 
 impl Detours {
     /// Sends a request once. If it fails, the way for later ones is looked into.
@@ -90,20 +95,20 @@ impl Detours {
         request: Request<Bytes>,
         timeout: Duration,
     ) -> Reply {
-        let via = self.0.lock().get(to).copied().flatten();
+        let via = self.0.lock().choose(to, Instant::now());
         let (method, url) = (request.method().clone(), request.uri().clone());
         let headers = PROBE_HEADERS.map(|name| request.headers().get(name).cloned());
         let reply = send_via(core, via, to, request, timeout).await;
         let status = reply.as_ref().ok().map(Response::status);
         if status.is_none_or(|status| Obstacle::may_be(status, &url)) {
-            self.0.lock().entry(to.clone()).or_insert_with(|| {
+            let is_lost = matches!(reply, Err(Error::Timeout(_)));
+            if self.0.lock().note_failure(to, via, is_lost) {
                 core.spawn(self.clone().probe(
                     core.clone(),
                     to.clone(),
                     Obstacle { method, url, headers, status },
                 ));
-                None
-            });
+            }
         }
         reply
     }
@@ -122,13 +127,22 @@ impl Detours {
         let mut via = None;
         loop {
             let last = via.take();
-            for probe in &probes {
-                if via.is_some() || passes(None, probe).await {
-                    continue;
+            let losers = self.0.lock().take_losers(&to);
+            for way in losers {
+                if join_all(probes.iter().map(|probe| passes(way, probe))).await.iter().all(|&passed| passed)
+                {
+                    self.0.lock().blame(&to, way, Instant::now());
                 }
-                for member in last.into_iter().chain(some_others(&core)) {
-                    if passes(Some(member), probe).await {
-                        via = Some(member);
+            }
+            for probe in &probes {
+                if via.is_some() {
+                    break;
+                }
+                let ways =
+                    self.0.lock().rank(&to, last.into_iter().chain(some_others(&core)), Instant::now());
+                for way in ways {
+                    if passes(way, probe).await {
+                        via = way;
                         break;
                     }
                 }
@@ -136,10 +150,9 @@ impl Detours {
             if via != last {
                 tracing::warn!(address = to.base, ?via, "the way from this node to the Helper has changed");
             }
-            self.0.lock().insert(to.clone(), via);
+            self.0.lock().set(&to, via);
             sleep(PROBE_EVERY).await;
-            if via.is_none() {
-                self.0.lock().remove(&to);
+            if self.0.lock().end_probes(&to) {
                 return;
             }
         }

@@ -18,3 +18,4 @@ pub(crate) mod lone_watch;
 pub(crate) mod prober;
 mod remedy;
 pub(crate) mod span;
+mod ways;

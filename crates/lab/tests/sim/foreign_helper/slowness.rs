@@ -52,6 +52,24 @@ fn a_node_that_alone_cannot_reach_the_helper_holds_up_no_batch() {
 }
 
 #[test]
+fn a_node_whose_path_to_the_helper_passes_probes_and_loses_jobs_holds_up_a_batch_only_for_seconds() {
+    for node in [1, 2, 3].map(NodeId) {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            sim.wire.passes_empty_requests.store(true, Relaxed);
+            *sim.wire.cut_off.lock() = Some(node);
+            let began = tokio::time::Instant::now();
+            for id in sim.leader.ids() {
+                sim.upload(id, &sim.reports(task, time, 2)).await;
+            }
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 6);
+            assert!(began.elapsed().as_secs() < 30, "{:?}", began.elapsed());
+            sim.finish().await;
+        });
+    }
+}
+
+#[test]
 fn a_node_that_alone_is_turned_away_by_a_proxy_holds_up_no_batch() {
     for node in [1, 2, 3].map(NodeId) {
         for (status, part) in [(403, "/"), (502, "/"), (403, "/tasks/"), (404, "/aggregat")] {

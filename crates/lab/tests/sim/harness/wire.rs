@@ -113,6 +113,8 @@ pub struct Wire {
     pub has_keys_by_task: AtomicBool,
     /// This one of the Leader's nodes gets no reply to anything.
     pub cut_off: Mutex<Option<NodeId>>,
+    /// But its requests without a body pass, as on a path that drops large packets.
+    pub passes_empty_requests: AtomicBool,
     /// A proxy strips the headers of replies whose names begin like this.
     pub strips: Mutex<Option<&'static str>>,
     /// A proxy answers this one of the Leader's nodes with this status, whenever the path holds this text.
@@ -147,6 +149,7 @@ impl Wire {
             status_of_keys,
             strips,
             cut_off,
+            passes_empty_requests: Default::default(),
             barred,
             status_of_unknown_paths: Default::default(),
             link_fails: Default::default(),
@@ -193,7 +196,8 @@ impl Wire {
         now: Time,
         mut request: Request<Bytes>,
     ) -> Reply {
-        if *self.cut_off.lock() == Some(from) {
+        let is_spared = request.body().is_empty() && self.passes_empty_requests.load(Relaxed);
+        if *self.cut_off.lock() == Some(from) && !is_spared {
             return std::future::pending().await;
         }
         assert_ne!(request.uri().host(), Some("helper"), "the Leader uses the addresses that it was given");
