@@ -13,9 +13,9 @@ use admin::{
     setup::{self, CollectorKey, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
 };
 use anyhow::{Context, Result, ensure};
-use dap::{Role, Task};
+use dap::{Epsilon, Role, Task, TaskOptions};
 use serde_json::json;
-use state::control::{ChangePolicy, Policy};
+use state::control::{ChangePolicy, DemandNoise, Policy};
 
 use super::{CommandGroup, Operator};
 use crate::print;
@@ -82,6 +82,9 @@ pub(crate) struct Import {
     /// These tasks are new, so they take their reports at once, or from their `starts_at`
     #[arg(long, conflicts_with = "expire_earlier")]
     never_ran_elsewhere: bool,
+    /// As the Leader, take a task whose buckets one crafted report can spoil, because its Helper runs other software
+    #[arg(long)]
+    accept_risk: bool,
     /// The folder for each task's public file
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
@@ -119,7 +122,7 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             accept(
                 &operator,
                 &read_offers(&offers)?,
-                Terms { floor: floor.floor, allow_unbound, never_ran_elsewhere, waive_all: false },
+                Terms { floor: floor.floor, allow_unbound, never_ran_elsewhere, ..Terms::default() },
             )
             .await
         }
@@ -138,7 +141,10 @@ async fn list(operator: &Operator) -> Result<()> {
                 [
                     if *paused { format!("{} (paused)", task.name) } else { task.name.clone() },
                     u8::from(task.draft).to_string(),
-                    VdafSpec(task.vdaf).to_string(),
+                    match task.options.privacy {
+                        None => VdafSpec(task.vdaf).to_string(),
+                        Some(privacy) => format!("{}, epsilon {}", VdafSpec(task.vdaf), privacy.epsilon),
+                    },
                     print::span(task.time_precision_secs),
                     task.min_batch_size.to_string(),
                     starts_at.map_or("-".into(), print::time),
@@ -258,13 +264,14 @@ async fn accept(operator: &Operator, offers: &[Offer], terms: Terms) -> Result<(
 }
 
 async fn import(operator: &Operator, args: Import) -> Result<()> {
-    let Import { file, expire_earlier, never_ran_elsewhere, out, floor: Floor { floor } } = args;
+    let Import { file, expire_earlier, never_ran_elsewhere, accept_risk, out, floor: Floor { floor } } = args;
+    let terms = Terms { floor, never_ran_elsewhere, accept_risk, ..Terms::default() };
     let folder = file.parent().unwrap_or(&file);
     let admin = operator.admin()?;
     let mut ids = Vec::new();
     for spec in TaskSpec::read(&file)? {
         setup::check_import_files(&admin, &spec, &out).await?;
-        let imported = setup::import(&admin, &spec, folder, floor, expire_earlier, never_ran_elsewhere).await;
+        let imported = setup::import(&admin, &spec, folder, terms, expire_earlier).await;
         // The public file holds no token, so it is renewed even if the file's have since been replaced.
         if imported.is_err()
             && let Ok(cluster) = admin.call(&api::Describe {}).await
@@ -323,8 +330,29 @@ fn describe(
         ("leader", task.leader_url.clone()),
         ("helper", task.helper_url.clone()),
     ];
-    let lines: String =
-        lines.into_iter().chain(more).map(|(key, value)| format!("  {key:22}{value}\n")).collect();
+    let TaskOptions { privacy, task_info, task_interval, dialect } = &task.options;
+    let options = [
+        privacy.zip(task.noise_scale()).map(|(privacy, scale)| {
+            (
+                "privacy",
+                format!(
+                    "epsilon {}: noise with a standard deviation of {:.1}",
+                    privacy.epsilon,
+                    scale.stddev()
+                ),
+            )
+        }),
+        task_info.as_ref().map(|info| ("task_info", json!(info).to_string())),
+        task_interval
+            .map(|it| ("task_interval", format!("{} to {}", print::time(it.start), print::time(it.end)))),
+        dialect.map(|dialect| ("dialect", json!(dialect).to_string())),
+    ];
+    let lines: String = lines
+        .into_iter()
+        .chain(options.into_iter().flatten())
+        .chain(more)
+        .map(|(key, value)| format!("  {key:22}{value}\n"))
+        .collect();
     format!("{}\n{lines}\n", task.name)
 }
 
@@ -345,6 +373,16 @@ pub(crate) struct PolicyArgs {
     /// The longest time_precision
     #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
     max_time_precision: Option<Duration>,
+    /// Demand noise of every new task, with at most this epsilon. "none" lifts the demand
+    #[arg(long, value_name = "NUMBER", value_parser = parse_demand)]
+    max_epsilon: Option<DemandNoise>,
+}
+
+fn parse_demand(text: &str) -> Result<DemandNoise> {
+    let epsilon = || {
+        Epsilon::try_from(text.parse::<f64>().context("give a number, or none")?).map_err(anyhow::Error::msg)
+    };
+    Ok(DemandNoise { max_epsilon: (!text.eq_ignore_ascii_case("none")).then(epsilon).transpose()? })
 }
 
 async fn policy(operator: &Operator, args: PolicyArgs) -> Result<()> {
@@ -363,6 +401,10 @@ async fn policy(operator: &Operator, args: PolicyArgs) -> Result<()> {
         admin.call(&change).await?;
         cluster = admin.call(&api::Describe {}).await?;
     }
+    if let Some(demand) = args.max_epsilon {
+        admin.call(&demand).await?;
+        cluster.policy.max_epsilon = demand.max_epsilon;
+    }
     operator.report(&cluster.policy, |policy| {
         let unset = format!("{}, or a command's --floor", Policy::DEFAULT_FLOOR);
         let rows = [
@@ -376,6 +418,8 @@ async fn policy(operator: &Operator, args: PolicyArgs) -> Result<()> {
             ("expire_after", "-".into(), Some(policy.max_expire_after_secs)),
         ];
         let rows = rows.map(|(key, least, most)| [key.into(), least, most.map_or("-".into(), print::span)]);
+        let epsilon = policy.max_epsilon.map_or("any, or no noise".into(), |most| most.to_string());
+        let rows = rows.into_iter().chain([["epsilon".into(), "-".into(), epsilon]]);
         print::table(["a new task's", "at least", "at most"], rows)
     })
 }

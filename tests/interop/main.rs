@@ -5,6 +5,7 @@ mod commands;
 mod common;
 mod helper;
 mod janus;
+mod janus_0_9;
 mod oblivious;
 mod relay;
 

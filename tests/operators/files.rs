@@ -149,8 +149,8 @@ async fn what_is_not_an_invitation_a_profile_or_an_offer_is_refused_without_bein
             .unwrap()
             .contains("hunter2")
     );
-    fs::write(dir.join("offer.json"), r#"{"format": 2, "novel": true}"#).unwrap();
-    fails(dir, "task review offer.json", &["offer.json", "format 2"]).await;
+    fs::write(dir.join("offer.json"), r#"{"format": 3, "novel": true}"#).unwrap();
+    fails(dir, "task review offer.json", &["offer.json", "format 3"]).await;
 }
 
 #[tokio::test]

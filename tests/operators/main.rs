@@ -13,6 +13,7 @@ mod loaded;
 mod local;
 mod members;
 mod moving;
+mod options;
 mod peer;
 mod races;
 mod restarts;

@@ -15,7 +15,7 @@ use crate::{
     terms::Terms,
 };
 
-pub use state::control::ChangePolicy;
+pub use state::control::{ChangePolicy, DemandNoise};
 
 pub use aggregator::{LedgerRow, metrics::Waiting};
 
@@ -91,6 +91,7 @@ calls! {
     "reopen-key": ReopenKey => ();
     "import-key": ImportKey => ();
     "change-policy": ChangePolicy => ();
+    "demand-noise": DemandNoise => ();
     "schedule-keys": ScheduleKeys => ();
     "rotate-token": RotateToken => ();
     "find-token": FindToken => Vec<TaskId>;

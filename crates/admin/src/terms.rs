@@ -20,6 +20,9 @@ pub struct Terms {
     /// The operator's word that the task has never run on another server, so that it needs no start.
     #[serde(default)]
     pub never_ran_elsewhere: bool,
+    /// On a Leader, take a task whose buckets [one crafted report](dap::Vdaf::is_open_to_false_joint_randomness) can spoil.
+    #[serde(default)]
+    pub accept_risk: bool,
     /// Takes any task, and leaves a known one's tokens and link as they are. This is for `local up`, where one person is both operators.
     pub waive_all: bool,
 }
@@ -44,6 +47,12 @@ impl Terms {
             least >= floor,
             "min_batch_size: {least} is below the floor of {floor}; see `splitsum task policy`"
         );
+        if let Some(most) = policy.max_epsilon {
+            ensure!(
+                task.options.privacy.is_some_and(|privacy| privacy.epsilon <= most),
+                "privacy: this Helper's policy demands noise, with an epsilon of at most {most}; see `splitsum task policy`"
+            );
+        }
         let precisions = policy.min_time_precision_secs..=policy.max_time_precision_secs;
         let spans = [
             ("expire_after", settings.expire_after_secs, 0..=policy.max_expire_after_secs),

@@ -13,7 +13,7 @@ const MILLION: u32 = 1_000_000;
 
 /// The protection that a task's results give each report.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a table such as {{ epsilon = 1.0 }}")]
+#[serde(deny_unknown_fields, expecting = "a table such as { epsilon = 1.0 }")]
 pub struct Privacy {
     /// Replacing one report's measurement makes no result more than e^epsilon times as likely.
     pub epsilon: Epsilon,

@@ -59,6 +59,17 @@ impl Vdaf {
         }
     }
 
+    /// Whether a measurement can have every digit set. Its proof then holds whatever the joint randomness is, so a client can
+    /// craft a report that passes all the checks which the drafts give a Helper, and fails the Leader's last one.
+    pub fn is_open_to_false_joint_randomness(&self) -> bool {
+        match *self {
+            Self::Count | Self::Sum { .. } => false,
+            Self::SumVec { .. } => true,
+            Self::Histogram { length, .. } => length == 1,
+            Self::Multihot { length, max_weight, .. } => max_weight == u64::from(length),
+        }
+    }
+
     /// The algorithm's identifier in VDAF-18, and its configuration as DAP-18 encodes it.
     pub(crate) fn encode(&self) -> (u32, Vec<u8>) {
         match *self {

@@ -67,6 +67,7 @@ pub(crate) enum Tag {
     FindResult = 108,
     RepairTask = 120,
     // 121 to 129: a task's parameters and the policy.
+    DemandNoise = 121,
     // 130 to 139: placement and space.
     GiveUp = 140,
     RenewJob = 141,

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use client::Batch;
-use dap::{Interval, Task};
+use dap::{Interval, NoiseScale, Task};
 use indicatif::HumanCount;
 use serde::Serialize;
 
@@ -31,6 +31,8 @@ struct Row<'a> {
     end: u64,
     count: u64,
     totals: &'a [i128],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    noise_stddev: Option<f64>,
 }
 
 /// Writes the result that the request for `query` got.
@@ -44,9 +46,17 @@ pub(crate) fn batch(
     let Batch { count, totals, .. } = batch;
     let edges = [query.start, query.end].map(|edge| task.start_of(edge));
     let [start, end] = edges.map(print::time);
+    let noise_stddev = task.noise_scale().map(NoiseScale::stddev);
     match format {
         Format::Json => {
-            let row = Row { task: &task.name, start: edges[0].0, end: edges[1].0, count: *count, totals };
+            let row = Row {
+                task: &task.name,
+                start: edges[0].0,
+                end: edges[1].0,
+                count: *count,
+                totals,
+                noise_stddev,
+            };
             writeln!(out, "{}", serde_json::to_string(&row)?)?;
         }
         Format::Csv => {
@@ -56,6 +66,9 @@ pub(crate) fn batch(
         }
         Format::Table => {
             writeln!(out, "{}, {start} to {end}: {} reports", task.name.escape_debug(), HumanCount(*count))?;
+            if let Some(stddev) = noise_stddev {
+                writeln!(out, "Each total has noise, with a standard deviation of {stddev:.1}.")?;
+            }
             for (index, cell) in cells(totals, 48).iter().enumerate() {
                 writeln!(out, "{index:>5}  {}", cell.trim_end())?;
             }
@@ -68,7 +81,7 @@ pub(crate) fn batch(
 pub(crate) fn cells(totals: &[i128], columns: usize) -> Vec<String> {
     const EIGHTHS: [&str; 8] = ["", "▏", "▎", "▍", "▌", "▋", "▊", "▉"];
     let largest = totals.iter().copied().max().unwrap_or(0).max(1);
-    let digits = largest.to_string().len();
+    let digits = totals.iter().map(|total| total.to_string().len()).max().unwrap_or(0);
     let cell = |&total: &i128| {
         let eighths = (total as f64 / largest as f64 * (8 * columns) as f64).ceil() as usize;
         format!("{total:>digits$} {:<columns$}", "█".repeat(eighths / 8) + EIGHTHS[eighths % 8])
@@ -78,6 +91,11 @@ pub(crate) fn cells(totals: &[i128], columns: usize) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn a_negative_total_is_aligned_and_has_no_bar() {
+        assert_eq!(super::cells(&[-12, 4], 1), ["-12  ", "  4 █"]);
+    }
+
     #[test]
     fn only_a_total_of_zero_has_no_bar() {
         assert_eq!(super::cells(&[0, 1, 500, 1000], 2), ["   0   ", "   1 ▏ ", " 500 █ ", "1000 ██"]);

@@ -10,24 +10,21 @@ use state::control::Start;
 
 use super::{
     Offer, TaskSpec, Terms, base_url,
-    offer::{check_files_are_free, check_helper_url, check_offer},
+    offer::{check_files_are_free, check_helper_url, check_knows_options, check_offer},
     task_file::Token,
 };
 use crate::{Admin, api, files};
 
-/// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`. On a Helper, `floor` is the
-/// least `min_batch_size` to accept, as in [`Terms::floor`]. `may_expire` is [`Start::may_expire`], and
-/// `never_ran_elsewhere` is [`Terms::never_ran_elsewhere`].
+/// Adds a task in this cluster's role. A relative `helper_ca` starts at `folder`. `may_expire` is [`Start::may_expire`].
 pub async fn import(
     admin: &Admin,
     spec: &TaskSpec,
     folder: &Path,
-    floor: Option<u64>,
+    terms: Terms,
     may_expire: bool,
-    never_ran_elsewhere: bool,
 ) -> Result<Task> {
-    let (offer, mut task) = prepare(admin, spec, folder, floor).await?;
-    task.terms.never_ran_elsewhere = never_ran_elsewhere;
+    let (offer, mut task) = prepare(admin, spec, folder, terms.floor).await?;
+    task.terms = Terms { allow_unbound: task.terms.allow_unbound, ..terms };
     if task.settings.helper.is_none() {
         check_offer(admin, &offer, task.terms).await?;
     }
@@ -49,7 +46,7 @@ impl TaskSpec {
         agreed.is_some_and(|agreed| self.task(agreed.id, agreed.leader_url, agreed.helper_url) == *task)
     }
 
-    /// Gives this task's parameters to the cluster's task with the same ID. The arguments are those of [`import`].
+    /// Gives this task's parameters to the cluster's task with the same ID. `floor` is [`Terms::floor`].
     pub async fn repair(&self, admin: &Admin, folder: &Path, floor: Option<u64>) -> Result<()> {
         let (_, call) = prepare(admin, self, folder, floor).await?;
         admin.call(&api::RepairTask(call)).await
@@ -75,14 +72,18 @@ async fn prepare(
     let offer = Offer::new(spec, task, agreed.verify_key, collector, agreed.aggregator_token.0);
 
     let cluster = admin.call(&api::Describe {}).await?;
+    check_knows_options(&cluster, &offer.task)?;
     let call = if cluster.role == Role::Helper {
         check_helper_url(&offer.task, &cluster.url)?;
         // Other servers draw their IDs at random, and the operator has written these parameters by hand.
         let terms = Terms { floor, allow_unbound: true, ..Terms::default() };
         api::AddTask { settings: offer.for_helper(), terms }
     } else {
-        let own_url = cluster.url + spec.dap.path();
-        ensure!(base_url(&offer.task.leader_url)? == own_url, "agreed.leader_url: this cluster is {own_url}");
+        let own_url = cluster.url.clone() + spec.dap.path();
+        ensure!(
+            [&own_url, &cluster.url].contains(&&base_url(&offer.task.leader_url)?),
+            "agreed.leader_url: this cluster is {own_url}"
+        );
         // After a rotation the Leader's operator may know only its hash, so a known task can do without.
         let token = agreed.collector_token.map(|Token(token)| token_hash(token.expose()));
         let is_known = cluster.tasks.iter().any(|info| info.task.id == offer.task.id);

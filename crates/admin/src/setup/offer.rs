@@ -7,7 +7,10 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use dap::{HpkeConfig, Role, Secret, Task, TaskId};
 use serde::{Deserialize, Serialize};
-use state::control::{HelperLink, TaskSettings, TokenHash};
+use state::{
+    Capability,
+    control::{HelperLink, TaskSettings, TokenHash},
+};
 
 use super::{
     CollectorKey, CollectorPlan, TaskSpec, Terms, base_url, collector, helper_address, new_token,
@@ -20,8 +23,8 @@ use crate::{
     files::{self, Access, LockedDir},
 };
 
-/// The version of the offer file's layout.
-const FORMAT: u32 = 1;
+/// The version of the offer file's layout. The second has a task's options, which a reader of the first would skip.
+const FORMAT: u32 = 2;
 /// How a refusal ends when a proposal's name is taken.
 const NEVER_CHANGES: &str = "a task never changes: if it has counted nothing, free its name with `splitsum task withdraw`, \
                              or else choose a new name";
@@ -96,7 +99,7 @@ impl Offer {
         aggregator_token: Secret,
     ) -> Self {
         Self {
-            format: FORMAT,
+            format: if task.options.is_empty() { 1 } else { FORMAT },
             task,
             verify_key,
             collector,
@@ -118,8 +121,8 @@ impl Offer {
             format!("{file} is not an offer: ask the Leader for the file named *.offer.json")
         })?;
         ensure!(
-            format == FORMAT,
-            "{file} has offer format {format}, and this splitsum reads format {FORMAT}"
+            (1..=FORMAT).contains(&format),
+            "{file} has offer format {format}, and this splitsum reads formats up to {FORMAT}"
         );
         let offer: Self = files::read_json(path)?;
         check_task(&offer.task).with_context(|| file.to_string())?;
@@ -230,6 +233,7 @@ pub async fn propose(
     };
     let mut task = spec.task(TaskId([0; 32]), leader_url, helper_url);
     check_task(&task)?;
+    check_knows_options(&cluster, &task)?;
     let earlier_id =
         earlier.map(|offer| offer.task.id).filter(|&id| Task { id, ..task.clone() }.check_id().is_ok());
     task.id = earlier_id.unwrap_or_else(|| task.salted_id(rand::random()));
@@ -303,6 +307,7 @@ pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> R
     let name = &offer.task.name;
     let cluster = admin.call(&api::Describe {}).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
+    check_knows_options(&cluster, &offer.task)?;
     let settings = offer.for_helper();
     let known = cluster.tasks.iter().map(|info| &info.task);
     task_name::check_distinct(name, known.clone())
@@ -322,11 +327,22 @@ pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> R
     Ok(())
 }
 
+/// Refuses a task with options while the cluster may have a node of 0.5.0, which would take the task without them.
+pub(super) fn check_knows_options(cluster: &api::Cluster, task: &Task) -> Result<()> {
+    ensure!(
+        task.options.is_empty() || cluster.format.has(Capability::TaskOptions),
+        "privacy, task_info, task_interval and dialect need format version 6, and the cluster is at {}: \
+         upgrade every node first",
+        cluster.format
+    );
+    Ok(())
+}
+
 /// Refuses a task that names another Helper than the cluster at `cluster_url`.
 pub(super) fn check_helper_url(Task { name, helper_url, draft, .. }: &Task, cluster_url: &str) -> Result<()> {
     let own_url = format!("{cluster_url}{}", draft.path());
     ensure!(
-        base_url(helper_url)? == own_url,
+        [&own_url, cluster_url].contains(&&*base_url(helper_url)?),
         "task {name:?} names the Helper {helper_url}, but this cluster is {own_url}"
     );
     Ok(())

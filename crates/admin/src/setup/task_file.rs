@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use dap::{Draft, Secret, Task, TaskId, Time, Vdaf};
+use dap::{Dialect, Draft, Opaque, Privacy, Secret, Task, TaskId, TaskInterval, TaskOptions, Time, Vdaf};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use state::control::{Software, TaskSettings};
 
@@ -47,8 +47,22 @@ pub struct TaskSpec {
     /// Turn it on for demonstrations and tests, which cannot wait for an hour to end (`journal/holding-a-seal.md`).
     #[serde(default)]
     pub collect_early: bool,
+    privacy: Option<Privacy>,
+    task_info: Option<Opaque>,
+    task_interval: Option<IntervalTable>,
+    dialect: Option<Dialect>,
     /// The parameters that were agreed by hand, if the other operator runs another implementation.
     pub(super) agreed: Option<Agreed>,
+}
+
+/// A [`TaskInterval`] as task files write it.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a table with a start and an end")]
+struct IntervalTable {
+    #[serde(deserialize_with = "read_time")]
+    start: Time,
+    #[serde(deserialize_with = "read_time")]
+    end: Time,
 }
 
 /// The `[task.agreed]` table. Byte strings are in unpadded base64url.
@@ -95,7 +109,7 @@ fn read_software<'de, D: Deserializer<'de>>(from: D) -> Result<Software, D::Erro
 }
 
 /// Reads a time with its offset from UTC, whether it is a string or one of TOML's own.
-fn read_time<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Time>, D::Error> {
+fn read_time<'de, D: Deserializer<'de>, T: From<Time>>(from: D) -> Result<T, D::Error> {
     let text = match toml::Value::deserialize(from)? {
         toml::Value::String(text) => text,
         other => other.to_string(),
@@ -104,7 +118,7 @@ fn read_time<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Time>, D::Erro
         D::Error::custom(format!("{text} is not a time with its offset, such as \"2027-01-05T14:00:00Z\""))
     })?;
     let secs = time.as_second().try_into().map_err(|_| D::Error::custom("it is before 1970"))?;
-    Ok(Some(Time(secs)))
+    Ok(Time(secs).into())
 }
 
 impl TaskSpec {
@@ -169,7 +183,14 @@ impl TaskSpec {
             helper_url,
             time_precision_secs: self.time_precision.as_secs(),
             min_batch_size: self.min_batch_size,
-            options: Default::default(),
+            options: TaskOptions {
+                privacy: self.privacy,
+                task_info: self.task_info.clone(),
+                task_interval: self
+                    .task_interval
+                    .map(|IntervalTable { start, end }| TaskInterval { start, end }),
+                dialect: self.dialect,
+            },
         }
     }
 
@@ -214,7 +235,7 @@ pub struct VdafSpec(pub Vdaf);
 
 /// The keys that a `vdaf` table can have. Its `type` decides which of them it must have.
 #[derive(Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a table such as {{ type = \"count\" }}")]
+#[serde(deny_unknown_fields, expecting = "a table such as { type = \"count\" }")]
 struct VdafTable {
     r#type: String,
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -19,6 +19,7 @@ mod keys;
 mod late;
 mod losses;
 mod operators;
+mod options;
 mod padding;
 mod partners;
 mod requests;

@@ -35,6 +35,7 @@ const MAX_AGE_SECS: u64 = 3600;
 fn draw_setup(env: &Env) -> Setup {
     let drafts = env.one_of([&[Draft::V09][..], &Draft::ALL]);
     let task = |_| TaskSpec {
+        options: |_| Default::default(),
         draft: *env.pick(drafts).unwrap(),
         vdaf: env.one_of([TaskSpec::HISTOGRAM, TaskSpec::SUM_VEC]),
         precision_secs: env.one_of([2, 5, 15]),

@@ -232,6 +232,7 @@ impl<'a> Session<'a> {
             api::ReopenKey::NAME => answer(body, |call| self.reopen_key(call)).await,
             api::ImportKey::NAME => answer(body, |call| self.import_key(call)).await,
             api::ChangePolicy::NAME => answer(body, |call| self.change_policy(call)).await,
+            api::DemandNoise::NAME => answer(body, |call| self.demand_noise(call)).await,
             api::ScheduleKeys::NAME => answer(body, |call| self.schedule_keys(call)).await,
             api::RotateToken::NAME => answer(body, |call| self.rotate_token(call)).await,
             _ => {

@@ -7,7 +7,7 @@ use admin::{
 use anyhow::{Context, Result, ensure};
 use dap::{Role, Task};
 use http::StatusCode;
-use state::control::{ClusterMetadata, HelperLink, Phase, TaskSettings};
+use state::control::{ClusterMetadata, HelperLink, Phase, Software, TaskSettings};
 
 use super::{ApiError, Outcome};
 
@@ -42,6 +42,24 @@ pub(super) fn check_addition(
     let advice = "`task repair` changes that, until the task is in use";
     refuse_unless(old.has_same_ages(settings), "max_report_age or expire_after", advice)?;
     refuse_unless(old.collect_early == settings.collect_early, "collect_early", advice)
+}
+
+/// Refuses a new task whose buckets anybody could spoil, because a Helper of this `software` lacks splitsum's extra check.
+pub(super) fn check_risk(
+    metadata: &ClusterMetadata,
+    api::AddTask { settings, terms }: &api::AddTask,
+    software: Software,
+) -> Outcome<()> {
+    let is_exposed = metadata.identity.role == Role::Leader
+        && software == Software::Other
+        && settings.task.vdaf.is_open_to_false_joint_randomness();
+    if !is_exposed || terms.accept_risk || known(metadata, settings).is_some() {
+        return Ok(());
+    }
+    let cause = "with this vdaf and a Helper of other software, anybody can upload one crafted report that has its whole \
+                 bucket withheld. Use count, sum or histogram tasks, or say partner_software = \"splitsum\" if the Helper runs \
+                 that, or give --accept-risk";
+    Err(ApiError(StatusCode::CONFLICT, cause.into()))
 }
 
 /// Refuses a task's file whose tokens or authority are not those in force, since no file changes them.

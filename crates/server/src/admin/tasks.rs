@@ -20,7 +20,8 @@ use state::{
 use super::{
     ApiError, LANES_PATIENCE, Outcome, Session,
     task_checks::{
-        check_addition, check_among_others, check_link, check_same_access, check_same_offer, known, named,
+        check_addition, check_among_others, check_link, check_risk, check_same_access, check_same_offer,
+        known, named,
     },
 };
 
@@ -188,6 +189,10 @@ impl Session<'_> {
         Ok(self.propose_as_admin(&change).await??)
     }
 
+    pub(super) async fn demand_noise(&self, demand: control::DemandNoise) -> Outcome<()> {
+        self.propose_as_admin(&demand).await
+    }
+
     /// Fails if the task is new, and might get the key of one that control has forgotten.
     async fn check_key_for(&self, settings: &TaskSettings) -> Outcome<()> {
         if self.cache.task(&settings.task.id).is_none() {
@@ -291,6 +296,7 @@ impl Session<'_> {
         self.check_key_for(&task.settings).await?;
         let check = |metadata: &ClusterMetadata| {
             check_addition(metadata, &task)?;
+            check_risk(metadata, &task, software)?;
             known(metadata, &task.settings).map_or(Ok(()), |old| check_same_access(&old, &task.settings))
         };
         self.add_with_start(&task, software, start, check).await

@@ -61,7 +61,7 @@ pub use self::{
     },
     partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
     placement::{Arrange, ArrangeAroundControl, Group, Placement, ReturnOrder, Settled, Stage, TakeOrder},
-    policy::{ChangePolicy, Policy},
+    policy::{ChangePolicy, DemandNoise, Policy},
     put::{Put, PutTask},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     second_copies::{FindResult, SetSecondCopy},

@@ -2,10 +2,12 @@
 //!
 //! Control only stores it. It is applied when a task is offered, and never to a task that the cluster already has.
 
+use dap::Epsilon;
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 
 use super::{Declined, Founded};
-use crate::message::requests;
+use crate::{format::StoredLayout, message::requests};
 
 const DAY_SECS: u64 = 86_400;
 
@@ -14,8 +16,14 @@ requests! {
     Command ChangePolicy => Result<(), Declined>;
 }
 
+requests! {
+    since V6;
+    Command DemandNoise => ();
+}
+
 handlers! {
     change_policy,
+    demand_noise,
 }
 
 /// The limits on a new task's parameters.
@@ -31,6 +39,9 @@ pub struct Policy {
     pub min_time_precision_secs: u64,
     /// The longest bucket. Its length adds to both of the ages above.
     pub max_time_precision_secs: u64,
+    /// If this is set, a task must have noise, with no larger an epsilon.
+    #[serde(default, with = "As::<Option<StoredLayout>>")]
+    pub max_epsilon: Option<Epsilon>,
 }
 
 impl Policy {
@@ -47,6 +58,7 @@ impl Default for Policy {
             max_expire_after_secs: 366 * DAY_SECS,
             min_time_precision_secs: 1,
             max_time_precision_secs: 31 * DAY_SECS,
+            max_epsilon: None,
         }
     }
 }
@@ -66,7 +78,19 @@ pub struct ChangePolicy {
     pub max_time_precision_secs: Option<u64>,
 }
 
+/// Sets or clears [`Policy::max_epsilon`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DemandNoise {
+    /// The new value.
+    #[serde(with = "As::<Option<StoredLayout>>")]
+    pub max_epsilon: Option<Epsilon>,
+}
+
 impl Founded {
+    fn demand_noise(&mut self, DemandNoise { max_epsilon }: DemandNoise) {
+        self.change_metadata().policy.max_epsilon = max_epsilon;
+    }
+
     pub(super) fn change_policy(&mut self, change: ChangePolicy) -> Result<(), Declined> {
         let old = self.metadata.policy;
         let new = Policy {
@@ -75,6 +99,7 @@ impl Founded {
             max_expire_after_secs: change.max_expire_after_secs.unwrap_or(old.max_expire_after_secs),
             min_time_precision_secs: change.min_time_precision_secs.unwrap_or(old.min_time_precision_secs),
             max_time_precision_secs: change.max_time_precision_secs.unwrap_or(old.max_time_precision_secs),
+            ..old
         };
         if new.min_time_precision_secs > new.max_time_precision_secs {
             return Err(Declined("the shortest time precision would be above the longest".into()));

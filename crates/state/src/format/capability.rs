@@ -54,6 +54,8 @@ capabilities! {
     Mending: V5,
     /// A shard keeps report IDs after their batch is collected.
     CollectedIds: V5,
+    /// Every node knows a task's options, such as its noise.
+    TaskOptions: V6,
     /// A partner's software is declared, and a task is confirmed and ended by agreement with it.
     Partners: V6,
 }

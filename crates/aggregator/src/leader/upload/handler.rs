@@ -9,7 +9,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use dap::{Bucket, Malformed, Reason, Report, ReportId, Time};
+use dap::{Bucket, Dialect, Malformed, Reason, Report, ReportId, Time};
 use smallvec::SmallVec;
 use state::{
     BucketState, TaskKey,
@@ -40,6 +40,9 @@ use crate::{
 
 /// The most that a DAP-18 upload may hold, unless one report of the task is larger.
 const BULK_BYTES: usize = 4 << 20;
+/// The same in Janus's dialect, whose client does not split an upload that is refused as too long. Other tasks keep the lower
+/// limit, since fewer strangers are needed to fill the memory for bodies at this one.
+const JANUS_BULK_BYTES: usize = 16 << 20;
 /// The longest encapsulated key of any HPKE KEM, which is MLKEM1024-P384's. Every AEAD has the same 16-byte tag.
 const MAX_ENCAPSULATED_KEY_BYTES: usize = 1665;
 /// Room for extensions that only the Helper reads. It holds a token and a post-quantum signature, and still leaves a
@@ -154,7 +157,10 @@ impl Uploads {
     pub fn max_body_bytes(task: &KnownTask) -> usize {
         match task.dap().draft.rules().uploads {
             dap::Uploads::Single => max_report_bytes(task),
-            dap::Uploads::Bulk => max_report_bytes(task).max(BULK_BYTES),
+            dap::Uploads::Bulk => max_report_bytes(task).max(match task.dap().options.dialect {
+                None => BULK_BYTES,
+                Some(Dialect::Janus09) => JANUS_BULK_BYTES,
+            }),
         }
     }
 
@@ -171,6 +177,33 @@ impl Uploads {
 
     /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here.
     pub async fn upload(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
+        if body.len() <= BULK_BYTES {
+            self.upload_whole(task, body).await
+        } else {
+            Box::pin(self.upload_in_parts(task, body)).await
+        }
+    }
+
+    /// Stores a long upload in several entries, so that none is longer than usual.
+    async fn upload_in_parts(&self, task: &KnownTask, mut body: Bytes) -> Result<UploadOutcome, Malformed> {
+        let mut lengths = Vec::new();
+        for report in dap::upload::reports(task.dap(), &body)? {
+            match lengths.last_mut() {
+                Some(part) if *part + report.bytes.len() <= BULK_BYTES => *part += report.bytes.len(),
+                _ => lengths.push(report.bytes.len()),
+            }
+        }
+        let mut all_refused = Vec::new();
+        for length in lengths {
+            match self.upload_whole(task, body.split_to(length)).await? {
+                UploadOutcome::Decided(refused) => all_refused.extend(refused),
+                unknown => return Ok(unknown),
+            }
+        }
+        Ok(UploadOutcome::Decided(all_refused))
+    }
+
+    async fn upload_whole(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
         let reports = dap::upload::reports(task.dap(), &body)?;
         let _turn = self.turns.take(body.len()).await;
         let upload = match self.check_afresh(task, &body, reports.clone()).await {

@@ -170,6 +170,11 @@ impl Sim {
             }
         }
         truth.span = buckets.into_iter().map(Interval::of).reduce(Interval::spanning).unwrap_or(interval);
+        if let Some(scale) = task.dap.noise_scale() {
+            let is_near = |(total, &exact): (&i128, _)| total.abs_diff(exact) as f64 <= 20.0 * scale.stddev();
+            assert!(batch.totals.iter().zip(&truth.totals).all(is_near), "P2: no noise explains {batch:?}");
+            truth.totals.clone_from(&batch.totals);
+        }
         assert_eq!(batch, truth, "P2: the result for {interval:?} is not the sum of its reports");
         batch
     }

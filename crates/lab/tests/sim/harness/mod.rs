@@ -33,7 +33,7 @@ use dap::{Draft, Interval, Role, Time};
 use parking_lot::Mutex;
 use state::{
     Format, TaskKey,
-    control::{AddTask, Advance, DeclareSoftware, Software},
+    control::{AddTask, Advance, DeclareSoftware, Put, PutTask, Software},
 };
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -141,8 +141,14 @@ impl Sim {
         let key = TaskKey(self.tasks().len() as u32 + 1);
         let task = Arc::new(TaskInfo::new(&self.env, key, spec, &self.leader, &self.helper));
         let settings = [task.settings.clone(), task.leader_settings(&self.helper)];
-        for (cluster, add) in [&self.helper, &self.leader].into_iter().zip(settings.map(AddTask)) {
-            assert_eq!(until("a task is added", async || cluster.order(&add).await.ok()).await, key);
+        for (cluster, settings) in [&self.helper, &self.leader].into_iter().zip(settings) {
+            let put = PutTask { settings: settings.clone(), software: Software::Splitsum, how: Put::Add };
+            // The older command has no place for options.
+            let add = async || match settings.task.options.is_empty() {
+                true => cluster.order(&AddTask(settings.clone())).await.ok(),
+                false => cluster.order(&put).await.ok(),
+            };
+            assert_eq!(until("a task is added", add).await, key);
         }
         self.history.record.lock().tasks.push(task.clone());
         task

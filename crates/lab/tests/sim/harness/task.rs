@@ -9,8 +9,8 @@ use aggregator::token_hash;
 use bytes::Bytes;
 use crypto::{Forgery, Measurement, Sharder, hpke};
 use dap::{
-    Bucket, Ciphertext, Draft, Interval, JobId, Media, ReportId, Role, Secret, Task, TaskId, Time, Vdaf,
-    collect::Collection,
+    Bucket, Ciphertext, Draft, Interval, JobId, Media, ReportId, Role, Secret, Task, TaskId, TaskOptions,
+    Time, Vdaf, collect::Collection,
 };
 use http::{Method, Request};
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ pub struct TaskSpec {
     pub max_age_secs: u64,
     pub expire_after_secs: u64,
     pub collect_early: bool,
+    /// Gives the options, from the time at which the task is added.
+    pub options: fn(Time) -> TaskOptions,
 }
 
 impl TaskSpec {
@@ -48,6 +50,7 @@ impl TaskSpec {
             max_age_secs: TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS,
             expire_after_secs: TaskSettings::DEFAULT_EXPIRE_AFTER_SECS,
             collect_early: false,
+            options: |_| TaskOptions::default(),
         }
     }
 }
@@ -91,7 +94,7 @@ impl TaskInfo {
             helper_url: format!("https://helper/{}", spec.draft.path()),
             time_precision_secs: spec.precision_secs,
             min_batch_size: spec.min_batch_size,
-            options: Default::default(),
+            options: (spec.options)(leader.time()),
         };
         let collector = hpke::PrivateKey::generate();
         let settings = TaskSettings {

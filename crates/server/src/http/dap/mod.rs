@@ -25,7 +25,7 @@ use aggregator::{
 use bytes::Bytes;
 use dap::{JobId, JobNaming, Media, Problem, ProblemType, Role, TaskId, Time};
 use http::{
-    HeaderMap, HeaderValue, Method, Request, StatusCode,
+    HeaderMap, HeaderValue, Method, Request, StatusCode, Uri,
     header::{
         ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE, AUTHORIZATION,
         CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
@@ -113,9 +113,10 @@ impl DapEndpoint {
 
     async fn handle_dap<B: Content>(&self, request: Request<B>) -> Reply {
         let (head, body) = request.into_parts();
-        let route = match Route::of(&head.uri, self.node.cache().as_deref()) {
+        let route = match self.route(&head.uri).await {
             Ok(route) => route,
-            Err(problem) => return Refusal::Problem(problem).into_reply(None),
+            Err(later @ Refusal::Later(_)) => return conclude(&self.node, Err(later), None, true),
+            Err(refusal) => return refusal.into_reply(None),
         };
         let is_public = matches!(route.resource, Resource::HpkeConfig | Resource::Reports);
         let outcome = match (&head.method, route.task) {
@@ -145,6 +146,14 @@ impl DapEndpoint {
             reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
         }
         reply
+    }
+
+    /// What `url` names. If only its task can tell the draft, the cache must know whether there is such a task.
+    async fn route(&self, url: &Uri) -> Result<Route, Refusal> {
+        let route = Route::of(url, self.node.cache().as_deref())?;
+        let Some(id) = route.task.filter(|_| !route.names_draft) else { return Ok(route) };
+        let cache = Box::pin(self.node.cache_with(|cache| cache.task(&id).is_some())).await?;
+        Ok(Route::of(url, Some(&cache))?)
     }
 
     async fn serve_task<B: Content>(
@@ -298,7 +307,10 @@ impl DapEndpoint {
         let reply = self.with_receipt(task, digest, reply);
         Ok(match id {
             Some(_) => reply,
-            None => located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{}", response.id)),
+            // The draft asks for the step only with a deferred answer, but Janus's Leader abandons any job without it.
+            None => {
+                located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{}?step=0", response.id))
+            }
         })
     }
 

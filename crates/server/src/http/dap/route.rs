@@ -12,6 +12,8 @@ use super::reply::Refusal;
 /// What a request's URL names.
 pub(super) struct Route {
     pub(super) draft: Draft,
+    /// Whether the URL has the draft's path. A task that has moved here keeps a URL without one, and then gives the draft.
+    pub(super) names_draft: bool,
     /// Only `hpke_config` can be without one.
     pub(super) task: Option<TaskId>,
     pub(super) resource: Resource,
@@ -59,21 +61,27 @@ impl Route {
         query: Option<&str>,
         cache: Option<&MetadataCache>,
     ) -> Result<Self, Problem> {
-        Self::parse(path, query).or_else(|problem| {
+        Self::parse(path, query, cache).or_else(|problem| {
             let own = cache.and_then(|cache| cache.metadata.identity.url.parse::<Uri>().ok());
             let below = own.and_then(|own| path.strip_prefix(own.path().trim_end_matches('/')));
-            Self::parse(below.ok_or(problem)?, query)
+            Self::parse(below.ok_or(problem)?, query, cache)
         })
     }
 
     /// Finds the resource at `path`, from the root.
-    fn parse(path: &str, query: Option<&str>) -> Result<Self, Problem> {
+    fn parse(path: &str, query: Option<&str>, cache: Option<&MetadataCache>) -> Result<Self, Problem> {
         let unknown =
             || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
         // Clients append `/tasks/…` to a URL whether or not it ends in a slash, and ours do.
         let path = path.strip_prefix('/').ok_or_else(unknown)?.trim_start_matches('/');
         let under = |draft: Draft| Some((draft, path.strip_prefix(draft.path())?.trim_start_matches('/')));
-        let (draft, path) = Draft::ALL.into_iter().find_map(under).ok_or_else(unknown)?;
+        let named = Draft::ALL.into_iter().find_map(under);
+        // Only the latest draft asks for keys without naming a task.
+        let ((draft, path), names_draft) = (named.unwrap_or((Draft::V18, path)), named.is_some());
+        let draft_for = |task: Option<TaskId>| {
+            let known = cache.filter(|_| !names_draft).and_then(|cache| cache.task(&task?));
+            known.map_or(draft, |known| known.dap().draft)
+        };
         let is_attended = query.is_some_and(|query| query.split('&').any(|pair| pair == attended::QUERY));
         let invalid = |error: dap::InvalidId| {
             Problem::new(draft, ProblemType::InvalidMessage, format!("bad ID: {error}"))
@@ -82,7 +90,13 @@ impl Route {
             let named =
                 query.and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("task_id=")));
             let task = named.map(str::parse).transpose().map_err(invalid)?;
-            return Ok(Self { draft, task, resource: Resource::HpkeConfig, is_attended });
+            return Ok(Self {
+                draft: draft_for(task),
+                names_draft,
+                task,
+                resource: Resource::HpkeConfig,
+                is_attended,
+            });
         }
         let (task, path) =
             path.strip_prefix("tasks/").and_then(|path| path.split_once('/')).ok_or_else(unknown)?;
@@ -97,7 +111,7 @@ impl Route {
             INQUIRY_RESOURCE if path == kind => Resource::Inquiries,
             _ => return Err(unknown()),
         };
-        Ok(Self { draft, task, resource, is_attended })
+        Ok(Self { draft: draft_for(task), names_draft, task, resource, is_attended })
     }
 
     /// What `method` does to this resource, or why it is not allowed.
@@ -173,9 +187,9 @@ mod tests {
     fn a_slash_too_many_after_a_published_url_names_the_same_resource() {
         let id = TaskId([7; 32]);
         for (base, draft) in [("/v09/", Draft::V09), ("/v18/", Draft::V18), ("//v09", Draft::V09)] {
-            let upload = Route::parse(&format!("{base}/tasks/{id}/reports"), None).unwrap();
+            let upload = Route::parse(&format!("{base}/tasks/{id}/reports"), None, None).unwrap();
             assert!((upload.draft, upload.task, upload.resource) == (draft, Some(id), Resource::Reports));
-            let keys = Route::parse(&format!("{base}/hpke_config"), None).unwrap();
+            let keys = Route::parse(&format!("{base}/hpke_config"), None, None).unwrap();
             assert!((keys.draft, keys.resource) == (draft, Resource::HpkeConfig));
         }
     }

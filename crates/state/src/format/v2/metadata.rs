@@ -28,6 +28,7 @@ pub(crate) struct MetadataV2 {
     pub tasks: BTreeMap<TaskKey, TaskRecordV2>,
     pub keys: Vec<Key>,
     pub rotate_keys_every_secs: Option<u64>,
+    #[serde(with = "crate::format::v5::metadata::PolicyV5")]
     pub policy: Policy,
     pub watermark: Option<Time>,
 }

@@ -29,6 +29,7 @@ pub(crate) struct MetadataV4 {
     pub tasks: BTreeMap<TaskKey, TaskRecordV4>,
     pub keys: Vec<Key>,
     pub rotate_keys_every_secs: Option<u64>,
+    #[serde(with = "crate::format::v5::metadata::PolicyV5")]
     pub policy: Policy,
     pub watermark: Option<Time>,
 }

@@ -30,6 +30,7 @@ pub(crate) struct MetadataV5 {
     pub tasks: BTreeMap<TaskKey, TaskRecordV5>,
     pub keys: Vec<Key>,
     pub rotate_keys_every_secs: Option<u64>,
+    #[serde(with = "PolicyV5")]
     pub policy: Policy,
     pub watermark: Option<Time>,
 }
@@ -138,4 +139,17 @@ impl TaskRecordV5 {
         };
         (record, partner)
     }
+}
+
+/// The policy, as versions 2 to 5 store it.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Policy")]
+pub(crate) struct PolicyV5 {
+    min_batch_size: Option<u64>,
+    max_report_age_secs: u64,
+    max_expire_after_secs: u64,
+    min_time_precision_secs: u64,
+    max_time_precision_secs: u64,
+    #[serde(skip)]
+    max_epsilon: Option<dap::Epsilon>,
 }

@@ -1,0 +1,93 @@
+//! Messages that were recorded from Janus 0.9.0-prerelease-1 (commit 05630af9e), with keys that were made for the recording.
+//!
+//! Each task has a `task_info` and a `task_interval`, so whatever decrypts here pins their encoding too.
+
+use crypto::{
+    Verifier,
+    hpke::{self, Keyring, PrivateKey},
+};
+use dap::{
+    Problem, Reason, ReportId, Role, Secret, Shape, Task, Trimmer,
+    collect::{Collection, share_aad},
+    job::{self, Answer},
+};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+fn recorded<T: DeserializeOwned>(pointer: &str) -> T {
+    let all: Value = serde_json::from_str(include_str!("janus_0_9.json")).unwrap();
+    T::deserialize(all.pointer(pointer).unwrap()).unwrap()
+}
+
+fn bytes(pointer: &str) -> Vec<u8> {
+    hex::decode(recorded::<String>(pointer)).unwrap()
+}
+
+fn private_key() -> PrivateKey {
+    PrivateKey::from_secret(&recorded("/private_key")).unwrap()
+}
+
+#[test]
+fn its_leader_s_job_verifies_in_its_dialect_and_is_malformed_by_the_draft() {
+    let (mut task, request): (Task, _) = (recorded("/leaders_job/task"), bytes("/leaders_job/request"));
+    let mut trimmed = request.clone();
+    Trimmer::new(&task, &Shape::of_task(&task).unwrap()).trim(&mut trimmed);
+    let inits = job::decode_request(&task, &trimmed).unwrap();
+    assert_eq!(job::encode_request(&task, &inits), request);
+    let keys = Keyring::from_iter([(inits[0].share.ciphertext.config_id, private_key())]);
+    let verifier = Verifier::new(&task, &recorded::<Secret>("/leaders_job/verify_key")).unwrap();
+    assert_eq!(verifier.help(&keys, &inits).verdict(0), Ok(()));
+
+    task.options.dialect = None;
+    assert!(job::decode_request(&task, &request).is_err());
+}
+
+#[test]
+fn its_helper_s_answers_are_read_and_written_alike() {
+    let task = recorded("/helpers_answer/task");
+    let [request, response] = ["/helpers_answer/request", "/helpers_answer/response"].map(bytes);
+    let answers = job::decode_response(&task, &response).unwrap();
+    let sent = job::decode_request(&task, &request).unwrap().into_iter().map(|init| init.share.metadata.id);
+    assert!(
+        answers
+            .iter()
+            .filter(|(_, answer)| matches!(answer, Answer::Continue(_)))
+            .map(|&(id, _)| id)
+            .eq(sent)
+    );
+    assert_eq!(job::encode_response(&task, answers), response);
+}
+
+#[test]
+fn its_leader_s_result_with_noise_gives_the_totals_that_its_collector_read() {
+    let (task, body): (Task, _) = (recorded("/leaders_result/task"), bytes("/leaders_result/response"));
+    let Collection { count, span, leader_share, helper_share } = Collection::decode(&task, &body).unwrap();
+    let [leader, helper] =
+        [(Role::Leader, leader_share), (Role::Helper, helper_share)].map(|(role, share)| {
+            hpke::open(
+                &private_key(),
+                &task.draft.aggregate_share_info(role),
+                &share_aad(&task, span),
+                &share,
+            )
+            .unwrap()
+        });
+    assert_eq!(crypto::unshard(&task, [&leader, &helper], count), Ok(recorded("/leaders_result/totals")));
+}
+
+#[test]
+fn an_outdated_key_gets_a_code_that_its_client_knows_and_ours_acts_on() {
+    let task: Task = recorded("/leaders_job/task");
+    let reply = dap::upload::encode_failures(task.rules(), [(ReportId([1; 16]), Reason::OutdatedConfig)]);
+    assert_eq!(reply[16..], [4]);
+    let (_, reason) = dap::upload::decode_failures(task.draft, &reply).unwrap()[0];
+    assert!(client::Error::Rejected(reason).is_outdated_config());
+}
+
+#[test]
+fn the_words_in_a_problem_s_title_are_shown_if_it_has_no_detail() {
+    let title = "The queried batch overlaps with a previously queried batch.";
+    let uri = "urn:ietf:params:ppm:dap:error:batchOverlap".into();
+    let problem = Problem { uri, title: title.into(), ..Problem::default() };
+    assert_eq!(problem.to_string(), format!("batchOverlap: {title}"));
+}
