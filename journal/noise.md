@@ -30,4 +30,4 @@ A total is still refused if it is more than 100 scales outside the possible rang
 **An older Helper** skips members of a task that it does not know. Three things stop it from taking a task and adding no noise: the offer's format
 number, the bound ID, and the comparison of parameters, in which an option that is not described counts as not set.
 
-**Lines.** The noise, the other options and the policy's demand add about 700 lines of product code, and delete about 100.
+**Lines.** The noise, the other options and the work for Janus 0.9 add about 890 lines of product code, and delete about 210.

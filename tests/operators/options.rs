@@ -119,3 +119,25 @@ async fn a_leader_imports_a_type_that_one_report_can_spoil_only_if_its_helper_ch
         succeeds(dir, &import).await;
     }
 }
+
+#[tokio::test]
+async fn a_fingerprint_is_that_of_release_0_5_0_unless_the_task_has_noise() {
+    let folder = tempfile::tempdir().unwrap();
+    let fingerprint = async |privacy: Value| {
+        let task = json!({
+            "id": "CnFLx5mAb8MVJwR9zJ0yq0kqH3v0cQ1xk2u7o6d8XhA", "name": "a", "draft": 9, "vdaf": {"sum": {"max": 255}},
+            "leader_url": "https://l/", "helper_url": "https://h/", "time_precision_secs": 3600, "min_batch_size": 100,
+            "privacy": privacy,
+        });
+        let collector = dap::HpkeConfig::x25519(1, std::array::from_fn(|at| if at == 0 { 9 } else { 0 }));
+        let offer = json!({
+            "format": 2, "task": task, "verify_key": "c2l4dGVlbiBieXRlIGtleQ", "collector": collector,
+            "max_report_age_secs": 604_800, "expire_after_secs": 7_776_000, "aggregator_token": "what-the-leader-sends",
+        });
+        write_json(&folder.path().join("offer.json"), &offer, Access::Private).unwrap();
+        let review = succeeds(folder.path(), "task review offer.json --json").await;
+        serde_json::from_str::<Value>(&review).unwrap()[0]["fingerprint"].take()
+    };
+    assert_eq!(fingerprint(Value::Null).await, "e0c07bb4-e5f30452-4933283e-744877f1");
+    assert_ne!(fingerprint(json!({"epsilon": 1})).await, fingerprint(json!({"epsilon": 2})).await);
+}

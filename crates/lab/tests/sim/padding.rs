@@ -5,8 +5,11 @@
 use std::sync::Arc;
 
 use crypto::BatchAggregation;
-use dap::{Ciphertext, Interval, Privacy, Role, TaskOptions, collect::Collection};
-use state::GroupId;
+use dap::{Ciphertext, Draft, Interval, Privacy, Role, TaskOptions, collect::Collection};
+use state::{
+    GroupId, TaskKey,
+    control::{AddTask, Put, PutTask, Software},
+};
 
 use crate::harness::*;
 
@@ -105,4 +108,31 @@ fn each_operator_adds_its_own_noise_and_a_failover_draws_no_other() {
         assert_eq!(Ciphertext::decode(again.body()).unwrap(), helper_share);
         assert_ne!(leader.totals(batch, &sum).await.unwrap(), leader.truth(&reports));
     });
+}
+
+/// Release 0.5.0 has no place for noise, and neither has its command.
+#[test]
+fn a_helper_that_holds_a_task_without_its_noise_gets_no_report() {
+    for mut spec in Draft::ALL.map(TaskSpec::new) {
+        noisy(&mut spec);
+        scenario(Setup::new([]), async |sim| {
+            let task = Arc::new(TaskInfo::new(&sim.env, TaskKey(1), &spec, &sim.leader, &sim.helper));
+            sim.history.record.lock().tasks.push(task.clone());
+            sim.helper.order(&AddTask(task.settings.clone())).await.unwrap();
+            let (settings, software) = (task.leader_settings(&sim.helper), Software::Splitsum);
+            sim.leader.order(&PutTask { settings, software, how: Put::Add }).await.unwrap();
+            let (time, batch) = sim.past(&task);
+            let reports = sim.reports(&task, time, 10);
+            sim.upload(sim.leader.any_id(), &reports).await;
+            tokio::time::sleep(secs(300)).await;
+            assert_eq!(sim.counts(&sim.helper, &task).await.stored, 0);
+
+            sim.helper
+                .order(&PutTask { settings: task.settings.clone(), software, how: Put::Repair })
+                .await
+                .unwrap();
+            sim.deliver(&reports).await;
+            assert_eq!(sim.collect(&task, batch).await.unwrap().count, 10);
+        });
+    }
 }

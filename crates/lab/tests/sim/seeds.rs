@@ -71,6 +71,10 @@ async fn story(env: Arc<Env>) {
 /// A stormy run always ages, and its nodes fail meanwhile.
 async fn tell(env: Arc<Env>, is_stormy: bool) {
     let setup = draw_setup(&env);
+    tell_of(env, setup, is_stormy).await;
+}
+
+async fn tell_of(env: Arc<Env>, setup: Setup, is_stormy: bool) {
     tracing::info!("{setup:?}");
     let sim = Sim::found(&env, &setup).await;
     // Mostly the groups get time to form. Otherwise faults and uploads meet them half made.
@@ -96,7 +100,7 @@ async fn tell(env: Arc<Env>, is_stormy: bool) {
     }
     let time = env.millis(5000..25_000);
     if env.chance(0.2) {
-        let liar = Liar::add(&sim, &setup.tasks[0]).await;
+        let liar = Liar::add(&sim, &TaskSpec { options: |_| Default::default(), ..setup.tasks[0] }).await;
         users.spawn_local(deceive(sim.clone(), liar, time));
     }
     with_faults(&sim, traffic.run(&mut users, time)).await;
@@ -435,6 +439,27 @@ fn run_all(seeds: Range<u64>) -> BTreeMap<Mark, u64> {
 #[test]
 fn random_faults_break_no_promise() {
     run_all(0..200);
+}
+
+#[test]
+fn random_faults_break_no_promise_of_tasks_with_noise_and_a_dialect() {
+    fn noisy(dialect: Option<dap::Dialect>) -> dap::TaskOptions {
+        let privacy = Some(dap::Privacy { epsilon: 1.0.try_into().unwrap() });
+        dap::TaskOptions { privacy, dialect, ..Default::default() }
+    }
+    let story = async |env: Arc<Env>| {
+        let mut setup = Setup { format: Format::LATEST, ..draw_setup(&env) };
+        for task in &mut setup.tasks {
+            task.options = match task.draft {
+                Draft::V09 => |_| noisy(None),
+                Draft::V18 => |_| noisy(Some(dap::Dialect::Janus09)),
+            };
+        }
+        tell_of(env, setup, false).await;
+    };
+    for seed in 0..20 {
+        run(seed, story).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
 }
 
 #[test]
