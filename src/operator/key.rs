@@ -49,6 +49,11 @@ pub(crate) enum Command {
         #[arg(long)]
         no_task_moved: bool,
     },
+    /// As the Leader, stop waiting for the keys that a task's Helper has lost. Their reports are rejected.
+    Abandon {
+        /// The task's name or ID
+        task: String,
+    },
     /// On the collector's machine, make its private key and token, and a public file for the Leader.
     NewCollector {
         /// The credential to make, such as collector.json. If it exists, only its public file is written
@@ -82,6 +87,15 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             for (id, secret) in setup::read_keys(&file)? {
                 admin.call(&api::ImportKey { id, secret, replace, no_task_moved }).await?;
             }
+        }
+        Command::Abandon { task } => {
+            let ids = operator.admin()?.call(&api::AbandonKeys { task }).await?;
+            return operator.report(&json!({ "abandoned": ids }), |_| {
+                ids.iter()
+                    .map(|id| format!("reports for the Helper's key {id} no longer wait"))
+                    .collect::<Vec<_>>()
+                    .join("\n")
+            });
         }
         Command::NewCollector { credential, same_key_as } => {
             let (public, key) = setup::make_collector(&credential, same_key_as.as_deref()).await?;

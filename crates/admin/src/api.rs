@@ -89,6 +89,7 @@ calls! {
     "rotate-key": RotateKey => ();
     "close-key": CloseKey => ();
     "reopen-key": ReopenKey => ();
+    "abandon-keys": AbandonKeys => Vec<u8>;
     "import-key": ImportKey => ();
     "change-policy": ChangePolicy => ();
     "demand-noise": DemandNoise => ();
@@ -605,6 +606,13 @@ pub struct CloseKey {
     pub id: u8,
     /// Close it even if it may be in use.
     pub force: bool,
+}
+
+/// Has the reports rejected that wait for keys which a task's Helper has lost. The reply has those keys' IDs.
+#[derive(Serialize, Deserialize)]
+pub struct AbandonKeys {
+    /// The task's name or ID.
+    pub task: String,
 }
 
 /// Takes uploads under a closed HPKE key again.

@@ -52,7 +52,16 @@ pub(crate) fn revise(
             keys.push(HelperKey { name, lost_at: None, is_in_doubt: false });
         }
     }
-    keys.split_off(keys.len().saturating_sub(HelperKey::MOST))
+    while keys.len() > HelperKey::MOST {
+        // Neither kind crowds out the other, so no number of rotations ends the refusal of a lost key.
+        let are_most_lost = keys.iter().filter(|key| key.lost_at.is_some()).count() > HelperKey::MOST / 2;
+        keys.remove(
+            keys.iter()
+                .position(|key| key.lost_at.is_some() == are_most_lost)
+                .expect("most are of that kind"),
+        );
+    }
+    keys
 }
 
 #[cfg(test)]
@@ -74,6 +83,16 @@ mod tests {
     #[test]
     fn a_damaged_copy_of_a_key_that_is_held_is_not_lost() {
         assert_eq!(lost(&[key(1, 0), key(1, 9)], &[key(1, 0)]), []);
+    }
+
+    #[test]
+    fn a_lost_key_is_remembered_through_any_number_of_rotations() {
+        let mut known = Vec::new();
+        for id in 0..100 {
+            known = revise(&known, &[key(id, 0)], |key| key.name.id == 0, Time(1));
+        }
+        assert_eq!((known.len(), known.last().unwrap().name.id), (HelperKey::MOST, 99));
+        assert!(known[0].may_spoil(0));
     }
 
     #[test]

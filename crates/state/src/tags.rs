@@ -74,6 +74,7 @@ pub(crate) enum Tag {
     IsJobAging = 142,
     // 143 to 149: keys.
     NumberFirstKey = 143,
+    AbandonKeys = 144,
     NoteKeyUse = 150,
     CloseKey = 151,
     ReopenKey = 152,

@@ -15,6 +15,7 @@ mod harness;
 mod helper;
 mod ids;
 mod jobs;
+mod keyless;
 mod keys;
 mod late;
 mod losses;

@@ -24,6 +24,10 @@ impl Session<'_> {
         Ok(self.propose_as_admin(&control::ReopenKey { id, now: self.now()? }).await??)
     }
 
+    pub(super) async fn abandon_keys(&self, api::AbandonKeys { task }: api::AbandonKeys) -> Outcome<Vec<u8>> {
+        Ok(self.propose_as_admin(&control::AbandonKeys(self.task(&task)?.0)).await??)
+    }
+
     pub(super) async fn import_key(
         &self,
         api::ImportKey { id, secret, replace, no_task_moved }: api::ImportKey,

@@ -230,6 +230,7 @@ impl<'a> Session<'a> {
             api::RotateKey::NAME => answer(body, |call| self.rotate_key(call)).await,
             api::CloseKey::NAME => answer(body, |call| self.close_key(call)).await,
             api::ReopenKey::NAME => answer(body, |call| self.reopen_key(call)).await,
+            api::AbandonKeys::NAME => answer(body, |call| self.abandon_keys(call)).await,
             api::ImportKey::NAME => answer(body, |call| self.import_key(call)).await,
             api::ChangePolicy::NAME => answer(body, |call| self.change_policy(call)).await,
             api::DemandNoise::NAME => answer(body, |call| self.demand_noise(call)).await,

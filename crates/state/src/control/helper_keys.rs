@@ -2,12 +2,12 @@
 //!
 //! A cluster that takes the Helper's place lacks those keys, and clients that have saved one cannot tell. The Leader
 //! cannot read the Helper's share either, but it sees the key's ID. So it refuses the IDs of keys that are lost, and
-//! those clients fetch the new one.
+//! those clients fetch the new one. Reports that it has already taken wait for their key, unless its operator abandons that.
 
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
-use super::{Founded, Key};
+use super::{Declined, Founded, Partner};
 use crate::{TaskKey, message::requests};
 
 requests! {
@@ -15,7 +15,13 @@ requests! {
     Command NoteHelperKeys => bool;
 }
 
+requests! {
+    since V6;
+    Command AbandonKeys => Result<Vec<u8>, Declined>;
+}
+
 handlers! {
+    abandon_keys,
     note_helper_keys,
 }
 
@@ -35,19 +41,35 @@ pub struct HelperKey {
     pub name: KeyName,
     /// When the Helper first said that it lacks this key.
     pub lost_at: Option<Time>,
-    /// There is a sign that the Helper has moved, and it has not been reached since. Uploads under this ID get 503.
+    /// Only 0.5.0 sets or reads this. Its nodes answer uploads under this ID with 503 until it is cleared.
     pub is_in_doubt: bool,
 }
 
 impl HelperKey {
-    /// How many are kept for a task. They outlast [`Key::LINGERS_SECS`] on the shortest schedule of rotations.
+    /// How many are kept for a Helper, and so how many an inquiry names.
     pub const MOST: usize = 16;
 
-    /// Whether a report with this timestamp, whose Helper's share names `id`, may be for this key although it is lost.
-    pub fn may_spoil(&self, id: u8, time: Time) -> bool {
-        self.name.id == id && self.lost_at.is_some_and(|lost| time < lost.plus(Key::LINGERS_SECS))
+    /// Whether a report whose Helper's share names `id` may be for this key although it is lost.
+    pub fn may_spoil(&self, id: u8) -> bool {
+        self.name.id == id && self.lost_at.is_some()
     }
 }
+
+impl Partner {
+    /// The IDs of the lost keys that reports wait for.
+    pub fn awaited_keys(&self) -> Vec<u8> {
+        self.lost_keys().filter(|name| !self.abandoned_keys.contains(name)).map(|name| name.id).collect()
+    }
+
+    fn lost_keys(&self) -> impl Iterator<Item = KeyName> {
+        self.helper_keys.iter().filter(|key| key.lost_at.is_some()).map(|key| key.name)
+    }
+}
+
+/// Ends the wait for the keys that this task's Helper has lost, so that their reports are sent and rejected. The reply has
+/// their IDs.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AbandonKeys(pub TaskKey);
 
 /// Sets a Helper's [`super::Partner::helper_keys`]. The reply is false if they are no longer what the proposer read.
 #[derive(Debug, Serialize, Deserialize)]
@@ -61,6 +83,15 @@ pub struct NoteHelperKeys {
 }
 
 impl Founded {
+    fn abandon_keys(&mut self, AbandonKeys(task): AbandonKeys) -> Result<Vec<u8>, Declined> {
+        let partner =
+            self.change_metadata().partner_of_mut(task).filter(|it| it.lost_keys().next().is_some());
+        let partner = partner
+            .ok_or_else(|| Declined("this cluster knows of no key that the task's Helper has lost".into()))?;
+        partner.abandoned_keys = partner.lost_keys().collect();
+        Ok(partner.abandoned_keys.iter().map(|name| name.id).collect())
+    }
+
     pub(super) fn note_helper_keys(&mut self, NoteHelperKeys { task, old, new }: NoteHelperKeys) -> bool {
         let is_current = self.metadata.partner_of(task).is_some_and(|partner| partner.helper_keys == old);
         if is_current {

@@ -50,7 +50,7 @@ pub use self::{
     },
     condition::IfUnchanged,
     era::{BeginEra, split_version},
-    helper_keys::{HelperKey, KeyName, NoteHelperKeys},
+    helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, NumberFirstKey,
         ReopenKey, RotateKey, RotateKeyAvoiding, ScheduleKeys,

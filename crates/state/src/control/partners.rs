@@ -76,6 +76,8 @@ pub struct Partner {
     pub link: Option<HelperLink>,
     /// On a Leader, the latest keys that this Helper has advertised, the oldest first.
     pub helper_keys: Vec<HelperKey>,
+    /// Those that it has lost, and that no report waits for any longer.
+    pub abandoned_keys: Vec<super::KeyName>,
     /// On a Helper, the tokens that this Leader may show, the newest last.
     pub leader_tokens: Vec<TokenHash>,
 }
@@ -118,6 +120,7 @@ impl Partner {
             software: Software::Other,
             link: settings.helper.take(),
             helper_keys: Vec::new(),
+            abandoned_keys: Vec::new(),
             leader_tokens,
         }
     }

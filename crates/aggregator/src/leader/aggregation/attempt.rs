@@ -129,6 +129,7 @@ impl Attempt {
             | Failure::Paused(_)
             | Failure::TooEarly(_)
             | Failure::BeforeStart { .. }
+            | Failure::Keyless(_)
             | Failure::Mistyped { .. }
             | Failure::OnTrial => return,
             Failure::Peer(error @ PeerError::Unavailable { .. }) => {
@@ -198,6 +199,8 @@ pub(super) enum Failure {
     Paused(String),
     #[error("the Helper would call its reports too early")]
     TooEarly(Hold),
+    #[error("its reports are for a key that the Helper has lost")]
+    Keyless(super::keyless::Wait),
     #[error("its reports are from before the task starts at the Helper")]
     BeforeStart { latest: Bucket },
     #[error("its reports were made for {made_for}")]

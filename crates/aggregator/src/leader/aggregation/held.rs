@@ -16,6 +16,7 @@ use state::{
     lane::{Stretch, TaskWork},
 };
 
+use super::keyless::KeylessJobs;
 use crate::core::metadata::MetadataCache;
 
 /// For each this many mistyped jobs, new reports wait a second longer for others to share their job. A steady stream of
@@ -53,6 +54,7 @@ pub(super) struct HeldReports {
     pub tasks: BTreeMap<TaskKey, Bucket>,
     /// The tasks that have mistyped jobs.
     pub mistyped: BTreeMap<TaskKey, Mistyped>,
+    pub keyless: KeylessJobs,
 }
 
 /// One task's mistyped jobs.
@@ -101,6 +103,7 @@ impl HeldReports {
             work.ready.retain(|ready| linger == 0 || ready.stretches[0].waiting_since().plus(linger) <= now);
             !jobs.is_empty()
         });
+        self.keyless.set_aside(cache, work);
         self.tasks.clear();
         let mut open = BTreeSet::new();
         for (&task, work) in work {

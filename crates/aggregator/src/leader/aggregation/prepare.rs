@@ -35,6 +35,7 @@ struct Member {
     position: u32,
     bucket: Bucket,
     time: Time,
+    helper_key: u8,
 }
 
 /// A job whose verification the Leader has begun. Its shares exist only here, in memory.
@@ -70,7 +71,7 @@ impl PreparedJob {
         let member = |position| {
             let bucket = buckets[position as usize];
             let time = all[position as usize].metadata.time;
-            Member { position, bucket, time }
+            Member { position, bucket, time, helper_key: all[position as usize].helper_share.config_id }
         };
         let members: Vec<_> = job.members().map(member).collect();
         let reports = members.iter().map(|member| &all[member.position as usize]);
@@ -99,6 +100,11 @@ impl PreparedJob {
     /// The ID and the timestamp of each report that is in the request.
     pub(super) fn sent_reports(&self) -> impl Iterator<Item = (ReportId, Time)> {
         self.sent.iter().map(|&(at, id)| (id, self.members[at].time))
+    }
+
+    /// The ID of the Helper's key that the report at this place is for.
+    pub(super) fn helper_key_of(&self, at: usize) -> u8 {
+        self.members[at].helper_key
     }
 
     /// The timestamp of the report at this place.
@@ -130,7 +136,7 @@ impl PreparedJob {
         let mut positions = Vec::new();
         let mut latest = Time(0);
         for (at, reason) in verdicts.rejected.into_iter().chain(self.rejected) {
-            let Member { position, bucket, time } = self.members[at];
+            let Member { position, bucket, time, .. } = self.members[at];
             if self.retries.retries(reason, bucket) {
                 positions.push(position);
                 latest = latest.max(time);

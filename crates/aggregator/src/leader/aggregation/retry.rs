@@ -1,8 +1,8 @@
 //! Sending reports again that the Helper called too early, which happens when the operators' clocks disagree.
 //!
 //! The Helper counts nothing that it rejects, and both drafts let the Leader put such a report in a later job. They
-//! forbid that after any other verdict, so every other one is final. The exception is agreed between splitsum
-//! operators: a report from [before the Helper's start](super::held).
+//! forbid that after any other verdict, so every other one is final. The exceptions are agreed between splitsum
+//! operators: a report from [before the Helper's start](super::held), or for [a key that it has lost](super::keyless).
 
 use std::sync::Arc;
 

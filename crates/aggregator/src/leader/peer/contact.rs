@@ -151,7 +151,10 @@ impl Contact {
         if let Some(outcome) = self.standing(asked) {
             return outcome;
         }
-        let (called, _) = self.client.at_any_address(prober.task, |base| prober.examine(base)).await;
+        let (called, base) = self.client.at_any_address(prober.task, |base| prober.examine(base)).await;
+        if called.outcome.is_ok() {
+            super::keys::review_before_jobs(prober, base).await;
+        }
         if let Ok(Finding { agreement: Agreement::Differs(difference), .. }) = &called.outcome {
             self.look_into(prober.task, difference).await;
         }

@@ -73,6 +73,21 @@ fn known_for_other_tasks(client: &HelperClient, task: &KnownTask) -> Vec<HelperK
     others.last().map_or(Vec::new(), |other| other.helper_keys.clone())
 }
 
+/// Reviews the keys of other software before jobs go to it, if it advertises one that is new. Its rejections are final, so a
+/// backlog must not outrun the next poll. Jobs go on without control, and so also if this fails.
+pub(super) async fn review_before_jobs(Prober { client, task, now, timeout, .. }: Prober<'_>, base: &str) {
+    let review = Review::new(task, &Polled::default(), task.partner.is_splitsum(), now);
+    if !review.is_other_under_09 || task.helper_keys.is_empty() {
+        return;
+    }
+    let reply = client.get(task, base, &task.dap().hpke_config_resource(), timeout).await;
+    let is_new = |name: &KeyName| task.helper_keys.iter().all(|key| key.name != *name);
+    if reply.is_ok_and(|reply| names_in(reply.body()).iter().any(is_new)) {
+        review.run(client, task, timeout).await;
+        _ = client.core.refresh().await;
+    }
+}
+
 /// All that a review of one task's keys follows from. Once one has ended, another is needed only when this changes.
 #[derive(Clone, PartialEq)]
 pub(super) struct Review {
@@ -87,7 +102,7 @@ pub(super) struct Review {
 
 impl Review {
     pub(super) fn new(task: &KnownTask, polled: &Polled, gives_digest: bool, now: Time) -> Self {
-        let is_urgent = |key: &HelperKey| key.may_spoil(key.name.id, now);
+        let is_urgent = |key: &HelperKey| key.lost_at.is_some();
         let gap = if task.helper_keys.iter().any(is_urgent) { ASK_AGAIN_SECS } else { ASK_ANYWAY_SECS };
         Self {
             polled: polled.clone(),
@@ -117,7 +132,7 @@ impl Review {
         };
         let now = client.core.now()?;
         let new = lost_keys::revise(known, &advertised, |key| lost.contains(&key.name), now);
-        let is_blocked = new.iter().any(|key| advertised.iter().any(|name| key.may_spoil(name.id, now)));
+        let is_blocked = new.iter().any(|key| advertised.iter().any(|name| key.may_spoil(name.id)));
         if new != self.known {
             let note = NoteHelperKeys { task: task.key, old: self.known.clone(), new };
             client.core.propose(GroupId::CONTROL, &note).await.ok().filter(|&is_noted| is_noted)?;
@@ -154,7 +169,10 @@ impl Review {
         // Other software cannot be asked to leave an ID, so refusing one that it advertises would stop every upload.
         for key in known.iter().filter(|key| polled.keys.iter().all(|name| name.id != key.name.id)) {
             // Each test leaves a row in the Helper's ledger, so a key is tested only while there is cause.
-            let has_cause = has_changed || key.may_spoil(key.name.id, now);
+            let has_cause = has_changed
+                || key
+                    .lost_at
+                    .is_some_and(|lost| now < task.settings.remembers_until(task.dap().bucket_of(lost)));
             let is_lost = if self.is_other_under_09 && has_cause {
                 client.at_any_address(task, |base| prober.lacks_key(base, key.name.id)).await.0.outcome?
             } else {

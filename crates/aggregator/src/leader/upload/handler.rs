@@ -440,7 +440,7 @@ fn admit(
     {
         Err(Reason::TaskExpired)
     } else if !cache.metadata.admits_key(report.leader_share.config_id)
-        || task.helper_keys.iter().any(|key| key.may_spoil(report.helper_share.config_id, time))
+        || task.helper_keys.iter().any(|key| key.may_spoil(report.helper_share.config_id))
     {
         Err(Reason::OutdatedConfig)
     } else if time > bounds.latest.plus(TaskSettings::MAX_LEAD_SECS) {

@@ -93,6 +93,10 @@ pub struct Record {
     helper_starts: BTreeMap<TaskKey, Time>,
     /// Where a scenario has had the Helper expire a task's earlier buckets.
     pub helper_expired_before: BTreeMap<TaskKey, dap::Bucket>,
+    /// The reports that a scenario has made for a key which the Helper still lacks.
+    pub keyless: BTreeSet<ReportId>,
+    /// Its operator has given those up.
+    pub abandons_keyless: bool,
     pub asked: BTreeSet<(TaskKey, Interval)>,
     pub results: BTreeMap<(TaskKey, Interval), Bytes>,
 }
@@ -366,6 +370,10 @@ impl History {
                     "P1: {time:?} is said to be before the Helper's start, {start:?}"
                 );
                 // Like "too early", that is no final verdict.
+                verdict = Err(Reason::ReportTooEarly);
+            } else if record.keyless.contains(&record.fates[key].report.id) {
+                assert!(matches!(verdict, Err(Reason::HpkeDecryptError | Reason::HpkeUnknownConfigId)));
+                // Nor is this (R7e).
                 verdict = Err(Reason::ReportTooEarly);
             } else {
                 self.check_verdict(record, &record.fates[key], now, verdict);

@@ -127,6 +127,10 @@ impl TaskInfo {
                 .unwrap()
                 .config(metadata.newest_key().id)
         });
+        self.use_keys(leader, helper);
+    }
+
+    pub fn use_keys(&self, leader: dap::HpkeConfig, helper: dap::HpkeConfig) {
         *self.sharder.lock() = Sharder::new(&self.dap, leader, helper).unwrap();
     }
 

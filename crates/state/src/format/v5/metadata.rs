@@ -124,6 +124,7 @@ impl TaskRecordV5 {
         let partner = Partner {
             software: if self.helper_vouches { Software::Splitsum } else { Software::Other },
             helper_keys: self.helper_keys,
+            abandoned_keys: Vec::new(),
             ..Partner::take_from(&mut settings, role)
         };
         let record = TaskRecord {

@@ -1,0 +1,107 @@
+//! Holding back acknowledged reports for a key that the Helper has [lost](crate::lost_keys). They count once it is back.
+//!
+//! A job of such reports is not sent. It waits until the key is back or abandoned, or its IDs expire. A loss takes a moment to
+//! be recorded, and a job may have other reports too. So a splitsum Helper's verdict on a report for a lost key is not final,
+//! and that report goes into a [successor](super::retry). Other software may never judge a report again, so there the whole
+//! job waits.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dap::{Bucket, JobId, Reason};
+use state::{TaskKey, control::Phase, lane::TaskWork};
+
+use super::{
+    attempt::{Attempt, Failure},
+    held::is_too_old,
+    prepare::{PreparedJob, Verdicts},
+};
+use crate::{
+    core::metadata::{KnownTask, MetadataCache},
+    leader::log_reader::Head,
+    lost_keys::Answer,
+    vouching::Inquiry,
+};
+
+/// Why a job waits.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wait {
+    /// The ID of a lost key.
+    pub key: u8,
+    /// The latest bucket of the job's reports for that key.
+    latest: Bucket,
+}
+
+/// What a job of these `reports` must wait for, if anything.
+pub(super) fn wait_of<'a>(
+    cache: &MetadataCache,
+    task: TaskKey,
+    mut reports: impl Iterator<Item = &'a Head> + Clone,
+) -> Option<Wait> {
+    let task = cache.task_by_key(task)?;
+    let awaited = task.partner.awaited_keys();
+    let is_keyless = |head: &Head| awaited.contains(&head.helper_key_id);
+    let last = reports.clone().filter(|head| is_keyless(head)).max_by_key(|head| head.time)?;
+    let wait = Wait { key: last.helper_key_id, latest: task.dap().bucket_of(last.time) };
+    let may_go = task.partner.is_splitsum() && !reports.all(is_keyless);
+    (!may_go && !is_too_old(cache, task.key, wait.latest)).then_some(wait)
+}
+
+/// Has the reports sent again that a splitsum Helper could not decrypt for want of their key. If none under a known key has
+/// passed, the Helper is asked whether it holds that key, since junk gets the same verdict.
+pub(super) async fn spare(
+    attempt: &Attempt,
+    task: &KnownTask,
+    prepared: &PreparedJob,
+    verdicts: &mut Verdicts,
+) -> Result<(), Failure> {
+    let is_unread = |reason| matches!(reason, Reason::HpkeDecryptError | Reason::HpkeUnknownConfigId);
+    let Verdicts { accepted, rejected, .. } = verdicts;
+    let unread = Vec::from_iter(rejected.iter_mut().filter(|(_, reason)| is_unread(*reason)));
+    if unread.is_empty() || !task.partner.is_splitsum() {
+        return Ok(());
+    }
+    let passed = BTreeSet::from_iter(accepted.iter().map(|&at| prepared.helper_key_of(at)));
+    let failed = BTreeSet::from_iter(unread.iter().map(|(at, _)| prepared.helper_key_of(*at)));
+    let (mut awaited, abandoned) = (task.partner.awaited_keys(), &task.partner.abandoned_keys);
+    let mut held = task.helper_keys.iter().filter(|key| key.lost_at.is_none());
+    if held.any(|key| failed.contains(&key.name.id) && !passed.contains(&key.name.id)) {
+        let inquiry = Inquiry::Keys(task.helper_keys.iter().map(|key| key.name).collect());
+        let Answer { lost, .. } =
+            attempt.context.helper.inquire_anywhere(task, &inquiry, true, attempt.timeout()).await?;
+        awaited.extend(lost.iter().filter(|name| !abandoned.contains(name)).map(|name| name.id));
+    }
+    for (_, reason) in unread.into_iter().filter(|(at, _)| awaited.contains(&prepared.helper_key_of(*at))) {
+        *reason = Reason::ReportTooEarly;
+    }
+    Ok(())
+}
+
+/// One lane's jobs that wait for a key.
+#[derive(Default)]
+pub(super) struct KeylessJobs(BTreeMap<TaskKey, BTreeMap<JobId, Wait>>);
+
+impl KeylessJobs {
+    pub(super) fn add(&mut self, task: TaskKey, id: JobId, wait: Wait) {
+        self.0.entry(task).or_default().insert(id, wait);
+    }
+
+    /// Takes them out of `work`, and forgets those whose wait is over.
+    pub(super) fn set_aside(&mut self, cache: &MetadataCache, work: &mut BTreeMap<TaskKey, TaskWork>) {
+        self.0.retain(|&key, jobs| {
+            let Some((task, work)) = cache.task_by_key(key).zip(work.get_mut(&key)) else { return false };
+            let awaited = task.partner.awaited_keys();
+            let may_count = task.standing.phase != Phase::Withdrawn;
+            jobs.retain(|_, wait| {
+                may_count && awaited.contains(&wait.key) && !is_too_old(cache, key, wait.latest)
+            });
+            let held = work.jobs.extract_if(.., |job| jobs.contains_key(&job.id));
+            *jobs = held.map(|job| (job.id, jobs[&job.id])).collect();
+            !jobs.is_empty()
+        });
+    }
+
+    /// Each task that has such jobs, with the IDs of their keys.
+    pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, BTreeSet<u8>)> {
+        self.0.iter().map(|(&task, jobs)| (task, jobs.values().map(|wait| wait.key).collect()))
+    }
+}
