@@ -46,8 +46,9 @@ impl Source {
         let Some(dir) = &self.dir else {
             let task = self.task_file()?;
             let leader = Aggregator::new(trusting(self.ca.as_deref())?, [&task.leader_url])?;
-            let credential = credential.context("a task from a file needs --credential")?;
-            return Ok(Collector::via(task, leader, read_json(credential)?)?);
+            let credential = read_json(credential.context("a task from a file needs --credential")?)?;
+            admin::setup::check_collector(self.task.as_ref(), &credential)?;
+            return Ok(Collector::via(task, leader, credential)?);
         };
         let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
         let entry = LocalTask::find(&tasks, &self.task)?;

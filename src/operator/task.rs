@@ -276,12 +276,14 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
         if imported.is_err()
             && let Ok(cluster) = admin.call(&api::Describe {}).await
             && let Some(held) = cluster.tasks.iter().find(|held| spec.has_parameters_of(&held.task))
+            && let Some(collector) = &held.collector
         {
-            let public = setup::write_task_file(&out, &spec, &held.task)?;
+            let public = setup::write_task_file(&out, &spec, &held.task, collector)?;
             print::say!("the cluster already has {}, and {} is up to date", spec.name, public.display());
         }
-        let task = imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
-        let public = setup::write_task_file(&out, &spec, &task)?;
+        let Offer { task, collector, .. } =
+            imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
+        let public = setup::write_task_file(&out, &spec, &task, &collector)?;
         print::say!("imported {}, and wrote {} for its clients and collector", task.name, public.display());
         ids.push(task.id);
     }
@@ -310,6 +312,9 @@ async fn repair(operator: &Operator, file: &Path, floor: Option<u64>) -> Result<
         let repaired = spec.repair(&admin, file.parent().unwrap_or(file), floor).await;
         repaired.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
     }
+    print::say!(
+        "`splitsum task import` of the same file now writes the new public files, for clients and the collector"
+    );
     list(operator).await
 }
 

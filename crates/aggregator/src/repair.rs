@@ -22,6 +22,9 @@ pub(crate) async fn check(core: &Core, new: &TaskSettings) -> Result<Result<(), 
     let decline = |cause: &str| Ok(Err(Declined(cause.into())));
     let cache = core.refresh().await?;
     let Some(task) = cache.task(&new.task.id) else { return decline("no task has that ID") };
+    if cache.metadata.tasks[&task.key].takes_as_new_collector(new, cache.metadata.format) {
+        return Ok(Ok(()));
+    }
     let is_leader = cache.role() == Role::Leader;
     if let Err(cause) = cache.metadata.tasks[&task.key].check_repair(new, cache.role()) {
         return decline(cause);

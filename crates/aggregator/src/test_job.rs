@@ -56,6 +56,8 @@ const MAX_SKEW_SECS: u64 = 60;
 const MAX_REPORT_AGE: &str = "max_report_age";
 /// The one parameter that only the Leader can repair.
 pub const VERIFY_KEY: &str = "verify_key";
+/// The one parameter that can be repaired while the task is in use.
+pub(crate) const COLLECTOR_KEY: &str = "collector_hpke_config";
 
 /// What it costs if the operators hold different values of a parameter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,7 +81,7 @@ fn parameters(settings: &TaskSettings) -> [(&'static str, String, Harm); 10] {
     [
         hashed("vdaf", &task.vdaf, Harm::Total),
         hashed(VERIFY_KEY, verify_key, Harm::Total),
-        hashed("collector_hpke_config", collector, Harm::Total),
+        hashed(COLLECTOR_KEY, collector, Harm::Total),
         hashed(
             "name",
             &task.name,

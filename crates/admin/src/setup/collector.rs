@@ -68,6 +68,24 @@ pub fn collector_fingerprint(key: &HpkeConfig) -> String {
     short_hash(digest(&SHA256, &HpkeConfig::encode_list(std::slice::from_ref(key))))
 }
 
+/// Refuses a `credential` whose key is not the one that a task's public file names, if it names one. A result is made only
+/// once, so a batch that is asked for with the wrong key could never be read.
+pub fn check_collector(task_file: &Path, credential: &CollectorCredential) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Public {
+        collector_key: Option<String>,
+    }
+    let Some(named) = files::read_json::<Public>(task_file)?.collector_key else { return Ok(()) };
+    let own = collector_fingerprint(&credential.hpke_config());
+    ensure!(
+        named == own,
+        "{} names the collector's key {named}, but the credential has {own} and could read no result, so none is asked \
+         for. Use the right credential, or have both operators correct collector_hpke_config with `splitsum task repair`",
+        task_file.display()
+    );
+    Ok(())
+}
+
 /// A collector's public key as `collector_hpke_config` in a task file has it, and as other implementations take it.
 pub fn encode_collector(key: &HpkeConfig) -> String {
     // A list begins with its length, in two bytes.

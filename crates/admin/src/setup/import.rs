@@ -22,7 +22,7 @@ pub async fn import(
     folder: &Path,
     terms: Terms,
     may_expire: bool,
-) -> Result<Task> {
+) -> Result<Offer> {
     let (offer, mut task) = prepare(admin, spec, folder, terms.floor).await?;
     task.terms = Terms { allow_unbound: task.terms.allow_unbound, ..terms };
     if task.settings.helper.is_none() {
@@ -31,7 +31,7 @@ pub async fn import(
     let start = Start { at: spec.agreed.as_ref().and_then(|agreed| agreed.starts_at), may_expire };
     let software = spec.agreed.as_ref().map(|agreed| agreed.partner_software).unwrap_or_default();
     admin.call(&api::ImportTask { task, start, software }).await?;
-    Ok(offer.task)
+    Ok(offer)
 }
 
 /// Refuses an import whose public file in `out` would replace that of another of the cluster's tasks.

@@ -16,8 +16,8 @@ pub mod task_name;
 
 pub use self::{
     collector::{
-        CollectorKey, CollectorPlan, collector_fingerprint, credential_with_token, encode_collector,
-        make_collector,
+        CollectorKey, CollectorPlan, check_collector, collector_fingerprint, credential_with_token,
+        encode_collector, make_collector,
     },
     import::{check_import_files, import},
     invitation::{Invitation, invite},

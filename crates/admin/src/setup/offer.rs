@@ -260,7 +260,7 @@ pub async fn propose(
     if let Some(Offer { task: Task { id, .. }, .. }) = outdated {
         files::rename(&offer_file, &aside(id))?;
     }
-    let task_file = write_task_file(out, spec, &offer.task)?;
+    let task_file = write_task_file(out, spec, &offer.task, &offer.collector)?;
     files::rename(&staged_file, &offer_file)?;
     Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
 }
@@ -285,14 +285,25 @@ pub(super) fn check_files_are_free(out: &Path, spec: &TaskSpec, cluster: &api::C
 
 /// Writes the public file of `task` in `out`, and returns its path. Another task's file of that name is set aside, with
 /// its ID added to the name.
-pub fn write_task_file(out: &Path, spec: &TaskSpec, task: &Task) -> Result<PathBuf> {
+pub fn write_task_file(out: &Path, spec: &TaskSpec, task: &Task, collector: &HpkeConfig) -> Result<PathBuf> {
+    #[derive(Serialize)]
+    struct Public<'a> {
+        #[serde(flatten)]
+        task: &'a Task,
+        /// See [`check_collector`](super::check_collector).
+        collector_key: String,
+    }
     let file = out.join(format!("{}.task.json", spec.file_stem()));
     if let Ok(Task { id, .. }) = files::read_json(&file)
         && id != task.id
     {
         files::rename(&file, &file.with_added_extension(id.to_string()))?;
     }
-    files::write_json(&file, task, Access::Public)?;
+    files::write_json(
+        &file,
+        &Public { task, collector_key: super::collector_fingerprint(collector) },
+        Access::Public,
+    )?;
     Ok(file)
 }
 

@@ -5,6 +5,7 @@
 
 mod abandoned;
 mod collection;
+mod collector_key;
 mod edges;
 mod ending;
 mod foreign_helper;

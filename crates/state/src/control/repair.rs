@@ -7,8 +7,20 @@
 use dap::Role;
 
 use super::{Phase, TaskRecord, TaskSettings};
+use crate::{Capability, Format};
 
 impl TaskRecord {
+    /// Whether the task is in use, and `new` changes its collector's key and nothing else. No report is bound to that key, so
+    /// no check applies. Results that are stored stay as they are.
+    pub fn takes_as_new_collector(&self, new: &TaskSettings, format: Format) -> bool {
+        let old = TaskSettings { collector: new.collector.clone(), ..self.settings.clone() };
+        format.has(Capability::CollectorRepairs)
+            && matches!(self.standing.phase, Phase::Fixed | Phase::Inherited)
+            && old.has_same_parameters(new)
+            && old.has_same_ages(new)
+            && old.collect_early == new.collect_early
+    }
+
     /// Refuses `new` in place of this task's settings, at an operator that has this `role`.
     pub fn check_repair(&self, new: &TaskSettings, role: Role) -> Result<(), &'static str> {
         let old = &self.settings;

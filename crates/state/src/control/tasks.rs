@@ -324,6 +324,13 @@ impl Founded {
         let tasks = &self.metadata.tasks;
         let found = tasks.iter().find(|(_, record)| record.settings.task.id == new.task.id);
         let (&key, old) = found.ok_or_else(|| Declined("no task has that ID".into()))?;
+        if old.takes_as_new_collector(&new, self.metadata.format) {
+            self.change_metadata()
+                .tasks
+                .entry(key)
+                .and_modify(|record| record.settings.collector = new.collector);
+            return Ok(());
+        }
         let role = self.metadata.identity.role;
         let mut standing = old.standing;
         let checked = if self.metadata.format.has(Capability::TaskStanding) {

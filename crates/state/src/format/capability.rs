@@ -50,6 +50,8 @@ capabilities! {
     KeyTimes: V5,
     /// Control knows when a new cluster could first take tasks.
     FoundingTime: V6,
+    /// The collector's key can be repaired while its task is in use.
+    CollectorRepairs: V6,
     /// what a recovery made it forget, and its voters share their timers.
     Mending: V5,
     /// A shard keeps report IDs after their batch is collected.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     core::metadata::KnownTask,
     leader::peer::client::{Call, HelperClient, PeerError, Receipt},
+    test_job::{COLLECTOR_KEY, Description},
     vouching::Inquiry,
 };
 
@@ -97,10 +98,26 @@ pub(super) struct Source<'a> {
 }
 
 impl Source<'_> {
+    /// Fails unless the Helper says that it would encrypt to the same key. Either operator can repair that key, and a result
+    /// that was made between their repairs could never be read.
+    async fn check_collector_key(self, timeout: Duration) -> Result<(), PeerError> {
+        let description: Description =
+            self.helper.inquire_anywhere(self.task, &Inquiry::Task, true, timeout).await?;
+        match description.compare(&self.task.settings) {
+            Some(comparison) if comparison.differing.iter().all(|&(name, _)| name != COLLECTOR_KEY) => Ok(()),
+            _ => Err(PeerError::unavailable(format!(
+                "the Helper's {COLLECTOR_KEY} differs from ours. Whoever has the wrong one must run `splitsum task repair`"
+            ))),
+        }
+    }
+
     /// Asks once. See [`Call`] for the arguments.
     pub(super) async fn ask(self, timeout: Duration, is_patient: bool) -> Result<Bytes, NoShare> {
         let Self { helper, task, request } = self;
         let is_splitsum = task.partner.is_splitsum();
+        if is_splitsum {
+            self.check_collector_key(timeout).await?;
+        }
         let call = Call {
             task,
             method: Method::POST,
