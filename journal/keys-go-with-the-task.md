@@ -1,0 +1,66 @@
+# Keys go with the task
+
+**The problem.** Model testers found four faults with one root: a new cluster at an old URL lacks the old keys.
+
+- The Leader guessed at such a move from an untrusted certificate, or from keys that were all new, and then answered uploads with
+  503. A short chain, a new authority or an empty store of authorities each cost 100 of 100 uploads, with no move.
+- Every first key had the ID 1. A Leader that was founded again acknowledged 150 of 150 reports for its predecessor's key.
+- A new Helper rejected 1,000 of 1,000 reports that had waited at the Leader.
+- The refusal of a lost key lapsed after a week, although Firefox has its keys built in.
+
+## Moves
+
+| Option | Verdict |
+|---|---|
+| Sharpen the signs of a move again | No. [Earlier rounds](bug-outage-looks-like-a-move.md) each left an outage that looked like a move, and a move that looked like an outage. |
+| Export keys to a new cluster | Not built. Keys serve all of a cluster's tasks, so only a whole cluster could move, within one operator. `join` and `member drain` do that already: in `helper-moves-by-joining`, 200 of 200 reports count across a change of all three machines. |
+| Refuse `task import` until keys are imported | No. Most imports are of new tasks, and a task from another splitsum has no keys to import. |
+| Take uploads as in any outage, and hold those whose key turns out to be lost | Chosen. |
+
+The price is that uploads which used to get 503 during a real move are now acknowledged. If their key is gone for good they end as
+rejected in the ledger, where a client that retried would have been counted.
+
+## Holding reports
+
+Holding jobs once control knows of the loss is not enough. In the simulator, the backlog reached the new Helper before the poll did.
+A splitsum Helper claims no ID of a report that it cannot decrypt. So the Leader asks it about the key before it believes that
+verdict, and sends such reports again. That costs one inquiry for a job in which nothing under some known key passes. Other software
+may call a second send a replay, so its keys are reviewed with the test that precedes jobs, and a mixed job waits whole. Splitting
+mixed jobs was turned down: evenly mixed reports would end in a job each.
+
+Held reports keep their batch from being released. No timer can tell whether a key will return, so `key abandon` says that it will not.
+
+## A new Leader
+
+A random first ID leaves one clash in 256, so a Leader also tries its key on each upload in its first week. That was once turned down
+for its cost. A worker now makes the key exchanges of a whole cycle together. Medians of 2,001 calls, in a test build on a busy machine:
+
+| Reports at once | 1 | 4 | 8 | 16 | 64 |
+|---|---|---|---|---|---|
+| µs a report | 36.4 | 8.6 | 5.5 | 4.7 | 4.5 |
+
+`splitsum bench --rate 20000 --seconds 10 --cores 4 --shards 4 --connections 1024` gave the Leader 100, 83 and 82 µs a report with a
+build from before format 6, and 98, 97 and 86 with this change, in turns. That machine was too busy to tell them apart.
+**Every benchmark runs on a new cluster, and so includes this cost,** which a cluster no longer pays after its first week.
+
+The manual's promise about undecryptable uploads was thought to stand in the way. But only a share's first six bytes are compared, so
+the damaged ciphertexts of the drills and the outside check are still acknowledged and then rejected. The outside check now also sends
+reports for an earlier key, and demands their refusal.
+
+## The collector's key
+
+A result is made once, so a wrong key cost every batch. `collect` now compares its key with a hash in the task's public file, and
+each operator can repair the key of a task that is in use. Between the two repairs no share may be made. Naming the key in a header of
+the request would fail behind a proxy that strips it, and with a Helper of 0.5.0. So the Leader first asks for the Helper's
+description of the task, which has a MAC. That is one more inquiry a batch. A repair that falls between it and the request can still
+spoil that batch, which is a new loss only if the old key was right.
+
+## Lines of the product
+
+| Change | Added | Deleted |
+|---|--:|--:|
+| No guess at a move | 16 | 243 |
+| Following authorities, and an expired certificate's alarm | 136 | 77 |
+| A random ID, and trying the key | 89 | 39 |
+| Holding reports | 271 | 19 |
+| The collector's key | 98 | 15 |
