@@ -8,8 +8,7 @@ use std::{
 };
 
 use admin::api::ListRequests;
-use client::CollectionJob;
-use dap::{Interval, Role};
+use dap::Role;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::{
     io::AsyncReadExt,
@@ -81,18 +80,16 @@ async fn terminate(mut child: Child) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_collect_withdraws_its_request_without_its_standard_error_and_after_a_new_token() {
+async fn a_collect_ends_without_its_standard_error_and_after_a_new_token() {
     let clusters = Clusters::start(&serving(TASK)).await;
     let mut unheard = clusters.collecting("--json");
     unheard.stderr(std::fs::File::create("/dev/full").unwrap());
     terminate(clusters.waiting(unheard).await).await;
-    assert!(!clusters.has_request().await);
+    succeeds(clusters.dir(), "task cancel t --all --profile leader/admin.toml").await;
 
     let child = clusters.waiting(clusters.collecting("--json")).await;
     clusters.rotate_token().await;
-    let said = String::from_utf8(child.wait_with_output().await.unwrap().stderr).unwrap();
-    // The command may have read its file just before the new token was in it.
-    assert!(!clusters.has_request().await || said.contains("may still stand"), "{said}");
+    assert_eq!(timeout(PATIENCE, child.wait_with_output()).await.unwrap().unwrap().status.code(), Some(1));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -149,40 +146,33 @@ async fn a_follower_reads_a_token_that_was_replaced_before_its_first_request() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
-async fn a_collect_that_is_killed_leaves_no_request() {
+async fn a_collect_that_is_ended_killed_or_paused_closes_nothing_until_it_goes_on() {
     for dap in ["dap = 9", "dap = 18"] {
         let clusters = Clusters::start(&serving(&TASK.replace("dap = 9", dap))).await;
-        clusters.waiting(clusters.collecting("--json")).await.kill().await.unwrap();
-        let gone = eventually("the request is gone", async || !clusters.has_request().await);
-        timeout(Duration::from_secs(10), gone).await.expect("the killed command's request stands");
+        let waiting = async || {
+            let mut child = clusters.waiting(clusters.collecting("--json")).await;
+            child.stderr.as_mut().unwrap().read_u8().await.expect("it says what it waits for");
+            child
+        };
+        terminate(waiting().await).await;
+        waiting().await.kill().await.unwrap();
+        let paused = waiting().await;
+        let pid = Pid::from_raw(paused.id().unwrap() as i32).unwrap();
+        kill_process(pid, Signal::STOP).unwrap();
+        let upload = format!("upload --dir . t 1 --at {}", clusters.time.0);
+        succeeds(clusters.dir(), &upload).await;
+        // A live collector would have closed the bucket by then.
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        succeeds(clusters.dir(), &upload).await;
+        kill_process(pid, Signal::CONT).unwrap();
+        let printed = timeout(PATIENCE, paused.wait_with_output()).await.unwrap().unwrap().stdout;
+        assert_eq!(serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["count"], 2);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
-async fn a_paused_collect_asks_again_and_a_stored_job_outlasts_it() {
-    let clusters = Clusters::start(&serving(&TASK.replace("dap = 9", "dap = 18"))).await;
-    let collect = clusters.waiting(clusters.collecting("--json")).await;
-    let pid = Pid::from_raw(collect.id().unwrap() as i32).unwrap();
-    let collector = clusters.local.collector("t").unwrap();
-    let earlier = Interval::of(collector.task().bucket_of(clusters.time.minus(60)));
-    let mut stored = CollectionJob::new(earlier);
-    collector.poll(&mut stored).await.unwrap();
-    kill_process(pid, Signal::STOP).unwrap();
-    eventually("one request is left", async || clusters.requests().await == 1).await;
-    collector.withdraw(&mut stored).await.unwrap();
-    assert!(!clusters.has_request().await, "the stored job was the one that lapsed");
-    for _ in 0..2 {
-        succeeds(clusters.dir(), &format!("upload --dir . t 1 --at {}", clusters.time.0)).await;
-    }
-    kill_process(pid, Signal::CONT).unwrap();
-    let printed = timeout(PATIENCE, collect.wait_with_output()).await.unwrap().unwrap().stdout;
-    assert_eq!(serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["count"], 2);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes ten seconds or more on two cores"]
-async fn the_request_of_a_collect_can_be_cancelled_before_it_lapses_and_is_then_made_again() {
+async fn the_request_of_a_collect_can_be_cancelled_and_is_then_made_again() {
     for dap in ["dap = 9", "dap = 18"] {
         let clusters = Clusters::start(&serving(&TASK.replace("dap = 9", dap))).await;
         let (dir, at) = (clusters.dir(), clusters.time.0);

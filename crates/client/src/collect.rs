@@ -18,7 +18,7 @@ use http::{
     request,
 };
 use serde::{Deserialize, Serialize};
-use transport::{attended, receipt::PROMISE_HEADER};
+use transport::receipt::PROMISE_HEADER;
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
@@ -80,26 +80,12 @@ impl Trust {
     }
 }
 
-/// The request of [`Collector::collect`], which its caller never sees, and so cannot withdraw if it drops the call.
-struct OwnJob<'a>(&'a Collector, Option<CollectionJob>);
-
-impl Drop for OwnJob<'_> {
-    fn drop(&mut self) {
-        if let Some(mut job) = self.1.take().filter(CollectionJob::may_stand)
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
-            let collector = self.0.clone();
-            runtime.spawn(async move { collector.give_up(&mut job).await });
-        }
-    }
-}
-
 /// A request for one batch. It holds no secret; store it to go on waiting after a restart.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CollectionJob {
     /// The buckets that are asked for.
     pub query: Interval,
-    /// Under DAP-09 the collector names the job. Under both drafts this says whether it is attended.
+    /// Under DAP-09 the collector names the job.
     id: JobId,
     /// The job's path, once the Leader has made it.
     path: Option<String>,
@@ -133,14 +119,9 @@ impl CollectionJob {
         }
     }
 
-    /// Like [`Self::new`], but a splitsum Leader drops the request a few seconds after its last poll. So a process that is
-    /// killed leaves nothing that would close the interval later. A later poll makes the request again.
+    /// The same as [`Self::new`]. At a splitsum Leader, every job closes its interval only while it is polled.
     pub fn attended(query: Interval) -> Self {
-        Self { id: attended::marked(rand::random()), ..Self::new(query) }
-    }
-
-    fn is_attended(&self) -> bool {
-        attended::IDS.contains(&self.id)
+        Self::new(query)
     }
 
     /// What the job waits for, if the Leader said so in its reply to the last poll. With `invalidBatchSize`,
@@ -167,8 +148,7 @@ impl CollectionJob {
 
     /// Makes the next poll ask afresh.
     fn start_again(&mut self, reason: String) -> Progress {
-        let fresh = if self.is_attended() { Self::attended } else { Self::new };
-        *self = Self { stands: Some(false), ..fresh(self.query) };
+        *self = Self { stands: Some(false), ..Self::new(self.query) };
         Progress::Waiting { reason: Some(reason), retry_after: None }
     }
 }
@@ -228,18 +208,9 @@ impl Collector {
 
     /// Asks for a batch and waits for it. Asking again for the same interval gives the same result.
     ///
-    /// If the call fails, it withdraws its request, or else the error says that the request may still stand. If it is
-    /// dropped, a Tokio task does so. The request is [attended](CollectionJob::attended).
+    /// If the call fails or is dropped, a splitsum Leader leaves the interval open. Another Leader may still close it.
     pub async fn collect(&self, query: Interval, patience: Duration) -> Result<Batch, Error> {
-        let mut own = OwnJob(self, None);
-        let job = own.1.insert(CollectionJob::attended(query));
-        let outcome = self.wait(job, patience, |_| {}).await;
-        let withdrawal = self.give_up(job).await;
-        own.1 = None;
-        outcome.map_err(|error| match withdrawal {
-            Ok(()) => error,
-            Err(cause) => error.context(format!("the request may still stand ({cause})")),
-        })
+        self.wait(&mut CollectionJob::new(query), patience, |_| {}).await
     }
 
     /// Polls through transient failures until the batch is ready, and tells `waiting` why it is not yet.
@@ -272,7 +243,7 @@ impl Collector {
         }
     }
 
-    /// Makes the job if the Leader does not have it yet, and asks for its state once.
+    /// Makes the job if the Leader does not have it yet, and asks for its state.
     ///
     /// A reply that is not DAP's, such as a proxy's page, is a transient error.
     pub async fn poll(&self, job: &mut CollectionJob) -> Result<Progress, Error> {
@@ -280,7 +251,11 @@ impl Collector {
             return Err(Error::input("an interval must end after it starts"));
         }
         job.stage = None;
-        let progress = self.ask(job).await;
+        let mut progress = self.ask(job).await;
+        // A splitsum Leader that has found the batch full closes it only for a collector that is still there.
+        if matches!(progress, Ok(Progress::Waiting { retry_after: Some(Duration::ZERO), .. })) {
+            progress = self.ask(job).await;
+        }
         let is_settled = |error: &Error| match error {
             // A batch that is closed, or that cannot be made, waits for no request.
             Error::Refused(problem) => BATCH_PROBLEMS.into_iter().any(|kind| problem.is(kind)),
@@ -327,8 +302,7 @@ impl Collector {
             }
             (JobNaming::ByServer, None) => {
                 let jobs = self.jobs_path();
-                let target = if job.is_attended() { &format!("{jobs}?{}", attended::QUERY) } else { &jobs };
-                let response = self.create(Method::POST, target, job).await?;
+                let response = self.create(Method::POST, &jobs, job).await?;
                 if let Some(location) = response.headers().get(LOCATION) {
                     let path = resolve_location(&jobs, location);
                     job.path = Some(path.map_err(|_| Error::page("a collection job"))?);
@@ -435,16 +409,11 @@ impl Collector {
         let is_guess = job.path.is_none() && self.task.draft.rules().job_naming == JobNaming::ByServer;
         // The Leader may have made the job although its reply never came.
         let path = job.path.clone().unwrap_or_else(|| self.usual_path(job));
-        // It is not known whether the Leader has made it as an attended one.
-        let other = attended::name(job.query).filter(|_| is_guess && job.is_attended());
-        for path in other.map(|id| format!("{}/{id}", self.jobs_path())).into_iter().chain([path]) {
-            match self.fetch(Method::DELETE, &path, &mut job.stage).await {
-                Ok(response) if response.body().is_empty() => {}
-                Ok(_) => return Err(Error::page("the Leader's reply")),
-                Err(failure)
-                    if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
-                Err(failure) => return Err(judge(failure)),
-            }
+        match self.fetch(Method::DELETE, &path, &mut job.stage).await {
+            Ok(response) if response.body().is_empty() => {}
+            Ok(_) => return Err(Error::page("the Leader's reply")),
+            Err(failure) if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
+            Err(failure) => return Err(judge(failure)),
         }
         // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
         (job.path, job.stands) = (None, Some(false));

@@ -55,6 +55,9 @@ pub(crate) enum Tag {
     ReadBatch = 86,
     ReadPendingCollections = 87,
     // 88 to 99: collection jobs and admin calls.
+    NoteDemand = 88,
+    IsDemanded = 89,
+    ReadDemands = 90,
     CreateJob = 100,
     FinishJob = 101,
     Move = 102,

@@ -1,7 +1,6 @@
 #![doc = include_str!("../README.md")]
 #![warn(missing_docs, unreachable_pub)]
 
-pub mod attended;
 mod credential;
 mod dial;
 mod headers;

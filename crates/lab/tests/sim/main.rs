@@ -24,6 +24,7 @@ mod operators;
 mod options;
 mod padding;
 mod partners;
+mod polling;
 mod requests;
 mod rounds;
 mod seeds;

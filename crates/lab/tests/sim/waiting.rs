@@ -39,6 +39,13 @@ async fn ask(sim: &Sim, task: &TaskInfo, interval: Interval) {
         .unwrap();
 }
 
+/// Asks for a full batch, and leaves once it is sealed.
+async fn seal(sim: &Sim, task: &Arc<TaskInfo>, interval: Interval) {
+    let mut job = sim.collection(task, interval);
+    until("it is sealed", async || sim.poll(&mut job).await.is_none() && job.stage == Some(Stage::Closed))
+        .await;
+}
+
 #[test]
 fn a_short_batch_fails_once_it_is_too_old_and_can_be_part_of_a_wider_one() {
     each_draft_with(soon_too_old, async |sim, task| {
@@ -274,7 +281,7 @@ fn a_cancelled_request_closes_nothing_and_a_sealed_one_cannot_be_cancelled() {
         sim.store(task, task.dap.start_of(sealed.start), 2).await;
         sim.drain(task).await;
         sim.wire.script(|_| Act::Lose);
-        join_all([standing, sealed].map(|interval| ask(sim, task, interval))).await;
+        tokio::join!(ask(sim, task, standing), seal(sim, task, sealed));
         sleep(secs(10)).await;
         sim.leader.order(&CancelRequests { task: task.key, intervals: vec![standing, sealed] }).await;
         assert_eq!(agenda(sim), [(task.key, sealed)].into());
@@ -371,7 +378,7 @@ fn batches_that_the_helper_never_answers_hold_up_no_others() {
             let hangs = sent.task.key == key && sent.reports.is_empty() && share.unwrap().batch != healthy;
             if hangs { Act::Lose } else { Act::Pass }
         });
-        join_all(intervals.iter().map(|&interval| ask(sim, &stuck, interval))).await;
+        join_all(intervals.iter().map(|&interval| seal(sim, &stuck, interval))).await;
 
         // Another task never waits for them. Their own task does not once each has had its first try.
         for (task, after_secs) in [(&other, 1), (&stuck, 60)] {

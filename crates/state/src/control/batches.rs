@@ -422,7 +422,9 @@ impl Founded {
         let state = match batch? {
             Some(Batch::Finished(_)) => JobState::Answered,
             _ => {
-                self.batches.pending.insert((task, interval));
+                if self.batches.pending.insert((task, interval)) {
+                    self.demands.remove(&(task, interval));
+                }
                 JobState::Waiting
             }
         };

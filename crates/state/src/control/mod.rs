@@ -14,6 +14,7 @@ macro_rules! handlers {
 mod batches;
 mod collection_jobs;
 mod condition;
+mod demands;
 mod era;
 mod helper_keys;
 mod keys;
@@ -49,6 +50,7 @@ pub use self::{
         ReadPendingCollections, ReadProgress, RenewJob, ResultKey, Seal,
     },
     condition::IfUnchanged,
+    demands::{Confirmation, Demands, IsDemanded, NoteDemand, ReadDemands},
     era::{BeginEra, split_version},
     helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
     keys::{
@@ -94,6 +96,7 @@ type Handler = fn(&mut Founded, &Message<'_>) -> Option<io::Result<Vec<u8>>>;
 
 const HANDLERS: &[Handler] = &[
     batches::HANDLER,
+    demands::HANDLER,
     era::HANDLER,
     helper_keys::HANDLER,
     keys::HANDLER,
@@ -238,6 +241,7 @@ pub(crate) struct Founded {
     /// The nodes that hold the pending key.
     pub key_holders: BTreeSet<NodeId>,
     pub holds: requests::Holds,
+    pub demands: Demands,
     /// The index of the entry being applied.
     pub index: u64,
 }
@@ -295,6 +299,10 @@ impl Machine for Control {
             ReadRenewals::TAG => {
                 message.answer(|query| state.map(|state| state.renewals(query)).unwrap_or_default())
             }
+            IsDemanded::TAG => message.answer(|query| state.is_some_and(|state| state.is_demanded(query))),
+            ReadDemands::TAG => {
+                message.answer(|ReadDemands| state.map(|state| state.demands.clone()).unwrap_or_default())
+            }
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
             FindResult::TAG => message.answer(|query| state.and_then(|state| state.find_result(query))),
@@ -350,6 +358,7 @@ impl Control {
             last_pause_orders: BTreeMap::new(),
             key_holders: BTreeSet::new(),
             holds: BTreeMap::new(),
+            demands: BTreeMap::new(),
             index,
         });
         true

@@ -25,7 +25,7 @@ handlers! {
     hold_seal,
 }
 
-/// Asks for every task's waiting jobs with these IDs, each with a number that grows whenever it is renewed.
+/// Asks for every task's waiting jobs with these IDs, each with a number that grows whenever it is renewed. Only 0.5.0 asks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadRenewals(pub RangeInclusive<JobId>);
 

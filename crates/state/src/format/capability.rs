@@ -38,8 +38,8 @@ capabilities! {
     Vouching: V5,
     /// A Leader's control knows which keys its Helper has advertised, and which of them it has lost.
     HelperKeys: V5,
-    /// A collection job that is marked as attended is deleted once nobody polls it.
-    AttendedJobs: V5,
+    /// Control knows which full batches a collector still polls, and no other is sealed.
+    Demands: V6,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
     TokenLapses: V5,
     /// The lanes themselves refuse the uploads of a task that was ended at once, or withdrawn.

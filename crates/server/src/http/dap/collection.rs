@@ -17,7 +17,7 @@ const MAX_RETRY_AFTER_SECS: u64 = 60;
 pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
     match state {
         CollectionState::Finished(body) => message(StatusCode::OK, task.dap().draft, Media::Collection, body),
-        CollectionState::Waiting { stage, secs_until_due } => not_yet(task, stage, secs_until_due),
+        CollectionState::Waiting { stage, poll_in_secs } => not_yet(task, stage, poll_in_secs),
         CollectionState::TooSmall => refusal(
             task,
             BatchError::TooSmall,
@@ -33,7 +33,7 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
     }
 }
 
-fn not_yet(task: &KnownTask, stage: Stage, secs_until_due: u64) -> Reply {
+fn not_yet(task: &KnownTask, stage: Stage, poll_in_secs: u64) -> Reply {
     let cause = match stage {
         Stage::Open if task.settings.collect_early => {
             "the interval has not ended, and the batch is below its minimum"
@@ -47,7 +47,7 @@ fn not_yet(task: &KnownTask, stage: Stage, secs_until_due: u64) -> Reply {
         JobNaming::ByRequester => StatusCode::ACCEPTED,
         JobNaming::ByServer => StatusCode::OK,
     });
-    reply.headers_mut().insert(RETRY_AFTER, secs_until_due.clamp(1, MAX_RETRY_AFTER_SECS).into());
+    reply.headers_mut().insert(RETRY_AFTER, poll_in_secs.min(MAX_RETRY_AFTER_SECS).into());
     reply.headers_mut().insert("splitsum-waiting", HeaderValue::from_static(cause));
     with_stage(reply, stage)
 }

@@ -121,10 +121,10 @@ impl DapEndpoint {
         let is_public = matches!(route.resource, Resource::HpkeConfig | Resource::Reports);
         let outcome = match (&head.method, route.task) {
             (&Method::OPTIONS, _) if is_public => Ok(preflight()),
-            // Its collector may have withdrawn it at another node.
+            // It would count as a sign that its collector still waits.
             (method, _)
                 if head.extensions.get::<HungUp>().is_some()
-                    && matches!(route.action(method), Ok(Action::Collect(_))) =>
+                    && matches!(route.action(method), Ok(Action::Collect(_) | Action::Poll(_))) =>
             {
                 Err(aggregator::TransientError::Busy(HungUp::REFUSAL).into())
             }
@@ -191,9 +191,7 @@ impl DapEndpoint {
         // The rare actions are boxed, so that an upload's future stays small.
         match action {
             Action::Upload => self.upload(&leader().uploads, request).await,
-            Action::Collect(job) => {
-                Box::pin(self.create_collection_job(leader(), job, route.is_attended, request)).await
-            }
+            Action::Collect(job) => Box::pin(self.create_collection_job(leader(), job, request)).await,
             Action::Poll(job) => {
                 let state = Box::pin(leader().collection_jobs.poll(task, job)).await.map_err(refusal)?;
                 Ok(collection::answer(task, state))
@@ -248,7 +246,6 @@ impl DapEndpoint {
         &self,
         leader: &Leader,
         id: Option<JobId>,
-        is_attended: bool,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
         let task = request.task;
@@ -259,7 +256,7 @@ impl DapEndpoint {
             let state = leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
             return Ok(state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state)));
         }
-        let (id, state) = leader.collection_jobs.create(task, &body, is_attended).await.map_err(refusal)?;
+        let (id, state) = leader.collection_jobs.create(task, &body).await.map_err(refusal)?;
         Ok(located(
             collection::answer(task, state),
             task.dap(),

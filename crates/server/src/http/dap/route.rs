@@ -5,7 +5,6 @@ use std::sync::Arc;
 use aggregator::{KnownTask, MetadataCache, vouching::INQUIRY_RESOURCE};
 use dap::{Draft, JobId, JobNaming, Problem, ProblemType, Role, TaskId, Uploads};
 use http::{Method, Uri};
-use transport::attended;
 
 use super::reply::Refusal;
 
@@ -17,8 +16,6 @@ pub(super) struct Route {
     /// Only `hpke_config` can be without one.
     pub(super) task: Option<TaskId>,
     pub(super) resource: Resource,
-    /// The query asks for an [attended] collection job.
-    pub(super) is_attended: bool,
 }
 
 /// A resource of DAP. One with an ID is a single job or share, and one without is their collection.
@@ -82,7 +79,6 @@ impl Route {
             let known = cache.filter(|_| !names_draft).and_then(|cache| cache.task(&task?));
             known.map_or(draft, |known| known.dap().draft)
         };
-        let is_attended = query.is_some_and(|query| query.split('&').any(|pair| pair == attended::QUERY));
         let invalid = |error: dap::InvalidId| {
             Problem::new(draft, ProblemType::InvalidMessage, format!("bad ID: {error}"))
         };
@@ -90,13 +86,7 @@ impl Route {
             let named =
                 query.and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("task_id=")));
             let task = named.map(str::parse).transpose().map_err(invalid)?;
-            return Ok(Self {
-                draft: draft_for(task),
-                names_draft,
-                task,
-                resource: Resource::HpkeConfig,
-                is_attended,
-            });
+            return Ok(Self { draft: draft_for(task), names_draft, task, resource: Resource::HpkeConfig });
         }
         let (task, path) =
             path.strip_prefix("tasks/").and_then(|path| path.split_once('/')).ok_or_else(unknown)?;
@@ -111,7 +101,7 @@ impl Route {
             INQUIRY_RESOURCE if path == kind => Resource::Inquiries,
             _ => return Err(unknown()),
         };
-        Ok(Self { draft: draft_for(task), names_draft, task, resource, is_attended })
+        Ok(Self { draft: draft_for(task), names_draft, task, resource })
     }
 
     /// What `method` does to this resource, or why it is not allowed.
