@@ -119,3 +119,13 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     };
     tokio::time::timeout(PATIENCE, waiting).await.unwrap_or_else(|_| panic!("never happened: {what}"));
 }
+
+/// The revision that the Leader's next admin change must name. It is learnt as a command learns it, by naming a wrong one.
+pub async fn admin_revision(local: &lab::local::Local) -> u64 {
+    let profile = local.leader.admin().unwrap().profile().clone();
+    let request = ::http::Request::post(format!("{}v1/nothing", profile.urls[0]))
+        .header("authorization", [b"Bearer ", profile.token.expose()].concat())
+        .header("if-match", u64::MAX);
+    let reply = http(local).send(request.body("".into()).unwrap(), Duration::from_secs(30)).await.unwrap();
+    serde_json::from_slice::<admin::api::Failure>(reply.body()).unwrap().revision.unwrap().0
+}

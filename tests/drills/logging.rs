@@ -136,8 +136,8 @@ impl Probe {
         for (token, call) in
             [(&own, "add-task"), (&own, "no-such-call"), (&other, "ledger"), (&other, "join")]
         {
-            let request =
-                Request::post(format!("{}v1/{call}", leader.urls[0])).header(admin::api::TRY_HEADER, "1-0");
+            let request = Request::post(format!("{}v1/{call}", leader.urls[0]))
+                .header("if-match", crate::common::admin_revision(&local).await);
             let body = format!(r#"{{"verify_key": "{other}", "task": 7"#);
             self.send(
                 "h2",

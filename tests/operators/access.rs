@@ -39,7 +39,7 @@ async fn a_nodes_keys_reset_the_admin_token_and_end_its_invitations() {
     let refusal = |outcome: anyhow::Result<()>| outcome.unwrap_err().to_string();
 
     // A node's token is good for this one call, and at that node alone. The admin token is not good for it.
-    let call = api::ResetAdmin { token: token_hash(b"never in force"), seen: None };
+    let call = api::ResetAdmin { token: token_hash(b"never in force"), insists: false };
     let own = Admin::new(Config::load(&leader.nodes[0].config).unwrap().reset_profile().unwrap()).unwrap();
     assert!(refusal(own.call(&api::Describe {}).await.map(drop)).contains("admin token"));
     assert!(
@@ -68,14 +68,23 @@ async fn a_nodes_keys_reset_the_admin_token_and_end_its_invitations() {
 async fn a_reset_that_arrives_late_undoes_no_later_reset_or_rotation() {
     let clusters = Clusters::up().await;
     let leader = &clusters.local.leader;
-    let node = Admin::new(Config::load(&leader.nodes[0].config).unwrap().reset_profile().unwrap()).unwrap();
+    let node = Config::load(&leader.nodes[0].config).unwrap().reset_profile().unwrap();
+    let http = Http::new(Some(&node.ca)).unwrap();
+    let call =
+        serde_json::to_vec(&api::ResetAdmin { token: token_hash(b"in no file"), insists: false }).unwrap();
     let reset = format!("key reset-admin --config {}", leader.nodes[1].config.display());
     for later in [&reset, "key rotate-admin", &reset] {
-        let version = leader.admin().unwrap().call(&api::Describe {}).await.unwrap().version;
+        let revision = common::admin_revision(&clusters.local).await;
         clusters.json(leader, later).await;
         // These are the two calls of a command that began before it.
-        for seen in [Some(0), version] {
-            node.call(&api::ResetAdmin { token: token_hash(b"in no file"), seen }).await.unwrap();
+        for revision in [0, revision] {
+            let request = http::Request::post(format!("{}v1/reset-admin", node.urls[0]))
+                .header("authorization", [b"Bearer ", node.token.expose()].concat())
+                .header("if-match", revision);
+            assert_eq!(
+                http.send(request.body(call.clone().into()).unwrap(), PATIENCE).await.unwrap().status(),
+                412
+            );
             assert!(leader.admin().unwrap().is_admitted().await.unwrap());
         }
     }
@@ -85,8 +94,8 @@ async fn calls_need_the_admin_token(Clusters { local, .. }: &Clusters) {
     let [own, other] = [&local.leader, &local.helper].map(|side| side.admin().unwrap().profile().clone());
     let http = Http::new(Some(&own.ca)).unwrap();
     let status = async |token: &[u8], name: &str, body: Vec<u8>| {
-        let mut request =
-            http::Request::post(format!("{}v1/{name}", own.urls[1])).header(api::TRY_HEADER, "1-0");
+        let mut request = http::Request::post(format!("{}v1/{name}", own.urls[1]))
+            .header("if-match", common::admin_revision(local).await);
         if !token.is_empty() {
             request = request.header("authorization", [b"Bearer ", token].concat());
         }

@@ -39,9 +39,9 @@ impl SlowCall {
         let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
         let Profile { token, .. } = read_toml(&clusters.local.leader.profile).unwrap();
         let head = format!(
-            "POST /v1/{} HTTP/1.1\r\nhost: x\r\n{}: 1-0\r\nauthorization: Bearer {}\r\ncontent-length: {}\r\n\r\n",
+            "POST /v1/{} HTTP/1.1\r\nhost: x\r\nif-match: {}\r\nauthorization: Bearer {}\r\ncontent-length: {}\r\n\r\n",
             C::NAME,
-            api::TRY_HEADER,
+            crate::common::admin_revision(&clusters.local).await,
             str::from_utf8(token.expose()).unwrap(),
             body.len()
         );
@@ -163,6 +163,30 @@ async fn rotating_a_credential_serves_every_task_that_shares_it_and_no_other() {
 }
 
 #[tokio::test]
+async fn a_call_that_is_under_way_undoes_no_later_command_even_one_that_changed_nothing() {
+    let clusters = Clusters::up().await;
+    let leader = &clusters.local.leader;
+    for _ in 0..2 {
+        let call = SlowCall::begin(&clusters, 2, &api::ScheduleKeys { every_secs: None }).await;
+        clusters.json(leader, "key schedule 30d").await;
+        call.finish().await;
+        assert_eq!(clusters.json(leader, "key list").await["rotate_every_secs"], 30 * 86_400);
+    }
+    eventually("a call that nothing overtakes has its effect", async || {
+        SlowCall::begin(&clusters, 2, &api::ScheduleKeys { every_secs: None }).await.finish().await;
+        clusters.json(leader, "key list").await["rotate_every_secs"].is_null()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sixty_changes_at_once_all_get_their_turn() {
+    let clusters = Clusters::up().await;
+    let (nodes, call) = (clusters.each_node(), api::ScheduleKeys { every_secs: None });
+    futures::future::try_join_all(nodes.iter().cycle().take(60).map(|node| node.call(&call))).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_key_rotation_that_is_under_way_does_not_outlive_a_reset() {
     let clusters = Clusters::up().await;
     let leader = &clusters.local.leader;
@@ -180,7 +204,6 @@ async fn two_changes_of_a_link_through_two_nodes_both_hold() {
     for address in (0..3).flat_map(|_| clusters.local.helper.node_urls()) {
         let token: Secret = new_token();
         let rotation = api::RotateToken {
-            seen: None,
             task: Some("sums".into()),
             token: aggregator::token_hash(token.expose()),
             overlap_secs: 0,

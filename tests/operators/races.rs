@@ -144,7 +144,7 @@ async fn a_rotation_that_was_cut_short_is_finished_by_the_next() {
         profile.write(&staged).unwrap();
         if had_taken_effect {
             let token = token_hash(profile.token.expose());
-            admin.call(&api::RotateToken { task: None, token, overlap_secs: 0, seen: None }).await.unwrap();
+            admin.call(&api::RotateToken { task: None, token, overlap_secs: 0 }).await.unwrap();
         }
         clusters.json(leader, "key rotate-admin --overlap 0s").await;
         assert!(matches!(clusters.json(leader, "task list").await, Value::Array(_)) && !staged.exists());

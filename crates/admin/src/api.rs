@@ -2,12 +2,14 @@
 //!
 //! Each call is a JSON `POST` to its name below [`PREFIX`], with a bearer token, and is idempotent. Fields
 //! that a release adds have defaults, so that a command can talk to nodes of an older one.
+//!
+//! A call that changes something names the latest [`AdminRevision`] in `If-Match`. With any other it gets 412, and is told it.
 
 use dap::{HpkeConfig, JobId, Role, Secret, Task, TaskId, Time};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
     GroupId, GroupKind, NodeId,
-    control::{KeyState, Member, Policy, Software, TaskSettings, TokenHash},
+    control::{AdminRevision, KeyState, Member, Policy, Software, TaskSettings, TokenHash},
 };
 
 use crate::{
@@ -21,8 +23,6 @@ pub use aggregator::{LedgerRow, metrics::Waiting};
 
 /// The path below which the calls lie.
 pub const PREFIX: &str = "/v1/";
-/// The header that names a [try](state::control::Try), as `CALL-NUMBER`. From format 5, a call that changes something needs it.
-pub const TRY_HEADER: &str = "splitsum-try";
 
 /// The error with which a node answers every call until it has read its cluster's metadata.
 pub const OUT_OF_TOUCH: &str = "the node has not yet reached its cluster's control group";
@@ -77,7 +77,7 @@ calls! {
     "check-task": CheckTask => Vec<Finding>;
     "repair-task": RepairTask => ();
     "link-task": LinkTask => ();
-    "pause-task": PauseTask => Option<u64>;
+    "pause-task": PauseTask => ();
     "withdraw-task": WithdrawTask => ();
     "end-task": EndTask => ();
     "list-jobs": ListJobs => Vec<JobInfo>;
@@ -96,7 +96,7 @@ calls! {
     "schedule-keys": ScheduleKeys => ();
     "rotate-token": RotateToken => ();
     "find-token": FindToken => Vec<TaskId>;
-    "reset-admin": ResetAdmin => Option<u64>;
+    "reset-admin": ResetAdmin => ();
 }
 
 /// The body of every reply but a success. After a 5xx the call may be tried again.
@@ -104,6 +104,9 @@ calls! {
 pub struct Failure {
     /// The reason, in words for an operator.
     pub error: String,
+    /// With 412, the revision to name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<AdminRevision>,
 }
 
 /// Asks for the cluster's metadata, without its secrets.
@@ -423,17 +426,12 @@ pub struct StartTask {
 pub struct RepairTask(pub AddTask);
 
 /// Stops or restarts the Leader's jobs of a task. Uploads are stored meanwhile.
-///
-/// The reply is empty if that is done. Otherwise nothing has changed, and it is the number to give as `seen`.
 #[derive(Serialize, Deserialize)]
 pub struct PauseTask {
     /// The task's name or ID.
     pub task: String,
     /// False to resume.
     pub paused: bool,
-    /// The reply to the last such call, or zero. If it is given, the call undoes no later pause or resume of the task.
-    #[serde(default)]
-    pub seen: Option<u64>,
 }
 
 /// Ends a task that has counted no report, and frees its name.
@@ -652,9 +650,6 @@ pub struct RotateToken {
     pub token: TokenHash,
     /// How long the old token is still accepted.
     pub overlap_secs: u64,
-    /// A [`Cluster::version`] from before this call. If it is given, the call fails once a later rotation has come first.
-    #[serde(default)]
-    pub seen: Option<u64>,
 }
 
 /// Asks which tasks have a token as their newest.
@@ -666,13 +661,11 @@ pub struct FindToken {
 
 /// Replaces every admin token, for an operator who has lost theirs. It is authorised by the answering node's
 /// reset token in place of the admin's.
-///
-/// The reply is empty if the token is in force. Otherwise nothing has changed, and it is the version to give as `seen`.
 #[derive(Serialize, Deserialize)]
 pub struct ResetAdmin {
     /// The hash of the new admin token.
     pub token: TokenHash,
-    /// A [`Cluster::version`] from before this call, or zero. If it is given, the call undoes no later change of the token.
+    /// Whether it holds whatever other calls have come first.
     #[serde(default)]
-    pub seen: Option<u64>,
+    pub insists: bool,
 }

@@ -15,11 +15,11 @@ use dap::Secret;
 use futures::future::select_ok;
 use http::{HeaderValue, Request, StatusCode, header};
 use serde::{Deserialize, Serialize};
-use state::control::Try;
+use state::control::AdminRevision;
 use transport::http::Http;
 
 use crate::{
-    api::{Call, Cluster, Describe, Failure, NO_CONTROL, PREFIX, TRY_HEADER},
+    api::{Call, Cluster, Describe, Failure, NO_CONTROL, PREFIX},
     files::{self, Access, LockedDir},
     url::base_url,
 };
@@ -33,6 +33,10 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 /// The pause after every node has been tried in vain.
 const RETRY_GAP: Duration = Duration::from_millis(100);
+/// The longest pause of a call that other commands keep getting ahead of.
+const MAX_TURN_GAP: Duration = Duration::from_secs(2);
+/// Nodes of 0.5.0 know no revisions, and take a change only with this header, which numbers a call's tries.
+const TRY_HEADER: &str = "splitsum-try";
 
 /// The contents of `admin.toml`: one cluster's admin addresses, certificate authority and credential.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,8 +86,28 @@ impl std::fmt::Display for NotAdmitted {
     }
 }
 
+/// The error of a call that others have got ahead of for all of its patience.
+#[derive(Debug)]
+pub struct Overtaken;
+
+impl std::fmt::Display for Overtaken {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("other commands keep changing the cluster: run this one again")
+    }
+}
+
+/// One try of a call.
+#[derive(Clone, Copy)]
+struct Try {
+    call: u64,
+    number: u32,
+    revision: AdminRevision,
+}
+
 /// Why one attempt failed.
 enum AttemptError {
+    /// The call has to name this revision.
+    Outdated(AdminRevision),
     /// The answer is final, and no other node is asked.
     Refused(anyhow::Error),
     /// The node answered that the cluster cannot serve the call yet.
@@ -117,7 +141,7 @@ impl Admin {
     }
 
     /// Tries each node in turn until one gives a final answer, which no [stale](Call::is_stale) one is. Every call can safely
-    /// be repeated, and a try that was given up changes nothing once a later one has been served.
+    /// be repeated, and a try that was given up changes nothing once any other change has been served.
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
         self.call_past(call, C::is_stale).await
     }
@@ -147,18 +171,19 @@ impl Admin {
     async fn call_past<C: Call>(&self, call: &C, is_stale: fn(&C::Reply) -> bool) -> Result<C::Reply> {
         let started = Instant::now();
         let mut later = None;
-        let mut this = Try { call: rand::random(), number: 0 };
+        let mut this = Try { call: rand::random(), number: 0, revision: AdminRevision::default() };
         loop {
             let mut unreachable = Vec::new();
             let urls = &self.profile.urls;
             for (at, url) in urls.iter().enumerate().cycle().skip(self.first.load(Relaxed)).take(urls.len()) {
-                match self.attempt(url, call, Some(this), ATTEMPT_TIMEOUT).await {
+                match self.attempt_in_turn(url, call, &mut this, started).await {
                     Ok(reply) if is_stale(&reply) => later = Some(NO_CONTROL.into()),
                     Ok(reply) => {
                         self.first.store(at, Relaxed);
                         return Ok(reply);
                     }
                     Err(AttemptError::Refused(error)) => return Err(error),
+                    Err(AttemptError::Outdated(_)) => return Err(anyhow!(Overtaken)),
                     Err(AttemptError::Later(cause)) => later = Some(cause),
                     Err(AttemptError::Unreachable(cause)) => unreachable.push(format!("{url}: {cause}")),
                 }
@@ -172,6 +197,30 @@ impl Admin {
                 ));
             }
             tokio::time::sleep(RETRY_GAP).await;
+        }
+    }
+
+    /// Repeats an attempt with the revision that the node gives, until no other change gets in between.
+    async fn attempt_in_turn<C: Call>(
+        &self,
+        url: &str,
+        call: &C,
+        this: &mut Try,
+        started: Instant,
+    ) -> Result<C::Reply, AttemptError> {
+        let (mut gap, mut is_just_told) = (RETRY_GAP, false);
+        loop {
+            this.revision = match self.attempt(url, call, Some(*this), ATTEMPT_TIMEOUT).await {
+                Err(AttemptError::Outdated(latest)) if !is_just_told || started.elapsed() < self.patience => {
+                    latest
+                }
+                outcome => return outcome,
+            };
+            if is_just_told {
+                tokio::time::sleep(gap.mul_f64(rand::random())).await;
+                gap = MAX_TURN_GAP.min(gap * 2);
+            }
+            is_just_told = !is_just_told;
         }
     }
 
@@ -189,6 +238,7 @@ impl Admin {
     pub async fn call_node<C: Call>(&self, url: &str, call: &C) -> Result<C::Reply> {
         self.attempt(url, call, None, NODE_TIMEOUT).await.map_err(|error| match error {
             AttemptError::Refused(error) => error,
+            AttemptError::Outdated(_) => anyhow!(Overtaken),
             AttemptError::Later(cause) | AttemptError::Unreachable(cause) => anyhow!(cause),
         })
     }
@@ -211,11 +261,12 @@ impl Admin {
                 .map_err(AttemptError::Refused);
         }
         match serde_json::from_slice(response.body()) {
-            Ok(Failure { error }) if status.is_server_error() => Err(AttemptError::Later(error)),
-            Ok(Failure { error }) if status == StatusCode::UNAUTHORIZED => {
+            Ok(Failure { revision: Some(latest), .. }) => Err(AttemptError::Outdated(latest)),
+            Ok(Failure { error, .. }) if status.is_server_error() => Err(AttemptError::Later(error)),
+            Ok(Failure { error, .. }) if status == StatusCode::UNAUTHORIZED => {
                 Err(AttemptError::Refused(anyhow!(NotAdmitted(error))))
             }
-            Ok(Failure { error }) => Err(AttemptError::Refused(anyhow!(error))),
+            Ok(Failure { error, .. }) => Err(AttemptError::Refused(anyhow!(error))),
             Err(_) => {
                 Err(AttemptError::Unreachable(format!("it answers {status}, and is not an admin endpoint")))
             }
@@ -226,7 +277,8 @@ impl Admin {
         let mut bearer = HeaderValue::from_bytes(&[b"Bearer ", self.profile.token.expose()].concat())?;
         bearer.set_sensitive(true);
         let mut request = Request::post(format!("{}{PREFIX}{}", url.trim_end_matches('/'), C::NAME));
-        if let Some(Try { call, number }) = this {
+        if let Some(Try { call, number, revision: AdminRevision(revision) }) = this {
+            request = request.header(header::IF_MATCH, format!("\"{revision}\""));
             request = request.header(TRY_HEADER, format!("{call}-{number}"));
         }
         Ok(request

@@ -22,4 +22,4 @@ pub mod status;
 mod terms;
 mod url;
 
-pub use self::client::{Admin, Profile};
+pub use self::client::{Admin, Overtaken, Profile};

@@ -58,6 +58,8 @@ pub(crate) enum Tag {
     NoteDemand = 88,
     IsDemanded = 89,
     ReadDemands = 90,
+    Guarded = 91,
+    ReadAdminRevision = 92,
     CreateJob = 100,
     FinishJob = 101,
     Move = 102,

@@ -87,8 +87,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             if let Some(file) = &collector_key {
                 let key = CollectorKey::read(file)?;
                 check_key(&task, &key, file)?;
-                let rotation = Rotation::begin(&admin, overlap).await?;
-                admin.call(&rotation.to(Some(task.task.id), key.token_sha256)).await?;
+                admin.call(&rotation(overlap, Some(task.task.id), key.token_sha256)).await?;
             } else if let Some(file) = &credential {
                 rotate_credential(&admin, &task, file, overlap).await?;
             }
@@ -99,11 +98,10 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             let task = find_task(&admin, Role::Helper, &task).await?.task.id;
             let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
             let staging = Staging::lock(&out, Some(task)).await?;
-            let rotation = Rotation::begin(&admin, overlap).await?;
             staging
                 .replace(contents, async |staged| {
                     let token = token_hash(files::read_text(staged)?.trim().as_bytes());
-                    admin.call(&rotation.to(Some(task), token)).await
+                    admin.call(&rotation(overlap, Some(task), token)).await
                 })
                 .await?;
             (out, overlap)
@@ -139,7 +137,6 @@ async fn rotate_credential(
     let staging = Staging::lock(file, Some(task.task.id)).await?;
     let key = key_in(file)?;
     check_key(task, &key, file)?;
-    let rotation = Rotation::begin(admin, overlap).await?;
     let mut others = admin.call(&api::Describe {}).await?.tasks;
     others
         .retain(|other| other.task.id != task.task.id && other.collector.as_ref() == Some(&key.hpke_config));
@@ -163,7 +160,7 @@ async fn rotate_credential(
     let activate = async |staged: &Path| {
         let token = key_in(staged)?.token_sha256;
         for api::TaskInfo { task, .. } in others.iter().chain([task]) {
-            admin.call(&rotation.to(Some(task.id), token)).await?;
+            admin.call(&rotation(overlap, Some(task.id), token)).await?;
         }
         Ok(())
     };
@@ -185,13 +182,14 @@ async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {
             profile.write(&staging.path)?;
         }
     }
-    let rotation = Rotation::begin(&Admin::open(path)?, overlap).await?;
+    // No token is staged for a cluster that is out of reach.
+    Admin::open(path)?.call(&api::Describe {}).await?;
     let contents =
         |token: &Secret| Ok(toml::to_string(&Profile { token: token.clone(), ..files::read_toml(path)? })?);
     staging
         .replace(contents, async |staged| {
             let new = Admin::open(staged)?;
-            let call = rotation.to(None, token_hash(new.profile().token.expose()));
+            let call = rotation(overlap, None, token_hash(new.profile().token.expose()));
             match Admin::open(path)?.call(&call).await {
                 // An earlier try may have worked unheard, and ended the old token. Then the new one is taken.
                 Err(error) => new.call(&call).await.map_err(|_| error),
@@ -217,15 +215,12 @@ async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
         .await?
         .replace(contents, async |staged| {
             let token = token_hash(files::read_toml::<Profile>(staged)?.token.expose());
-            // A call that arrives late must undo no later reset or rotation. But a thief who keeps rotating must not
-            // hold a reset off, so the last call insists.
-            let reset = async |seen| node.call(&api::ResetAdmin { token, seen }).await;
-            if let Some(version) = reset(Some(0)).await?
-                && reset(Some(version)).await?.is_some()
-            {
-                reset(None).await?;
+            let reset = async |insists| node.call(&api::ResetAdmin { token, insists }).await;
+            match reset(false).await {
+                // A thief who keeps making changes must not hold a reset off.
+                Err(error) if error.is::<admin::Overtaken>() => reset(true).await,
+                outcome => outcome,
             }
-            Ok(())
         })
         .await
 }
@@ -238,21 +233,8 @@ async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInf
     Ok(tasks.swap_remove(at.with_context(|| format!("no task has the name or ID {word:?}"))?))
 }
 
-/// One command's rotation. Its calls name the state that it began in, so that one which arrives late undoes no later one.
-struct Rotation {
-    overlap: Duration,
-    seen: Option<u64>,
-}
-
-impl Rotation {
-    async fn begin(admin: &Admin, overlap: Duration) -> Result<Self> {
-        Ok(Self { overlap, seen: admin.call(&api::Describe {}).await?.version })
-    }
-
-    fn to(&self, task: Option<TaskId>, token: TokenHash) -> api::RotateToken {
-        let task = task.map(|id| id.to_string());
-        api::RotateToken { task, token, overlap_secs: self.overlap.as_secs(), seen: self.seen }
-    }
+fn rotation(overlap: Duration, task: Option<TaskId>, token: TokenHash) -> api::RotateToken {
+    api::RotateToken { task: task.map(|id| id.to_string()), token, overlap_secs: overlap.as_secs() }
 }
 
 /// The sole right to give a file a new token.

@@ -156,11 +156,7 @@ pub(crate) struct LinkChanges {
 
 /// Pauses or resumes a task, and lists the tasks.
 async fn set_paused(operator: &Operator, task: String, paused: bool) -> Result<()> {
-    let (admin, mut call) = (operator.admin()?, api::PauseTask { task, paused, seen: Some(0) });
-    // Any round but the first is turned back only because another such command has got through.
-    while call.seen.is_some() {
-        call.seen = admin.call(&call).await?;
-    }
+    operator.admin()?.call(&api::PauseTask { task, paused }).await?;
     list(operator).await
 }
 

@@ -2,10 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use state::{
-    GroupId,
-    control::{Bearer, RotateToken, RotateTokenUnlessOvertaken, TokenHash},
-};
+use state::control::{Bearer, Guard, RotateToken, TokenHash};
 use tokio::time::{Instant, sleep};
 
 use super::{Core, metadata::MetadataCache};
@@ -38,8 +35,8 @@ impl Core {
                 if let Ok(cache) = core.refresh().await {
                     // The first command may have been refused, and then this one must not take its place.
                     let is_newest = cache.metadata.tokens(bearer).last() == Some(&token);
-                    let repeat = RotateTokenUnlessOvertaken { rotation, seen: cache.metadata.version };
-                    if !is_newest || core.propose(GroupId::CONTROL, &repeat).await.is_ok() {
+                    let guard = Guard { version: Some(cache.metadata.version), ..Guard::default() };
+                    if !is_newest || matches!(core.propose_guarded(guard, &rotation).await, Ok(Ok(_))) {
                         return;
                     }
                 }

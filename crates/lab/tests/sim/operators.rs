@@ -82,6 +82,48 @@ fn a_pause_or_a_resume_that_comes_late_does_not_undo_a_later_one_even_if_that_ch
 }
 
 #[test]
+fn an_admin_call_changes_nothing_once_another_has_come_and_batches_do_not_hold_it_up() {
+    use state::{
+        Format,
+        control::{AdminCall, Guard, Unmet},
+    };
+    for format in [Format::V5, Format::LATEST] {
+        scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
+            let (task, node) = (sim.task(0), sim.leader.any_node().unwrap());
+            let begin = async |id| Guard {
+                token: Some(sim.leader.metadata().admin_tokens[0]),
+                call: Some(AdminCall { id, revision: node.admin_revision().await.unwrap() }),
+                version: None,
+            };
+            let pause = async |guard, is_paused| {
+                node.propose_guarded(guard, &PauseTask { task: task.key, is_paused })
+                    .await
+                    .unwrap()
+                    .map(Result::unwrap)
+            };
+            let (time, batch) = sim.past(&task);
+            sim.store(&task, time, 2).await;
+            sim.drain(&task).await;
+            let (late, live) = (begin(1).await, begin(2).await);
+            assert_eq!(
+                pause(Guard { token: Some(TokenHash([9; 32])), ..live }, true).await,
+                Err(Unmet::Token)
+            );
+            if format > Format::V5 {
+                sim.collect(&task, batch).await.unwrap();
+                assert_eq!(pause(Guard { version: Some(1), ..live }, true).await, Err(Unmet::Version));
+                assert_eq!(pause(live, true).await, Ok(()), "a call can take several commands");
+            }
+            assert_eq!(pause(live, false).await, Ok(()));
+            assert_eq!(pause(late, true).await, Err(Unmet::Revision));
+            assert_eq!(pause(begin(3).await, false).await, Ok(()));
+            assert_eq!(pause(live, true).await, Err(Unmet::Revision));
+            assert!(!sim.leader.metadata().tasks[&task.key].standing.is_paused);
+        });
+    }
+}
+
+#[test]
 fn an_upload_waits_out_a_hold_and_one_that_nobody_ends_lapses() {
     scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
         let (task, node) = (sim.task(0), sim.leader.any_node().unwrap());

@@ -1,9 +1,8 @@
 //! The calls that change keys and tokens.
 
 use admin::api;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use state::{
-    Capability, GroupId,
     aggregates::Close,
     control::{self, Bearer},
 };
@@ -36,11 +35,9 @@ impl Session<'_> {
         crypto::hpke::PrivateKey::from_secret(&secret).map_err(ApiError::invalid)?;
         if no_task_moved {
             // The word covers the tasks that exist now. Control refuses the key if another is added meanwhile.
-            let tasks = self.cache.metadata.tasks_without_start();
-            try_join_all(Vec::from_iter(
-                tasks.map(|record| self.start_known(record, control::StartTask::NEVER_RAN_ELSEWHERE, false)),
-            ))
-            .await?;
+            for record in Vec::from_iter(self.cache.metadata.tasks_without_start()) {
+                self.start_known(record, control::StartTask::NEVER_RAN_ELSEWHERE, false).await?;
+            }
         }
         Ok(self.propose_as_admin(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
     }
@@ -54,22 +51,15 @@ impl Session<'_> {
 
     pub(super) async fn reset_admin(
         &self,
-        api::ResetAdmin { token, seen }: api::ResetAdmin,
-    ) -> Outcome<Option<u64>> {
-        tracing::warn!("resetting the admin token with this node's keys");
+        api::ResetAdmin { token, insists }: api::ResetAdmin,
+    ) -> Outcome<()> {
         let rotation =
             control::RotateToken { bearer: Bearer::Admin, token, now: self.now()?, overlap_secs: 0 };
-        if let Some(seen) = seen.filter(|_| self.node.can(Capability::TokenLapses)) {
-            let command = control::RotateTokenUnlessOvertaken { rotation, seen };
-            // With no overlap, control declines nothing else.
-            if self.node.propose(GroupId::CONTROL, &command).await?.is_err() {
-                return Ok(Some(self.node.refresh().await?.metadata.version));
-            }
-        } else {
-            self.node.propose(GroupId::CONTROL, &rotation).await??;
-        }
+        let guard = control::Guard { call: self.call.filter(|_| !insists), ..Default::default() };
+        self.node.propose_guarded(guard, &rotation).await???;
+        tracing::warn!("the admin token has been reset with this node's keys");
         self.outdate_lane_orders().await;
-        Ok(None)
+        Ok(())
     }
 
     /// Tells the lanes that admin tokens have been deleted, so that no order which was given under them is still carried
@@ -106,13 +96,7 @@ impl Session<'_> {
             None => Bearer::Admin,
         };
         let command = self.node.date_rotation(bearer, call.token, call.overlap_secs)?;
-        let outcome = match call.seen {
-            Some(seen) => {
-                self.propose_as_admin(&control::RotateTokenUnlessOvertaken { rotation: command, seen }).await
-            }
-            None => self.propose_as_admin(&command).await,
-        };
-        outcome??;
+        self.propose_as_admin(&command).await??;
         if bearer == Bearer::Admin && call.overlap_secs == 0 {
             self.outdate_lane_orders().await;
         }

@@ -3,6 +3,7 @@
 //! A request's bearer token is checked before its body is read. A change is made only under a token that
 //! control confirms. Reading falls back on the cached metadata, so that `status` works in an outage.
 
+mod change;
 mod check;
 mod inspect;
 mod jobs;
@@ -16,7 +17,10 @@ mod task_checks;
 mod tasks;
 mod traffic;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use admin::api::{self, Call};
 use aggregator::{MetadataCache, Node, TransientError, token_hash};
@@ -24,11 +28,8 @@ use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use state::{
-    Capability, Command, GroupId,
-    control::{
-        AsAdmin, Bearer, ClusterMetadata, Declined, IfUnchanged, NoteTry, ReadMetadata, TokenHash, Try,
-        UnlessRetried,
-    },
+    GroupId,
+    control::{AdminCall, AdminRevision, Bearer, Declined, TokenHash},
 };
 use tokio::time::{Instant, timeout};
 
@@ -56,8 +57,6 @@ pub(crate) struct AdminEndpoint {
     crashed_before: Option<dap::Time>,
     samples: Arc<traffic::Samples>,
     started: Instant,
-    /// Calls take turns at [`Session::decide`], where all but one would have to start again.
-    deciding: tokio::sync::Mutex<()>,
 }
 
 /// The context of one call. Each handler is a method of it.
@@ -69,8 +68,10 @@ struct Session<'a> {
     is_fresh: bool,
     /// The hash of the caller's bearer token.
     token: TokenHash,
-    /// Which try of its call this is, if the caller says and control can tell them apart.
-    this_try: Option<Try>,
+    /// The call, if it names a revision.
+    call: Option<AdminCall>,
+    /// Whether control has applied any of its commands.
+    has_changed: AtomicBool,
 }
 
 /// A failed call: its HTTP status, and the reason for the operator.
@@ -98,7 +99,6 @@ impl AdminEndpoint {
             crashed_before,
             samples,
             started: Instant::now(),
-            deciding: Default::default(),
         })
     }
 
@@ -120,9 +120,17 @@ impl AdminEndpoint {
             Err(ApiError(StatusCode::UNAUTHORIZED, error)) => {
                 let response =
                     response.status(StatusCode::UNAUTHORIZED).header(header::WWW_AUTHENTICATE, "Bearer");
-                response.body(json(&api::Failure { error }))
+                response.body(json(&api::Failure { error, revision: None }))
             }
-            Err(ApiError(status, error)) => response.status(status).body(json(&api::Failure { error })),
+            Err(ApiError(status @ StatusCode::PRECONDITION_FAILED, error)) => {
+                let revision =
+                    timeout(REFRESH_TIMEOUT, self.node.admin_revision()).await.ok().and_then(Result::ok);
+                let status = revision.map_or(StatusCode::SERVICE_UNAVAILABLE, |_| status);
+                response.status(status).body(json(&api::Failure { error, revision }))
+            }
+            Err(ApiError(status, error)) => {
+                response.status(status).body(json(&api::Failure { error, revision: None }))
+            }
         };
         response.expect("the headers are constants")
     }
@@ -155,7 +163,7 @@ impl AdminEndpoint {
         let token = token_hash(bearer);
         let name =
             head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
-        let session = Session::open(self, token, try_of(&head.headers)).await?;
+        let session = Session::open(self, token, call_of(&head.headers)).await?;
         if name == api::Join::NAME {
             session.check_invitation().await?;
             return answer(body, |call| session.join(call)).await;
@@ -182,35 +190,23 @@ impl AdminEndpoint {
             api::ListRequests::NAME => answer(body, |call| session.requests(call)).await,
             api::FindToken::NAME => answer(body, |call| session.find_token(call)).await,
             _ if head.extensions.get::<HungUp>().is_some() => Err(ApiError::unavailable(HungUp::REFUSAL)),
-            _ => session.change(name, body).await,
+            _ => session.in_turn(Box::pin(session.change(name, body))).await,
         }
     }
 }
 
 impl<'a> Session<'a> {
-    async fn open(endpoint: &'a AdminEndpoint, token: TokenHash, this_try: Option<Try>) -> Outcome<Self> {
+    async fn open(endpoint: &'a AdminEndpoint, token: TokenHash, call: Option<AdminCall>) -> Outcome<Self> {
         let node = &endpoint.node;
         let fresh = timeout(REFRESH_TIMEOUT, node.refresh()).await.ok().and_then(Result::ok);
         let cache = fresh.clone().or_else(|| node.cache());
         let cache = cache.ok_or_else(|| ApiError::unavailable(endpoint.why_out_of_touch()))?;
-        let this_try = this_try.filter(|_| node.can(Capability::Tries));
-        Ok(Self { endpoint, node, cache, is_fresh: fresh.is_some(), token, this_try })
+        Ok(Self { endpoint, node, cache, is_fresh: fresh.is_some(), token, call, has_changed: false.into() })
     }
 
     /// Routes the calls that change the cluster.
     async fn change(&self, name: &str, body: RequestBody) -> Outcome<Bytes> {
-        self.require_fresh()?;
-        // A command of 0.4.0 would make its change and then fail, since it cannot read how this cluster describes itself.
-        if self.this_try.is_none() && self.node.can(Capability::Tries) {
-            return Err(ApiError::invalid(
-                "this command is too old for the cluster's format: run a newer version. Or else a proxy has dropped its \
-                 splitsum-try header",
-            ));
-        }
         tracing::info!(call = name, "admin call");
-        if let Some(this) = self.this_try.filter(|this| this.number > 0) {
-            self.propose_as_admin(&NoteTry(this)).await?;
-        }
         match name {
             api::Invite::NAME => answer(body, |call| self.invite(call)).await,
             api::ImportTask::NAME => answer(body, |call| self.import_task(call)).await,
@@ -242,42 +238,9 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Proposes a command to control, which applies it only if the session's token is still in force, and its caller has not
-    /// tried again.
-    async fn propose_as_admin<C: Command>(&self, command: &C) -> Outcome<C::Reply> {
-        let Some(made_by) = self.this_try else { return self.propose_under_token(command).await };
-        let order = UnlessRetried { made_by, command: self.node.encode(command)?.into() };
-        let is_retried = || ApiError(StatusCode::CONFLICT, "this call has been tried again since".into());
-        C::decode_reply(&self.propose_under_token(&order).await?.ok_or_else(is_retried)?)
-            .map_err(ApiError::unavailable)
-    }
-
-    async fn propose_under_token<C: Command>(&self, command: &C) -> Outcome<C::Reply> {
-        let order = AsAdmin { token: self.token, command: self.node.encode(command)?.into() };
-        let reply = self.node.propose(GroupId::CONTROL, &order).await?;
-        C::decode_reply(&reply.ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))?)
-            .map_err(ApiError::unavailable)
-    }
-
-    /// Proposes the command that `make` derives from control's metadata, so that it applies only to that very metadata.
-    /// If another call gets in between, the command is made again. The call's timeout ends that.
-    async fn decide<C: Command>(&self, make: impl Fn(&ClusterMetadata) -> Outcome<C>) -> Outcome<C::Reply> {
-        let _turn = self.endpoint.deciding.lock().await;
-        loop {
-            let known = self.cache.metadata.version;
-            let newer = self.node.read(GroupId::CONTROL, &ReadMetadata { known }).await?;
-            let metadata = newer.as_ref().unwrap_or(&self.cache.metadata);
-            let command = make(metadata)?;
-            let order =
-                IfUnchanged { version: metadata.version, command: self.node.encode(&command)?.into() };
-            if let Some(reply) = self.propose_as_admin(&order).await? {
-                return C::decode_reply(&reply).map_err(ApiError::unavailable);
-            }
-        }
-    }
-
-    /// Reads control's metadata afresh, and fails unless that still holds the session's token.
+    /// Reads control's metadata afresh, and fails unless that still holds the session's token, and no other call has come.
     async fn confirm_admin(&self) -> Outcome<Arc<MetadataCache>> {
+        self.end_earlier_calls().await?;
         let cache = self.node.refresh().await?;
         let is_held = self.node.accepts_token(&cache, Bearer::Admin, self.token)?;
         is_held.then_some(cache).ok_or_else(|| ApiError::unauthorized(NOT_AN_ADMIN))
@@ -292,10 +255,10 @@ impl<'a> Session<'a> {
     }
 }
 
-/// The try that a request names.
-fn try_of(headers: &http::HeaderMap) -> Option<Try> {
-    let (call, number) = headers.get(api::TRY_HEADER)?.to_str().ok()?.split_once('-')?;
-    Some(Try { call: call.parse().ok()?, number: number.parse().ok()? })
+/// A new call, with the revision that a request names.
+fn call_of(headers: &http::HeaderMap) -> Option<AdminCall> {
+    let revision = headers.get(header::IF_MATCH)?.to_str().ok()?.trim_matches('"').parse().ok()?;
+    Some(AdminCall { id: rand::random(), revision: AdminRevision(revision) })
 }
 
 /// Reads a call from `body`, runs its handler, and encodes the reply.

@@ -123,12 +123,9 @@ impl Session<'_> {
             || matches!(tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(task)).await, Ok(Ok(())))
     }
 
-    pub(super) async fn pause_task(&self, call: api::PauseTask) -> Outcome<Option<u64>> {
+    pub(super) async fn pause_task(&self, call: api::PauseTask) -> Outcome<()> {
         let pause = control::PauseTask { task: self.led_task(&call.task)?.0, is_paused: call.paused };
-        Ok(match call.seen {
-            Some(seen) => self.propose_as_admin(&control::PauseTaskUnlessOvertaken { pause, seen }).await??,
-            None => self.propose_as_admin(&pause).await?.map(|()| None)?,
-        })
+        Ok(self.propose_as_admin(&pause).await??)
     }
 
     pub(super) async fn withdraw_task(&self, call: api::WithdrawTask) -> Outcome<()> {

@@ -1,7 +1,4 @@
-//! Commands that apply only to the metadata that their proposer has checked them against.
-//!
-//! Some checks cannot run in control. Whether two names look alike depends on Unicode's tables, for one, which differ
-//! between builds. Such a check still holds when its command is applied, if the metadata has not changed since.
+//! Format 5's form of [`Guard::version`](super::Guard::version).
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

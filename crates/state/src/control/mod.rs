@@ -16,6 +16,7 @@ mod collection_jobs;
 mod condition;
 mod demands;
 mod era;
+mod guard;
 mod helper_keys;
 mod keys;
 mod members;
@@ -52,6 +53,7 @@ pub use self::{
     condition::IfUnchanged,
     demands::{Confirmation, Demands, IsDemanded, NoteDemand, ReadDemands},
     era::{BeginEra, split_version},
+    guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
     helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, NumberFirstKey,
@@ -242,6 +244,8 @@ pub(crate) struct Founded {
     pub key_holders: BTreeSet<NodeId>,
     pub holds: requests::Holds,
     pub demands: Demands,
+    /// The admin call that made the latest change, from format 6 on.
+    pub latest_call: Option<AdminCall>,
     /// The index of the entry being applied.
     pub index: u64,
 }
@@ -260,6 +264,7 @@ impl Machine for Control {
         state.index = index;
         match message.tag {
             Raise::TAG => message.answer_step(|command, to| state.raise(command, to)),
+            Guarded::TAG => message.try_answer(|guarded| self.apply_guarded(index, guarded)),
             AsAdmin::TAG => {
                 let is_admin = state.metadata.admin_tokens.contains(&message.decode::<AsAdmin>()?.token);
                 message.try_answer(|AsAdmin { command, .. }| {
@@ -302,6 +307,9 @@ impl Machine for Control {
             IsDemanded::TAG => message.answer(|query| state.is_some_and(|state| state.is_demanded(query))),
             ReadDemands::TAG => {
                 message.answer(|ReadDemands| state.map(|state| state.demands.clone()).unwrap_or_default())
+            }
+            ReadAdminRevision::TAG => {
+                message.answer(|ReadAdminRevision| state.map(Founded::admin_revision).unwrap_or_default())
             }
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
@@ -359,6 +367,7 @@ impl Control {
             key_holders: BTreeSet::new(),
             holds: BTreeMap::new(),
             demands: BTreeMap::new(),
+            latest_call: None,
             index,
         });
         true

@@ -202,7 +202,7 @@ impl Founded {
 
     pub(super) fn pause_task(&mut self, PauseTask { task, is_paused }: PauseTask) -> Result<(), Declined> {
         self.change_standing(task, |old| Standing { is_paused, ..old })?;
-        if self.metadata.format.has(Capability::Tries) {
+        if self.metadata.format.has(Capability::Conditions) {
             self.last_pause_orders.insert(task, self.metadata.version_at(self.index));
         }
         Ok(())

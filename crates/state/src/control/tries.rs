@@ -1,7 +1,4 @@
-//! Keeps an admin call from taking effect after its command has given up on it, and tried again.
-//!
-//! A node that was paused goes on with a call whose caller has long had its answer from another. That would undo whatever the
-//! operator has done since. So a command numbers its tries, and control refuses one once it has heard of a later.
+//! How 0.5.0 ends the earlier tries of an admin call. Its logs still replay, and [`Guarded`](super::Guarded) replaces it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -32,8 +32,10 @@ capabilities! {
     ImportGuards: V4,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
     HelperEnds: V4,
-    /// Control refuses an admin call's try once there has been a later one, and a pause or a resume that is overtaken.
-    Tries: V5,
+    /// Control can apply a command to one version of the metadata alone.
+    Conditions: V5,
+    /// Control numbers admin changes, and refuses one that another has overtaken.
+    AdminRevisions: V6,
     /// Every node of a Helper records each job's gate, and a Leader's control knows whether its Helper does.
     Vouching: V5,
     /// A Leader's control knows which keys its Helper has advertised, and which of them it has lost.

@@ -53,6 +53,7 @@ impl From<ControlV5> for Founded {
             key_holders: stored.key_holders,
             holds: stored.holds,
             demands: BTreeMap::new(),
+            latest_call: None,
             index: stored.index,
         }
     }

@@ -1,0 +1,105 @@
+//! The envelope of every admin change.
+//!
+//! A node that was paused may go on with a call whose sender has long gone, and would undo whatever the operator has done
+//! since. So each call names the *revision* that its sender has just been told, and every call moves the revision on. Only a
+//! sender that is still there can learn the next. Nothing else moves it, so batches cannot starve a call.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Control, Founded, TokenHash};
+use crate::{Machine, message::requests};
+
+requests! {
+    since V6;
+    Command Guarded => Result<Bytes, Unmet>;
+    Query ReadAdminRevision => AdminRevision;
+}
+
+/// Names the latest admin change. None comes twice, even after control has been recovered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminRevision(pub u64);
+
+/// Asks for the revision that the next call must name.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadAdminRevision;
+
+/// Applies an encoded command if all of a guard holds. The reply is then that command's.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Guarded {
+    /// What must hold.
+    pub guard: Guard,
+    /// Without one, this only ends the calls that came before.
+    pub command: Option<Bytes>,
+}
+
+/// The conditions of a change.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Guard {
+    /// This is still an admin token, so a call that was under way when it was reset cannot undo the reset.
+    pub token: Option<TokenHash>,
+    /// No other call has come since this one's revision.
+    pub call: Option<AdminCall>,
+    /// The metadata has this [version](super::ClusterMetadata::version). It is for checks that cannot run in control:
+    /// whether two names look alike, for one, depends on Unicode's tables, which differ between builds.
+    pub version: Option<u64>,
+}
+
+/// One admin call at one node. It may take several commands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AdminCall {
+    /// A number that the node has drawn for it.
+    pub id: u64,
+    /// The revision that it names or, once it is the latest, the one that it has made.
+    pub revision: AdminRevision,
+}
+
+/// The part of a [`Guard`] that does not hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Unmet {
+    /// The token is no longer an admin's.
+    Token,
+    /// Another call has come first.
+    Revision,
+    /// The metadata has changed.
+    Version,
+}
+
+impl Control {
+    pub(super) fn apply_guarded(
+        &mut self,
+        index: u64,
+        Guarded { guard, command }: Guarded,
+    ) -> io::Result<Result<Bytes, Unmet>> {
+        if let Err(unmet) = self.0.as_mut().expect("only a founded control applies commands").pass(guard) {
+            return Ok(Err(unmet));
+        }
+        Ok(Ok(command.map(|command| self.apply(index, &command)).transpose()?.unwrap_or_default().into()))
+    }
+}
+
+impl Founded {
+    /// A recovered control may have lost calls, so a new era has a new revision.
+    pub(super) fn admin_revision(&self) -> AdminRevision {
+        AdminRevision(self.latest_call.map_or(0, |call| call.revision.0).max(self.metadata.version_at(0)))
+    }
+
+    fn pass(&mut self, Guard { token, call, version }: Guard) -> Result<(), Unmet> {
+        let is_overtaken = |call: AdminCall| {
+            call.revision != self.admin_revision()
+                && self.latest_call.is_none_or(|latest| latest.id != call.id)
+        };
+        if token.is_some_and(|token| !self.metadata.admin_tokens.contains(&token)) {
+            return Err(Unmet::Token);
+        } else if call.is_some_and(is_overtaken) {
+            return Err(Unmet::Revision);
+        } else if version.is_some_and(|version| version != self.metadata.version) {
+            return Err(Unmet::Version);
+        }
+        let revision = AdminRevision(self.metadata.version_at(self.index));
+        self.latest_call = call.map(|call| AdminCall { revision, ..call }).or(self.latest_call);
+        Ok(())
+    }
+}
