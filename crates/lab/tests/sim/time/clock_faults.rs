@@ -59,10 +59,21 @@ fn with_this_hour_awaited(test: impl AsyncFn(&Sim, &std::sync::Arc<TaskInfo>)) {
             sim.store(&task, sim.leader.time(), 2).await;
             sim.drain(&task).await;
             // The next hour is empty, so a step could have it given up.
-            for interval in [hour, Interval::of(hour.end)] {
-                sim.keeps_waiting(&mut sim.collection(&task, interval), secs(1)).await;
+            let mut jobs = [hour, Interval::of(hour.end)].map(|interval| sim.collection(&task, interval));
+            for job in &mut jobs {
+                sim.keeps_waiting(job, secs(1)).await;
             }
-            test(sim, &task).await;
+            let keep_polling = async {
+                loop {
+                    sim.poll(&mut jobs[0]).await;
+                    sleep(secs(1)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = test(sim, &task) => {}
+                () = keep_polling => {}
+            }
         });
     }
 }
