@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use state::{
     Capability, Command, GroupId,
-    control::{AdminRevision, AsAdmin, Guard, Guarded, IfUnchanged, ReadAdminRevision, Unmet},
+    control::{AdminRevision, AsAdmin, Guard, Guarded, IfUnchanged, ReadAdminRevision, ScheduleKeys, Unmet},
 };
 
 use super::Core;
@@ -37,10 +37,24 @@ impl Core {
             Some((version, unmet)) if self.can(Capability::Conditions) => {
                 let reply =
                     self.propose_under_token(guard, &IfUnchanged { version, command: encoded }).await?;
+                if matches!(reply, Ok(Some(_))) {
+                    self.move_past(version).await?;
+                }
                 decode::<C>(reply.and_then(|reply| reply.ok_or(unmet)))
             }
             _ => self.propose_under_token(guard, command).await,
         }
+    }
+
+    /// Gives the metadata a new version if a command has left it as it was, by setting a value that it has.
+    async fn move_past(&self, version: u64) -> Result<(), TransientError> {
+        let cache = self.refresh().await?;
+        if cache.metadata.version == version {
+            let command =
+                self.encode(&ScheduleKeys { every_secs: cache.metadata.rotate_keys_every_secs })?.into();
+            self.propose(GroupId::CONTROL, &IfUnchanged { version, command }).await?;
+        }
+        Ok(())
     }
 
     async fn propose_under_token<C: Command>(
