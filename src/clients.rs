@@ -37,7 +37,7 @@ impl Source {
             return Ok(Client::new(self.task_file()?, trusting(self.ca.as_deref())?, trusting(helper_ca)?)?);
         };
         let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
-        let entry = LocalTask::find(&tasks, &self.task)?;
+        let entry = &LocalTask::find_any(&tasks, &self.task)?;
         let task = entry.task(&leader.url, &helper.url)?;
         Ok(Client::via(task, leader.aggregator(entry)?, helper.aggregator(entry)?)?)
     }
@@ -51,7 +51,7 @@ impl Source {
             return Ok(Collector::via(task, leader, credential)?);
         };
         let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
-        let entry = LocalTask::find(&tasks, &self.task)?;
+        let entry = &LocalTask::find_any(&tasks, &self.task)?;
         let task = entry.task(&leader.url, &helper.url)?;
         let credential = credential.unwrap_or(&entry.collector_credential);
         Ok(Collector::via(task, leader.aggregator(entry)?, read_json(credential)?)?)

@@ -134,10 +134,21 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
 }
 
 async fn list(operator: &Operator) -> Result<()> {
+    list_where(operator, |_| true).await
+}
+
+/// Shows the task with this name or ID.
+async fn show(operator: &Operator, word: &str) -> Result<()> {
+    list_where(operator, |task| word.parse() == Ok(task.id) || setup::task_name::is_same(&task.name, word))
+        .await
+}
+
+/// As JSON it always gives every task, which scripts rely on.
+async fn list_where(operator: &Operator, is_shown: impl Fn(&Task) -> bool) -> Result<()> {
     let tasks = super::describe(&operator.admin()?).await?.tasks;
     operator.report(&tasks, |tasks| {
-        let rows =
-            tasks.iter().map(|api::TaskInfo { task, fingerprint, starts_at, ends_at, paused, .. }| {
+        let rows = tasks.iter().filter(|info| is_shown(&info.task)).map(
+            |api::TaskInfo { task, fingerprint, starts_at, ends_at, paused, .. }| {
                 [
                     if *paused { format!("{} (paused)", task.name) } else { task.name.clone() },
                     u8::from(task.draft).to_string(),
@@ -156,7 +167,8 @@ async fn list(operator: &Operator) -> Result<()> {
                     task.id.to_string(),
                     fingerprint.clone(),
                 ]
-            });
+            },
+        );
         print::table(
             ["name", "dap", "measurement", "bucket", "min batch", "starts", "ends", "id", "fingerprint"],
             rows,

@@ -150,3 +150,24 @@ async fn no_two_tasks_have_names_that_look_alike() {
     fs::write(dir.join("other.json"), offer.replace(composed, "\u{455}ums")).unwrap();
     fails(dir, "task accept other.json --floor 10 --profile helper/admin.toml", &["looks like"]).await;
 }
+
+#[tokio::test]
+async fn a_proposed_task_is_found_with_dir_and_a_change_shows_only_its_own_task() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    succeeds(dir, &clusters.proposing("added", &sum_task("added", 18))).await;
+    for file in ["added.toml", "added.task.json"] {
+        fails(dir, &format!("task review {file}"), &["is not an offer", "task propose"]).await;
+    }
+    succeeds(dir, "task accept added.offer.json --floor 1 --profile helper/admin.toml").await;
+    let at = client::now().minus(7200).0;
+    for word in ["added", "added.task.json"] {
+        succeeds(dir, &format!("upload --dir . {word} {} --at {at}", ["1"; 50].join(" "))).await;
+    }
+    let batch = succeeds(dir, &format!("collect --dir . added --at {at} --json --timeout 60s")).await;
+    assert_eq!(serde_json::from_str::<serde_json::Value>(&batch).unwrap()["count"], 100);
+    for verb in ["pause", "resume", "end"] {
+        let said = succeeds(dir, &format!("task {verb} added --profile leader/admin.toml")).await;
+        assert!(said.contains("added") && !said.contains("sums"), "{said}");
+    }
+}

@@ -61,6 +61,39 @@ impl LocalTask {
         })
     }
 
+    /// As [`Self::find`], but also for a task that `task propose` has added, which `local.json` lacks. Its public file must be in
+    /// the current folder, or `word` must be that file's path.
+    pub fn find_any(tasks: &[Self], word: &str) -> Result<Self> {
+        if let Some(task) = Self::find(tasks, word).ok().cloned() {
+            return Ok(task);
+        } else if Path::new(word).is_file() {
+            return Self::of_file(word.into());
+        }
+        let beside = std::fs::read_dir(".").into_iter().flatten().flatten();
+        let proposed = beside.filter_map(|entry| Self::of_file(entry.path()).ok());
+        Self::find(&Vec::from_iter(tasks.iter().cloned().chain(proposed)), word).cloned().map_err(|error| {
+            anyhow::anyhow!("{error}. For one from `task propose`, give the path of its NAME.task.json")
+        })
+    }
+
+    fn of_file(task_file: PathBuf) -> Result<Self> {
+        let stem = task_file.to_str().and_then(|path| path.strip_suffix(".task.json"));
+        let stem = stem.with_context(|| format!("{} is not named NAME.task.json", task_file.display()))?;
+        let task: Task = files::read_json(&task_file)?;
+        Ok(Self {
+            name: task.name,
+            id: task.id,
+            dap: task.draft,
+            path: task.draft.path().into(),
+            vdaf: VdafSpec(task.vdaf),
+            time_precision_secs: task.time_precision_secs,
+            min_batch_size: task.min_batch_size,
+            options: task.options,
+            collector_credential: format!("{stem}.collector.json").into(),
+            task_file,
+        })
+    }
+
     /// The task's public parameters, checked, for the clusters at these URLs.
     pub fn task(&self, leader_url: &str, helper_url: &str) -> Result<Task> {
         let task = Task {

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use dap::{JobId, Role, Secret, Time};
 use state::control::{Software, StartTask};
 
-use super::{list, read_authority};
+use super::{read_authority, show};
 use crate::{operator::Operator, print, times};
 
 /// How long a Helper goes on after `task end`. The Leader would otherwise acknowledge reports that cannot count.
@@ -156,8 +156,8 @@ pub(crate) struct LinkChanges {
 
 /// Pauses or resumes a task, and lists the tasks.
 async fn set_paused(operator: &Operator, task: String, paused: bool) -> Result<()> {
-    operator.admin()?.call(&api::PauseTask { task, paused }).await?;
-    list(operator).await
+    operator.admin()?.call(&api::PauseTask { task: task.clone(), paused }).await?;
+    show(operator, &task).await
 }
 
 pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
@@ -180,8 +180,8 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         }
         Command::Start { named: Named { task }, start, expire_earlier } => {
             let at = start.at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE);
-            admin.call(&api::StartTask { task, at, may_expire: expire_earlier }).await?;
-            list(operator).await
+            admin.call(&api::StartTask { task: task.clone(), at, may_expire: expire_earlier }).await?;
+            show(operator, &task).await
         }
         Command::End { named: Named { task }, after } => {
             let after = match after {
@@ -189,8 +189,8 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 None if admin.call(&api::Describe {}).await?.role == Role::Helper => HELPERS_NOTICE,
                 None => Duration::ZERO,
             };
-            admin.call(&api::EndTask { task, after_secs: after.as_secs() }).await?;
-            list(operator).await
+            admin.call(&api::EndTask { task: task.clone(), after_secs: after.as_secs() }).await?;
+            show(operator, &task).await
         }
         Command::Pause(Named { task }) => set_paused(operator, task, true).await,
         Command::Resume(Named { task }) => set_paused(operator, task, false).await,
@@ -202,7 +202,9 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 tasks.iter().find(|held| !is_id && admin::setup::task_name::is_same(&held.task.name, &task));
             let task = named.map_or(task, |held| held.task.id.to_string());
             admin.call(&api::WithdrawTask { task, drop_reports }).await?;
-            list(operator).await
+            operator.report(&admin.call(&api::Describe {}).await?.tasks, |_| {
+                "The task has been withdrawn.".into()
+            })
         }
         Command::Requests(Named { task }) => requests(operator, task).await,
         Command::Cancel { named: Named { task }, at, all: _ } => {

@@ -116,10 +116,13 @@ impl Offer {
             format: Option<u32>,
         }
         let file = path.display();
-        let format = files::read_json::<Versioned>(path)?.format;
-        let format = format.with_context(|| {
-            format!("{file} is not an offer: ask the Leader for the file named *.offer.json")
-        })?;
+        let is_no_offer = || {
+            format!(
+                "{file} is not an offer: ask the Leader for the file named *.offer.json, which its `task propose` writes"
+            )
+        };
+        ensure!(files::read_text(path)?.trim_start().starts_with('{'), is_no_offer());
+        let format = files::read_json::<Versioned>(path)?.format.with_context(is_no_offer)?;
         ensure!(
             (1..=FORMAT).contains(&format),
             "{file} has offer format {format}, and this splitsum reads formats up to {FORMAT}"
