@@ -255,7 +255,8 @@ impl Session<'_> {
         }
         let cause = format!(
             "the clocks have stepped forward by {} s, or the cluster has been down for that long, so the next bucket \
-             is in doubt: check them, and run this again in ten minutes. A Leader must also have reached a Helper",
+             is in doubt: check them, and run this again in ten minutes. A Leader must also have reached a Helper. \
+             A new task with a later `starts_at` need not wait",
             bounds.now.0 - bounds.earliest.0
         );
         Err(ApiError(StatusCode::CONFLICT, cause))
