@@ -7,7 +7,10 @@ pub(crate) mod collect;
 pub(crate) mod firefox;
 pub(crate) mod upload;
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use admin::{
     files::{read_json, read_text},
@@ -60,6 +63,16 @@ impl Source {
     /// The folder of `local up`, if the task comes from one.
     fn local_dir(&self) -> Result<Option<PathBuf>> {
         self.dir.as_deref().map(|dir| Ok(admin::local::read::<Clusters>(dir)?.1)).transpose()
+    }
+
+    /// The age at which reports expire at a Leader of other software, if the task's file says.
+    fn leader_expiry(&self) -> Result<Option<Duration>> {
+        #[derive(Deserialize)]
+        struct File {
+            leader_expiry_secs: Option<u64>,
+        }
+        let file = self.dir.is_none().then(|| read_json::<File>(self.task.as_ref())).transpose()?;
+        Ok(file.and_then(|file| file.leader_expiry_secs).map(Duration::from_secs))
     }
 
     fn task_file(&self) -> Result<Task> {

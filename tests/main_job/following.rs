@@ -4,7 +4,10 @@ use std::{
     fs,
     path::Path,
     process::Stdio,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -92,6 +95,16 @@ impl<'a> Hours<'a> {
         fs::read_to_string(self.file("out")).unwrap().lines().filter_map(row).collect()
     }
 
+    /// The start and end of each line of the record, with its count or why it was skipped.
+    fn recorded(&self) -> Value {
+        let row = |line: &str| {
+            let entry: Value = serde_json::from_str(line).unwrap();
+            let [start, end] = ["start", "end"].map(|key| entry[key].as_u64().unwrap() / 3600 - self.first);
+            json!([start, end, entry.get("skipped").unwrap_or(&entry["count"])])
+        };
+        fs::read_to_string(self.file("position.record.jsonl")).unwrap().lines().map(row).collect()
+    }
+
     fn said(&self) -> String {
         fs::read_to_string(self.file("err")).unwrap()
     }
@@ -152,11 +165,29 @@ async fn a_follower_finds_its_way_past_batches_that_were_closed_behind_its_back(
         let job = json!({ "query": hours.interval(0, 3), "id": JobId([7; 16]), "path": null });
         let position = json!({ "version": 1, "task": hours.client.task().id, "job": job });
         fs::write(hours.file("position"), position.to_string()).unwrap();
-        hours
-            .assert_prints(&mut hours.follow(""), &[[0, 1, 3], [1, 2, 3], [2, 5, 3], [6, 7, 3], [7, 8, 3]])
-            .await;
-        assert_eq!(hours.said().matches("skipped").count(), 1, "the sixth hour has nothing to join");
+        let mut follower = hours.follow("");
+        eventually("the sixth hour has nothing to join", async || hours.said().contains("--skip-to")).await;
+        hours.upload(5, &[1]).await;
+        let batches = [[0, 1, 3], [1, 2, 3], [2, 5, 3], [5, 6, 3], [6, 7, 3], [7, 8, 3]];
+        hours.assert_prints(&mut follower, &batches).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "waits until an ended task can have no more reports"]
+async fn a_follower_ends_after_the_last_batch_of_a_task_that_has_ended() {
+    let clusters = start().await;
+    let follow = async |name| {
+        let hours = Hours::new(&clusters, name);
+        hours.upload(0, &[1, 3, 0, 1, 2, 1]).await;
+        hours.collect(1, 2).await;
+        succeeds(clusters.dir(), &format!("task end {name} --profile leader/admin.toml")).await;
+        let mut follower = hours.follow("");
+        let ended = tokio::time::timeout(PATIENCE, follower.wait()).await;
+        assert!(ended.is_ok_and(|status| status.unwrap().success()), "{}", hours.said());
+        assert_eq!(hours.recorded(), json!([[0, 1, "short"], [1, 2, 3], [2, 5, 3]]));
+    };
+    futures::future::join_all(TASKS.map(follow)).await;
 }
 
 /// What a proxy answers in the Leader's place, given a request's head and body.
@@ -206,17 +237,22 @@ async fn one_follower_outlives_a_manual_collection_error_pages_an_abandoned_job_
         hours.collect(0, 3).await;
         hours.first += 1;
         let doomed = dap::collect::encode_request(hours.client.task(), hours.interval(2, 3));
-        let mut pages = 0;
+        let (mut pages, abandoned) = (0, Arc::new(AtomicUsize::new(0)));
+        let counter = abandoned.clone();
         let script = move |head: &http::request::Parts, body: &[u8]| {
             pages += 1;
             let is_doomed = body == doomed && head.uri.path().contains("collection_jobs");
             match pages {
                 1..=4 => Some((404, "<html>Not Found</html>")),
-                _ => is_doomed.then_some((500, ABANDONED)),
+                _ => is_doomed.then(|| counter.fetch_add(1, Relaxed)).map(|_| (500, ABANDONED)),
             }
         };
         start_proxy(&clusters, Arc::new(Mutex::new(script))).await;
         let mut follower = hours.follow("");
+        eventually("five jobs are abandoned", async || abandoned.load(Relaxed) >= 5).await;
+        follower.kill().await.unwrap();
+        assert_eq!(hours.recorded(), json!([[0, 2, "inside_batch"]]));
+        let mut follower = hours.follow(&format!(" {}", hours.said().split('`').nth(1).unwrap()));
         hours.assert_prints(&mut follower, &[[3, 4, 5]]).await;
         eventually("it waits for the last hour", async || hours.said().contains("minimum")).await;
 
@@ -225,10 +261,10 @@ async fn one_follower_outlives_a_manual_collection_error_pages_an_abandoned_job_
         eventually("its token is refused", async || hours.said().contains("credential again")).await;
         hours.upload(4, &[6]).await;
         hours.assert_prints(&mut follower, &[[3, 4, 5], [4, 5, 6]]).await;
-        let said = hours.said();
-        let counts =
-            ["is inside a batch", "skipped: the Leader has abandoned"].map(|text| said.matches(text).count());
-        assert_eq!(counts, [2, 1], "{said}");
+        assert_eq!(
+            hours.recorded(),
+            json!([[0, 2, "inside_batch"], [2, 3, "requested"], [3, 4, 5], [4, 5, 6]])
+        );
     }
 }
 
@@ -240,7 +276,7 @@ async fn a_follower_that_is_killed_again_and_again_loses_and_repeats_nothing() {
         hours.upload(0, &[1, 2, 3].repeat(5)).await;
         let batches = Vec::from_iter((0..5).flat_map(|n| [[3 * n, 3 * n + 2, 3], [3 * n + 2, 3 * n + 3, 3]]));
         for _ in 1..batches.len() {
-            // The kill comes as soon as a batch shows, which is mostly before the position has moved.
+            // The kill comes as soon as a batch shows, which is mostly before the follower has noted that.
             let (mut follower, printed) = (hours.follow(""), hours.printed().len());
             let began = std::time::Instant::now();
             while hours.printed().len() == printed && printed < batches.len() {
@@ -250,6 +286,7 @@ async fn a_follower_that_is_killed_again_and_again_loses_and_repeats_nothing() {
             follower.kill().await.unwrap();
         }
         hours.assert_prints(&mut hours.follow(""), &batches).await;
+        assert_eq!(hours.recorded(), json!(batches));
     }
 }
 
@@ -306,7 +343,7 @@ async fn a_standing_request_can_be_cancelled_and_a_lag_leaves_an_hour_open() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "waits for a refusal to be confirmed"]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn a_follower_that_starts_inside_a_batch_prints_the_joined_ones_after_it() {
     let clusters = start().await;
     let follow = async |name| {
@@ -323,7 +360,7 @@ async fn a_follower_that_starts_inside_a_batch_prints_the_joined_ones_after_it()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "waits for a refusal to be confirmed"]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn a_follower_that_starts_inside_a_long_batch_does_not_try_every_interval() {
     let clusters = start().await;
     let mut hours = Hours { first: client::now().0 / 3600 - 710, ..Hours::new(&clusters, "new") };
@@ -350,7 +387,7 @@ async fn a_follower_waits_for_a_closed_batch_whose_end_is_within_its_lag() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "waits for a refusal to be confirmed"]
+#[ignore = "takes ten seconds or more on two cores"]
 async fn a_follower_skips_hours_that_expired_early_and_none_that_was_refused_once() {
     const INVALID: &str = r#"{"type":"urn:ietf:params:ppm:dap:error:batchInvalid"}"#;
     let clusters = start().await;
@@ -372,7 +409,7 @@ async fn a_follower_skips_hours_that_expired_early_and_none_that_was_refused_onc
     let mut followers = [old.follow(""), recent.follow("")];
     old.assert_prints(&mut followers[0], &[[0, 1, 3], [1, 2, 4]]).await;
     recent.assert_prints(&mut followers[1], &[[2, 3, 4]]).await;
-    assert_eq!(recent.said().matches("has expired").count(), 2, "{}", recent.said());
+    assert_eq!(recent.recorded(), json!([[0, 2, "expired"], [2, 3, 4]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,7 @@
 //! What a `collect` leaves behind when it ends without a result, and what it refuses to begin.
 
 use std::{
-    io::{PipeReader, Read, Write},
+    io::{PipeReader, Write},
     os::fd::OwnedFd,
     process::Stdio,
     time::Duration,
@@ -57,8 +57,16 @@ impl Clusters {
         let (reader, mut writer) = std::io::pipe().unwrap();
         writer.write_all(&[b'\n'; 10_000]).unwrap();
         let follower = self.following().stdout(writer).spawn().unwrap();
-        eventually("it has its batch", async || self.dir().join("position.next").exists()).await;
+        eventually("it has its batch", async || !self.recorded_counts().is_empty()).await;
         (follower, reader)
+    }
+
+    /// The count of each whole line in the follower's record.
+    fn recorded_counts(&self) -> Vec<u64> {
+        let record = std::fs::read_to_string(self.dir().join("position.record.jsonl")).unwrap_or_default();
+        let count =
+            |line| serde_json::from_str::<serde_json::Value>(line).unwrap()["count"].as_u64().unwrap();
+        record.split_inclusive('\n').filter(|line| line.ends_with('\n')).map(count).collect()
     }
 
     async fn rotate_token(&self) {
@@ -66,12 +74,6 @@ impl Clusters {
             "key rotate-collector t --credential collector/t.json --overlap 0s --profile leader/admin.toml";
         succeeds(self.dir(), line).await;
     }
-}
-
-/// All that comes through a pipe until its writer ends.
-async fn drain(mut reader: PipeReader) -> String {
-    let read = tokio::task::spawn_blocking(move || std::io::read_to_string(reader.by_ref()).unwrap());
-    timeout(PATIENCE, read).await.expect("the writer ends").unwrap()
 }
 
 async fn terminate(mut child: Child) {
@@ -199,106 +201,21 @@ async fn the_request_of_a_collect_can_be_cancelled_and_is_then_made_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
-async fn a_follower_that_ends_just_after_a_batch_has_gone_into_a_pipe_goes_on_with_the_next() {
+async fn a_follower_s_record_has_each_batch_once_whatever_becomes_of_it_and_its_reader() {
     let clusters = Clusters::start(&serving(TASK)).await;
     for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {
         succeeds(clusters.dir(), &format!("upload --dir . t {values} --at {}", at.0)).await;
     }
-    let (mut follower, reader) = clusters.stalled_follower().await;
-    // It cannot move its position now, and so ends where a kill would be the worst.
-    std::fs::remove_file(clusters.dir().join("position.next")).unwrap();
-    assert!(drain(reader).await.ends_with("Z,1,1999,0\n") && !follower.wait().await.unwrap().success());
-    let mut again = clusters.collecting("--follow position --format csv").spawn().unwrap();
-    let mut start = [0; 100];
-    again.stdout.as_mut().unwrap().read_exact(&mut start).await.unwrap();
-    assert!(String::from_utf8_lossy(&start).contains("Z,2,0,0\n"), "{}", start.escape_ascii());
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes ten seconds or more on two cores"]
-async fn a_follower_that_is_killed_repeats_nothing_into_a_pipe() {
-    let clusters = Clusters::start(&serving(TASK)).await;
-    for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {
-        succeeds(clusters.dir(), &format!("upload --dir . t {values} --at {}", at.0)).await;
-    }
-    // The first is killed before it has room, and each other as soon as a batch has begun to come.
-    let (mut follower, reader) = clusters.stalled_follower().await;
+    // The first is killed in the middle of a batch, and the record loses the end of its line, as in a power cut.
+    let (mut follower, _reader) = clusters.stalled_follower().await;
     follower.kill().await.unwrap();
-    let mut printed = drain(reader).await.into_bytes();
-    for _ in 0..2 {
-        let mut follower = clusters.following().spawn().unwrap();
-        let mut pipe = follower.stdout.take().unwrap();
-        printed.push(timeout(PATIENCE, pipe.read_u8()).await.expect("a batch comes").unwrap());
-        follower.kill().await.unwrap();
-        pipe.read_to_end(&mut printed).await.unwrap();
-    }
-    let printed = String::from_utf8(printed).unwrap();
-    let rows = printed.lines().filter_map(|line| Some(line.rsplit_once("Z,")?.1.rsplit_once(',')?.0));
-    let expected =
-        [1, 2].into_iter().flat_map(|count| (0..2000).map(move |index| format!("{count},{index}")));
-    assert!(rows.eq(expected), "a row is missing, or is printed again");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes ten seconds or more on two cores"]
-async fn a_follower_that_is_killed_repeats_no_batch_of_50_kb_into_a_small_socket() {
-    kill_a_follower_of_a_socket("1000", tcp_sockets).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes ten seconds or more on two cores"]
-async fn a_follower_that_is_killed_repeats_no_batch_of_50_kb_into_a_unix_socket() {
-    kill_a_follower_of_a_socket("1000", unix_sockets).await;
-}
-
-/// A known issue: no call puts a long batch into a socket in one step. One that was cut off is printed whole, since nobody can
-/// tell whether its reader has kept the start.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes ten seconds or more on two cores"]
-#[should_panic(expected = "the first row is printed again")]
-async fn a_follower_that_is_killed_repeats_nothing_into_a_socket() {
-    kill_a_follower_of_a_socket("10000", tcp_sockets).await;
-}
-
-/// The same known issue.
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "takes ten seconds or more on two cores"]
-#[should_panic(expected = "the first row is printed again")]
-async fn a_follower_that_is_killed_repeats_nothing_into_a_unix_socket() {
-    kill_a_follower_of_a_socket("10000", unix_sockets).await;
-}
-
-/// A reader that has little room, and its writer.
-async fn tcp_sockets() -> (tokio::net::TcpStream, OwnedFd) {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    rustix::net::sockopt::set_socket_recv_buffer_size(&listener, 4096).unwrap();
-    let writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    (listener.accept().await.unwrap().0, writer.into())
-}
-
-/// A reader and its writer. A Unix socket takes 64 KB whatever its buffer's size.
-async fn unix_sockets() -> (tokio::net::UnixStream, OwnedFd) {
-    let (reader, writer) = tokio::net::UnixStream::pair().unwrap();
-    let writer = writer.into_std().unwrap();
-    writer.set_nonblocking(false).unwrap();
-    (reader, writer.into())
-}
-
-async fn kill_a_follower_of_a_socket<R: AsyncReadExt + Unpin>(
-    rows: &str,
-    sockets: impl AsyncFn() -> (R, OwnedFd),
-) {
-    let clusters = Clusters::start(&serving(&TASK.replace("2000", rows))).await;
-    for (at, values) in [(clusters.time, "1"), (clusters.time.plus(10), "1 1")] {
-        succeeds(clusters.dir(), &format!("upload --dir . t {values} --at {}", at.0)).await;
-    }
-    let mut start = [0; 100];
-    for _ in 0..2 {
-        let (mut reader, writer) = sockets().await;
-        rustix::net::sockopt::set_socket_send_buffer_size(&writer, 4096).unwrap();
-        let mut follower = clusters.following().stdout(writer).spawn().unwrap();
-        timeout(PATIENCE, reader.read_exact(&mut start)).await.unwrap().unwrap();
-        follower.kill().await.unwrap();
-    }
-    assert!(!String::from_utf8_lossy(&start).contains("Z,1,0,0\n"), "the first row is printed again");
+    let record = std::fs::File::options().write(true).open(clusters.dir().join("position.record.jsonl"));
+    record.unwrap().set_len(100).unwrap();
+    // The second loses its reader in the middle of that batch.
+    let (mut follower, reader) = clusters.stalled_follower().await;
+    drop(reader);
+    assert!(!follower.wait().await.unwrap().success());
+    let _follower = clusters.following().stdout(Stdio::null()).spawn().unwrap();
+    eventually("the second batch is recorded", async || clusters.recorded_counts().contains(&2)).await;
+    assert_eq!(clusters.recorded_counts(), [1, 2]);
 }

@@ -53,6 +53,8 @@ pub enum RequestError {
     Invalid(dap::Problem),
     /// The batch that the request names cannot be collected.
     Batch(BatchError),
+    /// The same, and the Leader knows that this is final.
+    Obstructed(BatchError, dap::Obstacle),
     /// No collection job has this ID.
     UnknownCollectionJob,
     /// No aggregation job has this ID.

@@ -97,7 +97,7 @@ pub struct CollectionJob {
     #[serde(skip)]
     is_in_doubt: bool,
     #[serde(skip)]
-    times_hidden: u32,
+    was_denied: bool,
     #[serde(skip)]
     has_overflowed: bool,
     #[serde(skip)]
@@ -113,7 +113,7 @@ impl CollectionJob {
             path: None,
             stands: None,
             is_in_doubt: false,
-            times_hidden: 0,
+            was_denied: false,
             has_overflowed: false,
             stage: None,
         }
@@ -135,10 +135,9 @@ impl CollectionJob {
         self.has_overflowed
     }
 
-    /// How often in a row a Leader of other software has taken the job, and then answered its poll with a bare 404. Janus
-    /// does so for good if the interval starts before its reports expire, but a faulty proxy can look the same.
-    pub fn times_hidden(&self) -> u32 {
-        self.times_hidden
+    /// Whether the job was taken, and its last poll then got a 404 that is not DAP's.
+    pub(crate) fn was_denied(&self) -> bool {
+        self.was_denied
     }
 
     /// Whether the Leader may have the job, and may yet close its interval for it.
@@ -250,7 +249,7 @@ impl Collector {
         if job.query.start >= job.query.end {
             return Err(Error::input("an interval must end after it starts"));
         }
-        job.stage = None;
+        (job.stage, job.was_denied) = (None, false);
         let mut progress = self.ask(job).await;
         // A splitsum Leader that has found the batch full closes it only for a collector that is still there.
         if matches!(progress, Ok(Progress::Waiting { retry_after: Some(Duration::ZERO), .. })) {
@@ -284,17 +283,14 @@ impl Collector {
         let response = match (naming, job.path.clone().filter(|_| !job.is_in_doubt)) {
             (JobNaming::ByRequester, None) => {
                 let path = self.usual_path(job);
-                let hidden = std::mem::take(&mut job.times_hidden);
                 self.create(Method::PUT, &path, job).await?;
                 match self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await {
                     Err(failure) if is_withdrawn(&failure) => {
                         return Ok(job.start_again(failure.error.to_string()));
                     }
                     Err(failure) => {
-                        if failure.is(StatusCode::NOT_FOUND) && failure.is_bare && self.may_hide_jobs().await
-                        {
-                            (job.times_hidden, job.is_in_doubt) = (hidden + 1, true);
-                        }
+                        job.was_denied = failure.is(StatusCode::NOT_FOUND);
+                        job.is_in_doubt = job.was_denied;
                         return Err(judge(failure));
                     }
                     Ok(response) => response,
@@ -447,13 +443,6 @@ impl Collector {
             }
         }
         Ok(())
-    }
-
-    /// Whether a bare 404 for a job that was just made may be the Leader's own. One that is presumed to be splitsum is asked
-    /// afresh, since the task may have moved.
-    async fn may_hide_jobs(&self) -> bool {
-        self.trust.is_splitsum.store(false, Relaxed);
-        !self.is_leader_splitsum() || self.finds_leader_splitsum().await == Ok(false)
     }
 
     /// Whether a 404 is the Leader's own. Janus gives a bare one for a job that it lacks, which splitsum never does.

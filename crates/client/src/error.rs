@@ -8,7 +8,8 @@ use http::{Response, StatusCode, header::CONTENT_TYPE};
 use transport::{oblivious::KEY_PROBLEM, retry_after};
 
 /// The type of the problem, with status 500, by which Janus says that it will never finish a collection job.
-const JOB_ABANDONED: &str = "https://docs.divviup.org/references/janus-errors#collection-job-abandoned";
+pub(crate) const JOB_ABANDONED: &str =
+    "https://docs.divviup.org/references/janus-errors#collection-job-abandoned";
 /// How the cause of an unknown outcome begins if no later try can settle it. A variant or a field for this would break
 /// the programs that match on [`Error::Unknown`].
 const NO_LONGER_TAKEN: &str = "no longer taken, but ";

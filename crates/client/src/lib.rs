@@ -5,6 +5,7 @@ mod aggregator;
 mod bulk_size;
 mod collect;
 mod error;
+pub mod follow;
 mod hpke;
 mod keys;
 mod prio3;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, de::IgnoredAny};
 
-use crate::{Draft, Malformed, ProblemType, TaskId};
+use crate::{Draft, Malformed, Obstacle, ProblemType, TaskId};
 
 /// How the URI of each type that DAP registers begins.
 const NAMESPACE: &str = "urn:ietf:params:ppm:dap:error:";
@@ -26,6 +26,10 @@ pub struct Problem {
     /// The task that the request named, if the server knows it.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "or_default")]
     pub taskid: Option<TaskId>,
+    /// Why a batch is refused for good. Only a splitsum Leader says this.
+    #[serde(rename = "splitsum_obstacle", skip_serializing_if = "Option::is_none")]
+    #[serde(deserialize_with = "or_default")]
+    pub obstacle: Option<Box<Obstacle>>,
 }
 
 /// A member of the wrong type is ignored, and the rest of the document still counts (RFC 9457, section 3.1).
@@ -63,7 +67,7 @@ impl Problem {
     /// A problem that means no more than its HTTP status.
     pub fn plain(status: u16, detail: impl Into<String>) -> Self {
         let title = format!("HTTP {status}");
-        Self { uri: "about:blank".into(), title, status, detail: detail.into(), taskid: None }
+        Self { uri: "about:blank".into(), title, status, detail: detail.into(), ..Self::default() }
     }
 
     /// The same problem under another HTTP status.

@@ -92,6 +92,14 @@ impl Closed {
         interval.start < self.expired_before || self.any_collected(interval)
     }
 
+    /// The end of the expired buckets that follow one another from `first`, if that has expired.
+    pub fn end_of_expired(&self, first: Bucket) -> Option<Bucket> {
+        (self.state(first) == BucketState::Expired).then(|| {
+            let collected = self.collected.overlapping(first..self.expired_before).next();
+            collected.map_or(self.expired_before, |collected| collected.start)
+        })
+    }
+
     pub(crate) fn expired_before(&self) -> Bucket {
         self.expired_before
     }
@@ -143,6 +151,15 @@ mod tests {
         recovered.seal(Interval::of(Bucket(2)));
         held.advance_to(recovered);
         assert_eq!([1, 2].map(|at| held.state(Bucket(at))), [BucketState::Collected, BucketState::Sealed]);
+    }
+
+    #[test]
+    fn expired_buckets_end_at_a_collected_one() {
+        let mut closed = Closed::default();
+        closed.collect(Interval::of(Bucket(3)));
+        closed.expire_before(Bucket(6));
+        let ends = [1, 3, 4, 6].map(|first| closed.end_of_expired(Bucket(first)));
+        assert_eq!(ends, [Some(Bucket(3)), None, Some(Bucket(6)), None]);
     }
 
     #[test]

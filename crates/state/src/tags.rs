@@ -60,6 +60,7 @@ pub(crate) enum Tag {
     ReadDemands = 90,
     Guarded = 91,
     ReadAdminRevision = 92,
+    ReadFirstResult = 99,
     CreateJob = 100,
     FinishJob = 101,
     Move = 102,

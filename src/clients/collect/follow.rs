@@ -1,263 +1,112 @@
-//! `collect --follow`: collects each bucket as it ends, and joins a short one to those after it.
-//!
-//! The follower has one request at a time, which starts where its last batch ended.
-//! - Its end grows by a bucket when the batch is short and that bucket has ended.
-//! - Its end is searched for when it overlaps a closed batch. That may be the follower's own, since a request can be
-//!   sealed just before its withdrawal arrives, or one that an earlier follower or another collector closed.
-//! - Its start moves only past a batch that has been printed, or past buckets of which the Leader has shown that they
-//!   give none. Nothing is skipped by its age, and nothing on one refusal.
+//! `collect --follow`: the polls, waits and files around the library's [`Follower`], which makes every decision.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
-use anyhow::Result;
-use client::{Batch, CollectionJob};
-use dap::{Bucket, Interval};
-
-use super::{
-    ask::{Asker, Outcome, REFUSAL_LASTS},
-    output::{self, Format},
-    position::{self, PositionFile},
+use anyhow::{Context, Result, ensure};
+use client::{
+    Backoff, Collector, Error,
+    follow::{Answer, Follower, Position, Settings, Step},
 };
-use crate::print::say;
+use dap::{Bucket, ProblemType};
 
-/// By age alone, no bucket expires sooner than this after its end.
-const MIN_EXPIRY_SECS: u64 = 86_400;
-/// How many expired buckets, at most, share one wait for their confirmation.
-const EXPIRED_AT_ONCE: u64 = 1000;
+use super::{Args, Narrator, output, position::PositionFile, wait_until};
+use crate::{
+    print::{self, say},
+    times,
+};
 
-/// Follows one task.
-pub(super) struct Follower<'a> {
-    pub leader: Asker<'a>,
-    pub position: PositionFile<'a>,
-    pub format: Format,
-}
+/// The least wait between polls while the follower is blocked, which may last for days.
+const BLOCKED_GAP: Duration = Duration::from_secs(3);
 
-/// Buckets that seem to give no result.
-struct Gap {
-    /// What to say of them, a line each.
-    lines: Vec<String>,
-    /// The request after them.
-    next: Interval,
-}
+/// Goes on from the position at `path`, or else from the bucket `first`, until the task has ended.
+pub(super) async fn run(args: &Args, collector: Collector, path: &Path, first: Option<Bucket>) -> Result<()> {
+    let task = &collector.task().clone();
+    let skip_to = args.skip_to.map(|time| times::edge(task, time).context("--skip-to")).transpose()?;
+    let present = task.bucket_of(client::now());
+    ensure!(skip_to <= Some(present.next()), "--skip-to would skip buckets that have not begun");
+    let settings = Settings {
+        lag: args.lag.unwrap_or_default(),
+        patience: args.timeout.unwrap_or(Settings::default().patience),
+        leader_expiry: args.source.leader_expiry()?,
+    };
+    let first = Position::at(first.unwrap_or(Bucket(present.0.saturating_sub(1))));
+    let mut file = PositionFile::open(path, task, args.format, first).await?;
+    let mut follower = Follower::new(task.clone(), settings, file.position().clone());
+    if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
+        file.record(entry, follower.position())?;
+    }
 
-impl Follower<'_> {
-    /// Goes on from the position file, or else from the bucket `first`. It ends only with an error.
-    pub(super) async fn run(mut self, first: Bucket) -> Result<()> {
-        let mut job = match self.position.load()? {
-            Some(job) => job,
-            None => {
-                if self.format == Format::Csv {
-                    position::print_unless_last(format!("{}\n", output::CSV_HEADER).as_bytes())?;
+    let mut leader = Leader { args, collector, is_under_way: false };
+    loop {
+        let query = follower.query();
+        let (mut narrator, mut backoff) = (Narrator::new(task, query), Backoff::new(Duration::MAX));
+        // A blocked follower may go round the same few requests, which is said only once.
+        let mut is_blocked = false;
+        let entry = loop {
+            file.save(follower.position())?;
+            leader.is_under_way |= client::now() < follower.due_at();
+            wait_until(follower.due_at()).await;
+            let asked = output::name(task, follower.query());
+            let answer =
+                leader.poll(&mut follower).await.with_context(|| format!("no result for {asked}"))?;
+            match follower.hear(answer, client::now()) {
+                Step::Record(entry) => break entry,
+                Step::Reshaped(_) if is_blocked => {}
+                Step::Reshaped(reason) => {
+                    say!("{asked} {reason}");
+                    backoff = Backoff::new(Duration::MAX);
                 }
-                CollectionJob::new(Interval::of(first))
+                Step::Wait { reason, after } => {
+                    narrator.say(&reason);
+                    backoff.pause(after).await;
+                }
+                Step::Blocked { reason, way_out } => {
+                    let edge = print::time(task.start_of(way_out));
+                    narrator.say(&format!(
+                        "{reason}; to go on without it, add `--skip-to {edge}`, or a later time"
+                    ));
+                    is_blocked = true;
+                    backoff.pause(Some(BLOCKED_GAP)).await;
+                }
+                Step::Ended => {
+                    say!("the task has ended, and has no batch from {} on", narrator.start);
+                    return Ok(());
+                }
             }
         };
-        // It is false once a longer request has overlapped a closed batch.
-        let mut may_grow = true;
-        // The buckets before this one were found to give no result, and have been given time since.
-        let mut doubted_until = Bucket(0);
-        loop {
-            let query @ Interval { start, end } = job.query;
-            if let Some((found, batch)) =
-                self.position.ahead().filter(|(found, _)| found.start == start).cloned()
+        file.record(entry, follower.position())?;
+    }
+}
+
+/// The Leader, asked with whichever token the credential's file holds.
+struct Leader<'a> {
+    args: &'a Args,
+    collector: Collector,
+    /// Whether the follower has waited, or had an answer. Until then a token that is refused is taken for a mistake.
+    is_under_way: bool,
+}
+
+impl Leader<'_> {
+    async fn poll(&mut self, follower: &mut Follower) -> Result<Answer, Error> {
+        let outcome = self.collector.poll(follower.job()).await;
+        let was_under_way = std::mem::replace(&mut self.is_under_way, true);
+        let answer = match Answer::of(outcome, follower.job()) {
+            Err(Error::Refused(problem))
+                if was_under_way && (!problem.is_dap() || problem.is(ProblemType::UnauthorizedRequest)) =>
             {
-                self.position.save(&CollectionJob::new(found))?;
-                (job, may_grow) = (self.print(found, &batch)?, true);
-                continue;
+                let cause = format!("{problem}; reading the credential again");
+                Answer::Outage(Error::Retry { cause, after: None })
             }
-            self.leader.withdraw_if_early(&mut job).await;
-            self.position.save(&job)?;
-            self.leader.wait_until_due(end).await;
-            let outcome = self.leader.ask(job, may_grow, |job| self.position.save(job)).await?;
-            let name = self.leader.name(query);
-            let gap = |line, next| Some(Gap { lines: vec![line], next });
-            let is_expired = matches!(outcome, Outcome::Expired);
-            let mut next = query;
-            let gap = match outcome {
-                Outcome::Released(batch) => {
-                    // A result ends whatever was in doubt, so a later gap is confirmed afresh.
-                    (job, may_grow, doubted_until) = (self.print(query, &batch)?, true, Bucket(0));
-                    continue;
-                }
-                Outcome::Lost(reason) => {
-                    say!("skipped: {reason} {name}");
-                    (next, may_grow) = (Interval::of(end), true);
-                    None
-                }
-                Outcome::Stuck(reason) if may_grow => {
-                    say!("{name} {reason}: joining it to the next bucket");
-                    next.end = end.next();
-                    None
-                }
-                Outcome::Stuck(reason) => gap(
-                    format!("{name} {reason}, and the next bucket is in another batch"),
-                    Interval::of(end),
-                ),
-                Outcome::Expired => gap(
-                    format!("{} has expired", self.leader.name(Interval::of(start))),
-                    Interval { start: start.next(), end: end.max(start.next().next()) },
-                ),
-                Outcome::Hidden => match self.find_visible(query).await? {
-                    Some(found) => {
-                        let name = self.leader.name(Interval { start, end: found.start });
-                        gap(
-                            format!("{name} has expired: the Leader hides each request that starts in it"),
-                            found,
-                        )
-                    }
-                    None => {
-                        tokio::time::sleep(REFUSAL_LASTS).await;
-                        None
-                    }
-                },
-                Outcome::Overlaps if end > start.next() => {
-                    (next.end, may_grow) = (Bucket(end.0 - 1), false);
-                    None
-                }
-                Outcome::Overlaps => {
-                    let found = self.find_next(start).await?;
-                    let line = |bucket| {
-                        let name = self.leader.name(Interval::of(Bucket(bucket)));
-                        format!("{name} is inside a batch that was collected with other edges")
-                    };
-                    may_grow = true;
-                    if found.start == start {
-                        next = found;
-                        None
-                    } else {
-                        Some(Gap { lines: Vec::from_iter((start.0..found.start.0).map(line)), next: found })
-                    }
-                }
-            };
-            match gap {
-                Some(gap) if gap.next.start <= doubted_until => {
-                    gap.lines.iter().for_each(|line| say!("skipped: {line}"));
-                    (next, may_grow) = (gap.next, true);
-                }
-                Some(gap) => {
-                    say!("no result for {name}: asking once more before going on");
-                    doubted_until = gap.next.start;
-                    if is_expired {
-                        doubted_until = self.end_of_expired(doubted_until).await?;
-                    }
-                    tokio::time::sleep(REFUSAL_LASTS + Duration::from_secs(1)).await;
-                }
-                None => {}
-            }
-            job = CollectionJob::new(next);
+            other => other?,
+        };
+        // The token may have been replaced. A Leader that doubts the time answers 503 to one that may have lapsed.
+        if matches!(answer, Answer::Outage(_))
+            && let Ok(new) = self.args.source.collector(self.args.credential.as_deref())
+            && new.task() == self.collector.task()
+            && !new.has_token_of(&self.collector)
+        {
+            self.collector = new;
         }
-    }
-
-    /// Prints a batch once, moves the position past it, and returns the next request.
-    fn print(&mut self, query: Interval, batch: &Batch) -> Result<CollectionJob> {
-        let mut text = Vec::new();
-        let next = CollectionJob::new(Interval::of(query.end));
-        output::batch(&mut text, self.format, self.leader.task(), query, batch)?;
-        self.position.print_and_advance(&text, &next)?;
-        Ok(next)
-    }
-
-    /// The first request from `start` on that overlaps nothing, given that `start` is part of a longer closed batch.
-    ///
-    /// DAP tells no batch's edges, so they are tried. A request that begins inside a batch with a result can close nothing.
-    async fn find_next(&mut self, start: Bucket) -> Result<Interval> {
-        // Mostly the batch begins right here, and has ended.
-        let latest = self.leader.task().bucket_of(client::now());
-        for end in (start.0 + 2..=latest.0).map(Bucket) {
-            if !self.overlaps(Interval { start, end }).await? {
-                return Ok(Interval { start, end });
-            }
-        }
-        // Otherwise closed batches follow one another up to an edge: a bucket that is in no longer batch, or has yet to end.
-        let mut edge = start;
-        loop {
-            edge = edge.next();
-            self.leader.wait_until_due(edge).await;
-            let is_due = self.leader.is_due(edge.next());
-            let is_alone = is_due && !self.overlaps(Interval::of(edge)).await?;
-            if is_alone || !is_due {
-                if let Some(first) = self.first_batch_within(Interval { start, end: edge }).await? {
-                    return Ok(first);
-                }
-                self.leader.wait_until_due(edge.next()).await;
-                if is_alone || !self.overlaps(Interval::of(edge)).await? {
-                    return Ok(Interval::of(edge));
-                }
-            }
-        }
-    }
-
-    /// Walks back from the end of `span`, from each closed batch to the one before. Returns the earliest that lies within it.
-    async fn first_batch_within(&mut self, span: Interval) -> Result<Option<Interval>> {
-        let (mut first, mut end) = (None, span.end);
-        for start in (span.start.0..span.end.0).rev().map(Bucket) {
-            if end > start.next() && !self.overlaps(Interval { start, end }).await? {
-                (first, end) = (Some(Interval { start, end }), start);
-            }
-        }
-        Ok(first)
-    }
-
-    /// The first request that the Leader answers, among those that start later than the `hidden` one and have ended.
-    ///
-    /// Its answer shows that polls get through, so it is the Leader that hides the others. A Leader that has closed one of
-    /// those for its request calls a narrower one an overlap, and then nothing is found.
-    ///
-    /// Such a Leader closes the batch that it is asked for. It may hide that too by the time that the earlier buckets have been
-    /// asked for once more. So the request is seen through like any other, and its result is kept with the position.
-    async fn find_visible(&mut self, hidden: Interval) -> Result<Option<Interval>> {
-        if let Some((found, _)) = self.position.ahead() {
-            return Ok(Some(*found));
-        }
-        let Interval { mut start, mut end } = hidden;
-        start = start.next();
-        loop {
-            end = end.max(start.next());
-            if !self.leader.is_due(end) {
-                return Ok(None);
-            }
-            let query = Interval { start, end };
-            let outcome = match self.leader.probe(query).await? {
-                Some(Outcome::Hidden | Outcome::Expired) => {
-                    start = start.next();
-                    continue;
-                }
-                Some(Outcome::Stuck(_)) => {
-                    end = end.next();
-                    continue;
-                }
-                Some(Outcome::Overlaps) => return Ok(None),
-                Some(outcome) => outcome,
-                None => self.leader.ask(CollectionJob::new(query), true, |_| Ok(())).await?,
-            };
-            if let Outcome::Released(batch) = outcome {
-                self.position.keep_ahead(query, batch)?;
-            }
-            return Ok(Some(query));
-        }
-    }
-
-    async fn overlaps(&mut self, query: Interval) -> Result<bool> {
-        Ok(matches!(self.leader.probe(query).await?, Some(Outcome::Overlaps)))
-    }
-
-    /// The end of the run of expired buckets that begins at `from`, which may be empty.
-    async fn end_of_expired(&mut self, from: Bucket) -> Result<Bucket> {
-        let mut end = from;
-        loop {
-            // A Leader gives the same refusal for every bucket if it has another time precision than this file. Unless
-            // the task's ID rules that out, an early expiry is believed only once a later bucket has been taken.
-            let task = self.leader.task();
-            let needs_proof =
-                !task.binds_parameters() && client::now() < task.start_of(end).plus(MIN_EXPIRY_SECS);
-            if !needs_proof && (!self.leader.is_due(end.next()) || end.0 - from.0 >= EXPIRED_AT_ONCE) {
-                return Ok(end);
-            }
-            self.leader.wait_until_due(end.next()).await;
-            if !matches!(self.leader.probe(Interval::of(end)).await?, Some(Outcome::Expired)) {
-                return Ok(end);
-            }
-            end = end.next();
-        }
+        Ok(answer)
     }
 }

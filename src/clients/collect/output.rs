@@ -2,7 +2,10 @@
 
 use std::io::{self, Write};
 
-use client::Batch;
+use client::{
+    Batch,
+    follow::{Entry, Gap},
+};
 use dap::{Interval, NoiseScale, Task};
 use indicatif::HumanCount;
 use serde::Serialize;
@@ -33,6 +36,32 @@ struct Row<'a> {
     totals: &'a [i128],
     #[serde(skip_serializing_if = "Option::is_none")]
     noise_stddev: Option<f64>,
+}
+
+/// Buckets that a follower has skipped, in JSON.
+#[derive(Serialize)]
+struct Skipped<'a> {
+    task: &'a str,
+    start: u64,
+    end: u64,
+    skipped: Gap,
+}
+
+/// Writes one line of a follower's record.
+pub(super) fn entry(out: &mut impl Write, task: &Task, entry: &Entry) -> io::Result<()> {
+    let [start, end] = [entry.interval.start, entry.interval.end].map(|edge| task.start_of(edge).0);
+    match entry.result {
+        Ok(ref result) => batch(out, Format::Json, task, entry.interval, result),
+        Err(skipped) => {
+            writeln!(out, "{}", serde_json::to_string(&Skipped { task: &task.name, start, end, skipped })?)
+        }
+    }
+}
+
+/// How a message names an interval.
+pub(super) fn name(task: &Task, interval: Interval) -> String {
+    let [start, end] = [interval.start, interval.end].map(|edge| print::time(task.start_of(edge)));
+    format!("the interval from {start} to {end}")
 }
 
 /// Writes the result that the request for `query` got.

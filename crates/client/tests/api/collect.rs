@@ -304,19 +304,13 @@ async fn giving_up_leaves_a_job_of_a_task_that_has_moved_to_another_leader() {
 }
 
 #[tokio::test]
-async fn a_leader_that_was_splitsum_can_hide_a_job_only_once_it_no_longer_is() {
-    for is_still in [false, true] {
-        let replies =
-            vec![reply(201, ""), waiting(202, "splitsum-stage", "filling"), reply(201, ""), reply(404, "")];
-        let (server, collector) = leader(Draft::V09, replies, 10).await;
-        collector.poll(&mut CollectionJob::new(HOUR)).await.unwrap();
-        if is_still {
-            server.seen.lock().unwrap().key_headers.insert(transport::receipt::PROMISE_HEADER, 1.into());
-        }
-        let mut job = CollectionJob::new(HOUR);
-        collector.poll(&mut job).await.unwrap_err();
-        assert_eq!(job.times_hidden(), u32::from(!is_still));
-    }
+async fn a_bare_404_for_a_job_that_was_just_taken_is_told_from_an_outage() {
+    use splitsum_client::follow::Answer;
+    let (_server, collector) =
+        leader(Draft::V09, vec![reply(201, ""), reply(404, ""), reply(404, "")], 10).await;
+    let mut job = CollectionJob::new(HOUR);
+    assert!(matches!(Answer::of(collector.poll(&mut job).await, &job), Ok(Answer::Denied)));
+    assert!(matches!(Answer::of(collector.poll(&mut job).await, &job), Ok(Answer::Outage(_))));
 }
 
 #[tokio::test]

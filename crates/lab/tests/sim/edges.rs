@@ -132,8 +132,7 @@ fn a_batch_that_was_refused_and_then_released_unheard_outlives_its_first_bucket_
 
 /// A new Helper lacks the reports from before the move. Other software tells no start that would explain its refusal.
 #[test]
-#[should_panic(expected = "a follower waits at the bucket of the move")]
-fn a_mismatch_at_a_foreign_helper_that_has_moved_is_final() {
+fn a_mismatch_at_a_foreign_helper_that_has_moved_gives_a_follower_no_proof() {
     each_draft(async |sim, task| {
         sim.make_helper_foreign().await;
         let [wide, _] = two_buckets(sim, task, 9000).await;
@@ -141,15 +140,14 @@ fn a_mismatch_at_a_foreign_helper_that_has_moved_is_final() {
         sim.wire.script(move |_| Act::Refuse(mismatch.clone()));
         let mut job = sim.collection(task, wide);
         sleep(secs(600)).await;
-        sim.wait(&mut job).await.unwrap_err();
-        assert_eq!(job.stage, None, "a follower waits at the bucket of the move");
+        let refusal = sim.wait(&mut job).await.unwrap_err();
+        assert_eq!((job.stage, refusal.obstacle), (Some(transport::Stage::Closed), None));
     });
 }
 
 /// A proxy could have made the refusal up, and a follower that believed it would skip a sound batch.
 #[test]
-#[should_panic(expected = "a follower waits at a batch that is dead")]
-fn an_expiry_at_a_foreign_helper_is_final() {
+fn an_expiry_at_a_foreign_helper_gives_a_follower_no_proof() {
     each_draft(async |sim, task| {
         sim.make_helper_foreign().await;
         let [wide, _] = two_buckets(sim, task, 9000).await;
@@ -157,8 +155,9 @@ fn an_expiry_at_a_foreign_helper_is_final() {
         sim.wire.script(move |_| Act::Refuse(expired.clone()));
         let mut job = sim.collection(task, wide);
         sleep(secs(600)).await;
-        assert!(sim.wait(&mut job).await.unwrap_err().is(ProblemType::BatchInvalid));
-        assert_eq!(job.stage, None, "a follower waits at a batch that is dead");
+        let refusal = sim.wait(&mut job).await.unwrap_err();
+        assert!(refusal.is(ProblemType::BatchInvalid));
+        assert_eq!((job.stage, refusal.obstacle), (Some(transport::Stage::Closed), None));
     });
 }
 

@@ -15,6 +15,7 @@ mod batches;
 mod collection_jobs;
 mod condition;
 mod demands;
+mod edges;
 mod era;
 mod guard;
 mod helper_keys;
@@ -52,6 +53,7 @@ pub use self::{
     },
     condition::IfUnchanged,
     demands::{Confirmation, Demands, IsDemanded, NoteDemand, ReadDemands},
+    edges::ReadFirstResult,
     era::{BeginEra, split_version},
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
     helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
@@ -298,6 +300,7 @@ impl Machine for Control {
             }),
             IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
+            ReadFirstResult::TAG => message.answer(|query| state.and_then(|state| state.first_result(query))),
             ReadHolds::TAG => {
                 message.answer(|query| state.map(|state| state.holds(query)).unwrap_or_default())
             }

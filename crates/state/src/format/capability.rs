@@ -48,6 +48,8 @@ capabilities! {
     FirmEnds: V5,
     /// A sealed batch that cannot be released leaves its buckets to other intervals.
     LooseEdges: V5,
+    /// Control can name the result that an interval overlaps.
+    ResultEdges: V6,
     /// A key's use, and its wait for silent members, go by cluster time and not by the watermark.
     KeyTimes: V5,
     /// Control knows when a new cluster could first take tasks.

@@ -3,7 +3,7 @@
 //! DAP has no way to say why a result is not ready, so these replies add two headers of splitsum's own.
 
 use aggregator::{KnownTask, leader::CollectionState};
-use dap::{JobNaming, Media};
+use dap::{JobNaming, Media, Obstacle};
 use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
 use state::control::BatchError;
 use transport::Stage;
@@ -18,17 +18,18 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
     match state {
         CollectionState::Finished(body) => message(StatusCode::OK, task.dap().draft, Media::Collection, body),
         CollectionState::Waiting { stage, poll_in_secs } => not_yet(task, stage, poll_in_secs),
-        CollectionState::TooSmall => refusal(
+        CollectionState::TooSmall(obstacle) => refusal(
             task,
             BatchError::TooSmall,
             ", and can take no more: ask for a wider interval",
             Stage::Short,
+            Some(obstacle),
         ),
         CollectionState::HelperRefuses(cause) => {
-            refusal(task, cause, ", says the Helper, which the Leader goes on asking", Stage::Closed)
+            refusal(task, cause, ", says the Helper, which the Leader goes on asking", Stage::Closed, None)
         }
         CollectionState::OverlapsForNow => {
-            refusal(task, BatchError::Overlap, ", which has no result so far", Stage::Closed)
+            refusal(task, BatchError::Overlap, ", which has no result so far", Stage::Closed, None)
         }
     }
 }
@@ -52,9 +53,16 @@ fn not_yet(task: &KnownTask, stage: Stage, poll_in_secs: u64) -> Reply {
     with_stage(reply, stage)
 }
 
-fn refusal(task: &KnownTask, cause: BatchError, detail: &str, stage: Stage) -> Reply {
+fn refusal(
+    task: &KnownTask,
+    cause: BatchError,
+    detail: &str,
+    stage: Stage,
+    obstacle: Option<Obstacle>,
+) -> Reply {
     let mut problem = batch_problem(task.dap().draft, cause);
     problem.detail += detail;
+    problem.obstacle = obstacle.map(Box::new);
     with_stage(Refusal::Problem(problem).into_reply(Some(task.dap().id)), stage)
 }
 

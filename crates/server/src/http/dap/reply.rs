@@ -51,6 +51,9 @@ impl Refusal {
             RequestError::Transient(error) => return Self::Later(error),
             RequestError::Invalid(problem) => problem,
             RequestError::Batch(error) => batch_problem(draft, error),
+            RequestError::Obstructed(error, obstacle) => {
+                Problem { obstacle: Some(obstacle.into()), ..batch_problem(draft, error) }
+            }
             RequestError::UnknownCollectionJob => Problem::plain(404, "there is no such collection job"),
             RequestError::UnknownAggregationJob => Problem::new(
                 draft,

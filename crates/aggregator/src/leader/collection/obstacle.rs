@@ -1,0 +1,87 @@
+//! What the Leader tells a collector about a final refusal. A follower skips buckets on this word alone.
+
+use std::time::Duration;
+
+use dap::{Bucket, Interval, Obstacle};
+use state::{
+    Capability, GroupId,
+    control::{BatchError, ReadFirstResult},
+};
+use tokio::time::timeout;
+
+use super::census::{Censuses, last_report_at};
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::{RequestError, TransientError},
+};
+
+/// How long the lanes have to show that an ended task has nothing left. Otherwise the collector just asks on.
+const CENSUS_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The refusal of `interval` for this `cause`, which must be final, with its obstacle if one is known.
+pub(super) async fn refusal(
+    core: &Core,
+    task: &KnownTask,
+    interval: Interval,
+    cause: BatchError,
+) -> RequestError {
+    match find(core, task, interval, cause).await {
+        Ok(Some(obstacle)) => RequestError::Obstructed(cause, obstacle),
+        Ok(None) => cause.into(),
+        Err(error) => error.into(),
+    }
+}
+
+async fn find(
+    core: &Core,
+    task: &KnownTask,
+    interval: Interval,
+    cause: BatchError,
+) -> Result<Option<Obstacle>, TransientError> {
+    let time = |edge| task.dap().start_of(edge);
+    Ok(match cause {
+        BatchError::Overlap if core.can(Capability::ResultEdges) => {
+            let batch = core.read(GroupId::CONTROL, &ReadFirstResult { task: task.key, interval }).await?;
+            batch.map(|batch| Obstacle::Collected { start: time(batch.start), end: time(batch.end) })
+        }
+        // Control says the same of a task that it withholds, which may yet give the batch.
+        BatchError::Expired => {
+            let latest = core.refresh().await?;
+            let end =
+                latest.task_by_key(task.key).and_then(|task| task.closed.end_of_expired(interval.start));
+            let before_start =
+                task.precedes_start(interval.start).then(|| first_bucket_expired(task, interval));
+            end.map(|end| Obstacle::Expired { until: time(end) }).or(before_start)
+        }
+        BatchError::ExpiredAtHelper => Some(first_bucket_expired(task, interval)),
+        BatchError::Forgotten => Some(Obstacle::Lost),
+        _ => None,
+    })
+}
+
+/// The obstacle of an interval whose first bucket can be in no batch.
+pub(super) fn first_bucket_expired(task: &KnownTask, interval: Interval) -> Obstacle {
+    Obstacle::Expired { until: task.dap().start_of(interval.start.next()) }
+}
+
+/// The obstacle of an interval that is below the minimum for good.
+pub(super) async fn of_short(
+    core: &Core,
+    censuses: &Censuses,
+    task: &KnownTask,
+    interval: Interval,
+) -> Obstacle {
+    // Reports that came before the task's end may be dated after it, so all later buckets are counted.
+    let rest = Interval { end: Bucket(u64::MAX), ..interval };
+    let is_nothing_left = async {
+        task.ends_at.and(core.clock.proven()).filter(|&now| now >= last_report_at(task, rest))?;
+        let census = censuses.take(task.key, &[rest]).await.ok()?;
+        census.check_complete(core).await.ok()?;
+        let has_result = core.refresh().await.ok()?.task_by_key(task.key)?.closed.any_collected(rest);
+        Some(census.is_short(task, rest) && !has_result)
+    };
+    match timeout(CENSUS_PATIENCE, is_nothing_left).await {
+        Ok(Some(true)) => Obstacle::Ended,
+        _ => Obstacle::Short,
+    }
+}

@@ -1,0 +1,156 @@
+use dap::{Draft, ProblemType::*};
+
+use super::*;
+
+const HOUR: u64 = 3600;
+/// The first hundred hours have ended.
+const NOW: Time = Time(100 * HOUR);
+
+fn hours(start: u64, end: u64) -> Interval {
+    Interval { start: Bucket(start), end: Bucket(end) }
+}
+
+/// A follower that has joined these hours.
+fn asking(start: u64, end: u64) -> Follower {
+    let task = serde_json::json!({
+        "id": dap::TaskId([1; 32]), "name": "t", "draft": 9, "vdaf": { "type": "count" }, "leader_url": "https://l/",
+        "helper_url": "https://h/", "time_precision_secs": HOUR, "min_batch_size": 3,
+    });
+    let task = serde_json::from_value(task).unwrap();
+    let mut follower = Follower::new(task, Settings::default(), Position::at(Bucket(start)));
+    follower.ask_until(Bucket(end));
+    follower
+}
+
+fn refusal(kind: ProblemType) -> Answer {
+    Answer::Refused(Problem::new(Draft::V09, kind, "").into(), None)
+}
+
+fn told(obstacle: Obstacle) -> Answer {
+    let problem = Problem { obstacle: Some(obstacle.into()), ..Problem::new(Draft::V09, BatchInvalid, "") };
+    Answer::Refused(problem.into(), None)
+}
+
+fn collected(start: u64, end: u64) -> Answer {
+    told(Obstacle::Collected { start: Time(start * HOUR), end: Time(end * HOUR) })
+}
+
+fn waiting(stage: Option<Stage>) -> Answer {
+    Answer::Waiting { stage, reason: String::new(), after: None }
+}
+
+fn outage() -> Answer {
+    Answer::Outage(Error::Retry { cause: String::new(), after: None })
+}
+
+fn skipped(start: u64, end: u64, gap: Gap) -> Step {
+    Step::Record(Entry { interval: hours(start, end), result: Err(gap) })
+}
+
+#[test]
+fn no_series_of_answers_without_proof_skips_a_bucket() {
+    let mut answers = Vec::from([BatchInvalid, BatchOverlap, BatchMismatch, InvalidBatchSize].map(refusal));
+    answers.extend([waiting(None), waiting(Some(Stage::Short)), Answer::Denied, outage()]);
+    answers.push(Answer::Refused(Problem::plain(500, "abandoned").into(), None));
+    let mut followers = vec![asking(10, 11), asking(10, 13)];
+    for day in 0..5 {
+        let after_each = |follower: Follower| {
+            answers.iter().map(move |answer| {
+                let mut follower = follower.clone();
+                let step = follower.hear(answer.clone(), NOW.plus(day * 24 * HOUR));
+                assert!(!matches!(step, Step::Record(_) | Step::Ended), "{answer:?} gave {step:?}");
+                assert!(follower.query().start == Bucket(10) && follower.query().end > Bucket(10));
+                follower
+            })
+        };
+        followers = followers.into_iter().flat_map(after_each).collect();
+    }
+}
+
+#[test]
+fn expired_buckets_are_skipped_as_far_as_the_leader_says() {
+    let mut follower = asking(10, 12);
+    let step = follower.hear(told(Obstacle::Expired { until: Time(50 * HOUR) }), NOW);
+    assert_eq!((step, follower.query()), (skipped(10, 50, Gap::Expired), hours(50, 51)));
+}
+
+#[test]
+fn an_obstacle_that_does_not_fit_the_request_skips_nothing() {
+    let expired = [10 * HOUR, 11 * HOUR + 60].map(|until| told(Obstacle::Expired { until: Time(until) }));
+    for answer in expired.into_iter().chain([collected(5, 10), collected(11, 12), collected(10, 11)]) {
+        let mut follower = asking(10, 11);
+        assert!(matches!(follower.hear(answer, NOW), Step::Blocked { way_out: Bucket(11), .. }));
+        assert_eq!(follower.query(), hours(10, 11));
+    }
+}
+
+#[test]
+fn a_closed_batch_is_asked_for_if_it_starts_here_and_skipped_if_it_started_earlier() {
+    let mut follower = asking(10, 11);
+    assert_eq!(follower.hear(collected(5, 20), NOW), skipped(10, 20, Gap::InsideBatch));
+    follower.hear(collected(20, 23), NOW);
+    assert_eq!(follower.query(), hours(20, 23));
+}
+
+#[test]
+fn a_short_bucket_before_a_closed_batch_is_skipped_only_once_nothing_can_fill_it() {
+    let mut follower = asking(10, 12);
+    follower.hear(collected(11, 12), NOW);
+    assert!(matches!(follower.hear(waiting(Some(Stage::Short)), NOW), Step::Blocked { .. }));
+    assert_eq!(follower.hear(told(Obstacle::Short), NOW), skipped(10, 11, Gap::Short));
+}
+
+#[test]
+fn a_lost_bucket_takes_no_other_with_it() {
+    let mut follower = asking(10, 12);
+    assert!(matches!(follower.hear(told(Obstacle::Lost), NOW), Step::Reshaped(_)));
+    assert_eq!(follower.hear(told(Obstacle::Lost), NOW), skipped(10, 11, Gap::Lost));
+}
+
+#[test]
+fn a_short_bucket_waits_for_late_reports_until_the_next_has_ended() {
+    let mut follower = asking(99, 100);
+    for (now, end) in [(NOW.plus(HOUR - 1), 100), (NOW.plus(HOUR), 101)] {
+        follower.hear(waiting(Some(Stage::Short)), now);
+        assert_eq!(follower.query(), hours(99, end));
+    }
+}
+
+#[test]
+fn an_unexplained_wait_joins_the_next_bucket_and_an_outage_starts_it_again() {
+    let mut follower = asking(10, 11);
+    for (secs, answer, end) in
+        [(0, waiting(None), 11), (500, outage(), 11), (700, waiting(None), 11), (1301, waiting(None), 12)]
+    {
+        follower.hear(answer, NOW.plus(secs));
+        assert_eq!(follower.query(), hours(10, end), "after {secs} s");
+    }
+}
+
+#[test]
+fn an_overlap_without_edges_has_each_earlier_request_tried_in_turn_across_restarts() {
+    let mut follower = asking(10, 13);
+    for end in [12, 11, 13, 12] {
+        follower.hear(refusal(BatchOverlap), NOW);
+        let stored = serde_json::to_string(follower.position()).unwrap();
+        follower = Follower::new(follower.task, follower.settings, serde_json::from_str(&stored).unwrap());
+        assert_eq!(follower.query(), hours(10, end));
+    }
+}
+
+#[test]
+fn nothing_is_joined_to_a_bucket_that_is_about_to_expire() {
+    for (start, end) in [(52, 53), (53, 55)] {
+        let mut follower = asking(start, start + 1);
+        follower.settings.leader_expiry = Some(Duration::from_secs(72 * HOUR));
+        follower.hear(refusal(InvalidBatchSize), NOW);
+        assert_eq!(follower.query(), hours(start, end));
+    }
+}
+
+#[test]
+fn a_skip_on_request_never_goes_back() {
+    let mut follower = asking(10, 12);
+    assert_eq!(follower.skip_to(Bucket(10)), None);
+    assert_eq!(follower.skip_to(Bucket(15)).map(Step::Record), Some(skipped(10, 15, Gap::Requested)));
+}

@@ -1,0 +1,31 @@
+//! What a splitsum Leader adds to its refusal of a batch, so that a collector need not guess how to go on.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Time;
+
+/// Why an interval will never have a result. It is an extension member of a problem document (RFC 9457, section 3.2).
+///
+/// DAP's refusals do not say whether they are final, nor which buckets are at fault. A refusal with an obstacle does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Obstacle {
+    /// The interval overlaps a batch that has a result. This is the earliest such batch.
+    Collected {
+        /// The start of its first bucket.
+        start: Time,
+        /// The end of its last bucket.
+        end: Time,
+    },
+    /// The interval's first bucket has expired.
+    Expired {
+        /// The end of the expired buckets that follow one another from there.
+        until: Time,
+    },
+    /// An operator has lost the sums or the result of one of the interval's buckets.
+    Lost,
+    /// The interval is below the minimum, and can take no more reports.
+    Short,
+    /// The same, and the task has ended, so that no later bucket can make up for it or give a batch.
+    Ended,
+}
