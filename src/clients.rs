@@ -80,6 +80,26 @@ impl Source {
     }
 }
 
+/// The option that says where a command keeps what its next run must know.
+#[derive(clap::Args)]
+struct StateDir {
+    /// Where unfinished uploads and hashes of results are kept [default: D/client-state with --dir, or ~/.local/state/splitsum]
+    #[arg(long, value_name = "FOLDER")]
+    state: Option<PathBuf>,
+}
+
+impl StateDir {
+    fn folder(&self, source: &Source) -> Result<PathBuf> {
+        Ok(match (&self.state, source.local_dir()?) {
+            (Some(folder), _) => folder.clone(),
+            (None, Some(dir)) => dir.join("client-state"),
+            (None, None) => {
+                dirs::state_dir().context("there is no home folder: give --state")?.join("splitsum")
+            }
+        })
+    }
+}
+
 /// The part of `local.json` that a client needs.
 #[derive(Deserialize)]
 struct Clusters {

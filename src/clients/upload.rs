@@ -7,6 +7,7 @@ mod resume;
 mod steady;
 mod stream;
 mod tally;
+mod unfinished;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -19,11 +20,12 @@ use self::{
     input::Input,
     resume::{Origin, Selection},
     tally::Tally,
+    unfinished::{State, Unfinished},
 };
-use super::{Source, trusting};
+use super::{Source, StateDir, trusting};
 use crate::{print::say, times};
 
-/// Upload measurements, one report each.
+/// Upload measurements, one report each. If it fails, run it again: each line counts once.
 #[derive(clap::Args)]
 // To resume, options are added to the command that was stopped.
 #[command(args_override_self = true)]
@@ -39,19 +41,21 @@ pub(crate) struct Args {
     /// Read the measurements from a file, one a line; - is standard input
     #[arg(long, value_name = "FILE")]
     input: Vec<PathBuf>,
-    /// Send only these lines, such as 3-7,12,500-. An upload that stops says what to give here, so that each
-    /// line counts once
+    /// Send only these lines, such as 3-7,12,500-. An upload says what to give here to resume it without its
+    /// saved state
     #[arg(long, value_name = "RANGES", default_value = "1-")]
     lines: Vec<Selection>,
     /// When they were measured: RFC 3339, Unix seconds or "2h ago". A resumed upload keeps its time
-    #[arg(long, value_name = "TIME", value_parser = times::parse, default_value = "now")]
-    at: Vec<Time>,
+    #[arg(long, value_name = "TIME", value_parser = typed_time, default_value = "now")]
+    at: Vec<(Time, String)>,
     /// How long a request is sent again while it has no outcome
     #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "30s")]
     timeout: Duration,
     /// Where the operators' keys are saved between runs [default: D/client-keys with --dir, or ~/.cache/splitsum]
     #[arg(long, value_name = "FOLDER")]
     key_cache: Option<PathBuf>,
+    #[command(flatten)]
+    state: StateDir,
     /// Send through this Oblivious HTTP relay, which hides this machine's address from the Leader
     #[arg(long, value_name = "URL")]
     relay: Option<String>,
@@ -66,6 +70,11 @@ pub(crate) struct Args {
     json: bool,
 }
 
+/// A time, and how it was typed.
+fn typed_time(text: &str) -> Result<(Time, String), String> {
+    Ok((times::parse(text).map_err(|error| error.to_string())?, text.into()))
+}
+
 impl Args {
     /// The lines to send, and their origin. Only the options for resuming may replace earlier ones, since any other
     /// repeat would leave measurements out, or in another bucket, without a word.
@@ -75,7 +84,7 @@ impl Args {
         let Some(origin) = last.origin else {
             ensure!(self.lines.len() == 1, "give --lines once, with commas between its ranges");
             ensure!(self.at.len() == 1, "give --at once: all of an upload's reports have one time");
-            return Ok((last, Origin::fresh(self.at[0])));
+            return Ok((last, Origin::fresh(self.at[0].0)));
         };
         let is_same = |earlier: &Selection| earlier.origin.is_none_or(|other| other == origin);
         ensure!(self.lines.iter().all(is_same), "--lines names two uploads: resume one at a time");
@@ -100,16 +109,26 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         .first()
         .map_or_else(|| Ok(Input::of_arguments(&args.measurements)), |path| Input::open(path))?;
     // Every line is checked before any is sent, so that a slip does not leave half a file uploaded.
-    let total = input.read(vdaf, &selection.lines).try_fold(0, |count, read| read.map(|_| count + 1))?;
-    ensure!(total > 0, "there is no measurement to upload");
+    let digest = input.digest(vdaf, &selection.lines, u64::MAX)?;
+    ensure!(digest.count > 0, "there is no measurement to upload");
     let cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
     let upload = async {
         client.sharder().await?;
-        let mut tally = Tally::new(selection, total as u64, origin, args.json);
-        let measurements = input.read(vdaf, &selection.lines).take(total);
-        stream::upload(&client, measurements, origin, &mut tally).await?;
-        tally.finish()
+        let (selected, mut total) = (selection.lines.clone(), digest.count);
+        let typed_time = args.at[0].1.clone();
+        let state = State { origin, typed_time, selected, digest, accepted: None, is_settled: false };
+        let (folder, is_named) = (args.state.folder(&args.source)?, selection.origin.is_some());
+        let upload = Unfinished::begin(&folder, client.task(), &input, state, is_named).await?;
+        let (origin, mut left) = (upload.state.origin, selection.lines.clone());
+        if let Some(accepted) = &upload.state.accepted {
+            left = left.without(accepted);
+            total = input.digest(vdaf, &left, u64::MAX)?.count;
+        }
+        let mut tally = Tally::new(&left, total, upload, args.json);
+        tally.say_how_to_resume();
+        stream::upload(&client, input.read(vdaf, &left).take(total as usize), origin, &mut tally).await?;
+        tally.finish().await
     };
     let outcome = upload.await;
     cache.save(&client).await;

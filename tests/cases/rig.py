@@ -10,6 +10,7 @@ import threading, time, urllib.error, urllib.parse, urllib.request
 BINARY = os.path.abspath(sys.argv[1])
 WORK = pathlib.Path(tempfile.mkdtemp(prefix="case-"))
 ENVIRONMENT = {**os.environ, "HOME": str(WORK), "XDG_CACHE_HOME": str(WORK / "cache")}
+ENVIRONMENT.pop("XDG_STATE_HOME", None)
 BEGAN = int(time.time())
 undo = contextlib.ExitStack()
 

@@ -79,7 +79,7 @@ pub fn address_of(url: &str) -> SocketAddr {
 pub fn command(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(SPLITSUM);
     command.args(line.split(' ')).current_dir(dir).env_remove("SPLITSUM_PROFILE");
-    command.env("XDG_CACHE_HOME", dir.join("cache"));
+    command.env("XDG_CACHE_HOME", dir.join("cache")).env("XDG_STATE_HOME", dir.join("client-state"));
     command
 }
 

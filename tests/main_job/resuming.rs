@@ -1,4 +1,4 @@
-//! `splitsum upload --input`, stopped part of the way and resumed as it says.
+//! `splitsum upload --input`, stopped part of the way and resumed.
 
 use std::{fs, process::Stdio};
 
@@ -29,7 +29,8 @@ fn task(name: &str, draft: u8) -> String {
 }
 
 /// Stops an upload once some of it is stored, with a `signal` or else by killing the whole Leader, and resumes it.
-async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Option<Signal>) {
+/// Unless the second run `has_state`, it is given the options that the first has printed.
+async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Option<Signal>, has_state: bool) {
     let line = format!("upload --dir . {task} --at {} --input lines.txt", clusters.time.0);
     let patience = if signal.is_some() { "30s" } else { "2s" };
     let mut upload =
@@ -53,7 +54,8 @@ async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Option<Signal>
     let advice = said.lines().last().unwrap();
     let options =
         advice.split('`').nth(1).unwrap_or_else(|| panic!("it has not said how to resume:\n{said}"));
-    succeeds(clusters.dir(), &format!("{line} {options}")).await;
+    let again = if has_state { line } else { format!("{line} {options} --state elsewhere") };
+    succeeds(clusters.dir(), &again).await;
     assert_eq!(clusters.collect(task).await.totals, [(LINES / BUCKETS) as i128; BUCKETS], "{said}");
 }
 
@@ -61,18 +63,19 @@ async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Option<Signal>
 #[ignore = "takes ten seconds or more on two cores"]
 async fn an_upload_that_is_stopped_and_resumed_counts_every_line_once() {
     let cases = [
-        ("a", 9, Some(Signal::INT)),
-        ("b", 18, Some(Signal::TERM)),
-        ("c", 9, Some(Signal::KILL)),
-        ("d", 18, Some(Signal::KILL)),
-        ("e", 9, None),
-        ("f", 18, None),
+        ("a", 9, Some(Signal::INT), true),
+        ("b", 18, Some(Signal::TERM), false),
+        ("c", 9, Some(Signal::KILL), false),
+        ("d", 18, Some(Signal::KILL), true),
+        ("e", 9, None, true),
+        ("f", 18, None, false),
     ];
-    let clusters = Clusters::start(&serving(&cases.map(|(name, draft, _)| task(name, draft)).concat())).await;
+    let clusters =
+        Clusters::start(&serving(&cases.map(|(name, draft, ..)| task(name, draft)).concat())).await;
     let text: String = (1..=LINES).map(|line| format!("{}\n", bucket_of(line))).collect();
     fs::write(clusters.dir().join("lines.txt"), text).unwrap();
-    for (name, _, signal) in cases {
-        stop_and_resume(&clusters, name, signal).await;
+    for (name, _, signal, has_state) in cases {
+        stop_and_resume(&clusters, name, signal, has_state).await;
     }
 }
 
@@ -84,7 +87,7 @@ async fn lines_that_are_resumed_without_their_time_do_not_count_again_in_another
     fs::write(clusters.dir().join("lines.txt"), "0\n".repeat(LINES / 10)).unwrap();
     let line = "upload --dir . a --input lines.txt";
     let first = run(clusters.dir(), &format!("{line} --at {}", clusters.time.0)).await;
-    // Its first note covers every line, and is all that an upload leaves if it is killed before the next.
+    // Its note covers every line, and is all that an upload leaves if it is killed and loses its state.
     let said = String::from_utf8(first.stderr).unwrap();
     let lines = said.split('`').nth(1).unwrap().split(' ').next_back().unwrap();
     assert_eq!(clusters.collect("a").await.totals[0], (LINES / 10) as i128);
@@ -92,7 +95,7 @@ async fn lines_that_are_resumed_without_their_time_do_not_count_again_in_another
     let outcomes: Vec<serde_json::Value> = serde_json::from_slice(&resumed.stdout).unwrap();
     assert_eq!((resumed.status.code(), outcomes.len()), (Some(1), LINES / 10));
     let said = String::from_utf8(resumed.stderr).unwrap();
-    assert!(said.ends_with(&format!("never send them anew: lines 1-{}\n", LINES / 10)), "{said}");
+    assert!(said.contains(&format!("never send them anew: lines 1-{}\n", LINES / 10)), "{said}");
     // A new upload has stored nothing before, so its lines are refused.
     fails(clusters.dir(), &format!("{line} --at {}", clusters.time.0), &["refused: lines 1-"]).await;
     // They have all counted, and `refused` would say that none was stored.

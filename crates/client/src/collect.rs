@@ -228,7 +228,7 @@ impl Collector {
                 Ok(Progress::Waiting { reason, retry_after }) => {
                     (reason.unwrap_or_else(|| "the Leader is still working on it".into()), retry_after)
                 }
-                Err(Error::Retry { cause, after } | Error::Unknown { cause, after }) => (cause, after),
+                Err(Error::Retry { cause, after } | Error::Unknown { cause, after, .. }) => (cause, after),
                 Err(error) => return Err(error),
             };
             waiting(&cause);
@@ -423,7 +423,7 @@ impl Collector {
     pub async fn give_up(&self, job: &mut CollectionJob) -> Result<(), Error> {
         let mut backoff = Backoff::new(WITHDRAWAL_PATIENCE);
         while job.may_stand() {
-            let silence = Error::Unknown { cause: "no answer".into(), after: None };
+            let silence = Error::unknown("no answer");
             let once = async {
                 if self.holds_only_result(job).await? {
                     job.stands = Some(false);

@@ -7,11 +7,12 @@ use dap::{Draft, Media, Problem, ProblemType, Reason};
 use http::{Response, StatusCode, header::CONTENT_TYPE};
 use transport::{oblivious::KEY_PROBLEM, retry_after};
 
+use crate::SealedReport;
+
 /// The type of the problem, with status 500, by which Janus says that it will never finish a collection job.
 pub(crate) const JOB_ABANDONED: &str =
     "https://docs.divviup.org/references/janus-errors#collection-job-abandoned";
-/// How the cause of an unknown outcome begins if no later try can settle it. A variant or a field for this would break
-/// the programs that match on [`Error::Unknown`].
+/// How the cause of an unknown outcome begins if no later try can settle it.
 const NO_LONGER_TAKEN: &str = "no longer taken, but ";
 
 /// A failed upload or collection. The variant says whether it is safe, and of any use, to try again.
@@ -40,6 +41,8 @@ pub enum Error {
         cause: String,
         /// The wait that the server asked for, in `Retry-After`.
         after: Option<Duration>,
+        /// If this is an upload's outcome, the report to give to [`Client::send`](crate::Client::send).
+        report: Option<SealedReport>,
     },
     /// The task, measurement, credential or address cannot work. Nothing was sent.
     #[error("{0}")]
@@ -50,6 +53,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// An [`Error::Unknown`] with only a cause.
+    pub fn unknown(cause: impl Into<String>) -> Self {
+        Self::Unknown { cause: cause.into(), after: None, report: None }
+    }
+
     /// Whether the same request may succeed later.
     pub fn is_transient(&self) -> bool {
         match self {
@@ -90,7 +98,7 @@ impl Error {
             _ => false,
         };
         let start = if is_final { NO_LONGER_TAKEN } else { "" };
-        Self::Unknown { cause: format!("{start}{why}: {self}"), after: self.retry_after() }
+        Self::Unknown { cause: format!("{start}{why}: {self}"), after: self.retry_after(), report: None }
     }
 
     /// Puts `context`, such as the operator that failed, before the cause.
@@ -109,7 +117,7 @@ impl Error {
 
     /// A successful reply that is not the `expected` one of DAP's, such as a captive portal's or a proxy's notice.
     pub(crate) fn page(expected: &str) -> Self {
-        Self::Unknown { cause: format!("a page has come in place of {expected}"), after: None }
+        Self::unknown(format!("a page has come in place of {expected}"))
     }
 
     pub(crate) fn input(cause: impl ToString) -> Self {
@@ -126,7 +134,7 @@ impl From<crate::http::Error> for Error {
         let cause = error.to_string();
         match error {
             crate::http::Error::Connect(_) => Self::Retry { cause, after: None },
-            _ if error.may_have_arrived() => Self::Unknown { cause, after: None },
+            _ if error.may_have_arrived() => Self::unknown(cause),
             _ => Self::Input(cause),
         }
     }
@@ -165,7 +173,9 @@ impl Failure {
     pub(crate) fn of_upload(self) -> Error {
         let may_be_stored = !self.is_dap && !self.is(StatusCode::PAYLOAD_TOO_LARGE);
         match (matches!(self.error, Error::Refused(_)), self.into()) {
-            (true, Error::Retry { cause, after }) if may_be_stored => Error::Unknown { cause, after },
+            (true, Error::Retry { cause, after }) if may_be_stored => {
+                Error::Unknown { cause, after, report: None }
+            }
             (_, error) => error,
         }
     }
@@ -208,7 +218,7 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Failure> {
             Error::Retry { cause: problem.to_string(), after }
         }
         _ if status.is_server_error() && problem.uri != JOB_ABANDONED => {
-            Error::Unknown { cause: problem.to_string(), after }
+            Error::Unknown { cause: problem.to_string(), after, report: None }
         }
         _ => Error::Refused(Box::new(problem)),
     };

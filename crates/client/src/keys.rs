@@ -182,7 +182,7 @@ impl KeySource<'_> {
             match self.ask(caches).await.and_then(|response| Ok((self.decode(&response)?, response))) {
                 Ok(answer) => break (answer, asked_at),
                 Err(error) if backoff.wait(&error).await => {}
-                Err(Error::Unknown { cause, after }) => return Err(Error::Retry { cause, after }),
+                Err(Error::Unknown { cause, after, .. }) => return Err(Error::Retry { cause, after }),
                 Err(error) => return Err(error),
             }
         };

@@ -53,21 +53,19 @@ impl Relay {
         let outer = self.http.send(request.map_err(Error::input)?, timeout).await.map_err(Error::from);
         let outer = outer.and_then(|outer| match check_status(&outer).map_err(Error::from) {
             // DAP's own problems come only inside. Believing this one could have the report made again, and count twice.
-            Err(Error::Refused(problem)) if problem.uri != KEY_PROBLEM => Err(Error::Unknown {
-                cause: format!("the reply is not the gateway's: {problem}"),
-                after: None,
-            }),
+            Err(Error::Refused(problem)) if problem.uri != KEY_PROBLEM => {
+                Err(Error::unknown(format!("the reply is not the gateway's: {problem}")))
+            }
             // Whatever it says, a relay that has the request may have passed it on.
-            Err(Error::Retry { cause, after }) => Err(Error::Unknown { cause, after }),
+            Err(Error::Retry { cause, after }) => Err(Error::Unknown { cause, after, report: None }),
             checked => checked.map(|()| outer),
         });
         let outer = outer.map_err(|error| error.context(format!("the relay at {}", self.url)))?;
         // Only the gateway can make a reply that decrypts, so nobody else can claim that a report was stored.
         let inner = reader.decapsulate(outer.body()).ok();
-        inner.and_then(|inner| oblivious::decode_response(inner.into()).ok()).ok_or_else(|| Error::Unknown {
-            cause: format!("the reply from {} is not the gateway's", self.url),
-            after: None,
-        })
+        inner
+            .and_then(|inner| oblivious::decode_response(inner.into()).ok())
+            .ok_or_else(|| Error::unknown(format!("the reply from {} is not the gateway's", self.url)))
     }
 }
 
@@ -106,7 +104,7 @@ impl<'a> Route<'a> {
             };
             match check_status(&response).map_err(Error::from) {
                 // The relay may have sent the request before, to a node that took it.
-                Err(Error::Retry { cause, after }) => Err(Error::Unknown { cause, after }),
+                Err(Error::Retry { cause, after }) => Err(Error::Unknown { cause, after, report: None }),
                 checked => checked.map(|()| response),
             }
         })

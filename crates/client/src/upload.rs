@@ -141,6 +141,8 @@ impl Client {
     }
 
     /// Uploads one measurement, made now. Success means that the Leader has taken the report.
+    ///
+    /// After [`Error::Unknown`], [send](Self::send) the report in it. Calling this again could count the measurement twice.
     pub async fn upload(&self, measurement: &Measurement) -> Result<ReportId, Error> {
         self.upload_all(std::slice::from_ref(measurement), crate::now()).await?.remove(0)
     }
@@ -205,7 +207,7 @@ impl Client {
                     if self.may_be_repeated() { outcome.map_err(relay::after_a_try) } else { outcome };
             }
         }
-        outcomes
+        with_reports(outcomes, reports)
     }
 
     /// Whether a report that was refused for its key may have been stored by a try that this client did not see.
@@ -267,7 +269,7 @@ impl Client {
             }
         }
         outcomes.resize(reports.len(), Err(unsent()));
-        outcomes
+        with_reports(outcomes, reports)
     }
 
     /// A sharder for both operators' current keys.
@@ -388,7 +390,7 @@ impl Client {
             }
             Err(error) => format!("an empty success may be a proxy's, since the keys do not come: {error}"),
         };
-        Err(Error::Unknown { cause, after: None })
+        Err(Error::unknown(cause))
     }
 
     /// Sends `reports` in as many requests as the path needs, one after another, each until it gets a final reply. Returns
@@ -464,6 +466,19 @@ struct Signs {
     may_be_taken: bool,
     /// The request surely did not fail for its size.
     is_unavailable: bool,
+}
+
+/// Gives each unknown outcome its report, unless it has a later one, so that the caller can send that again.
+fn with_reports(
+    mut outcomes: Vec<Result<ReportId, Error>>,
+    reports: &[SealedReport],
+) -> Vec<Result<ReportId, Error>> {
+    for (outcome, sent) in outcomes.iter_mut().zip(reports) {
+        if let Err(Error::Unknown { report, .. }) = outcome {
+            report.get_or_insert_with(|| sent.clone());
+        }
+    }
+    outcomes
 }
 
 /// The outcome of a report that was never tried.

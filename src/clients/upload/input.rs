@@ -1,8 +1,9 @@
 //! Where the measurements come from. They are read twice: once to check them all, and once to send them.
 
 use std::{
+    ffi::OsString,
     fs::{File, Metadata},
-    io::{BufRead, BufReader, Cursor, Read},
+    io::{BufRead, BufReader, BufWriter, Cursor, Read, Write},
     os::unix::fs::MetadataExt,
     path::Path,
     sync::Arc,
@@ -12,6 +13,7 @@ use anyhow::{Context, Result, anyhow};
 use client::Measurement;
 use dap::Vdaf;
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use serde::{Deserialize, Serialize};
 
 use super::{lines::Lines, measurement, steady::SteadyFile};
 
@@ -23,6 +25,25 @@ pub(super) struct Input {
     /// What an error calls a line, before its number.
     place: String,
     text: Text,
+    pub supply: Supply,
+}
+
+/// What a later run of the same command would read again.
+#[derive(Serialize)]
+pub(super) enum Supply {
+    /// A regular file, by its absolute path.
+    File(OsString),
+    /// Standard input, or another pipe.
+    Stream,
+    Arguments(Vec<String>),
+}
+
+/// What tells some measurements, on their lines, from any others.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Digest {
+    pub count: u64,
+    pub last_line: u64,
+    hash: String,
 }
 
 enum Text {
@@ -34,7 +55,8 @@ enum Text {
 
 impl Input {
     pub(super) fn of_arguments(arguments: &[String]) -> Self {
-        Self { place: "measurement".into(), text: Text::Held(arguments.join("\n").into_bytes().into()) }
+        let text = Text::Held(arguments.join("\n").into_bytes().into());
+        Self { place: "measurement".into(), text, supply: Supply::Arguments(arguments.into()) }
     }
 
     /// Opens a file, or standard input for `-`.
@@ -51,7 +73,28 @@ impl Input {
             _ => File::open(path).and_then(|file| hold(Box::new(file))),
         };
         let text = text.with_context(|| format!("cannot read {}", path.display()))?;
-        Ok(Self { place: format!("{}, line", path.display()), text })
+        let is_file = path != "-" && path.is_file();
+        let supply = if is_file { Supply::File(std::path::absolute(path)?.into()) } else { Supply::Stream };
+        Ok(Self { place: format!("{}, line", path.display()), text, supply })
+    }
+
+    /// Checks the first measurements on the `selected` lines, up to `most`, and hashes them.
+    pub(super) fn digest(&self, vdaf: Vdaf, selected: &Lines, most: u64) -> Result<Digest> {
+        let (mut hasher, mut count, mut last_line) = (BufWriter::new(blake3::Hasher::new()), 0, 0);
+        for read in self.read(vdaf, selected).take(most as usize) {
+            let (line, measurement) = read?;
+            let mut add = |number: u64| hasher.write_all(&number.to_le_bytes());
+            add(line)?;
+            match measurement {
+                Measurement::Count(flag) => add(flag.into()),
+                Measurement::Sum(value) => add(value),
+                Measurement::Histogram(bucket) => add(bucket as u64),
+                Measurement::SumVec(values) => values.into_iter().try_for_each(add),
+                Measurement::Multihot(flags) => flags.into_iter().map(u64::from).try_for_each(add),
+            }?;
+            (count, last_line) = (count + 1, line);
+        }
+        Ok(Digest { count, last_line, hash: hasher.into_inner()?.finalize().to_string() })
     }
 
     /// The measurements on the `selected` lines, each with its line's number, from the start of the input.

@@ -21,6 +21,19 @@ impl Lines {
         self.0.is_empty()
     }
 
+    /// Those that are not after `last`.
+    pub(super) fn up_to(&self, last: u64) -> Self {
+        let mut lines = Self::default();
+        lines.add(self, 1..=last);
+        lines
+    }
+
+    /// Those that are not among `others`.
+    pub(super) fn without(mut self, others: &Self) -> Self {
+        others.0.iter().for_each(|range| self.0.remove(range.clone()));
+        self
+    }
+
     /// Adds those of `selected` that lie in `span`.
     pub(super) fn add(&mut self, selected: &Self, span: RangeInclusive<u64>) {
         let span = *span.start()..span.end().saturating_add(1);

@@ -1,7 +1,7 @@
 //! What makes an upload safe to resume: each line's report ID follows from the line's number and a random seed.
 //!
 //! The operators count an ID once. So a line whose fate is unknown can be sent again under the same seed, in a report
-//! that is otherwise new, and nothing has to be saved. The IDs do not depend on the measurements, so the seed tells
+//! that is otherwise new, and no report has to be saved. The IDs do not depend on the measurements, so the seed tells
 //! nothing of those.
 //!
 //! They forget an ID once its batch is collected, so in another bucket it could count again. A seed is therefore never

@@ -56,7 +56,6 @@ pub(super) async fn upload(
             if chunk.is_empty() {
                 break;
             }
-            tally.say_how_to_resume();
             lines_under_way.push_back(Vec::from_iter(chunk.iter().map(|&(line, _)| line)));
             chunks.push_back(async move {
                 let began = Instant::now();
@@ -82,12 +81,13 @@ pub(super) async fn upload(
                     stop.get_or_insert_with(|| "an earlier request failed".into());
                 }
                 lines.into_iter().zip(outcomes).for_each(|(line, outcome)| tally.record(line, outcome));
+                tally.save_progress();
             }
         }
     }
 
     for line in lines_under_way.into_iter().flatten() {
-        tally.record(line, Err(Error::Unknown { cause: "it was given up".into(), after: None }));
+        tally.record(line, Err(Error::unknown("it was given up")));
     }
     let unsent = Error::Retry { cause: format!("not sent: {}", stop.unwrap_or_default()), after: None };
     while unreadable.is_none()

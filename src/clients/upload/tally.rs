@@ -1,6 +1,9 @@
 //! The record of what became of each line, and of how to send those that are left.
 
-use std::io::{BufWriter, Stdout, Write, stdout};
+use std::{
+    io::{BufWriter, Stdout, Write, stdout},
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, anyhow, bail};
 use client::Error;
@@ -8,27 +11,23 @@ use dap::ReportId;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use super::{
-    lines::Lines,
-    resume::{Origin, Selection},
-};
+use super::{lines::Lines, unfinished::Unfinished};
 use crate::print::{self, say};
 
-/// How many times, at most, a long upload says how to resume it after a kill.
-const KILL_NOTES: u64 = 100;
+/// How often the accepted lines are saved. That only spares the next run work, after a kill.
+const SAVE_EVERY: Duration = Duration::from_secs(5);
 
 /// Takes each line's outcome, in the order of the lines.
 pub(super) struct Tally<'a> {
     selected: &'a Lines,
-    origin: Origin,
-    /// Whether an earlier run may have stored any of the lines.
-    is_resumed: bool,
+    upload: Unfinished,
+    saved_at: Instant,
+    /// Whether this run or an earlier one may have stored any line.
+    may_be_stored: bool,
     total: u64,
     accepted: u64,
     /// The last line that has an outcome.
     settled: u64,
-    /// How many lines must have an outcome before the next note on how to resume.
-    next_note: u64,
     refused: Lines,
     /// The lines that are refused now, but that an earlier run or try may have stored.
     untold: Lines,
@@ -41,18 +40,18 @@ pub(super) struct Tally<'a> {
 }
 
 impl<'a> Tally<'a> {
-    /// For `total` measurements on the lines of `selection`.
-    pub(super) fn new(selection: &'a Selection, total: u64, origin: Origin, json: bool) -> Self {
+    /// For `total` measurements on the `selected` lines.
+    pub(super) fn new(selected: &'a Lines, total: u64, upload: Unfinished, json: bool) -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len}, {eta} left\n{msg}");
         let bar = ProgressBar::new(total).with_style(style.expect("the template is sound"));
         Self {
-            selected: &selection.lines,
-            origin,
-            is_resumed: selection.origin.is_some(),
+            selected,
+            may_be_stored: upload.is_resumed,
+            upload,
+            saved_at: Instant::now(),
             total,
             accepted: 0,
             settled: 0,
-            next_note: 0,
             refused: Lines::default(),
             untold: Lines::default(),
             left: Lines::default(),
@@ -62,20 +61,27 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// Before the first line is sent, and now and then after that, says how to resume after a kill. Each note stays true, and a later one only saves work.
-    pub(super) fn say_how_to_resume(&mut self) {
-        if self.bar.position() < self.next_note {
-            return;
+    /// Says how to resume if the saved state is lost too, as with a container.
+    pub(super) fn say_how_to_resume(&self) {
+        if !self.upload.is_resumed {
+            self.say(&format!(
+                "if killed, run it again; on another machine, add `{}`",
+                self.options(self.selected)
+            ));
         }
-        self.next_note = self.bar.position() + self.total.div_ceil(KILL_NOTES);
-        let mut left = self.left.clone();
-        left.add(self.selected, self.settled + 1..=u64::MAX);
-        let note = format!("if killed now: `{}` sends the rest", self.options(&left));
-        if self.bar.is_hidden() {
-            self.say(&note);
-        } else {
-            self.bar.set_message(note);
-            self.bar.force_draw();
+    }
+
+    /// Saves the accepted lines, unless that has only just been done.
+    pub(super) fn save_progress(&mut self) {
+        if self.saved_at.elapsed() >= SAVE_EVERY {
+            self.save();
+        }
+    }
+
+    fn save(&mut self) {
+        self.saved_at = Instant::now();
+        if let Err(error) = self.upload.save() {
+            self.say(&format!("warning: the next run will repeat some work: {error:#}"));
         }
     }
 
@@ -86,18 +92,21 @@ impl<'a> Tally<'a> {
 
     pub(super) fn record(&mut self, line: u64, outcome: Result<ReportId, Error>) {
         let lines = match &outcome {
-            Ok(_) => None,
-            Err(error) if error.is_transient() => Some(&mut self.left),
-            Err(Error::Unknown { .. }) => Some(&mut self.untold),
-            Err(_) if self.is_resumed => Some(&mut self.untold),
-            Err(_) => Some(&mut self.refused),
+            Ok(_) => self.upload.state.accepted.get_or_insert_default(),
+            Err(error) if error.is_transient() => &mut self.left,
+            Err(Error::Unknown { .. }) => &mut self.untold,
+            Err(_) if self.upload.is_resumed => &mut self.untold,
+            Err(_) => &mut self.refused,
         };
+        // Blank lines between two of one kind are taken in, which keeps the ranges few.
+        let first = if lines.contains(self.settled) { self.settled } else { line };
+        lines.add(self.selected, first..=line);
+        self.may_be_stored |= matches!(outcome, Ok(_) | Err(Error::Unknown { .. }));
         let outcome = outcome.map_err(|error| match error {
             Error::Unknown { .. } => error,
-            _ if self.is_resumed => Error::Unknown {
-                cause: format!("an earlier run may have stored it, and this one ended in: {error}"),
-                after: None,
-            },
+            _ if self.upload.is_resumed => {
+                Error::unknown(format!("an earlier run may have stored it, and this one ended in: {error}"))
+            }
             _ => error,
         });
         let name = match &outcome {
@@ -106,11 +115,6 @@ impl<'a> Tally<'a> {
             Err(Error::Retry { .. }) => "retry",
             Err(_) => "refused",
         };
-        if let Some(lines) = lines {
-            // Blank lines between two of one kind are taken in, which keeps the ranges few.
-            let first = if lines.contains(self.settled) { self.settled } else { line };
-            lines.add(self.selected, first..=line);
-        }
         if let Some(out) = &mut self.json {
             let entry = match &outcome {
                 Ok(id) => json!({ "line": line, "outcome": name, "id": id }),
@@ -138,8 +142,8 @@ impl<'a> Tally<'a> {
         self.first_failure.get_or_insert((self.settled + 1, error));
     }
 
-    /// Prints the summary. It fails just if a report was not accepted, since a failure invites another run.
-    pub(super) fn finish(mut self) -> Result<()> {
+    /// Prints the summary, and keeps the state if another run needs it. It fails just if a report was not accepted, since a failure invites another run.
+    pub(super) async fn finish(mut self) -> Result<()> {
         self.bar.finish_and_clear();
         let summary = format!("{} of {} reports accepted", self.accepted, self.total);
         let printed = match self.json.take() {
@@ -151,7 +155,10 @@ impl<'a> Tally<'a> {
         if let Err(error) = printed {
             say!("warning: cannot write to standard output: {error}\n{summary}");
         }
-        let Some((line, error)) = &self.first_failure else { return Ok(()) };
+        let Some((line, error)) = &self.first_failure else {
+            self.forget().await;
+            return Ok(());
+        };
         let mut text = format!("{} failed; the first was number {line}: {error}", self.total - self.accepted);
         if !self.refused.is_empty() {
             text += &format!("\nrefused: lines {}", self.refused);
@@ -163,13 +170,31 @@ impl<'a> Tally<'a> {
             );
         }
         if !self.left.is_empty() {
-            text += &format!("\nto send the rest, run it again with `{}`", self.options(&self.left));
+            text += &format!(
+                "\nto send the rest, run it again; on another machine, add `{}`",
+                self.options(&self.left)
+            );
+        } else if self.upload.is_resumed {
+            text += &format!("\nrunning it again cannot help: {}", self.upload.how_to_forget());
+        }
+        if self.may_be_stored {
+            self.upload.state.is_settled = self.left.is_empty();
+            self.save();
+        } else {
+            self.forget().await;
         }
         bail!(text)
     }
 
+    async fn forget(self) {
+        if let Err(error) = self.upload.forget().await {
+            say!("warning: the next upload from this input will be taken for this one: {error:#}");
+        }
+    }
+
     /// The options that send `lines` to the same bucket, under the same report IDs.
     fn options(&self, lines: &Lines) -> String {
-        format!("--at {} --lines {lines}@{}", self.origin.at.0, self.origin)
+        let origin = self.upload.state.origin;
+        format!("--at {} --lines {lines}@{origin}", origin.at.0)
     }
 }

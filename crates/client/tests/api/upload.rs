@@ -43,6 +43,16 @@ async fn an_upload_without_an_outcome_is_sent_again_byte_for_byte() {
 }
 
 #[tokio::test]
+async fn an_unknown_outcome_holds_the_report_to_send_again() {
+    let server = StandIn::start(|n, _| reply([504, 200][n], "")).await;
+    let client = client(&server, Draft::V18).with_patience(Duration::ZERO);
+    let outcome = client.upload(&SLOW_PAGE).await;
+    let Err(Error::Unknown { report: Some(report), .. }) = outcome else { panic!("{outcome:?}") };
+    client.send(&[report]).await.remove(0).unwrap();
+    assert_eq!(server.bodies(), vec![server.bodies()[0].clone(); 2]);
+}
+
+#[tokio::test]
 async fn no_report_is_made_while_both_operators_give_one_key() {
     let server = StandIn::start(|_, _| reply(201, "")).await;
     let client = client(&server, Draft::V09);

@@ -1,0 +1,293 @@
+//! The state of uploads that have not succeeded, by which the same command resumes one instead of counting its lines twice.
+//!
+//! Each task and [`Supply`] has a folder, in which each upload has a file from before its first request until it has
+//! succeeded. The upload holds that file's lock while it runs, and appends its [`State`] as it goes. The last whole line counts.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use admin::files::LockedDir;
+use anyhow::{Context, Result, bail, ensure};
+use dap::Task;
+use serde::{Deserialize, Serialize};
+use serde_with::{As, DisplayFromStr};
+
+use super::{
+    input::{Digest, Input, Supply},
+    lines::Lines,
+    resume::Origin,
+};
+use crate::print::{self, say};
+
+/// How long an upload that nobody runs again is remembered, unless it read a file. Nothing else would ever delete it.
+const KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
+
+/// What is saved of an upload.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct State {
+    #[serde(with = "As::<DisplayFromStr>")]
+    pub origin: Origin,
+    /// `--at` as it was typed, since `now` means another time in each run.
+    pub typed_time: String,
+    #[serde(with = "As::<DisplayFromStr>")]
+    pub selected: Lines,
+    /// Of the measurements on those lines.
+    pub digest: Digest,
+    /// The lines that need not be sent again.
+    #[serde(with = "As::<Option<DisplayFromStr>>")]
+    pub accepted: Option<Lines>,
+    /// Whether every other line has been refused for good.
+    pub is_settled: bool,
+}
+
+/// How a command's measurements compare with an earlier upload's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Measurements {
+    Same,
+    /// The same, and more after them.
+    More,
+    Other,
+}
+
+/// How a command's time compares with an earlier upload's.
+#[derive(Clone, Copy, Debug)]
+enum Timing {
+    SameBucket,
+    /// It is typed alike, as `now` is, but has moved on to another bucket.
+    SameWords,
+    Other,
+}
+
+/// What a command does about an earlier upload from the same supply.
+#[derive(Debug, PartialEq, Eq)]
+enum Verdict {
+    Resume,
+    Refuse,
+    /// It is another upload, which may yet be resumed.
+    Leave,
+    /// It is another upload, of which nothing more can count.
+    Forget,
+}
+
+fn judge(supply: &Supply, measurements: Measurements, timing: Timing, is_settled: bool) -> Verdict {
+    match (supply, measurements, timing) {
+        (_, Measurements::Same | Measurements::More, Timing::SameBucket) => Verdict::Resume,
+        // A program that uploads each event as it happens repeats its arguments all day.
+        (Supply::Arguments(_), ..) => Verdict::Leave,
+        (_, Measurements::Same, Timing::SameWords) => Verdict::Resume,
+        // The earlier time would misdate the new lines, and the new one would count the earlier lines twice.
+        (_, Measurements::More, Timing::SameWords) => Verdict::Refuse,
+        (Supply::Stream, ..) => Verdict::Leave,
+        (Supply::File(_), ..) if is_settled => Verdict::Forget,
+        (Supply::File(_), ..) => Verdict::Refuse,
+    }
+}
+
+/// The saved state of the upload that this process runs.
+pub(super) struct Unfinished {
+    path: PathBuf,
+    file: File,
+    pub state: State,
+    /// Whether an earlier run may have stored any of its lines.
+    pub is_resumed: bool,
+}
+
+impl Unfinished {
+    /// Takes over the upload that `new` continues, or else saves `new`. If the user has `named` the origin, no other
+    /// is taken.
+    pub(super) async fn begin(
+        root: &Path,
+        task: &Task,
+        input: &Input,
+        new: State,
+        named: bool,
+    ) -> Result<Self> {
+        let name = blake3::hash(&serde_json::to_vec(&(task.id, &input.supply))?).to_hex();
+        let folder = LockedDir::new(&root.join("uploads").join(&name[..32])).await;
+        let folder = folder.context("the upload cannot save its state: give it a folder with --state")?;
+        for entry in fs::read_dir(folder.path())? {
+            let path = entry?.path();
+            let file = File::options().read(true).append(true).open(&path);
+            let file = file.with_context(|| format!("cannot open {}", path.display()))?;
+            let is_running = match file.try_lock() {
+                Err(fs::TryLockError::WouldBlock) => true,
+                locked => locked.map(|()| false)?,
+            };
+            let is_file = matches!(input.supply, Supply::File(_));
+            let is_stale = !is_file && file.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEPT_FOR);
+            let Some(state) = last_state(&file, &path)?.filter(|_| is_running || !is_stale) else {
+                fs::remove_file(path)?;
+                continue;
+            };
+            if named && state.origin != new.origin {
+                continue;
+            }
+            let mut earlier = Self { path, file, state, is_resumed: true };
+            let (measurements, verdict) = earlier.compare(task, input, &new);
+            match verdict {
+                _ if is_running => ensure!(
+                    !is_file || measurements == Measurements::Other,
+                    "another upload is sending these lines now"
+                ),
+                Verdict::Resume => {
+                    say!("resuming the unfinished upload for {}", print::time(earlier.state.origin.at));
+                    if measurements == Measurements::More {
+                        (earlier.state.selected, earlier.state.digest) = (new.selected, new.digest);
+                    }
+                    earlier.state.is_settled = false;
+                    return earlier.save().map(|()| earlier);
+                }
+                Verdict::Refuse => bail!(
+                    "an earlier upload from this input has not finished, and this one has other lines or another time, \
+                     so lines could count twice or never\nto finish it, give its {} measurements with `--at {} --lines {}`\n{}",
+                    earlier.state.digest.count,
+                    earlier.state.origin.at.0,
+                    earlier.state.selected.up_to(earlier.state.digest.last_line),
+                    earlier.how_to_forget(),
+                ),
+                Verdict::Leave => {}
+                Verdict::Forget => fs::remove_file(&earlier.path)?,
+            }
+        }
+
+        let path = folder.path().join(format!("{:016x}.jsonl", rand::random::<u64>()));
+        let file = File::options().create_new(true).append(true).mode(0o600).open(&path);
+        let file = file.with_context(|| format!("cannot write {}: give another --state", path.display()))?;
+        file.lock()?;
+        let upload = Self { path, file, state: new, is_resumed: named };
+        upload.save()?;
+        // The three folders above the file may be new too.
+        upload.path.ancestors().skip(1).take(3).try_for_each(|folder| File::open(folder)?.sync_all())?;
+        Ok(upload)
+    }
+
+    fn compare(&self, task: &Task, input: &Input, new: &State) -> (Measurements, Verdict) {
+        let State { origin, typed_time, selected, digest, is_settled, .. } = &self.state;
+        let starts_alike = |lines| input.digest(task.vdaf, lines, digest.count).is_ok_and(|it| it == *digest);
+        // The options for resuming name only the lines that are left.
+        if *origin == new.origin {
+            let verdict = if starts_alike(selected) { Verdict::Resume } else { Verdict::Refuse };
+            return (Measurements::Same, verdict);
+        }
+        let measurements = match new.digest.count > digest.count {
+            false if new.digest == *digest => Measurements::Same,
+            true if starts_alike(&new.selected) => Measurements::More,
+            _ => Measurements::Other,
+        };
+        let timing = match task.bucket_of(origin.at) == task.bucket_of(new.origin.at) {
+            true => Timing::SameBucket,
+            false if *typed_time == new.typed_time => Timing::SameWords,
+            false => Timing::Other,
+        };
+        (measurements, judge(&input.supply, measurements, timing, *is_settled))
+    }
+
+    /// Appends the state. It starts a line of its own, whatever a crash has left of the last.
+    pub(super) fn save(&self) -> Result<()> {
+        let line = format!("\n{}\n", serde_json::to_string(&self.state)?);
+        let saved = (&self.file).write_all(line.as_bytes()).and_then(|()| self.file.sync_data());
+        saved.with_context(|| format!("cannot write {}", self.path.display()))
+    }
+
+    pub(super) fn how_to_forget(&self) -> String {
+        format!("to give it up, and have every line sent as new, delete {}", self.path.display())
+    }
+
+    /// Deletes the state for good, so that the same command is a new upload from now on.
+    pub(super) async fn forget(self) -> Result<()> {
+        let folder = LockedDir::around(&self.path).await?;
+        let deleted = fs::remove_file(&self.path).and_then(|()| File::open(folder.path())?.sync_all());
+        // This fails if the folder has other uploads.
+        _ = fs::remove_dir(folder.path());
+        deleted.with_context(|| format!("cannot delete {}", self.path.display()))
+    }
+}
+
+/// It is `None` if the upload died before it had saved a whole line, and so before it had sent anything.
+fn last_state(file: &File, path: &Path) -> Result<Option<State>> {
+    let text = io::read_to_string(file).with_context(|| format!("cannot read {}", path.display()))?;
+    let state = text.lines().rev().find_map(|line| serde_json::from_str(line).ok());
+    ensure!(
+        state.is_some() || !text.trim_start().contains('\n'),
+        "{} is damaged: delete it, but lines of its upload may then count twice",
+        path.display()
+    );
+    Ok(state)
+}
+
+#[cfg(test)]
+mod tests {
+    use dap::Time;
+
+    use super::*;
+
+    /// Begins an upload of `text` from a file, at an hour that was typed as `now`.
+    async fn begin(folder: &Path, text: &str, hour: u64) -> Result<Unfinished> {
+        fs::write(folder.join("lines"), text)?;
+        begin_from(folder, &Input::open(&folder.join("lines"))?, hour).await
+    }
+
+    async fn begin_from(folder: &Path, input: &Input, hour: u64) -> Result<Unfinished> {
+        let task: Task = serde_json::from_value(serde_json::json!({
+            "id": dap::TaskId([1; 32]), "name": "t", "draft": 9, "vdaf": { "type": "count" }, "leader_url": "https://l/",
+            "helper_url": "https://h/", "time_precision_secs": 3600, "min_batch_size": 3,
+        }))?;
+        let (origin, selected) = (Origin::fresh(Time(hour * 3600)), "1-".parse()?);
+        let digest = input.digest(task.vdaf, &selected, u64::MAX)?;
+        let state =
+            State { origin, typed_time: "now".into(), selected, digest, accepted: None, is_settled: false };
+        Unfinished::begin(folder, &task, input, state, false).await
+    }
+
+    #[tokio::test]
+    async fn the_same_lines_resume_with_their_seed_and_time_and_changed_ones_are_refused() {
+        for (text, hour, resumes) in [
+            ("1\n0\n", 5, true),
+            ("1\r\n0", 6, true),
+            ("1\n0\n1\n", 5, true),
+            ("1\n0\n1\n", 6, false),
+            ("0\n1\n", 5, false),
+            ("\n1\n0\n", 5, false),
+            ("1\n", 5, false),
+        ] {
+            let folder = tempfile::tempdir().unwrap();
+            let origin = begin(folder.path(), "1\n0\n", 5).await.unwrap().state.origin;
+            let again = begin(folder.path(), text, hour).await.map(|again| again.state.origin);
+            assert_eq!(again.ok(), resumes.then_some(origin), "{text:?} at hour {hour}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_file_is_refused_while_it_is_being_sent_and_is_new_once_that_has_succeeded() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = begin(folder.path(), "1\n", 5).await.unwrap();
+        assert!(begin(folder.path(), "1\n", 5).await.is_err());
+        first.forget().await.unwrap();
+        assert!(!begin(folder.path(), "1\n", 5).await.unwrap().is_resumed);
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_can_do_no_more_blocks_no_other_lines_though_its_last_save_was_torn() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut first = begin(folder.path(), "1\n", 5).await.unwrap();
+        first.state.is_settled = true;
+        first.save().and_then(|()| Ok(first.file.write_all(b"\n{\"orig")?)).unwrap();
+        drop(first);
+        assert!(!begin(folder.path(), "0\n", 5).await.unwrap().is_resumed);
+    }
+
+    #[tokio::test]
+    async fn the_same_arguments_are_a_new_event_at_the_same_moment_or_in_another_bucket() {
+        let (folder, input) = (tempfile::tempdir().unwrap(), Input::of_arguments(&["1".into()]));
+        let first = begin_from(folder.path(), &input, 5).await.unwrap();
+        assert!(!begin_from(folder.path(), &input, 5).await.unwrap().is_resumed);
+        drop(first);
+        assert!(!begin_from(folder.path(), &input, 6).await.unwrap().is_resumed);
+        assert!(begin_from(folder.path(), &input, 5).await.unwrap().is_resumed);
+    }
+}
