@@ -1,6 +1,6 @@
 use client::{Aggregator, Client, CollectionJob, Error, Progress};
 use crypto::Measurement;
-use dap::{Interval, ProblemType, Reason, Role};
+use dap::{Interval, Role};
 use lab::{
     fleet::Fleet,
     local::{Local, Options},
@@ -56,8 +56,8 @@ async fn assert_withheld(clusters: &Clusters, name: &str) {
 async fn assert_unchanged(clusters: &Clusters, name: &str, first: &client::Batch) {
     for node in 0..clusters.local.leader.nodes.len() {
         match upload_one(clusters, name, node).await {
-            Err(Error::Rejected(Reason::BatchCollected)) => {}
-            Err(Error::Refused(problem)) if problem.is(ProblemType::ReportRejected) => {}
+            Err(error @ Error::Unknown { .. })
+                if !error.is_transient() && error.to_string().contains("batch is closed") => {}
             other => panic!("node {node} answered a late report with {other:?}"),
         }
     }

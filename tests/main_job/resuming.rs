@@ -96,8 +96,8 @@ async fn lines_that_are_resumed_without_their_time_do_not_count_again_in_another
     assert_eq!((resumed.status.code(), outcomes.len()), (Some(1), LINES / 10));
     let said = String::from_utf8(resumed.stderr).unwrap();
     assert!(said.contains(&format!("never send them anew: lines 1-{}\n", LINES / 10)), "{said}");
-    // A new upload has stored nothing before, so its lines are refused.
-    fails(clusters.dir(), &format!("{line} --at {}", clusters.time.0), &["refused: lines 1-"]).await;
+    // Running it again resumes it, and so sends nothing under a new ID or time.
+    fails(clusters.dir(), line, &["resuming", "never send them anew"]).await;
     // They have all counted, and `refused` would say that none was stored.
     for line in outcomes {
         assert!(

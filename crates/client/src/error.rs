@@ -22,7 +22,7 @@ pub enum Error {
     #[error("refused: {0}")]
     Refused(Box<Problem>),
     /// A DAP-18 Leader refused this report, whatever became of the others in the request.
-    #[error("refused: {0}")]
+    #[error("refused: {reason}{}", meaning(*.0), reason = .0)]
     Rejected(Reason),
     /// The request took no effect, and may succeed later.
     #[error("try again later: {cause}")]
@@ -126,6 +126,17 @@ impl Error {
 
     pub(crate) fn reply(cause: impl ToString) -> Self {
         Self::Reply(cause.to_string())
+    }
+}
+
+/// What follows DAP's name for a reason, if that does not explain itself.
+fn meaning(reason: Reason) -> &'static str {
+    match reason {
+        Reason::ReportDropped => ": the report's time is older than the task's max_report_age allows",
+        Reason::ReportTooEarly => ": the report's time is too far ahead of the Leader's clock",
+        Reason::BatchCollected => ": the report's batch is closed",
+        Reason::TaskExpired => ": the task has ended",
+        _ => "",
     }
 }
 

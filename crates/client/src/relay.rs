@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::{HpkeConfig, ProblemType, Reason};
+use dap::HpkeConfig;
 use futures::future::BoxFuture;
 use http::{Request, Response, Uri, header::CONTENT_TYPE, request};
 use tokio::{sync::Mutex, time::Instant};
@@ -134,25 +134,4 @@ pub(crate) fn after_a_try(error: Error) -> Error {
 /// Whether the gateway says that the request was encrypted to a key that it does not have.
 fn is_key_refused(error: &Error) -> bool {
     matches!(error, Error::Refused(problem) if problem.uri == KEY_PROBLEM)
-}
-
-/// What a report's refusal shows, if the report went through a relay, or a proxy that repeats requests.
-///
-/// A relay may send a request twice, and pass on only the second reply. The report may then have been stored and counted
-/// before, say, its batch closed. So a refusal stands only if the same bytes could not have been taken earlier. An
-/// outdated key stands too, since the client must hear of it, and the report is then made again under the same ID.
-pub(crate) fn discount(refusal: Error) -> Error {
-    use ProblemType::{InvalidMessage, ReportTooEarly, UnrecognizedTask};
-    let stands = match &refusal {
-        Error::Rejected(reason) => matches!(reason, Reason::InvalidMessage | Reason::ReportTooEarly),
-        Error::Refused(problem) => {
-            problem.status == http::StatusCode::PAYLOAD_TOO_LARGE
-                || [InvalidMessage, ReportTooEarly, UnrecognizedTask].into_iter().any(|kind| problem.is(kind))
-        }
-        _ => true,
-    };
-    if stands || refusal.is_outdated_config() {
-        return refusal;
-    }
-    refusal.in_doubt("a proxy or relay may have delivered it before, and the reply that it passed on is")
 }

@@ -2,23 +2,16 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::future::join_all;
-use http::{
-    Method, Request, Response, StatusCode,
-    header::{CONTENT_TYPE, SERVER, VIA},
-    request,
-};
+use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE, request};
 use tokio::{sync::Mutex, time::Instant};
-use transport::{receipt::Receipt, taken};
+use transport::receipt::Receipt;
 
 use crate::{
     Aggregator, Backoff, Error, Measurement, Relay, SavedKeys, Sharder,
@@ -43,9 +36,6 @@ pub struct Client {
     leader: Aggregator,
     helper: Aggregator,
     relay: Option<Relay>,
-    /// Whether a refusal has come through a proxy that may have sent its request twice, or for a report that the Leader may
-    /// have taken before.
-    has_met_repeater: AtomicBool,
     patience: Duration,
     bulk_size: BulkSize,
     keys: Mutex<Keys>,
@@ -90,7 +80,6 @@ impl Client {
             leader,
             helper,
             relay: None,
-            has_met_repeater: AtomicBool::new(false),
             patience: DEFAULT_PATIENCE,
             bulk_size: BulkSize::new(),
             keys: Mutex::default(),
@@ -159,10 +148,8 @@ impl Client {
         let reports = &self.seal(measurements, time).await?;
         let remake = |places: Vec<usize>| async move {
             // A relay or a proxy may have delivered the first report before its key was closed, and only one of an ID counts.
-            let id = |place: usize| {
-                if self.may_be_repeated() { reports[place].id } else { ReportId(rand::random()) }
-            };
-            let again = Vec::from_iter(places.into_iter().map(|place| (id(place), &measurements[place])));
+            let again =
+                Vec::from_iter(places.into_iter().map(|place| (reports[place].id, &measurements[place])));
             self.seal_under(again, time).await
         };
         Ok(self.send_or_remake(reports, remake).await)
@@ -171,8 +158,7 @@ impl Client {
     /// Like [`Client::upload_all`], for a program that has a faster way to make reports than [`Client::seal`]. Each call
     /// of `seal` must use the keys that [`Client::sharder`] then has.
     ///
-    /// Each of `measurements` is whatever `seal` makes one report of. Through a relay or a proxy, `seal` must give one the
-    /// same ID each time.
+    /// Each of `measurements` is whatever `seal` makes one report of. It must give one the same ID each time.
     pub async fn upload_with<M: Clone>(
         &self,
         measurements: &[M],
@@ -203,16 +189,10 @@ impl Client {
                 Err(error) => vec![Err(error); outdated.len()],
             };
             for (index, outcome) in outdated.into_iter().zip(second) {
-                outcomes[index] =
-                    if self.may_be_repeated() { outcome.map_err(relay::after_a_try) } else { outcome };
+                outcomes[index] = outcome.map_err(relay::after_a_try);
             }
         }
         with_reports(outcomes, reports)
-    }
-
-    /// Whether a report that was refused for its key may have been stored by a try that this client did not see.
-    fn may_be_repeated(&self) -> bool {
-        self.relay.is_some() || self.has_met_repeater.load(Relaxed)
     }
 
     /// Makes reports without sending them, for a program that keeps them until they have an outcome.
@@ -247,7 +227,7 @@ impl Client {
 
     /// Sends reports until each has an outcome or patience runs out. Sending a report twice is safe.
     ///
-    /// Through a relay or a proxy, a report that is refused for an outdated key may have been stored just before. Make it again
+    /// A proxy may have delivered a report just before it was refused for an outdated key. Make it again
     /// under the same ID, with [`Client::sharder`].
     pub async fn send(&self, reports: &[SealedReport]) -> Vec<Result<ReportId, Error>> {
         let (per_part, most_at_once) = match self.task.draft.rules().uploads {
@@ -331,12 +311,12 @@ impl Client {
         Some(Route { relay, leader: &self.leader, key: &self.gateway_key, patience: self.patience, timeout })
     }
 
-    /// Sends one upload once, directly or through the relay.
+    /// Sends one upload once, directly or through the relay. It notes if the Leader `is_unavailable`, whatever the size.
     async fn post(
         &self,
         body: &Bytes,
         timeout: Duration,
-        signs: &mut Signs,
+        is_unavailable: &mut bool,
     ) -> Result<Response<Bytes>, Error> {
         let (head, path) = (head(self.task.draft), resource(&self.task));
         match self.route(timeout) {
@@ -345,15 +325,10 @@ impl Client {
                 route.send(head.uri(url), body).await
             }
             None => {
-                let is_put = head.method_ref() == Some(&Method::PUT);
-                let inspect = |headers: &http::HeaderMap| {
-                    signs.may_be_repeated |=
-                        is_put && (headers.contains_key(SERVER) || headers.contains_key(VIA));
-                };
                 let path = self.leader.path(&path);
-                let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, inspect).await;
+                let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, |_| {}).await;
                 result.map_err(|failure| {
-                    signs.is_unavailable = failure.is_unavailable;
+                    *is_unavailable = failure.is_unavailable;
                     if failure.is(StatusCode::PAYLOAD_TOO_LARGE) {
                         self.bulk_size.note_too_large(body.len());
                     }
@@ -369,14 +344,9 @@ impl Client {
         reports: &[SealedReport],
         body: &Bytes,
         timeout: Duration,
-        signs: &mut Signs,
+        is_unavailable: &mut bool,
     ) -> Reply {
-        let response = self.post(body, timeout, signs).await;
-        signs.may_be_taken = match &response {
-            Ok(response) => response.headers().contains_key(taken::HEADER),
-            Err(error) => matches!(error, Error::Refused(problem) if problem.detail.ends_with(taken::DETAIL)),
-        };
-        let response = response?;
+        let response = self.post(body, timeout, is_unavailable).await?;
         let refused = check_names(read_reply(self.task.draft, &response)?, reports)?;
         // A list of refusals names reports of this request, and a relayed reply is encrypted by the gateway.
         if !refused.is_empty() || self.relay.is_some() || Receipt::of(body).is_in(response.headers()) {
@@ -401,25 +371,23 @@ impl Client {
         let mut deliveries = vec![Delivery::default(); reports.len()];
         let mut backoff = Backoff::new(self.patience);
         let mut timeout = REQUEST_TIMEOUT;
-        let mut may_be_repeated = self.relay.is_some();
         let mut streak = Streak::default();
         while let rest @ [first, ..] = &reports[outcomes.len()..] {
             let sent = &rest[..rest.len().min(self.bulk_size.reports(first.bytes.len()))];
             let deliveries = &mut deliveries[outcomes.len()..];
             let (body, address, began) = (join(sent), self.leader.current(), Instant::now());
-            let mut signs = Signs::default();
-            let reply = self.try_once(sent, &body, timeout, &mut signs).await;
-            may_be_repeated |= signs.may_be_repeated;
+            let mut is_unavailable = false;
+            let reply = self.try_once(sent, &body, timeout, &mut is_unavailable).await;
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             deliveries[..sent.len()].iter_mut().for_each(|delivery| delivery.note(&reply));
             match &reply {
                 Err(error) if error.is_transient() => {
                     self.leader.pass_over(address);
-                    if sent.len() > 1 && !signs.is_unavailable {
+                    if sent.len() > 1 && !is_unavailable {
                         self.bulk_size.note_failure(body.len(), began.elapsed(), &mut streak);
                     } else if sent.len() == 1 && began.elapsed() >= timeout {
                         timeout += Duration::from_secs((body.len() / SLOW_BYTES_PER_SEC) as u64);
-                    } else if !signs.is_unavailable {
+                    } else if !is_unavailable {
                         streak.note_lone_failure(body.len());
                     }
                     if backoff.wait(error).await {
@@ -441,31 +409,36 @@ impl Client {
                 }
                 _ => self.bulk_size.note_success(body.len(), began.elapsed(), &streak),
             }
-            outcomes.extend(sent.iter().zip(deliveries).map(|(report, delivery)| {
-                match delivery.outcome(&reply, report.id) {
-                    Err(refusal) if may_be_repeated || signs.may_be_taken => {
-                        self.has_met_repeater.store(true, Relaxed);
-                        Err(relay::discount(refusal))
-                    }
-                    outcome => outcome,
-                }
-            }));
+            outcomes.extend(
+                sent.iter()
+                    .zip(deliveries)
+                    .map(|(report, delivery)| delivery.outcome(&reply, report.id).map_err(discount)),
+            );
             (backoff, streak) = (Backoff::new(self.patience), Streak::default());
         }
         (outcomes, false)
     }
 }
 
-/// What one try shows besides its outcome.
-#[derive(Default)]
-struct Signs {
-    /// The reply shows a proxy that may have sent the request twice, as nginx by default does with a PUT. A splitsum node's
-    /// own replies name no server.
-    may_be_repeated: bool,
-    /// The Leader says that it [may have taken](taken) an earlier copy of a report that it refuses.
-    may_be_taken: bool,
-    /// The request surely did not fail for its size.
-    is_unavailable: bool,
+/// What a report's refusal shows.
+///
+/// A relay or an unseen proxy may send a request twice, and pass on only the second reply. The report may then have counted
+/// before, say, its batch closed. So a refusal stands only if the same bytes could not have been taken earlier. An
+/// outdated key stands too, since the client must hear of it, and the report is then made again under the same ID.
+pub(crate) fn discount(refusal: Error) -> Error {
+    use dap::ProblemType::{InvalidMessage, ReportTooEarly, UnrecognizedTask};
+    let stands = match &refusal {
+        Error::Rejected(reason) => matches!(reason, Reason::InvalidMessage | Reason::ReportTooEarly),
+        Error::Refused(problem) => {
+            problem.status == http::StatusCode::PAYLOAD_TOO_LARGE
+                || [InvalidMessage, ReportTooEarly, UnrecognizedTask].into_iter().any(|kind| problem.is(kind))
+        }
+        _ => true,
+    };
+    if stands || refusal.is_outdated_config() {
+        return refusal;
+    }
+    refusal.in_doubt("a proxy could have delivered it earlier")
 }
 
 /// Gives each unknown outcome its report, unless it has a later one, so that the caller can send that again.

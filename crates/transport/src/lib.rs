@@ -9,7 +9,6 @@ pub mod oblivious;
 pub mod receipt;
 mod secrecy;
 mod stage;
-pub mod taken;
 
 pub use self::{
     credential::CollectorCredential,

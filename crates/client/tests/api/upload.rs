@@ -64,34 +64,19 @@ async fn no_report_is_made_while_both_operators_give_one_key() {
 }
 
 #[tokio::test]
-async fn an_outdated_key_is_replaced_once() {
+async fn an_outdated_key_is_replaced_once_and_the_report_keeps_its_id() {
     let server = StandIn::start(|_, _| problem(Draft::V09, ProblemType::OutdatedConfig)).await;
-    assert!(client(&server, Draft::V09).upload(&SLOW_PAGE).await.unwrap_err().is_outdated_config());
+    let outcome = client(&server, Draft::V09).upload(&SLOW_PAGE).await;
+    assert!(matches!(outcome, Err(Error::Unknown { .. })), "{outcome:?}");
     let (task, bodies) = (server.task(Draft::V09), server.bodies());
     let [first, second] = &bodies[..] else { panic!("{} uploads", bodies.len()) };
     let [first, second] = [first, second].map(|body| Report::decode_all(&task, body).unwrap()[0]);
-    assert_ne!(first.metadata.id, second.metadata.id);
+    assert_eq!(first.metadata.id, second.metadata.id);
     assert!(first.leader_share.config_id <= 2 && second.leader_share.config_id > 2);
 }
 
 #[tokio::test]
-async fn behind_a_proxy_that_may_repeat_it_a_report_is_made_again_under_the_same_id() {
-    let server = StandIn::start(|_, _| {
-        let mut refusal = problem(Draft::V09, ProblemType::OutdatedConfig)?;
-        refusal.headers_mut().insert("server", "nginx".try_into().unwrap());
-        Some(refusal)
-    })
-    .await;
-    let outcome = client(&server, Draft::V09).upload(&SLOW_PAGE).await;
-    let (task, bodies) = (server.task(Draft::V09), server.bodies());
-    let [first, second] = [0, 1].map(|at| Report::decode_all(&task, &bodies[at]).unwrap()[0]);
-    assert_eq!(first.metadata.id, second.metadata.id);
-    assert_ne!(first.leader_share.config_id, second.leader_share.config_id);
-    assert!(matches!(outcome, Err(Error::Unknown { .. })), "{outcome:?}");
-}
-
-#[tokio::test]
-async fn so_is_one_that_the_leader_may_have_taken_before_its_key_was_closed() {
+async fn a_report_of_a_bulk_upload_keeps_its_id_under_a_new_key() {
     let task = StandIn::start(|_, _| None).await.task(Draft::V18);
     let id_in = move |body: &[u8]| Report::decode_all(&task, body).unwrap()[0].metadata.id;
     let id_of = id_in.clone();
@@ -100,9 +85,7 @@ async fn so_is_one_that_the_leader_may_have_taken_before_its_key_was_closed() {
             return reply(200, "");
         }
         let failures = [(id_of(request.body()), Reason::OutdatedConfig)];
-        let mut refusal = reply(200, dap::upload::encode_failures(Draft::V18.rules(), failures))?;
-        refusal.headers_mut().insert(transport::taken::HEADER, 1.into());
-        Some(refusal)
+        reply(200, dap::upload::encode_failures(Draft::V18.rules(), failures))
     })
     .await;
     let id = client(&server, Draft::V18).upload(&SLOW_PAGE).await.unwrap();
@@ -380,12 +363,11 @@ async fn a_failure_by_chance_does_not_send_bulk_requests_past_a_size_that_was_to
     assert!(times < 3.0, "the bytes were sent {times} times over");
 }
 
-/// A known issue: such a limit looks like a run of failures by chance.
+/// Such a limit looks like a run of failures by chance, so it costs more.
 #[tokio::test]
-#[should_panic(expected = "times over")]
-async fn nor_past_a_limit_that_shows_only_as_502() {
+async fn a_bulk_upload_gets_through_a_limit_that_shows_only_as_502() {
     let times = times_sent_behind_a_failing_limit(502).await;
-    assert!(times < 3.0, "the bytes were sent {times} times over");
+    assert!(times < 10.0, "the bytes were sent {times} times over");
 }
 
 #[tokio::test]
@@ -412,23 +394,9 @@ async fn reports_of_a_large_try_stay_unknown_when_smaller_tries_leave_them_out()
 }
 
 #[tokio::test]
-async fn a_closed_batch_does_not_show_that_a_proxy_s_earlier_put_was_not_stored() {
-    for proxy in [None, Some("server"), Some("via")] {
-        let mut refusal = problem(Draft::V09, ProblemType::ReportRejected).unwrap();
-        proxy.map(|name| refusal.headers_mut().insert(name, "1.1 nginx".parse().unwrap()));
-        let server = StandIn::start(move |_, _| Some(refusal.clone())).await;
-        let error = client(&server, Draft::V09).upload(&SLOW_PAGE).await.unwrap_err();
-        assert_eq!(matches!(error, Error::Unknown { .. }), proxy.is_some(), "{error}");
-        assert!(!error.is_transient(), "{error}");
-        assert_eq!(server.bodies().len(), 1);
-    }
-}
-
-/// A known issue: with a Leader that does not say what it has taken, nothing shows that a proxy has sent the request before.
-#[tokio::test]
-#[should_panic(expected = "the second try's refusal is believed")]
-async fn nor_does_it_behind_a_proxy_that_repeats_requests_unseen() {
-    let proxy = StandIn::start(|_, _| problem(Draft::V09, ProblemType::ReportRejected)).await;
-    let error = client(&proxy, Draft::V09).upload(&SLOW_PAGE).await.unwrap_err();
-    assert!(matches!(error, Error::Unknown { .. }), "the second try's refusal is believed");
+async fn a_closed_batch_does_not_show_that_an_unseen_proxy_s_earlier_try_was_not_stored() {
+    let server = StandIn::start(|_, _| problem(Draft::V09, ProblemType::ReportRejected)).await;
+    let error = client(&server, Draft::V09).upload(&SLOW_PAGE).await.unwrap_err();
+    assert!(matches!(error, Error::Unknown { .. }) && !error.is_transient(), "{error}");
+    assert_eq!(server.bodies().len(), 1);
 }

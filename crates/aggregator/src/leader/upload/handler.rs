@@ -23,7 +23,7 @@ use super::{
     report_writer::{ReportBuffer, ReportWriteBatcher, Source},
 };
 use crate::{
-    batching::{batcher::Receipt, claims::read_owners},
+    batching::batcher::Receipt,
     core::{
         Core,
         clock::TimeBounds,
@@ -333,32 +333,6 @@ impl Uploads {
             (id, reason, bucket)
         };
         UploadOutcome::Decided(refused.into_iter().map(count).collect())
-    }
-
-    /// Whether an earlier copy of a `refused` report may count. A proxy may have sent one that its client knows nothing of.
-    ///
-    /// The shards know each report from its first job on, and so all of a batch that has its result. If they do not answer, or
-    /// the report's batch is still being finished, it may.
-    pub async fn may_have_taken(&self, task: TaskKey, refused: &[(ReportId, Reason, Bucket)]) -> bool {
-        let was_never_fit = |reason| matches!(reason, Reason::InvalidMessage | Reason::ReportTooEarly);
-        let ids = Vec::from_iter(refused.iter().filter(|one| !was_never_fit(one.1)).map(|one| one.0));
-        let Some(cache) = self.core.cache().filter(|_| !ids.is_empty()) else { return false };
-        let may_be_queued = |cache: &MetadataCache| {
-            let is_collected = |bucket| {
-                cache.task_by_key(task).is_some_and(|it| it.closed.state(bucket) == BucketState::Collected)
-            };
-            refused
-                .iter()
-                .any(|&(_, reason, bucket)| reason == Reason::BatchCollected && !is_collected(bucket))
-        };
-        let look = async {
-            if may_be_queued(&cache) && may_be_queued(&*self.core.refresh().await?) {
-                return Ok(true);
-            }
-            let owners = read_owners(&self.core, &cache, cache.hasher.reports(task, ids.into_iter())).await?;
-            Ok::<_, TransientError>(owners.iter().any(Option::is_some))
-        };
-        !matches!(tokio::time::timeout(LOOK_UP_WITHIN, look).await, Ok(Ok(false)))
     }
 
     /// Whether this node has stored an upload a moment ago.

@@ -234,11 +234,10 @@ impl DapEndpoint {
         }
         let receipt = Receipt::of(&body);
         let outcome = uploads.upload(task, body).await?;
-        let may_be_taken = match upload::follow_up(uploads, task.key, &outcome) {
-            Some(follow_up) => follow_up.await,
-            None => false,
-        };
-        let answer = upload::answer(task.dap().draft, task.dap().rules(), outcome, receipt, may_be_taken);
+        if let Some(follow_up) = upload::follow_up(uploads, &outcome) {
+            follow_up.await;
+        }
+        let answer = upload::answer(task.dap().draft, task.dap().rules(), outcome, receipt);
         Ok(answer.unwrap_or_else(|refusal| refuse(&self.node, refusal, Some(task.dap().id))))
     }
 
