@@ -433,3 +433,22 @@ async fn a_follower_joins_short_hours_behind_a_proxy_that_forbids_withdrawals() 
     start_proxy(&clusters, Arc::new(Mutex::new(script))).await;
     hours.assert_prints(&mut hours.follow(""), &[[0, 2, 3]]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_collect_nor_a_follower_takes_a_result_that_differs_from_an_earlier_one() {
+    let clusters = start().await;
+    let (hours, dir) = (Hours::new(&clusters, "new"), clusters.dir());
+    hours.upload(0, &[3, 4]).await;
+    let [first, second, third] = [0, 1, 2].map(|hour| (hours.first + hour) * 3600);
+    for _ in 0..2 {
+        succeeds(dir, &format!("collect --dir . new --at {first}")).await;
+    }
+    // The collector now remembers the first hour's result as the second's.
+    let path = dir.join(format!("client-state/results/{}", hours.client.task().id));
+    let seen = fs::read_to_string(&path).unwrap();
+    fs::write(path, seen.replace(&format!("{first},{second}"), &format!("{second},{third}"))).unwrap();
+    for options in ["", " --follow position"] {
+        let line = format!("collect --dir . new --at {second}{options}");
+        tokio::time::timeout(PATIENCE, fails(dir, &line, &["differs from an earlier one"])).await.unwrap();
+    }
+}

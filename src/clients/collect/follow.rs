@@ -9,7 +9,7 @@ use client::{
 };
 use dap::{Bucket, ProblemType};
 
-use super::{Args, Narrator, output, position::PositionFile, wait_until};
+use super::{Args, Narrator, output, position::PositionFile, seen::SeenResults, wait_until};
 use crate::{
     print::{self, say},
     times,
@@ -19,7 +19,13 @@ use crate::{
 const BLOCKED_GAP: Duration = Duration::from_secs(3);
 
 /// Goes on from the position at `path`, or else from the bucket `first`, until the task has ended.
-pub(super) async fn run(args: &Args, collector: Collector, path: &Path, first: Option<Bucket>) -> Result<()> {
+pub(super) async fn run(
+    args: &Args,
+    collector: Collector,
+    seen: SeenResults,
+    path: &Path,
+    first: Option<Bucket>,
+) -> Result<()> {
     let task = &collector.task().clone();
     let skip_to = args.skip_to.map(|time| times::edge(task, time).context("--skip-to")).transpose()?;
     let present = task.bucket_of(client::now());
@@ -74,6 +80,9 @@ pub(super) async fn run(args: &Args, collector: Collector, path: &Path, first: O
                 }
             }
         };
+        if let Ok(batch) = &entry.result {
+            seen.check(task, entry.interval, batch)?;
+        }
         file.record(entry, follower.position())?;
     }
 }
