@@ -7,17 +7,14 @@ pub(crate) mod collect;
 pub(crate) mod firefox;
 pub(crate) mod upload;
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::path::{Path, PathBuf};
 
 use admin::{
     files::{read_json, read_text},
     local::LocalTask,
 };
 use anyhow::{Context, Result};
-use client::{Aggregator, Client, Collector, http::Http};
+use client::{Aggregator, Client, Collector, LeaderSoftware, LeaderTraits, http::Http};
 use dap::Task;
 use serde::Deserialize;
 
@@ -65,14 +62,11 @@ impl Source {
         self.dir.as_deref().map(|dir| Ok(admin::local::read::<Clusters>(dir)?.1)).transpose()
     }
 
-    /// The age at which reports expire at a Leader of other software, if the task's file says.
-    fn leader_expiry(&self) -> Result<Option<Duration>> {
-        #[derive(Deserialize)]
-        struct File {
-            leader_expiry_secs: Option<u64>,
+    fn leader_traits(&self) -> Result<LeaderTraits> {
+        match self.dir {
+            Some(_) => Ok(LeaderTraits { software: Some(LeaderSoftware::Splitsum), expiry_secs: None }),
+            None => read_json(self.task.as_ref()),
         }
-        let file = self.dir.is_none().then(|| read_json::<File>(self.task.as_ref())).transpose()?;
-        Ok(file.and_then(|file| file.leader_expiry_secs).map(Duration::from_secs))
     }
 
     fn task_file(&self) -> Result<Task> {

@@ -95,6 +95,7 @@ impl Args {
 pub(crate) async fn run(args: Args) -> Result<()> {
     let (selection, origin) = args.selection()?;
     let mut client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
+    client = client.with_leader(args.source.leader_traits()?);
     if let Some(url) = &args.relay {
         let mut relay = Relay::new(trusting(args.relay_ca.as_deref())?, url)?;
         if let Some(path) = &args.gateway_keys {

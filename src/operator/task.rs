@@ -2,6 +2,7 @@
 //! [`manage`].
 
 mod manage;
+mod public_url;
 
 use std::{
     path::{Path, PathBuf},
@@ -131,6 +132,12 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::Policy(args) => policy(&operator, args).await,
         Command::Manage(command) => manage::run(&operator, command).await,
     }
+}
+
+/// The task whose ID is `word`, or else whose name is.
+fn find<'a>(tasks: &'a [api::TaskInfo], word: &str) -> Option<&'a api::TaskInfo> {
+    let by_name = || tasks.iter().find(|held| setup::task_name::is_same(&held.task.name, word));
+    tasks.iter().find(|held| held.task.id.to_string() == word).or_else(by_name)
 }
 
 async fn list(operator: &Operator) -> Result<()> {
@@ -280,6 +287,7 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
     let terms = Terms { floor, never_ran_elsewhere, accept_risk, ..Terms::default() };
     let folder = file.parent().unwrap_or(&file);
     let admin = operator.admin()?;
+    let role = admin.call(&api::Describe {}).await?.role;
     let mut ids = Vec::new();
     for spec in TaskSpec::read(&file)? {
         setup::check_import_files(&admin, &spec, &out).await?;
@@ -290,12 +298,12 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
             && let Some(held) = cluster.tasks.iter().find(|held| spec.has_parameters_of(&held.task))
             && let Some(collector) = &held.collector
         {
-            let public = setup::write_task_file(&out, &spec, &held.task, collector)?;
+            let public = setup::write_task_file(&out, &spec, &held.task, collector, role)?;
             print::say!("the cluster already has {}, and {} is up to date", spec.name, public.display());
         }
         let Offer { task, collector, .. } =
             imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
-        let public = setup::write_task_file(&out, &spec, &task, &collector)?;
+        let public = setup::write_task_file(&out, &spec, &task, &collector, role)?;
         print::say!("imported {}, and wrote {} for its clients and collector", task.name, public.display());
         ids.push(task.id);
     }

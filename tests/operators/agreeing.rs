@@ -195,12 +195,8 @@ async fn the_leader_notices_when_the_helper_ends_or_withdraws_a_task() {
     tokio::time::sleep(std::time::Duration::from_secs(6)).await;
     for name in ["ended", "gone"] {
         fails(dir, &format!("upload {name}.task.json {TRUST} 1"), &["refused"]).await;
-        fails(
-            dir,
-            &format!("task check {name} --profile leader/admin.toml"),
-            &["checks of the Helper failed"],
-        )
-        .await;
+        fails(dir, &format!("task check {name} --profile leader/admin.toml"), &["of the checks failed"])
+            .await;
     }
     assert_eq!(clusters.totals(&collect).await, json!([10]));
 }

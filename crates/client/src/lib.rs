@@ -8,6 +8,7 @@ mod error;
 pub mod follow;
 mod hpke;
 mod keys;
+mod leader_traits;
 mod prio3;
 mod relay;
 mod sharder;
@@ -18,6 +19,7 @@ pub use collect::{Batch, CollectionJob, Collector, Progress, resolve_location};
 pub use dap::{self, Bucket, Interval, Measurement, ReportId, Task, Time};
 pub use error::Error;
 pub use keys::SavedKeys;
+pub use leader_traits::{LeaderSoftware, LeaderTraits};
 pub use relay::Relay;
 pub use sharder::Sharder;
 pub use transport::{CollectorCredential, Stage, http, retry_after};
@@ -30,6 +32,10 @@ pub fn now() -> Time {
 
 /// Reads a task's public file, which its operators publish.
 pub fn task_from_json(json: &[u8]) -> Result<Task, Error> {
+    from_task_file(json)
+}
+
+fn from_task_file<T: serde::de::DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
     serde_json::from_slice(json).map_err(|error| {
         Error::input(format!("not a task's public file: {}", transport::without_secrets(&error.to_string())))
     })

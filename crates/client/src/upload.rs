@@ -14,7 +14,7 @@ use tokio::{sync::Mutex, time::Instant};
 use transport::receipt::Receipt;
 
 use crate::{
-    Aggregator, Backoff, Error, Measurement, Relay, SavedKeys, Sharder,
+    Aggregator, Backoff, Error, LeaderSoftware, LeaderTraits, Measurement, Relay, SavedKeys, Sharder,
     aggregator::REQUEST_TIMEOUT,
     bulk_size::{BulkSize, Streak},
     error::{Failure, check_status, is_labelled},
@@ -36,6 +36,7 @@ pub struct Client {
     leader: Aggregator,
     helper: Aggregator,
     relay: Option<Relay>,
+    leader_software: Option<LeaderSoftware>,
     patience: Duration,
     bulk_size: BulkSize,
     keys: Mutex<Keys>,
@@ -72,6 +73,17 @@ impl Client {
         Self::via(task, leader, helper)
     }
 
+    /// Like [`Self::new`], from a task's public file, which also says whether the Leader gives receipts.
+    pub fn from_json(file: &[u8], leader: Http, helper: Http) -> Result<Self, Error> {
+        Ok(Self::new(crate::task_from_json(file)?, leader, helper)?.with_leader(crate::from_task_file(file)?))
+    }
+
+    /// Goes by what the task's file says of the Leader. Otherwise a receipt is demanded only if the Leader's keys come
+    /// with the promise of one, which a proxy can strip.
+    pub fn with_leader(self, traits: LeaderTraits) -> Self {
+        Self { leader_software: traits.software, ..self }
+    }
+
     /// A client with its own addresses and certificate authority for each operator.
     pub fn via(task: Task, leader: Aggregator, helper: Aggregator) -> Result<Self, Error> {
         task.check_id().map_err(Error::input)?;
@@ -80,6 +92,7 @@ impl Client {
             leader,
             helper,
             relay: None,
+            leader_software: None,
             patience: DEFAULT_PATIENCE,
             bulk_size: BulkSize::new(),
             keys: Mutex::default(),
@@ -353,7 +366,11 @@ impl Client {
             return Ok(refused);
         }
         let (source, began) = (KeySource::Operator(&self.leader, &self.task), Instant::now());
-        let cause = match self.keys.lock().await.leader.promises_receipts(source, began).await {
+        let gives_receipts = match self.leader_software {
+            Some(software) => Ok(software == LeaderSoftware::Splitsum),
+            None => self.keys.lock().await.leader.promises_receipts(source, began).await,
+        };
+        let cause = match gives_receipts {
             Ok(false) => return Ok(refused),
             Ok(true) => {
                 "an empty success has come without the Leader's receipt, so it may be a proxy's".into()

@@ -1,8 +1,8 @@
 //! What tells a splitsum Leader's reply to a stored upload from a proxy's empty success.
 //!
 //! DAP's reply is an empty success, which anything on the path can give without passing the upload on. So the Leader
-//! gives that reply a media type that names the upload, and promises as much in a header of its reply with keys. A
-//! client that has seen the promise believes no empty success without its receipt.
+//! gives that reply a media type that names the upload. A client whose task file says that the Leader is splitsum believes
+//! no empty success without its receipt. For older files, a header of the Leader's reply with keys says the same.
 //!
 //! The receipt is in `Content-Type` since every proxy must pass that, whatever else it strips. It is no secret, and shows
 //! only a mistake: whoever ends the client's TLS could forge it.

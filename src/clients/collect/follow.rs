@@ -33,7 +33,7 @@ pub(super) async fn run(
     let settings = Settings {
         lag: args.lag.unwrap_or_default(),
         patience: args.timeout.unwrap_or(Settings::default().patience),
-        leader_expiry: args.source.leader_expiry()?,
+        leader_expiry: args.source.leader_traits()?.expiry_secs.map(Duration::from_secs),
     };
     let first = Position::at(first.unwrap_or(Bucket(present.0.saturating_sub(1))));
     let mut file = PositionFile::open(path, task, args.format, first).await?;

@@ -15,7 +15,7 @@ const HELPERS_NOTICE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// As the Leader, test the Helper's address, keys, clock and credential.
+    /// As the Leader, test the Helper's address, keys, clock and credential, and the public URL for uploads.
     Check(Named),
     /// As the Leader, change how the Helper is reached. What is not given stays as it is.
     Link {
@@ -163,7 +163,7 @@ async fn set_paused(operator: &Operator, task: String, paused: bool) -> Result<(
 pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     let admin = operator.admin()?;
     match command {
-        Command::Check(Named { task }) => check(operator, task).await,
+        Command::Check(Named { task }) => check(operator, task, true).await,
         Command::Link { named: Named { task }, changes } => {
             let token = changes.token_file.as_deref().map(files::read_text).transpose()?;
             let call = api::LinkTask {
@@ -176,7 +176,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             };
             admin.call(&call).await?;
             print::say!("The link has been changed. Checking it:");
-            check(operator, task).await
+            check(operator, task, false).await
         }
         Command::Start { named: Named { task }, start, expire_earlier } => {
             let at = start.at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE);
@@ -267,15 +267,22 @@ async fn requests(operator: &Operator, task: String) -> Result<()> {
     })
 }
 
-async fn check(operator: &Operator, task: String) -> Result<()> {
-    let findings = operator.admin()?.call(&api::CheckTask { task }).await?;
+async fn check(operator: &Operator, task: String, with_uploads: bool) -> Result<()> {
+    let admin = operator.admin()?;
+    let mut findings = admin.call(&api::CheckTask { task: task.clone() }).await?;
+    if with_uploads && let Some(held) = super::find(&admin.call(&api::Describe {}).await?.tasks, &task) {
+        match super::public_url::check(&held.task, &admin.profile().ca).await {
+            Ok(finding) => findings.push(finding),
+            Err(error) => print::say!("warning: {} was not checked: {error}", held.task.leader_url),
+        }
+    }
     operator.report(&findings, |findings| {
         let rows = findings.iter().map(|api::Finding { address, subject, ok, detail }| {
             [address.clone(), subject.clone(), if *ok { "ok" } else { "FAILED" }.into(), detail.clone()]
         });
-        print::table(["helper", "check", "result", "detail"], rows)
+        print::table(["address", "check", "result", "detail"], rows)
     })?;
     let failed = findings.iter().filter(|finding| !finding.ok).count();
-    ensure!(failed == 0, "{failed} of the checks of the Helper failed");
+    ensure!(failed == 0, "{failed} of the checks failed");
     Ok(())
 }

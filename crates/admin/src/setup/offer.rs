@@ -263,7 +263,7 @@ pub async fn propose(
     if let Some(Offer { task: Task { id, .. }, .. }) = outdated {
         files::rename(&offer_file, &aside(id))?;
     }
-    let task_file = write_task_file(out, spec, &offer.task, &offer.collector)?;
+    let task_file = write_task_file(out, spec, &offer.task, &offer.collector, Role::Leader)?;
     files::rename(&staged_file, &offer_file)?;
     Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
 }
@@ -288,14 +288,23 @@ pub(super) fn check_files_are_free(out: &Path, spec: &TaskSpec, cluster: &api::C
 
 /// Writes the public file of `task` in `out`, and returns its path. Another task's file of that name is set aside, with
 /// its ID added to the name.
-pub fn write_task_file(out: &Path, spec: &TaskSpec, task: &Task, collector: &HpkeConfig) -> Result<PathBuf> {
+pub fn write_task_file(
+    out: &Path,
+    spec: &TaskSpec,
+    task: &Task,
+    collector: &HpkeConfig,
+    role: Role,
+) -> Result<PathBuf> {
     #[derive(Serialize)]
     struct Public<'a> {
         #[serde(flatten)]
         task: &'a Task,
         /// See [`check_collector`](super::check_collector).
         collector_key: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        leader_software: Option<&'a str>,
     }
+    let leader_software = (role == Role::Leader).then_some("splitsum");
     let file = out.join(format!("{}.task.json", spec.file_stem()));
     if let Ok(Task { id, .. }) = files::read_json(&file)
         && id != task.id
@@ -304,7 +313,7 @@ pub fn write_task_file(out: &Path, spec: &TaskSpec, task: &Task, collector: &Hpk
     }
     files::write_json(
         &file,
-        &Public { task, collector_key: super::collector_fingerprint(collector) },
+        &Public { task, collector_key: super::collector_fingerprint(collector), leader_software },
         Access::Public,
     )?;
     Ok(file)

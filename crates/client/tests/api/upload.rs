@@ -255,13 +255,17 @@ async fn a_proxy_s_empty_success_accepts_no_report() {
     }
 }
 
-/// A known issue: such a Leader's reply to a stored upload is the same bytes.
+/// The keys come with no promise. Another Leader's reply to a stored upload is the same bytes as the proxy's.
 #[tokio::test]
-#[should_panic(expected = "a proxy's empty 200 is believed")]
-async fn nor_does_it_before_a_leader_that_promises_no_receipts() {
+async fn an_empty_success_is_believed_only_if_the_task_s_file_names_other_software() {
     let proxy = StandIn::start(|_, _| reply(200, "")).await;
-    let outcome = client(&proxy, Draft::V09).with_patience(Duration::ZERO).upload(&SLOW_PAGE).await;
-    assert!(outcome.is_err(), "a proxy's empty 200 is believed");
+    for software in ["splitsum", "other"] {
+        let mut file = serde_json::to_value(proxy.task(Draft::V09)).unwrap();
+        file["leader_software"] = software.into();
+        let client = Client::from_json(file.to_string().as_bytes(), http(), http()).unwrap();
+        let outcome = client.with_patience(Duration::ZERO).upload(&SLOW_PAGE).await;
+        assert_eq!(outcome.is_ok(), software == "other", "{outcome:?}");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,24 @@
+//! What a task's public file says of its Leader. None of it is a parameter of the task, so it can change when the task moves.
+
+use serde::Deserialize;
+
+/// The members of a task's public file that describe its Leader.
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub struct LeaderTraits {
+    /// What it runs. Files from before release 0.6.0 do not say.
+    #[serde(rename = "leader_software")]
+    pub software: Option<LeaderSoftware>,
+    /// The age at which a Leader of other software lets reports expire.
+    #[serde(rename = "leader_expiry_secs")]
+    pub expiry_secs: Option<u64>,
+}
+
+/// What a Leader runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LeaderSoftware {
+    /// It gives a receipt for each upload, so a success without one is not believed.
+    Splitsum,
+    /// Any empty success is believed, as DAP has it.
+    Other,
+}
