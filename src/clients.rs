@@ -122,10 +122,11 @@ impl Cluster {
     }
 }
 
-/// An HTTP client that trusts the authority in a PEM file, or else the system's.
+/// An HTTP client that trusts the authority in a PEM file, or else the system's, and uses the environment's proxy.
 fn trusting(authority: Option<&Path>) -> Result<Http> {
-    match authority {
-        Some(path) => Http::new(Some(&read_text(path)?)).with_context(|| path.display().to_string()),
-        None => Ok(Http::new(None)?),
-    }
+    let http = match authority {
+        Some(path) => Http::new(Some(&read_text(path)?)).with_context(|| path.display().to_string())?,
+        None => Http::new(None)?,
+    };
+    Ok(http.with_proxy_from_env())
 }

@@ -10,7 +10,8 @@ import threading, time, urllib.error, urllib.parse, urllib.request
 BINARY = os.path.abspath(sys.argv[1])
 WORK = pathlib.Path(tempfile.mkdtemp(prefix="case-"))
 ENVIRONMENT = {**os.environ, "HOME": str(WORK), "XDG_CACHE_HOME": str(WORK / "cache")}
-ENVIRONMENT.pop("XDG_STATE_HOME", None)
+for _name in "XDG_STATE_HOME", "HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy":
+    ENVIRONMENT.pop(_name, None)
 BEGAN = int(time.time())
 undo = contextlib.ExitStack()
 

@@ -25,7 +25,7 @@ use crate::{
     aggregator::REQUEST_TIMEOUT,
     error::{Failure, is_labelled},
     hpke,
-    http::{Http, UNTRUSTED},
+    http::{Http, UNFIT, UNTRUSTED},
     prio3::Prio3,
     retry_after,
 };
@@ -507,9 +507,9 @@ impl Collector {
             }
         };
         match self.leader.send_inspecting(head, path, body, REQUEST_TIMEOUT, inspect).await {
-            // Waiting cures an outage, but not a wrong authority.
+            // Waiting cures an outage, but not a wrong authority or certificate.
             Err(Failure { error: Error::Retry { cause, .. }, .. })
-                if cause.contains(UNTRUSTED)
+                if (cause.contains(UNTRUSTED) || cause.contains(UNFIT))
                     && !is_proven.load(Relaxed)
                     && failures.fetch_add(1, Relaxed) >= self.leader.addresses() =>
             {

@@ -15,7 +15,13 @@ use std::{
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use http::Uri;
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
-use hyper_util::{client::legacy::connect::HttpConnector, rt::TokioIo};
+use hyper_util::{
+    client::{
+        legacy::connect::{HttpConnector, proxy::Tunnel},
+        proxy::matcher::{Intercept, Matcher},
+    },
+    rt::TokioIo,
+};
 use rand::seq::SliceRandom;
 use tokio::{net::TcpStream, time::timeout};
 use tower::{BoxError, Service, ServiceExt, service_fn};
@@ -43,15 +49,28 @@ pub(crate) fn literal_address(host: &str) -> Option<IpAddr> {
     host.trim_matches(['[', ']']).parse().ok()
 }
 
+/// Whether `url` names this machine's loopback interface.
+pub fn is_loopback(url: &Uri) -> bool {
+    url.host().is_some_and(|host| {
+        host.eq_ignore_ascii_case("localhost")
+            || literal_address(host).is_some_and(|address| address.is_loopback())
+    })
+}
+
 /// Makes the connections of a pool.
 #[derive(Clone)]
 pub(crate) struct Dialer {
     pub tls: Arc<rustls::ClientConfig>,
     pub resolve: Resolve,
+    /// Which URLs are reached through which forward proxy.
+    pub proxies: Option<Arc<Matcher>>,
 }
 
 impl Dialer {
     async fn dial(self, url: Uri) -> Result<Stream, BoxError> {
+        if let Some(proxy) = self.proxy_for(&url) {
+            return self.tunnel(url, proxy).await;
+        }
         let host = url.host().unwrap_or_default();
         let mut addresses = match literal_address(host) {
             Some(address) => vec![SocketAddr::new(address, 0)],
@@ -73,6 +92,24 @@ impl Dialer {
                 Err(_head_start_is_over) => {}
             }
         }
+    }
+
+    /// No proxy has this machine's loopback interface.
+    pub(crate) fn proxy_for(&self, url: &Uri) -> Option<Intercept> {
+        self.proxies.as_ref().filter(|_| !is_loopback(url))?.intercept(url)
+    }
+
+    /// Has the proxy make the TCP connection (`CONNECT`). TLS still ends at the server.
+    async fn tunnel(&self, url: Uri, proxy: Intercept) -> Result<Stream, BoxError> {
+        if proxy.uri().scheme_str() != Some("http") {
+            return Err("only a proxy with an http:// URL can be used".into());
+        }
+        let mut tcp = HttpConnector::new();
+        tcp.set_nodelay(true);
+        let tunnel = Tunnel::new(proxy.uri().clone(), tcp);
+        let tunnel = proxy.basic_auth().cloned().into_iter().fold(tunnel, Tunnel::with_auth);
+        let connecting = HttpsConnector::from((tunnel, self.tls.clone())).oneshot(url);
+        timeout(HANDSHAKE_TIMEOUT, connecting).await.map_err(|_| "the handshake got no answer")?
     }
 
     async fn dial_address(&self, url: Uri, address: SocketAddr) -> Result<Stream, BoxError> {

@@ -6,15 +6,22 @@ mod tests;
 use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use http::{Method, Request, Response, Uri, header::CONTENT_LENGTH};
+use http::{
+    Method, Request, Response, StatusCode, Uri,
+    header::{CONTENT_LENGTH, CONTENT_TYPE},
+};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper_util::{
-    client::legacy::{Client, connect::capture_connection},
+    client::{
+        legacy::{Client, connect::capture_connection},
+        proxy::matcher::Matcher,
+    },
     rt::{TokioExecutor, TokioTimer},
 };
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
+pub use crate::dial::is_loopback;
 use crate::dial::{Dialer, literal_address, system_resolver};
 
 /// How long an unused connection is kept: less than the minute after which most servers and proxies close an idle connection.
@@ -24,6 +31,9 @@ const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
 /// What the cause of an [`Error::Connect`] holds if no trusted authority has signed the server's certificate.
 pub const UNTRUSTED: &str = "no trusted authority has signed the server's certificate";
+
+/// What it holds if the certificate cannot serve for this URL, whatever the time and the authorities.
+pub const UNFIT: &str = "the server's certificate cannot be accepted";
 
 /// Why a request got no complete response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -87,7 +97,12 @@ impl Http {
 
     /// Connects with `tls`, such as a [`tls_config`] that the caller has changed.
     pub fn with_tls(tls: rustls::ClientConfig) -> Self {
-        Self::with_dialer(Dialer { tls: tls.into(), resolve: system_resolver() })
+        Self::with_dialer(Dialer { tls: tls.into(), resolve: system_resolver(), proxies: None })
+    }
+
+    /// Connects through the forward proxy that `HTTPS_PROXY` or `ALL_PROXY` names, except to the hosts in `NO_PROXY`.
+    pub fn with_proxy_from_env(self) -> Self {
+        Self::with_dialer(Dialer { proxies: Some(Matcher::from_env().into()), ..self.0.dialer.clone() })
     }
 
     fn with_dialer(dialer: Dialer) -> Self {
@@ -108,13 +123,18 @@ impl Http {
         let is_named = request.uri().host().and_then(literal_address).is_none();
         let connection = capture_connection(&mut request);
         let pool = self.0.pool.lock().clone();
+        let proxy = self.0.dialer.proxy_for(request.uri());
         let exchange = async {
-            let response = pool.request(request.map(Full::new)).await.map_err(|error| {
-                if error.is_connect() { Error::Connect(cause(&error)) } else { Error::Broken(cause(&error)) }
+            let response = pool.request(request.map(Full::new)).await.map_err(|error| match proxy {
+                _ if !error.is_connect() => Error::Broken(cause(&error)),
+                Some(proxy) => {
+                    Error::Connect(format!("{}, through the proxy {}", cause(&error), proxy.uri()))
+                }
+                None => Error::Connect(cause(&error)),
             })?;
             // The name may have a healthier address, which only a new connection can reach.
             if is_named
-                && response.status().is_server_error()
+                && may_be_from_wrong_address(&response)
                 && let Some(connection) = &*connection.connection_metadata()
             {
                 connection.poison();
@@ -191,17 +211,16 @@ pub fn check_url(url: &Uri) -> Result<(), Error> {
     }
 }
 
-/// Whether `url` names this machine's loopback interface.
-pub fn is_loopback(url: &Uri) -> bool {
-    url.host().is_some_and(|host| {
-        host.eq_ignore_ascii_case("localhost")
-            || literal_address(host).is_some_and(|address| address.is_loopback())
-    })
+/// Whether an address that is failing, or that the name has left, could give this response. DAP's own refusals are 400s.
+fn may_be_from_wrong_address<B>(response: &Response<B>) -> bool {
+    let is_page =
+        response.headers().get(CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
+    is_page || !(response.status().is_success() || response.status() == StatusCode::BAD_REQUEST)
 }
 
 /// The innermost error, which is the one that says what happened.
 fn cause(error: &(dyn std::error::Error + 'static)) -> String {
-    use rustls::CertificateError::{BadSignature, UnknownIssuer};
+    use rustls::CertificateError::{BadSignature, ExpiredContext, NotValidYetContext, UnknownIssuer};
     let mut error = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
     // An I/O error does not give the one that it wraps as its source.
     while let Some(inner) = error.downcast_ref().and_then(std::io::Error::get_ref) {
@@ -210,6 +229,14 @@ fn cause(error: &(dyn std::error::Error + 'static)) -> String {
     match error.downcast_ref() {
         Some(rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)) => {
             format!("{UNTRUSTED} ({error})")
+        }
+        Some(rustls::Error::InvalidCertificate(ExpiredContext { .. } | NotValidYetContext { .. })) => {
+            error.to_string()
+        }
+        Some(rustls::Error::InvalidCertificate(_)) => {
+            format!(
+                "{UNFIT}: it must name the URL's host, and must not be an authority's, with CA:TRUE ({error})"
+            )
         }
         _ => error.to_string(),
     }

@@ -23,6 +23,8 @@ struct Node {
     /// It accepts TCP connections and says nothing, as after SIGSTOP.
     hangs: AtomicBool,
     is_unavailable: AtomicBool,
+    /// It serves only other sites now.
+    is_retired: AtomicBool,
 }
 
 impl Node {
@@ -36,6 +38,7 @@ impl Node {
                     if line.is_empty() {
                         node.hang_if_told().await;
                         let status = if node.is_unavailable.load(Relaxed) { 503 } else { 200 };
+                        let status = if node.is_retired.load(Relaxed) { 404 } else { status };
                         let reply = format!("HTTP/1.1 {status} \r\ncontent-length: 1\r\n\r\n{number}");
                         lines.get_mut().write_all(reply.as_bytes()).await?;
                     }
@@ -69,7 +72,7 @@ async fn start() -> (Http, [Arc<Node>; 3]) {
     }
     let resolve = Arc::new(move |_| std::future::ready(Ok(addresses.clone())).boxed());
     let tls = tls_config(Some(&identity.cert.pem())).unwrap().into();
-    (Http::with_dialer(Dialer { tls, resolve }), nodes)
+    (Http::with_dialer(Dialer { tls, resolve, proxies: None }), nodes)
 }
 
 /// The status of one request, and the number of the node that answered it.
@@ -114,4 +117,45 @@ async fn retries_leave_an_address_that_is_unavailable() {
         }
     }
     panic!("every try went to the same node");
+}
+
+#[tokio::test]
+async fn an_address_that_answers_404_is_not_kept() {
+    let (http, nodes) = start().await;
+    nodes[get(&http, PATIENCE).await.unwrap().1].is_retired.store(true, Relaxed);
+    for _ in 0..60 {
+        if get(&http, PATIENCE).await.unwrap().0 == 200 {
+            return;
+        }
+    }
+    panic!("every request went to the retired address");
+}
+
+#[tokio::test]
+async fn a_certificate_for_another_name_is_called_unfit() {
+    let request = Request::get("https://other.test/").body(Bytes::new()).unwrap();
+    let error = start().await.0.send(request, PATIENCE).await.unwrap_err();
+    assert!(error.to_string().contains(UNFIT), "{error}");
+}
+
+#[tokio::test]
+async fn a_forward_proxy_carries_the_connection_and_is_named_without_its_password() {
+    let (direct, _nodes) = start().await;
+    let server = (direct.0.dialer.resolve)(NAME.into()).await.unwrap()[2];
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxies =
+        Matcher::builder().https(format!("http://u:secret@{}", proxy.local_addr().unwrap())).build_lossy();
+    let dialer = Dialer { proxies: Some(proxies.into()), ..direct.0.dialer.clone() };
+    tokio::spawn(async move {
+        let mut head = BufReader::new(proxy.accept().await?.0).lines();
+        drop(proxy);
+        assert_eq!(head.next_line().await?.unwrap(), format!("CONNECT {NAME}:443 HTTP/1.1"));
+        while head.next_line().await?.is_some_and(|line| !line.is_empty()) {}
+        head.get_mut().write_all(b"HTTP/1.1 200 OK\r\n\r\n").await?;
+        tokio::io::copy_bidirectional(head.get_mut(), &mut tokio::net::TcpStream::connect(server).await?)
+            .await
+    });
+    assert_eq!(get(&Http::with_dialer(dialer.clone()), PATIENCE).await, Ok((200, 2)));
+    let said = get(&Http::with_dialer(dialer), PATIENCE).await.unwrap_err().to_string();
+    assert!(said.contains("through the proxy") && !said.contains("secret"), "{said}");
 }
