@@ -117,8 +117,15 @@ impl Input {
         let is_wanted = |(number, line): &(u64, Result<String>)| {
             selected.contains(*number) || line.as_ref().is_err_and(|error| error.is::<std::io::Error>())
         };
+        let mut is_first = !matches!(self.supply, Supply::Arguments(_));
         (1..).zip(lines).filter(is_wanted).filter_map(move |(number, line)| {
-            let parsed = line.and_then(|line| parser.parse(&line)).transpose()?;
+            let has_words = line.as_ref().is_ok_and(|line| is_first && line.contains(char::is_alphabetic));
+            let mut parsed = line.and_then(|line| parser.parse(&line)).transpose()?;
+            is_first = false;
+            if has_words {
+                let advice = format!("if this is a heading, leave it out with `--lines {}-`", number + 1);
+                parsed = parsed.map_err(|error| anyhow!("{error:#}: {advice}"));
+            }
             Some(parsed.map(|it| (number, it)).with_context(|| format!("{} {number}", self.place)))
         })
     }
@@ -230,6 +237,16 @@ mod tests {
         let (input, all) = (Input::open("/proc/self/statm".as_ref()).unwrap(), "1-".parse().unwrap());
         let sizes = Vdaf::SumVec { length: 7, max: u64::MAX >> 1, chunk_length: 4 };
         assert_eq!(input.read(sizes, &all).map(Result::unwrap).count(), 1);
+    }
+
+    #[test]
+    fn a_heading_is_refused_with_the_option_that_leaves_it_out() {
+        let text = b"\nok,slow,failed\n1,2,3\n";
+        assert!(
+            format!("{:#}", read(text, "1-").unwrap_err())
+                .contains("heading, leave it out with `--lines 3-`")
+        );
+        assert_eq!(read(text, "3-").unwrap().len(), 1);
     }
 
     #[test]
