@@ -452,3 +452,19 @@ async fn neither_collect_nor_a_follower_takes_a_result_that_differs_from_an_earl
         tokio::time::timeout(PATIENCE, fails(dir, &line, &["differs from an earlier one"])).await.unwrap();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn collecting_each_hour_leaves_a_short_one_for_last() {
+    let clusters = start().await;
+    let hours = Hours::new(&clusters, "new");
+    hours.upload(0, &[2, 4]).await;
+    let [from, to] = [0, 2].map(|hour| (hours.first + hour) * 3600);
+    let line = format!("collect --dir . new --from {from} --to {to} --each --json");
+    let [out, err] = ["out", "err"].map(|kind| fs::File::create(hours.file(kind)).unwrap());
+    let mut each = Command::from(command(clusters.dir(), &line));
+    let mut each = each.stdout(out).stderr(err).kill_on_drop(true).spawn().unwrap();
+    hours.assert_prints(&mut each, &[[1, 2, 4]]).await;
+    hours.upload(0, &[1]).await;
+    assert!(tokio::time::timeout(PATIENCE, each.wait()).await.unwrap().unwrap().success());
+    assert_eq!(hours.printed(), [[1, 2, 4], [0, 1, 3]]);
+}
