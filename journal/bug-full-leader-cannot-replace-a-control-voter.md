@@ -1,4 +1,4 @@
-# A Leader whose disks are full cannot replace a lost voter of control (open)
+# A Leader whose disks are full cannot replace a lost voter of control
 
 **Found by** a model tester, who tried to break [the reserve for control's results](bug-full-leader-strands-a-control-voter.md). It happened before results moved to files too.
 
@@ -7,6 +7,7 @@ with a second voter down old results got 503. It healed about 20 s after the bac
 
 **Cause,** by reading. A node learns the size of control's results from its own replica, so one that has none keeps no room for them, and refuses the snapshot.
 
-**No fix was tried.** Every node would have to be told the size. That may not be enough, since the lost node's lanes move to the same node, and took it down to 4 MB. Control would have to move first.
+**Fix.** Control's leader tells every node how much room a replica takes, and a node with little room takes control before any other group. See
+[health by progress](health-by-progress.md).
 
-**Test.** `so_has_that_of_a_node_that_does_not_hold_the_source_yet` is expected to fail. It shows the missing room, and not the wait.
+**Tests.** `so_has_that_of_a_node_that_does_not_hold_the_source_yet`, `a_node_with_little_room_takes_the_source_before_any_other_group`, and the case `full-spare-takes-control`.

@@ -34,6 +34,8 @@ const CALL_TICKS: u32 = 2;
 const CALL_BYTES: usize = 256 << 10;
 /// More bytes than this excuse nothing further, so that a link which has stopped is late within seconds.
 const MAX_EXCUSED_BYTES: usize = 32 * CALL_BYTES;
+/// The least time between two large probes of a link, which may be short of room already.
+const LARGE_PROBE_TICKS: u32 = 9;
 /// A sync is allowed this fraction of the disk's timeout, which by default is as long as a call.
 const SYNCS_PER_TIMEOUT: u32 = 25;
 /// The other pair's delay must be this many times less.
@@ -167,6 +169,7 @@ struct Partner {
     calls: [Stopwatch; 2],
     /// Whether it answered the last heartbeat.
     answers: bool,
+    ticks_since_probe: u32,
     /// The delay of the last probe behind much work, and for how many more ticks that counts.
     loaded: Option<(Delay, u32)>,
     /// From its last answer.
@@ -222,8 +225,11 @@ impl Health {
 
     /// Whether to probe the link to `partner`: it `has_work`, or some link is in doubt.
     pub(crate) fn wants_probe(&self, partner: NodeId, has_work: bool) -> bool {
+        let is_due = |it: &Partner| {
+            if self.doubts_a_link() { it.ticks_since_probe >= LARGE_PROBE_TICKS } else { has_work }
+        };
         let is_free = |it: &Partner| it.answers && it.calls[Call::Probe as usize].waited.is_none();
-        self.partners.get(&partner).is_some_and(is_free) && (has_work || self.doubts_a_link())
+        self.partners.get(&partner).is_some_and(|it| is_free(it) && is_due(it))
     }
 
     /// Whether a link is late in either direction, although its other end answers. Probes should then be as large as
@@ -235,7 +241,11 @@ impl Health {
     /// Notes that a call has been sent to `partner`, behind this many bytes of work.
     pub(crate) fn begin(&mut self, call: Call, partner: NodeId, bytes: usize) {
         let calls = bytes.clamp(CALL_BYTES, MAX_EXCUSED_BYTES) as f64 / CALL_BYTES as f64;
-        let watch = &mut self.partners.entry(partner).or_default().calls[call as usize];
+        let partner = self.partners.entry(partner).or_default();
+        if matches!(call, Call::Probe) {
+            partner.ticks_since_probe = 0;
+        }
+        let watch = &mut partner.calls[call as usize];
         (watch.waited, watch.allowed) = (Some(Duration::ZERO), CALL_TICKS * self.timing.tick.mul_f64(calls));
     }
 
@@ -260,6 +270,7 @@ impl Health {
     /// Counts a wake-up's ticks, and judges this node.
     pub(crate) fn tick(&mut self, now: Instant, ticks: u32, work: OwnWork) {
         for partner in self.partners.values_mut() {
+            partner.ticks_since_probe = partner.ticks_since_probe.saturating_add(ticks);
             let waits = partner.calls.iter_mut().flat_map(|call| &mut call.waited);
             waits.for_each(|waited| *waited += ticks * self.timing.tick);
             partner.loaded = partner.loaded.and_then(|(delay, left)| Some((delay, left.checked_sub(ticks)?)));

@@ -105,6 +105,8 @@ fn nobody_is_sick_for_one_bad_link_and_calls_go_around_it() {
     assert_eq!(triple.run(100, |_, from, to| (from + to != 1).then_some(0.0)), NOBODY);
     assert_eq!(triple.run(100, probes(None, |from, to| from + to == 1)), NOBODY);
     assert_eq!([1, 2].map(|to| triple.nodes[0].should_go_around(NodeId(to))), [true, false]);
+    assert!(!triple.nodes[0].wants_probe(NodeId(2), false));
+    triple.nodes.iter_mut().for_each(|node| node.tick(triple.now, LARGE_PROBE_TICKS, OwnWork::default()));
     assert!(triple.nodes[0].wants_probe(NodeId(2), false) && !triple.nodes[2].wants_probe(NodeId(0), false));
 }
 
