@@ -155,9 +155,24 @@ async fn list_where(operator: &Operator, is_shown: impl Fn(&Task) -> bool) -> Re
     let tasks = super::describe(&operator.admin()?).await?.tasks;
     operator.report(&tasks, |tasks| {
         let rows = tasks.iter().filter(|info| is_shown(&info.task)).map(
-            |api::TaskInfo { task, fingerprint, starts_at, ends_at, paused, .. }| {
+            |api::TaskInfo {
+                 task,
+                 fingerprint,
+                 starts_at,
+                 ends_at,
+                 paused,
+                 unconfirmed,
+                 end_pending,
+                 ..
+             }| {
                 [
-                    if *paused { format!("{} (paused)", task.name) } else { task.name.clone() },
+                    if *paused {
+                        format!("{} (paused)", task.name)
+                    } else if *unconfirmed {
+                        format!("{} (unconfirmed)", task.name)
+                    } else {
+                        task.name.clone()
+                    },
                     u8::from(task.draft).to_string(),
                     match task.options.privacy {
                         None => VdafSpec(task.vdaf).to_string(),
@@ -169,6 +184,7 @@ async fn list_where(operator: &Operator, is_shown: impl Fn(&Task) -> bool) -> Re
                     match *ends_at {
                         None => "-".into(),
                         Some(dap::Time(0)) => "withdrawn by the Helper".into(),
+                        Some(end) if *end_pending => format!("{} (asked of the Leader)", print::time(end)),
                         Some(end) => print::time(end),
                     },
                     task.id.to_string(),

@@ -163,6 +163,7 @@ async fn a_task_with_a_mistyped_helper_is_withdrawn_and_offered_again() {
     assert_ne!(first.id, second.id);
 
     assert_eq!(clusters.json(leader, "task pause typo").await[1]["paused"], true);
+    succeeds(dir, &accept).await;
     let collect = clusters.upload_ten("typo").await + " --credential typo.collector.json";
     // It counts copies, and a write that is slow is hedged, so one may still be on its way.
     eventually("the refusal says how many wait", async || {
@@ -173,7 +174,6 @@ async fn a_task_with_a_mistyped_helper_is_withdrawn_and_offered_again() {
         stored >= 10 && said.contains(&format!("({stored})"))
     })
     .await;
-    succeeds(dir, &accept).await;
     succeeds(dir, "task resume typo --profile leader/admin.toml").await;
     assert_eq!(clusters.totals(&collect).await, json!([10]));
     fails(dir, "task withdraw typo --drop-reports --profile leader/admin.toml", &["task end"]).await;
@@ -198,5 +198,9 @@ async fn the_leader_notices_when_the_helper_ends_or_withdraws_a_task() {
         fails(dir, &format!("task check {name} --profile leader/admin.toml"), &["of the checks failed"])
             .await;
     }
+    let is_pending = async || {
+        clusters.json(&clusters.local.helper, "task list").await.to_string().contains("\"end_pending\":true")
+    };
+    crate::eventually("the end is agreed", async || !is_pending().await).await;
     assert_eq!(clusters.totals(&collect).await, json!([10]));
 }

@@ -89,7 +89,7 @@ async fn a_new_task_starts_when_its_file_says() {
 }
 
 #[tokio::test]
-async fn reports_from_before_the_helpers_start_wait_until_its_operator_says_that_the_task_is_new() {
+async fn no_report_from_before_the_helpers_start_is_taken_until_its_operator_says_that_the_task_is_new() {
     let (clusters, credential) = (Clusters::up().await, CollectorCredential::generate());
     let (leader, helper) = (&clusters.local.leader, &clusters.local.helper);
     clusters.write_moved(&credential, "");
@@ -104,31 +104,22 @@ async fn reports_from_before_the_helpers_start_wait_until_its_operator_says_that
     let sharder = Sharder::new(client.task(), leader_key, helper_key).unwrap();
     let item = (ReportId([1; 16]), clusters.time, Measurement::Sum(1));
     let report = SealedReport { id: item.0, bytes: sharder.reports(&[item]).unwrap().remove(0).into() };
-    client.send(&[report]).await.remove(0).unwrap();
-
-    clusters.import_moved(helper, "").await;
-    // The ledger's `stored` is no count of reports, since a slow lane makes the Leader store a second copy.
-    let mut acknowledged = 1;
-    eventually("the Leader refuses more", async || {
-        let is_refused = clusters.is_before_the_start(&client).await;
-        acknowledged += u64::from(!is_refused);
-        is_refused
-    })
-    .await;
+    let reports = [report];
+    let import_later = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        clusters.import_moved(helper, "").await;
+    };
+    let (mut outcomes, ()) = tokio::join!(client.send(&reports), import_later);
+    outcomes.remove(0).unwrap_err();
+    assert!(clusters.is_before_the_start(&client).await);
     let ledger = async || clusters.json(leader, "ledger moved").await[0].take();
-    eventually("it is held", async || {
-        let said = run(clusters.dir(), "status --profile leader/admin.toml").await.stdout;
-        String::from_utf8_lossy(&said).contains("before the task starts at the Helper")
-    })
-    .await;
-    let held = ledger().await;
-    assert!(held["pending"].as_u64() >= Some(acknowledged) && held["aggregated"] == 0, "{held}");
-    assert!(clusters.json(helper, "ledger moved").await[0].is_null());
+    assert_eq!(ledger().await["stored"].as_u64().unwrap_or(0), 0);
 
     clusters.import_moved(helper, "--never-ran-elsewhere").await;
+    eventually("it is taken", async || client.send(&reports).await.remove(0).is_ok()).await;
     eventually("none is pending", async || ledger().await["pending"] == 0).await;
     let row = ledger().await;
-    assert!(row["aggregated"] == acknowledged && row["rejected"] == serde_json::json!({}), "{row}");
+    assert!(row["aggregated"] == 1 && row["rejected"] == serde_json::json!({}), "{row}");
 }
 
 #[tokio::test]

@@ -57,7 +57,8 @@ async fn a_spare_node_too_refuses_a_repair_that_would_lose_the_waiting_reports()
     let (leader, dir) = (&clusters.local.leader, clusters.dir());
     write_task_files(&clusters, "moved", 1, &CollectorCredential::generate());
     let mut tasks = clusters.json(leader, "task import right.toml --never-ran-elsewhere").await;
-    clusters.json(&clusters.local.helper, "task import wrong.toml --floor 10 --never-ran-elsewhere").await;
+    clusters.json(&clusters.local.helper, "task import right.toml --floor 10 --never-ran-elsewhere").await;
+    clusters.json(leader, "task pause moved").await;
     clusters.upload(&clusters.client_of(&serde_json::from_value(tasks[1].take()).unwrap()), 3).await;
 
     let profile: Profile = admin::files::read_toml(&leader.profile).unwrap();
@@ -70,7 +71,7 @@ async fn a_spare_node_too_refuses_a_repair_that_would_lose_the_waiting_reports()
 
 #[tokio::test]
 #[ignore = "takes ten seconds or more on two cores"]
-async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
+async fn a_task_takes_no_upload_while_a_url_differs_and_works_after_a_repair() {
     let clusters = Clusters::up().await;
     let (local, dir) = (&clusters.local, clusters.dir());
     let credential = CollectorCredential::generate();
@@ -83,18 +84,14 @@ async fn reports_wait_while_a_url_differs_and_count_after_a_repair() {
         let task: Task = serde_json::from_value(tasks[usize::from(number)].take()).unwrap();
         clusters.json(wrong, "task import wrong.toml --floor 10 --never-ran-elsewhere").await;
 
-        clusters.upload(&clusters.client_of(&task), 3).await;
-        let paused = format!("task_paused for {name}");
-        eventually("the task is paused", async || clusters.has_problem(&local.leader, &paused).await).await;
+        let paused = format!("task_unconfirmed for {name}");
+        eventually("the alarm is raised", async || clusters.has_problem(&local.leader, &paused).await).await;
         fails(dir, &format!("task check {name} --profile leader/admin.toml"), &["helper_url differs"]).await;
-        // The ledger counts copies, and a write that is slow is hedged. Every copy waits, and the total below is of ten.
-        let waiting = clusters.json(&local.leader, &format!("ledger {name}")).await[0].take();
-        assert!(
-            waiting["pending"] == waiting["stored"] && waiting["stored"].as_u64() >= Some(10),
-            "{waiting}"
-        );
+        let listed = clusters.json(&local.leader, "task list").await;
+        assert_eq!(listed[usize::from(number)]["unconfirmed"], true);
 
         clusters.json(wrong, "task repair right.toml --floor 10").await;
+        clusters.upload(&clusters.client_of(&task), 3).await;
         let hour = Interval::of(task.bucket_of(clusters.time));
         let collector = Collector::new(task, common::http(local), credential.clone()).unwrap();
         let batch = collector.collect(hour, PATIENCE).await.unwrap();

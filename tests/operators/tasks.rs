@@ -24,7 +24,7 @@ fn client_of(clusters: &Clusters, task: &Task) -> Client {
 
 #[tokio::test]
 #[ignore = "waits ten seconds for a refused job to be resent"]
-async fn reports_wait_for_the_helper_to_accept_and_a_refused_job_can_be_split() {
+async fn a_task_waits_for_the_helper_to_accept_and_a_refused_job_can_be_split() {
     let clusters = Clusters::up().await;
     let (local, dir) = (&clusters.local, clusters.dir());
     fs::write(dir.join("tasks.toml"), sum_task("../late", 18)).unwrap();
@@ -37,6 +37,21 @@ async fn reports_wait_for_the_helper_to_accept_and_a_refused_job_can_be_split() 
     fails(dir, &format!("{propose} --profile leader/admin.toml"), &["never changes"]).await;
     fails(dir, "task check ../late --profile leader/admin.toml", &["does not know the task"]).await;
 
+    let problems = async || clusters.json(&local.leader, "status").await["problems"].to_string();
+    eventually("it is said to wait", async || problems().await.contains("task_unconfirmed for ../late"))
+        .await;
+    fails(dir, "task accept ___late.offer.json --profile helper/admin.toml", &["below the floor of 100"])
+        .await;
+    clusters.json(&local.helper, "task accept ___late.offer.json --floor 10").await;
+    assert_eq!(clusters.json(&local.helper, "task list").await[1]["fingerprint"], proposal[0]["fingerprint"]);
+    eventually("it is confirmed", async || {
+        clusters.json(&local.leader, "task list").await[1]["unconfirmed"] == false
+    })
+    .await;
+
+    let link = "task link ../late --token-file token --profile leader/admin.toml";
+    fs::write(dir.join("token"), "a-wrong-token").unwrap();
+    fails(dir, link, &["refuses our token"]).await;
     let task = read_json(&dir.join("___late.task.json")).unwrap();
     clusters.upload(&client_of(&clusters, &task), 5).await;
     eventually("an alarm is raised", async || {
@@ -53,11 +68,9 @@ async fn reports_wait_for_the_helper_to_accept_and_a_refused_job_can_be_split() 
     assert_eq!([&halves[0]["reports"], &halves[1]["reports"]], [5, 5]);
     fails(dir, &format!("{split} --profile leader/admin.toml"), &["is not open"]).await;
 
-    fails(dir, "task accept ___late.offer.json --profile helper/admin.toml", &["below the floor of 100"])
-        .await;
-    clusters.json(&local.helper, "task accept ___late.offer.json --floor 10").await;
-    assert_eq!(clusters.json(&local.helper, "task list").await[1]["fingerprint"], proposal[0]["fingerprint"]);
-    succeeds(dir, "task check ../late --profile leader/admin.toml").await;
+    let offer: serde_json::Value = read_json(&dir.join("___late.offer.json")).unwrap();
+    fs::write(dir.join("token"), offer["aggregator_token"].as_str().unwrap()).unwrap();
+    succeeds(dir, link).await;
     assert_eq!(total_of(&clusters, task, read_json(&dir.join("___late.collector.json")).unwrap()).await, 50);
 }
 

@@ -242,6 +242,12 @@ pub struct TaskInfo {
     /// What the other operator is declared to run.
     #[serde(default)]
     pub partner_software: Software,
+    /// On a Leader, whether the Helper has yet to confirm it.
+    #[serde(default)]
+    pub unconfirmed: bool,
+    /// On a Helper, whether the Leader has yet to agree to its end.
+    #[serde(default)]
+    pub end_pending: bool,
 }
 
 /// Asks one node about itself. It answers without the help of any other.
@@ -504,6 +510,9 @@ pub struct EndTask {
     pub task: String,
     /// How long from now, by cluster time.
     pub after_secs: u64,
+    /// Has a Helper end it without the Leader's agreement, and so reject what that goes on taking.
+    #[serde(default)]
+    pub drop_reports: bool,
 }
 
 /// Asks a Leader for the intervals of a task that collectors have asked for, and that have no result yet.

@@ -12,12 +12,10 @@ use dap::{
 };
 use http::{HeaderMap, HeaderValue, header::DATE};
 use serde::{Deserialize, Serialize};
-use state::control::{ClusterMetadata, Phase, TaskRecord, TaskSettings};
+use state::control::{ClusterMetadata, LeaderId, Phase, TaskRecord, TaskSettings};
 
 /// On a request, marks a test job. On the reply, holds the Helper's [description](describe) of the task.
 pub const TEST_HEADER: &str = "splitsum-test";
-/// On a real job, the Leader's own description. A Helper that has been repaired since the last test can then refuse it.
-pub const PARAMETERS_HEADER: &str = "splitsum-parameters";
 /// On any job, and on a Helper's reply to it, the sender's cluster time in seconds. `Date` is only one machine's clock, or a proxy's.
 pub const TIME_HEADER: &str = "splitsum-time";
 /// On the reply to a test job, when the task starts at the Helper, in seconds. It is absent if the task has no start.
@@ -117,7 +115,7 @@ fn digest(name: &str, value: &impl Serialize) -> String {
     hex::encode(&blake3::derive_key("splitsum test job, format 1", &encoded)[..8])
 }
 
-/// The value of the [`TEST_HEADER`] or the [`PARAMETERS_HEADER`]: `name=value` for each parameter.
+/// The value of the [`TEST_HEADER`]: `name=value` for each parameter.
 pub fn describe(settings: &TaskSettings) -> HeaderValue {
     let required = parameters(settings).map(|(name, value, _)| (name, Some(value)));
     let all = required.into_iter().chain(options(&settings.task.options));
@@ -129,7 +127,7 @@ pub fn describe(settings: &TaskSettings) -> HeaderValue {
 pub fn reply_headers(task: &TaskRecord) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(TEST_HEADER, describe(&task.settings));
-    for (name, time) in [START_HEADER, END_HEADER].into_iter().zip(span(task)) {
+    for (name, time) in [START_HEADER, END_HEADER].into_iter().zip(span(task, None)) {
         if let Some(Time(secs)) = time {
             headers.insert(name, secs.into());
         }
@@ -146,25 +144,29 @@ pub(crate) struct Description {
 }
 
 impl Description {
-    pub(crate) fn of(task: &TaskRecord) -> Self {
-        Self { parameters: describe(&task.settings).as_bytes().into(), span: span(task) }
+    /// The task as it is for this `leader`, if that has named itself.
+    pub(crate) fn of(task: &TaskRecord, leader: Option<LeaderId>) -> Self {
+        Self { parameters: describe(&task.settings).as_bytes().into(), span: span(task, leader) }
     }
 
     /// Compares the Helper's parameters with `settings`.
     pub(crate) fn compare(&self, settings: &TaskSettings) -> Option<Comparison> {
-        compare_description(settings, &HeaderValue::from_bytes(&self.parameters).ok()?)
+        compare_description(settings, &self.parameters)
     }
 }
 
-/// The first timestamp that the Helper takes, and the first that it no longer takes.
-fn span(task: &TaskRecord) -> [Option<Time>; 2] {
-    [task.starts_at, if task.standing.phase == Phase::Withdrawn { Some(Time(0)) } else { task.ends_at }]
+/// The first timestamp of which this `leader` is to take uploads, and the first of which it is not.
+fn span(task: &TaskRecord, leader: Option<LeaderId>) -> [Option<Time>; 2] {
+    let withdrawn = (task.standing.phase == Phase::Withdrawn).then_some(Time(0));
+    let ends = [withdrawn, task.ends_at, task.handshake.asked_end, task.handshake.end_for(leader)];
+    [task.starts_at, ends.into_iter().flatten().min()]
 }
 
 /// A value that changes whenever a task's start or end does, or the cluster is upgraded.
 /// Anybody can read it, so it is keyed, and shows no more.
 pub fn digest_spans(metadata: &ClusterMetadata) -> HeaderValue {
-    let spans = metadata.tasks.iter().map(|(key, task)| (key, span(task)));
+    let spans =
+        metadata.tasks.iter().map(|(key, task)| (key, span(task, task.handshake.successor.map(|it| it.id))));
     let spans = Vec::from_iter(spans.filter(|(_, span)| *span != [None; 2]));
     digest(SPANS_HEADER, &(&metadata.identity.secret, metadata.format, spans))
         .try_into()
@@ -182,21 +184,26 @@ pub struct Comparison {
     pub max_report_age_secs: Option<u64>,
 }
 
+impl Comparison {
+    /// What the worst of the differences costs.
+    pub fn harm(&self) -> Harm {
+        self.differing.iter().map(|&(_, harm)| harm).max().unwrap_or(Harm::None)
+    }
+}
+
 /// Compares the description in a Helper's reply, if it has one, with `settings`.
 pub fn compare(settings: &TaskSettings, reply: &HeaderMap) -> Option<Comparison> {
-    compare_description(settings, reply.get(TEST_HEADER)?)
+    compare_description(settings, reply.get(TEST_HEADER)?.as_bytes())
 }
 
-/// Whether a job's request shows that the Leader holds the task so differently that nothing could come of it.
-pub fn is_hopeless(settings: &TaskSettings, request: &HeaderMap) -> bool {
-    let comparison = request.get(PARAMETERS_HEADER).and_then(|header| compare_description(settings, header));
-    comparison.is_some_and(|comparison| comparison.differing.iter().any(|&(_, harm)| harm == Harm::Total))
-}
-
-fn compare_description(settings: &TaskSettings, header: &HeaderValue) -> Option<Comparison> {
-    let header = header.to_str().ok()?;
+/// Compares the other operator's [description](describe) with `settings`.
+pub(crate) fn compare_description(settings: &TaskSettings, description: &[u8]) -> Option<Comparison> {
+    let description = str::from_utf8(description).ok()?;
     let theirs = |wanted| {
-        header.split(',').filter_map(|pair| pair.trim().split_once('=')).find(|(name, _)| *name == wanted)
+        description
+            .split(',')
+            .filter_map(|pair| pair.trim().split_once('='))
+            .find(|(name, _)| *name == wanted)
     };
     let max_report_age_secs = theirs(MAX_REPORT_AGE).and_then(|(_, secs)| secs.parse().ok());
     let mut comparison = Comparison { max_report_age_secs, ..Comparison::default() };
@@ -230,16 +237,6 @@ pub fn helper_time(reply: &HeaderMap) -> Option<Time> {
         }
     };
     Some(Time(secs))
-}
-
-/// When the task starts at the Helper, if its reply to a test job says.
-pub fn helper_start(reply: &HeaderMap) -> Option<Time> {
-    reply.get(START_HEADER)?.to_str().ok()?.parse().ok().map(Time)
-}
-
-/// When the task ends at the Helper, likewise.
-pub fn helper_end(reply: &HeaderMap) -> Option<Time> {
-    reply.get(END_HEADER)?.to_str().ok()?.parse().ok().map(Time)
 }
 
 /// The time in the [`NOT_STARTED_HEADER`], if the reply has one.

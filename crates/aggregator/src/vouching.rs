@@ -114,7 +114,7 @@ pub fn receipt(settings: &TaskSettings, request: Digest, reply: &Response<Bytes>
 pub enum Inquiry {
     /// Asks for a job's [`Outcome`].
     Job(JobName, Ask),
-    /// Asks for what the reply to a [test job](crate::test_job) says of the task.
+    /// Asks for the Helper's description of the task. It carries the [status exchange](crate::status).
     Task,
     /// Makes this request for a share. An empty answer says that `recover` has lost the batch's result. The refusal of the
     /// request itself cannot say so with a receipt, since 0.5.0 takes every such refusal for an expiry.
@@ -129,10 +129,31 @@ impl Inquiry {
     ///
     /// The `nonce` is random, so that no earlier answer fits. Sent as a job, it then also repeats no job with another answer.
     pub fn encode(&self, settings: &TaskSettings, nonce: [u8; 16]) -> Vec<u8> {
-        let inquiry = format::append(self, Vec::new());
-        let length = (inquiry.len() as u32).to_be_bytes();
-        let share = [&inquiry[..], &length, &Self::mac(settings, &inquiry), INQUIRY_MARK].concat();
+        test_job::of_junk(&settings.task, ReportId(nonce), Time(0), &Self::frame(settings, self))
+    }
+
+    /// The same with a `rider`, which is framed alike and goes first. A release that looks for none answers as if there were none.
+    pub(crate) fn encode_with_rider(
+        &self,
+        settings: &TaskSettings,
+        nonce: [u8; 16],
+        rider: &impl Serialize,
+    ) -> Vec<u8> {
+        let share = [Self::frame(settings, rider), Self::frame(settings, self)].concat();
         test_job::of_junk(&settings.task, ReportId(nonce), Time(0), &share)
+    }
+
+    fn frame(settings: &TaskSettings, content: &impl Serialize) -> Vec<u8> {
+        let content = format::append(content, Vec::new());
+        let length = (content.len() as u32).to_be_bytes();
+        [&content[..], &length, &Self::mac(settings, &content), INQUIRY_MARK].concat()
+    }
+
+    /// The rider in `body`, if it has a genuine one.
+    pub(crate) fn rider<T: DeserializeOwned>(settings: &TaskSettings, body: &[u8]) -> Option<T> {
+        let framed = Self::parts(body)?.0.len() + size_of::<u32>() + INQUIRY_MAC_BYTES + INQUIRY_MARK.len();
+        let rest = Some(&body[..body.len() - framed]).filter(|rest| Self::is_genuine(settings, rest))?;
+        format::decode(Self::parts(rest)?.0).ok()
     }
 
     /// Whether `body` is one that the Leader has made, and is undamaged. A client can choose how a real job ends, so the
@@ -219,11 +240,16 @@ pub fn seal(settings: &TaskSettings, (inquiry, id): (Digest, ReportId), answer: 
 
 /// Reads what [`seal`] made, and nothing else.
 pub fn open<T: DeserializeOwned>(settings: &TaskSettings, inquiry: Digest, body: &[u8]) -> Option<T> {
+    format::decode(unseal(settings, inquiry, body)?).ok()
+}
+
+/// The same, without decoding it.
+pub(crate) fn unseal<'a>(settings: &TaskSettings, inquiry: Digest, body: &'a [u8]) -> Option<&'a [u8]> {
     let [(_, Answer::Continue([FINISH, _, _, _, _, sealed @ ..]))] =
         decode_response(&settings.task, body).ok()?[..]
     else {
         return None;
     };
     let (answer, given) = sealed.split_last_chunk::<{ blake3::OUT_LEN }>()?;
-    (mac(settings, inquiry, &[answer]) == *given).then(|| format::decode(answer).ok())?
+    (mac(settings, inquiry, &[answer]) == *given).then_some(answer)
 }

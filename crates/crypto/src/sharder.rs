@@ -85,6 +85,12 @@ impl Sharder {
         Ok(self.encrypt(items.iter().map(|&(id, time, _)| (id, time)).zip(&shares)))
     }
 
+    /// Makes a valid report, whatever the task's type.
+    pub fn any_valid_report(&self, id: ReportId, time: Time) -> Vec<u8> {
+        let shares = self.shard(&[(id, self.valid_digits())], false).remove(0);
+        self.encrypt([((id, time), &shares)].into_iter()).remove(0)
+    }
+
     /// Makes a report that the aggregators must reject, if the task's type has such a forgery.
     pub fn forge(&self, id: ReportId, time: Time, forgery: Forgery) -> Option<Vec<u8>> {
         let shape = self.prio3.shape();

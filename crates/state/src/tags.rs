@@ -26,6 +26,12 @@ pub(crate) enum Tag {
     // 33 to 49: partners, and the starts and ends of tasks.
     PutTask = 33,
     DeclareSoftware = 34,
+    ConfirmTask = 35,
+    NoteDifference = 36,
+    NoteNamed = 37,
+    NoteSuccessor = 38,
+    AskForEnd = 39,
+    AgreeToEnd = 40,
     Found = 50,
     ReadMetadata = 51,
     Invite = 55,

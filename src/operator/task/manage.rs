@@ -4,14 +4,11 @@ use std::{path::PathBuf, time::Duration};
 
 use admin::{api, files};
 use anyhow::{Result, bail, ensure};
-use dap::{JobId, Role, Secret, Time};
+use dap::{JobId, Secret, Time};
 use state::control::{Software, StartTask};
 
 use super::{read_authority, show};
 use crate::{operator::Operator, print, times};
-
-/// How long a Helper goes on after `task end`. The Leader would otherwise acknowledge reports that cannot count.
-const HELPERS_NOTICE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -37,14 +34,17 @@ pub(crate) enum Command {
         expire_earlier: bool,
     },
     /// Take no more reports. Those already stored are still counted, and can be collected.
+    ///
+    /// On a Helper this asks the Leader, which then ends the task for good.
     End {
         #[command(flatten)]
         named: Named,
         /// End it this long from now. An end can be brought forward, but never put off
-        ///
-        /// By default a Leader ends it at once, and a Helper after 5 seconds, in which its Leader hears of the end.
         #[arg(long, value_name = "SPAN", value_parser = files::duration::parse)]
         after: Option<Duration>,
+        /// As the Helper, do not wait for the Leader to agree. Reports that it takes after the end are lost
+        #[arg(long)]
+        drop_reports: bool,
     },
     /// As the Leader, send the Helper no more reports until `resume`. Uploads are stored, and wait.
     Pause(Named),
@@ -183,13 +183,14 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             admin.call(&api::StartTask { task: task.clone(), at, may_expire: expire_earlier }).await?;
             show(operator, &task).await
         }
-        Command::End { named: Named { task }, after } => {
-            let after = match after {
-                Some(after) => after,
-                None if admin.call(&api::Describe {}).await?.role == Role::Helper => HELPERS_NOTICE,
-                None => Duration::ZERO,
-            };
-            admin.call(&api::EndTask { task: task.clone(), after_secs: after.as_secs() }).await?;
+        Command::End { named: Named { task }, after, drop_reports } => {
+            admin
+                .call(&api::EndTask {
+                    task: task.clone(),
+                    after_secs: after.unwrap_or_default().as_secs(),
+                    drop_reports,
+                })
+                .await?;
             show(operator, &task).await
         }
         Command::Pause(Named { task }) => set_paused(operator, task, true).await,

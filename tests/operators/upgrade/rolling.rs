@@ -159,7 +159,7 @@ fn a_node_that_was_presumed_lost_keeps_its_replicas_beside_the_last_release() {
 
 #[test]
 #[ignore = "builds the last release, and takes a minute"]
-fn a_leader_without_control_hears_the_end_of_a_helper_of_the_last_release() {
+fn a_leader_hears_the_end_of_a_helper_of_the_last_release() {
     assert_case_passes("end-unheard-without-control", "released");
 }
 

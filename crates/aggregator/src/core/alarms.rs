@@ -40,6 +40,8 @@ pub enum AlarmKind {
     ReportsRetried,
     /// This node's log of a lane lacks reports that the lane's state lists.
     LogIncomplete,
+    /// The Helper has not confirmed a new task, so its uploads get 503.
+    TaskUnconfirmed,
     /// A test has shown that the Helper holds the task with other parameters. Its reports wait.
     TaskPaused,
     /// The Helper holds a working task with other parameters, which costs some reports or batches.
@@ -72,6 +74,7 @@ impl AlarmKind {
         Self::ReportsRejected,
         Self::ReportsRetried,
         Self::LogIncomplete,
+        Self::TaskUnconfirmed,
         Self::TaskPaused,
         Self::TaskDiffers,
         Self::ReportsHeld,

@@ -8,6 +8,7 @@
 //! 3. `gate` tells the Leader what has become of a job, or cancels it. `abandoned` warns of one that is deleted.
 //! 4. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
 //! 5. `keys` tells the Leader which keys were an earlier Helper's.
+//! 6. `status` tells it how the task stands here, and hears how it stands there.
 
 mod abandoned;
 mod aggregate_share;
@@ -16,12 +17,14 @@ mod gate;
 mod job_body;
 mod keys;
 mod release;
+mod status;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use dap::Problem;
 use state::control::BatchError;
+use state::control::LeaderId;
 use tokio::sync::Mutex;
 
 use self::aggregate_share::release_share;
@@ -65,6 +68,23 @@ impl Helper {
         release_share(&self.core, task, body).await
     }
 
+    /// The task as it is for the `leader` that has sent a job. For all but its successor, it has ended at that one's start.
+    pub async fn task_for(
+        &self,
+        task: &Arc<KnownTask>,
+        leader: Option<LeaderId>,
+    ) -> Result<Arc<KnownTask>, TransientError> {
+        if task.handshake.end_for(leader).is_none() {
+            return Ok(task.clone());
+        }
+        // That Leader may have just taken the task over.
+        let cache = self.core.refresh().await?;
+        let end = status::record_of(&cache, task.key)?.handshake.end_for(leader);
+        let mut task = KnownTask::clone(task);
+        task.ends_at = task.ends_at.into_iter().chain(end).min();
+        Ok(task.into())
+    }
+
     /// The body of the reply to the [`Inquiry`] in `body`, which has this `digest`.
     pub async fn answer_inquiry(
         &self,
@@ -80,13 +100,14 @@ impl Helper {
             Inquiry::Job(job, ask) => {
                 seal(settings, name, &self.aggregation_jobs.answer_inquiry(&cache, task, job, ask).await?)
             }
-            Inquiry::Task => {
-                // The Leader acts on this for all its nodes, so it must not come from a stale cache.
-                let cache = self.core.refresh().await?;
-                let record = cache.metadata.tasks.get(&task.key);
-                let record = record.ok_or(TransientError::Busy("the task has just been repaired"))?;
-                seal(settings, name, &Description::of(record))
-            }
+            Inquiry::Task => match Inquiry::rider(settings, body) {
+                Some(ask) => seal(settings, name, &status::answer(&self.core, task.key, ask).await?),
+                // A Leader of 0.5.0 sends none.
+                None => {
+                    let cache = self.core.refresh().await?;
+                    seal(settings, name, &Description::of(status::record_of(&cache, task.key)?, None))
+                }
+            },
             Inquiry::Share(request) => match self.aggregate_share(task, &request).await {
                 Err(RequestError::Batch(BatchError::Forgotten)) => seal(settings, name, &Bytes::new()),
                 share => seal(settings, name, &share?.body),

@@ -39,8 +39,8 @@ pub use self::{
     },
     peer::{
         client::{Call, CallResult, HelperClient, PeerError, Purpose, addresses_of},
-        prober::{Agreement, Difference, Finding, Prober, usable_key},
-        span::learn_start,
+        finding::{Agreement, Difference, Finding},
+        prober::{Prober, usable_key},
     },
     upload::{
         handler::{CheckedUpload, PendingWrite, UploadOutcome, Uploads},
@@ -64,7 +64,6 @@ impl Leader {
         let throttle = Arc::new(Throttle::default());
         let helper = Arc::new(HelperClient::new(core));
         core.spawn(witness::ask_while_in_doubt(helper.clone()));
-        core.spawn(peer::lone_watch::watch_without_control(helper.clone()));
         let censuses = Arc::new(Censuses::new(core));
         Self {
             uploads: Uploads::new(core, &throttle),
@@ -93,7 +92,7 @@ impl Leader {
         match group.kind() {
             GroupKind::Control => {
                 tasks.spawn(drive_batches(self.batches.clone()));
-                tasks.spawn(peer::span::watch_helpers(self.jobs.helper.clone()));
+                tasks.spawn(peer::watch::watch_helpers(self.jobs.helper.clone()));
             }
             GroupKind::Lane => {
                 tasks.spawn(drive_lane(self.jobs.clone(), group));

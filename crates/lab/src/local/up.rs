@@ -233,7 +233,19 @@ impl Builder<'_> {
                 local.tasks.push(task);
             }
         }
-        Ok(())
+        let leader = local.leader.admin()?.with_patience(SETUP_TIMEOUT);
+        let is_awaited = |held: &admin::api::TaskInfo| {
+            held.unconfirmed && local.tasks.iter().any(|it| it.id == held.task.id)
+        };
+        let confirmed = async {
+            while leader.call(&admin::api::Describe {}).await?.tasks.iter().any(is_awaited) {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            Ok(())
+        };
+        tokio::time::timeout(SETUP_TIMEOUT, confirmed)
+            .await
+            .context("the Helper has not confirmed every task")?
     }
 
     /// Writes the files of a new cluster and its first node, as `init` does.

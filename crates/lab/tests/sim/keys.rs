@@ -209,7 +209,10 @@ fn so_it_does_for_a_new_task_if_only_an_older_one_knew_the_earlier_helper() {
         let known = || sim.leader.metadata().partner_of(old.key).unwrap().helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
         // Its keys are no longer reviewed, as if the Helper did not know it.
-        sim.leader.order(&state::control::EndTask { task: old.key, at: sim.leader.time() }).await.unwrap();
+        sim.leader
+            .order(&state::control::WithdrawTask { task: old.key, now: sim.leader.time() })
+            .await
+            .unwrap();
         sleep(secs(120)).await;
         let new = vec![HelperKey { name: KeyName { id: 1, digest: [0; 8] }, ..known()[0] }];
         assert!(sim.leader.order(&NoteHelperKeys { task: old.key, old: known(), new }).await);

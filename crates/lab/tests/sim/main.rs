@@ -12,6 +12,7 @@ mod foreign_helper;
 mod forgotten;
 mod format;
 mod founding;
+mod handshake;
 mod harness;
 mod helper;
 mod ids;

@@ -149,7 +149,10 @@ fn held_reports_expire_when_the_leaders_operator_takes_the_helpers_start() {
         until("they are held", async || sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
         start_at(&sim.leader, &task.leader_settings(&sim.helper), now, true).await;
         until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
-        until("they expire", async || sim.counts(&sim.leader, &task).await.expired == 6).await;
+        sim.drain(&task).await;
+        // Their job drops them if its node hears of the start before its lane does.
+        let counts = sim.counts(&sim.leader, &task).await;
+        assert_eq!(counts.expired + counts.rejected.get(&Reason::ReportDropped).unwrap_or(&0), 6);
     });
 }
 

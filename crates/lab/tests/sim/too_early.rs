@@ -1,7 +1,7 @@
 //! Reports that the Helper calls too early. The history checks that no other verdict puts a report in a second job.
 
 use aggregator::AlarmKind;
-use dap::{Draft, Problem, ProblemType, Reason};
+use dap::{Draft, Reason};
 use state::{
     Format, NodeId,
     lane::{CreateJob, FinishJob},
@@ -28,12 +28,12 @@ fn retries(sim: &Sim) -> usize {
         .count()
 }
 
-/// Has the Helper call test jobs invalid. They then show nothing of its clock, so real reports are called too early.
-async fn refuse_tests(sim: &Sim) {
-    sim.wire.proxy(|sent| match is_test(&sent.request) || is_inquiry(&sent.request) {
-        true => Act::Refuse(Problem::new(sent.task.dap.draft, ProblemType::InvalidMessage, "no")),
-        false => Act::Pass,
-    });
+/// Has the Helper look at a report's proof before its date. Tests then show nothing of its clock, so real reports are called
+/// too early.
+async fn hide_clock(sim: &Sim) {
+    sim.wire.proxy(
+        |sent| if is_test(&sent.request) { Act::RejectAs(Reason::VdafVerifyError) } else { Act::Pass },
+    );
     sim.link_anew().await;
 }
 
@@ -129,7 +129,7 @@ fn no_report_is_lost_while_the_helpers_clock_is_behind_and_an_alarm_says_so() {
                 if helpers_format == Format::LATEST {
                     sim.helper.raise_format().await;
                 }
-                refuse_tests(sim).await;
+                hide_clock(sim).await;
                 set_helpers_clocks(sim, -3600).await;
                 sleep(secs(5)).await;
                 sim.store(&task, sim.leader.time(), count).await;
@@ -153,7 +153,7 @@ fn the_other_reports_of_a_job_settle_at_once_and_the_retried_ones_keep_their_cla
     for draft in Draft::ALL {
         scenario(Setup { clock_error_secs: [0, -600], ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
             let (task, now) = (sim.task(0), sim.leader.time());
-            refuse_tests(sim).await;
+            hide_clock(sim).await;
             let early = sim.reports(&task, now, 2);
             sim.deliver(&[sim.reports(&task, now.minus(900), 3), early.clone()].concat()).await;
             sleep(secs(10)).await;
@@ -178,7 +178,7 @@ fn retries_and_waits_end_when_the_ids_expire() {
         scenario(Setup { clock_error_secs: [0, -30 * DAY_SECS as i64], ..Setup::new([task]) }, async |sim| {
             let task = sim.task(0);
             if is_sent {
-                refuse_tests(sim).await;
+                hide_clock(sim).await;
             }
             sim.store(&task, sim.leader.time(), 2).await;
             sim.skip(secs(DAY_SECS)).await;

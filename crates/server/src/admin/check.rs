@@ -79,7 +79,7 @@ async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> 
         finding("task", job),
     ];
     if is_known {
-        if let Some(end) = tested.as_ref().ok().and_then(|finding| finding.helper_end) {
+        if let Some(end) = tested.as_ref().ok().and_then(|finding| finding.helper_end()) {
             findings.push(finding("end", check_end(end, own_end, prober.now)));
         }
         let agreement = tested.map_err(Into::into).and_then(|finding| check_parameters(finding.agreement));
@@ -109,6 +109,7 @@ async fn send_empty_job(Prober { client, task, .. }: Prober<'_>, url: &str) -> R
 fn check_parameters(agreement: Agreement) -> Result<String> {
     match agreement {
         Agreement::Confirmed(comparison) => Ok(describe_agreement(&comparison)),
+        Agreement::Verified => Ok("it accepts a valid test report".into()),
         Agreement::Decrypted => Ok("it decrypts a test report; the verify keys cannot be compared".into()),
         Agreement::Unknown(why) => Ok(format!("not compared: {why}")),
         Agreement::Differs(difference) => bail!("{}", difference.what),

@@ -54,7 +54,12 @@ impl Session<'_> {
                 .starts_at
                 .max(record.standing.helper_starts_at)
                 .filter(|&start| start != StartTask::NEVER_RAN_ELSEWHERE),
-            ends_at: record.first_end(),
+            ends_at: record.first_end().into_iter().chain(record.handshake.asked_end).min(),
+            unconfirmed: record.handshake.awaits_helper,
+            end_pending: record.handshake.asked_end.is_some_and(|asked| {
+                !record.handshake.is_end_agreed
+                    && record.ends_at.is_none_or(|own| asked < own && Some(own) > self.node.now())
+            }),
             paused: record.standing.is_paused,
             partner_software: metadata.partners[&record.partner].software,
         });

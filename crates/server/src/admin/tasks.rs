@@ -4,6 +4,7 @@ use admin::{
     api,
     setup::{base_url, helper_address, task_name},
 };
+use aggregator::leader::{Prober, addresses_of};
 use anyhow::{Context, Result};
 use dap::{Role, Task, Time};
 use futures::future::join_all;
@@ -98,12 +99,19 @@ impl Session<'_> {
         Ok(())
     }
 
-    pub(super) async fn end_task(&self, api::EndTask { task, after_secs }: api::EndTask) -> Outcome<()> {
+    pub(super) async fn end_task(
+        &self,
+        api::EndTask { task, after_secs, drop_reports }: api::EndTask,
+    ) -> Outcome<()> {
         let task = self.task(&task)?.0;
         let from = self.undisputed_time().await?;
         let end = control::EndTask { task, at: from.plus(after_secs) };
-        if after_secs > 0 {
+        let is_helper = self.cache.role() == Role::Helper;
+        if after_secs > 0 || is_helper {
             self.check_no_step()?;
+            if is_helper && !drop_reports {
+                return self.ask_for_end(end).await;
+            }
             return Ok(self.propose_as_admin(&end).await??);
         }
         self.propose_as_admin(&control::EndTaskNow(end)).await??;
@@ -114,6 +122,18 @@ impl Session<'_> {
             ));
         }
         Ok(())
+    }
+
+    async fn ask_for_end(&self, end: control::EndTask) -> Outcome<()> {
+        let metadata = &self.cache.metadata;
+        if metadata.format.has(Capability::Partners)
+            && !metadata.partner_of(end.task).is_some_and(|it| it.is_splitsum())
+        {
+            let cause = "the Leader is not known to run splitsum, so it cannot be asked, and any report that it takes after \
+                         the end would be lost: have its operator end the task first, and then give --drop-reports";
+            return Err(ApiError(StatusCode::CONFLICT, cause.into()));
+        }
+        Ok(self.propose_as_admin(&control::AskForEnd(end)).await??)
     }
 
     /// Tells a Leader's lanes which uploads of a task to refuse, and returns whether all have heard. Any other hears of
@@ -327,7 +347,17 @@ impl Session<'_> {
             if start.may_expire {
                 self.spread_start(task.key).await?;
             }
-            let learn = aggregator::leader::learn_start(leader.helper_client(), task);
+            // The command prints the Helper's start, if that can be had at once.
+            let prober = Prober {
+                client: leader.helper_client(),
+                task,
+                now: self.now()?,
+                timeout: HELPER_PATIENCE,
+                is_patient: false,
+            };
+            let learn = async {
+                prober.record(&prober.examine(&addresses_of(task)[0]).await.outcome.ok()?).await.ok()
+            };
             _ = tokio::time::timeout(HELPER_PATIENCE, learn).await;
             self.node.refresh().await?;
         }

@@ -18,6 +18,7 @@ mod demands;
 mod edges;
 mod era;
 mod guard;
+mod handshake;
 mod helper_keys;
 mod keys;
 mod members;
@@ -56,6 +57,10 @@ pub use self::{
     edges::ReadFirstResult,
     era::{BeginEra, split_version},
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
+    handshake::{
+        AgreeToEnd, AskForEnd, ConfirmTask, Handshake, LeaderId, NoteDifference, NoteNamed, NoteSuccessor,
+        Successor,
+    },
     helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
     keys::{
         CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, NumberFirstKey,
@@ -102,6 +107,7 @@ const HANDLERS: &[Handler] = &[
     batches::HANDLER,
     demands::HANDLER,
     era::HANDLER,
+    handshake::HANDLER,
     helper_keys::HANDLER,
     keys::HANDLER,
     members::HANDLER,
@@ -389,7 +395,8 @@ impl Founded {
     fn enter(&mut self, to: Format, pins: BTreeMap<NodeId, KeyPin>) {
         self.change_metadata().format = to;
         match to {
-            Format::V1 | Format::V3 | Format::V6 => {}
+            Format::V1 | Format::V3 => {}
+            Format::V6 => self.inherit_differences(),
             Format::V5 => self.loosen_edges(),
             Format::V4 => self.dismiss_withheld(),
             Format::V2 => {

@@ -2,7 +2,7 @@
 //!
 //! The commands of earlier formats have no place for later settings, and remain so that old logs replay.
 
-use dap::Time;
+use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{AddTask, Declined, Founded, ImportTask, RepairTask, Software, Start, StartTask, TaskSettings};
@@ -59,6 +59,10 @@ impl Founded {
         let find = |state: &Self| {
             state.metadata.tasks.iter().find(|(_, record)| record.settings.task.id == id).map(|(&key, _)| key)
         };
+        // No other change can make the Helper reject a report that it would have counted.
+        let is_changed = find(self).map(|key| &self.metadata.tasks[&key].settings).is_none_or(|old| {
+            old.task != settings.task || old.verify_key.expose() != settings.verify_key.expose()
+        });
         match how {
             Put::Add => self.add_task(AddTask(settings)).map(drop),
             Put::Import { start, now } => self.import_task(ImportTask { settings, start, now }),
@@ -69,6 +73,9 @@ impl Founded {
         }?;
         let key = find(self).expect("the task was just added or found");
         self.raise_software(key, software);
+        if is_changed && self.metadata.identity.role == Role::Leader {
+            self.change_handshake(key, |it| it.awaits_helper = true);
+        }
         Ok(key)
     }
 }

@@ -128,7 +128,7 @@ pub struct Standing {
     pub is_paused: bool,
     /// The Helper's `max_report_age`, if that is shorter than the Leader's.
     pub helper_max_report_age_secs: Option<u64>,
-    /// When the task starts at the Helper. For an imported task it is zero once a test has shown no start.
+    /// When the task starts at the Helper.
     pub helper_starts_at: Option<Time>,
 }
 

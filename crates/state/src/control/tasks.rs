@@ -4,7 +4,7 @@ use dap::{Bucket, HpkeConfig, Interval, Role, Secret, Task, Time, Vdaf};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use super::{Bearer, Declined, Founded, Partner, PartnerKey, Phase, Standing, TokenHash};
+use super::{Bearer, Declined, Founded, Handshake, Partner, PartnerKey, Phase, Standing, TokenHash};
 use crate::{
     Closed, TaskKey,
     format::{AsSettingsV5, Capability, StoredLayout},
@@ -225,6 +225,8 @@ pub struct TaskRecord {
     pub imported_at: Option<Time>,
     /// Whether it is in use, in dispute, paused or withdrawn.
     pub standing: Standing,
+    /// What the operators have told each other of it.
+    pub handshake: Handshake,
 }
 
 impl TaskRecord {
@@ -292,6 +294,7 @@ impl Founded {
             TaskRecord {
                 settings,
                 partner,
+                handshake: Handshake::default(),
                 closed,
                 starts_at: None,
                 ends_at: None,

@@ -114,6 +114,10 @@ impl Founded {
         tokens.retain(|other| *other != token);
         let older = tokens.clone();
         tokens.push(token);
+        if let (Bearer::Task(task), false) = (bearer, is_known) {
+            // Whoever is given the new token leads the task.
+            self.change_handshake(task, |it| it.successor = None);
+        }
         let until = now.plus(overlap_secs);
         let lapsing = &mut self.metadata.lapsing;
         lapsing.remove(&(bearer, token));

@@ -67,7 +67,7 @@ pub(super) async fn spare(
     if held.any(|key| failed.contains(&key.name.id) && !passed.contains(&key.name.id)) {
         let inquiry = Inquiry::Keys(task.helper_keys.iter().map(|key| key.name).collect());
         let Answer { lost, .. } =
-            attempt.context.helper.inquire_anywhere(task, &inquiry, true, attempt.timeout()).await?;
+            attempt.context.helper.inquire_anywhere(task, &inquiry, attempt.timeout()).await?;
         awaited.extend(lost.iter().filter(|name| !abandoned.contains(name)).map(|name| name.id));
     }
     for (_, reason) in unread.into_iter().filter(|(at, _)| awaited.contains(&prepared.helper_key_of(*at))) {

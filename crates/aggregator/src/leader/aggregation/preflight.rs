@@ -22,7 +22,8 @@ use crate::{
     error::TransientError,
     leader::peer::{
         client::PeerError,
-        prober::{Agreement, Finding, Prober},
+        finding::{Agreement, Finding},
+        prober::Prober,
     },
     readiness::is_at_reserve,
 };
@@ -43,6 +44,10 @@ impl<'a> Preflight<'a> {
     /// Tests the Helper, unless an earlier test stands. It fails if the task is paused, so that no job is made.
     pub(super) async fn test_helper(attempt: &'a Attempt, task: &'a Arc<KnownTask>) -> Result<Self, Failure> {
         check_not_paused(task)?;
+        if task.handshake.awaits_helper {
+            attempt.core.refresh().await?;
+            return Err(TransientError::Busy("the Helper has yet to confirm the task").into());
+        }
         let contact = attempt.context.contacts.of(task);
         match contact.finding(attempt.prober(task)?).await {
             Ok(Finding { agreement: Agreement::Differs(difference), .. })
@@ -50,18 +55,14 @@ impl<'a> Preflight<'a> {
             {
                 Err(Failure::Paused(difference.what))
             }
+            // A job that went now would go as to other software, and could never be cancelled.
+            Ok(Finding { status: Some(_), .. }) if !task.partner.is_splitsum() => {
+                attempt.core.refresh().await?;
+                contact.doubt();
+                Err(TransientError::Busy("the Helper has just proved to run splitsum").into())
+            }
             tested => Ok(Self { attempt, task, tested }),
         }
-    }
-
-    /// Whether the Helper is known to [vouch](crate::vouching).
-    pub(super) fn helper_vouches(&self) -> bool {
-        let has_shown = self.tested.as_ref().is_ok_and(|finding| finding.vouches);
-        if has_shown && !self.task.partner.is_splitsum() {
-            // Either the test has only just told control, or the task has a new link since.
-            self.attempt.context.contacts.of(self.task).doubt();
-        }
-        has_shown || self.task.partner.is_splitsum()
     }
 
     /// Whether a job of `count` reports would risk too many, so that the task is on [trial](super::trial).
@@ -75,7 +76,7 @@ impl<'a> Preflight<'a> {
     pub(super) async fn check_start(&self, latest: Option<Bucket>) -> Result<(), Failure> {
         let Attempt { core, context, .. } = self.attempt;
         let Some(latest) = latest else { return Ok(()) };
-        let tested = self.tested.as_ref().ok().and_then(|finding| finding.helper_start);
+        let tested = self.tested.as_ref().ok().and_then(Finding::helper_start);
         let cache = if tested > self.task.standing.helper_starts_at {
             // Either the test has only just told control, or it is out of date.
             context.contacts.of(self.task).doubt();
@@ -110,7 +111,10 @@ impl<'a> Preflight<'a> {
                 self.attempt.context.contacts.of(self.task).doubt();
                 return Err(Failure::TooEarly(hold(bucket)));
             }
-            Err(error) => self.tested = Err(error),
+            Err(error) => {
+                self.attempt.context.contacts.of(self.task).doubt();
+                self.tested = Err(error);
+            }
         }
         Ok(())
     }

@@ -102,7 +102,7 @@ impl Source<'_> {
     /// that was made between their repairs could never be read.
     async fn check_collector_key(self, timeout: Duration) -> Result<(), PeerError> {
         let description: Description =
-            self.helper.inquire_anywhere(self.task, &Inquiry::Task, true, timeout).await?;
+            self.helper.inquire_anywhere(self.task, &Inquiry::Task, timeout).await?;
         match description.compare(&self.task.settings) {
             Some(comparison) if comparison.differing.iter().all(|&(name, _)| name != COLLECTOR_KEY) => Ok(()),
             _ => Err(PeerError::unavailable(format!(
@@ -141,7 +141,7 @@ impl Source<'_> {
             }
             Err(error) => return Err(error.into()),
         };
-        match helper.inquire_anywhere::<Bytes>(task, &Inquiry::Share(call.body), true, timeout).await {
+        match helper.inquire_anywhere::<Bytes>(task, &Inquiry::Share(call.body), timeout).await {
             Ok(share) if share.is_empty() => Err(NoShare::Lost),
             Ok(share) => Ok(checked(task, share)?),
             Err(error) => Err(NoShare::Peer(refusal.map(PeerError::Refused).unwrap_or_else(|| {

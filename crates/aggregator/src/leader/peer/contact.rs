@@ -18,7 +18,9 @@ use tokio::time::{Instant, sleep};
 use super::{
     body_limit::BodyLimit,
     client::{HelperClient, PeerError, link_of},
-    prober::{Agreement, Difference, Finding, Prober},
+    exchange::News,
+    finding::{Agreement, Difference, Finding},
+    prober::Prober,
     remedy::Remedy,
 };
 use crate::{
@@ -134,6 +136,7 @@ impl Contact {
         (self.task.standing.phase == Phase::Withdrawn) == (task.standing.phase == Phase::Withdrawn)
             && self.task.settings.has_same_parameters(&task.settings)
             && self.task.settings.has_same_ages(&task.settings)
+            && self.task.partner.software == task.partner.software
             && link_of(&self.task).urls == link_of(task).urls
     }
 
@@ -169,6 +172,15 @@ impl Contact {
         called.outcome
     }
 
+    /// Finds out afresh how the task stands at the Helper, just before its first report goes. A splitsum Helper that agrees
+    /// takes no repair after this.
+    pub(crate) async fn before_first_job(&self, prober: Prober<'_>) -> Result<Finding, PeerError> {
+        match prober.task.partner.is_splitsum() {
+            true => prober.exchange(News::FirstJob).await,
+            false => self.client.at_any_address(prober.task, |base| prober.examine(base)).await.0.outcome,
+        }
+    }
+
     /// Finds out whether a difference pauses the task, and which side must mend it. What cannot be read now is asked
     /// for again after the next test.
     async fn look_into(&self, task: &KnownTask, difference: &Difference) {
@@ -199,11 +211,8 @@ impl Contact {
         let (outcome, at) = knowledge.tested.as_ref()?;
         let stands = match outcome {
             Ok(Finding { agreement: Agreement::Differs(_), .. }) => at.elapsed() < RETEST_AFTER,
-            Ok(_) if knowledge.is_working => {
-                !(knowledge.is_doubted || knowledge.has_alarm()) || at.elapsed() < RETEST_AFTER
-            }
-            // A Helper that has accepted nothing may have been repaired since, and wrongly.
-            Ok(_) | Err(_) => *at >= asked,
+            Ok(_) => !(knowledge.is_doubted || knowledge.has_alarm()) || at.elapsed() < RETEST_AFTER,
+            Err(_) => *at >= asked,
         };
         stands.then(|| outcome.clone())
     }

@@ -124,7 +124,7 @@ impl Review {
         let known = &if is_first { known_for_other_tasks(client, task) } else { self.known.clone() };
         let Answer { lost, advertised } = if self.vouches {
             let seen = Inquiry::Keys(known.iter().map(|key| key.name).collect());
-            client.inquire_anywhere(task, &seen, true, timeout).await.ok()?
+            client.inquire_anywhere(task, &seen, timeout).await.ok()?
         } else if let Some(answer) = self.without_inquiry(client, task, timeout).await.ok()? {
             answer
         } else {

@@ -2,20 +2,23 @@
 //!
 //! [`client`] sends requests to a task's Helper, if need be by a [`detour`]. [`addresses`] says where, and [`deferrals`]
 //! how long to poll.
-//! [`prober`] sends it test jobs, which risk no report, and
-//! [`contact`] and [`body_limit`] remember what those have shown. [`remedy`] says who must mend a difference, and
-//! [`span`] learns when each task starts and ends at the Helper, and has [`keys`] find those that it has lost.
-//! [`lone_watch`] listens for ends while control is down.
+//! [`prober`] sends it test jobs, which risk no report, and [`exchange`] asks a splitsum Helper for its status. [`finding`]
+//! judges the answers, [`contact`] and [`body_limit`] remember them for this node's jobs, and [`remedy`] says who must mend
+//! a difference.
+//! On control's leader, [`watch`] confirms and ends tasks as [`dealings`] decides, and has [`keys`] find those that the Helper
+//! has lost.
 
 mod addresses;
 pub(crate) mod body_limit;
 pub(crate) mod client;
 pub(crate) mod contact;
+mod dealings;
 mod deferrals;
 pub(crate) mod detour;
+mod exchange;
+pub(crate) mod finding;
 mod keys;
-pub(crate) mod lone_watch;
 pub(crate) mod prober;
 mod remedy;
-pub(crate) mod span;
+pub(crate) mod watch;
 mod ways;

@@ -4,7 +4,7 @@
 
 use state::control::Phase;
 
-use super::prober::Difference;
+use super::finding::Difference;
 use crate::{
     core::{Core, metadata::KnownTask},
     leader::sample::{Tally, try_settings},

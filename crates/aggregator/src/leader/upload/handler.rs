@@ -17,6 +17,7 @@ use state::{
     lane::QueueKey,
     refusals::RefusalReason,
 };
+use tokio::sync::Semaphore;
 
 use super::{
     refusals::{RefusalCounter, ledger_bucket},
@@ -52,6 +53,10 @@ const HELPER_EXTENSIONS_BYTES: usize = 8 << 10;
 const MAX_KEYS_TRIED_IN_PLACE: usize = 16;
 /// How long a refusal waits to hear whether its report was taken before.
 const LOOK_UP_WITHIN: Duration = Duration::from_secs(2);
+/// How long an upload waits for its task to be confirmed. That takes about two seconds once both operators have the task.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(5);
+/// How many small uploads may wait so. A task that is never confirmed must not hold many connections, nor much memory.
+const MAX_EARLY_UPLOADS: usize = 256;
 /// A report that is only a little ahead of cluster time falls due at a multiple of this, so that it shares a job.
 const NEAR_DUE_STEP_SECS: u64 = 5;
 /// One that is further ahead does so at a multiple of this. An entry is read once for each due time that it holds.
@@ -65,6 +70,8 @@ pub struct Uploads {
     writer: ReportWriteBatcher,
     throttle: Arc<Throttle>,
     turns: UploadTurns,
+    /// The places of the uploads that wait for their task to be confirmed.
+    early: Semaphore,
 }
 
 /// What became of the reports of one upload. Every report that was not stored has been counted as refused.
@@ -150,6 +157,7 @@ impl Uploads {
             writer: ReportWriteBatcher::new(core),
             throttle: throttle.clone(),
             turns: UploadTurns::default(),
+            early: Semaphore::new(MAX_EARLY_UPLOADS),
         }
     }
 
@@ -205,6 +213,9 @@ impl Uploads {
 
     async fn upload_whole(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
         let reports = dap::upload::reports(task.dap(), &body)?;
+        if task.handshake.awaits_helper {
+            Box::pin(self.await_confirmation(task, body.len())).await;
+        }
         let _turn = self.turns.take(body.len()).await;
         let upload = match self.check_afresh(task, &body, reports.clone()).await {
             Ok(upload) => upload,
@@ -218,6 +229,18 @@ impl Uploads {
         let write = PendingWrite(self.writer.submit(&body, upload.reports(&body), Source::Request));
         self.wait_for(&write).await;
         Ok(self.conclude(&upload, &write))
+    }
+
+    /// Gives a task that has just been added a moment to be confirmed, since a browser does not retry.
+    async fn await_confirmation(&self, task: &KnownTask, bytes: usize) {
+        let places = bytes.div_ceil(BULK_BYTES / MAX_EARLY_UPLOADS).max(1);
+        let Ok(_places) = self.early.try_acquire_many(places as u32) else { return };
+        let awaits = |cache: Arc<MetadataCache>| {
+            cache.task_by_key(task.key).is_some_and(|it| it.handshake.awaits_helper)
+        };
+        // Reads of control are spaced out, and shared.
+        let confirmed = async { while self.core.refresh().await.is_ok_and(awaits) {} };
+        _ = tokio::time::timeout(CONFIRMED_WITHIN, confirmed).await;
     }
 
     /// Admits or refuses `reports` by the task as it is now, which may have changed while they were arriving.
@@ -374,8 +397,8 @@ fn check<'a>(
         Some(_) if task.ends_at.is_some_and(|end| end <= bounds.likely) => {
             Err(TransientError::Busy("the task may have ended, but the time is in doubt"))
         }
-        Some(time) if task.unrecorded_end.is_reached_by(time.max(bounds.likely)) => {
-            Err(TransientError::Busy("the Helper has ended the task, and control has yet to record that"))
+        Some(_) if task.handshake.awaits_helper => {
+            Err(TransientError::Busy("the Helper has yet to confirm the task"))
         }
         Some(time) if time > bounds.trusted.plus(TaskSettings::MAX_LEAD_SECS) => {
             Err(TransientError::Busy("two clocks disagree on whether a report is too early"))

@@ -5,16 +5,15 @@ use std::{
     time::Duration,
 };
 
-use aggregator::{
-    AlarmKind,
-    test_job::{PARAMETERS_HEADER, describe},
-};
+use aggregator::{AlarmKind, test_job::describe, v5::PARAMETERS_HEADER};
 use crypto::{Forgery, Measurement, Sharder};
 use dap::{Draft, Reason, ReportId, Role, Secret, Task, Time, Vdaf};
 use state::{
     Format, NodeId, TaskKey,
     aggregates::{ReadLedger, ReadOutcomes},
-    control::{AddTask, FixTask, PauseTask, RepairTask, TaskSettings, WithdrawTask},
+    control::{
+        AddTask, DeclareSoftware, FixTask, PauseTask, RepairTask, Software, TaskSettings, WithdrawTask,
+    },
     lane::{CreateJob, FinishJob},
 };
 use tokio::time::sleep;
@@ -47,7 +46,8 @@ fn cluster(sim: &Sim, role: Role) -> &Cluster {
     }
 }
 
-/// Adds a task that its clients have right, and the operators in `mistaken` wrong.
+/// Adds a task that its clients have right, and the operators in `mistaken` wrong. Like one from before format 6, it takes
+/// uploads unconfirmed.
 async fn add_task(sim: &Sim, draft: Draft, mistaken: &[Role], mistake: Mistake) -> Arc<TaskInfo> {
     let task = Arc::new(TaskInfo::new(&sim.env, TaskKey(1), &TaskSpec::new(draft), &sim.leader, &sim.helper));
     for role in [Role::Helper, Role::Leader] {
@@ -234,24 +234,6 @@ fn junk_uploads_never_pause_a_task_and_tests_leave_no_trace() {
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 2);
         let [leader, helper] = [sim.counts(&sim.leader, task).await, sim.counts(&sim.helper, task).await];
         assert_eq!([leader.stored, helper.stored], [12, 7]);
-    });
-}
-
-#[test]
-fn a_helper_that_changes_later_costs_only_the_jobs_that_show_it() {
-    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
-        let task = sim.task(0);
-        let (time, _) = sim.past(&task);
-        let junk = || [sim.forged(&task, time, Forgery::HelperUndecryptable)];
-        sim.upload(NodeId(1), &junk()).await;
-        sim.drain(&task).await;
-        let mut settings = task.settings.clone();
-        SLASH(&mut settings);
-        sim.helper.order(&RepairTask(settings)).await.unwrap();
-        sleep(secs(6)).await;
-        sim.upload(NodeId(1), &sim.reports(&task, time, 2)).await;
-        until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
-        assert_eq!(sim.counts(&sim.leader, &task).await.pending, 2);
     });
 }
 
@@ -518,23 +500,19 @@ fn a_helper_that_is_repaired_wrongly_while_a_job_is_on_its_way_refuses_it() {
 
 /// DAP has no request that makes a job depend on what a test has found.
 #[test]
-#[should_panic(expected = "the Helper says Err(HpkeDecryptError)")]
-fn a_foreign_helper_that_is_repaired_wrongly_between_a_test_and_its_job_rejects_nothing() {
+fn other_software_that_changes_between_a_test_and_its_job_costs_only_that_job() {
     scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
         let task = sim.task(0);
         sim.make_helper_foreign().await;
-        *sim.wire.strips_from_requests.lock() = Some(PARAMETERS_HEADER);
         let tested = sim.leader.hold_next::<FixTask>(Leg::Reply);
         sim.upload(NodeId(1), &sim.reports(&task, sim.past(&task).0, 4)).await;
         tested.caught().await;
-        let mut settings = task.settings.clone();
-        MINIMUM(&mut settings);
-        sim.helper.repair(settings).await.unwrap();
-        for node in sim.helper.nodes() {
-            node.refresh().await.unwrap();
-        }
+        sim.wire.proxy(|_| Act::RejectAs(Reason::HpkeDecryptError));
         drop(tested);
-        sleep(secs(10)).await;
+        sim.store(&task, sim.past(&task).0, 20).await;
+        sleep(secs(60)).await;
+        let counts = sim.counts(&sim.leader, &task).await;
+        assert_eq!((counts.pending, counts.rejected), (20, [(Reason::HpkeDecryptError, 4)].into()));
     });
 }
 
@@ -543,6 +521,8 @@ fn a_difference_that_would_cost_every_report_pauses_the_task_though_a_proxy_stri
     scenario(Setup::new([]), async |sim| {
         *sim.wire.strips.lock() = Some("splitsum");
         let task = add_task(sim, Draft::V09, &[Role::Helper], CHUNK_LENGTH).await;
+        let partner = sim.leader.metadata().tasks[&task.key].partner;
+        sim.leader.order(&DeclareSoftware { partner, software: Software::Splitsum }).await.unwrap();
         let (time, batch) = sim.past(&task);
         sim.upload(NodeId(1), &sim.reports(&task, time, 4)).await;
         until("the task is paused", async || sim.leader.has_alarm(AlarmKind::TaskPaused)).await;
@@ -551,53 +531,7 @@ fn a_difference_that_would_cost_every_report_pauses_the_task_though_a_proxy_stri
     });
 }
 
-/// Mistypes the Leader's verify key, behind a proxy that strips headers.
-fn assert_that_a_hidden_verify_key_pauses(draft: Draft, hides_inquiries: bool) {
-    scenario(Setup::new([]), async |sim| {
-        *sim.wire.strips.lock() = Some("splitsum");
-        sim.wire.hides_inquiries.store(hides_inquiries, Ordering::Relaxed);
-        let task = add_task(sim, draft, &[Role::Leader], VERIFY_KEY).await;
-        let (time, batch) = sim.past(&task);
-        sim.wire.script(|_| panic!("reports are sent under a wrong key"));
-        sim.store(&task, time, 4).await;
-        sleep(secs(60)).await;
-        assert!(details(sim, AlarmKind::TaskPaused).contains("repair the Leader's verify_key"));
-        sim.heal();
-        repair(sim, &task, Role::Leader).await;
-        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
-    });
-}
-
 #[test]
-fn so_does_a_wrong_verify_key() {
-    Draft::ALL.into_iter().for_each(|draft| assert_that_a_hidden_verify_key_pauses(draft, false));
-}
-
-#[test]
-fn and_an_inquiry_that_then_gets_502_does_not_end_that_pause() {
-    scenario(Setup::new([]), async |sim| {
-        *sim.wire.strips.lock() = Some("splitsum");
-        let task = add_task(sim, Draft::V09, &[Role::Leader], VERIFY_KEY).await;
-        let (time, batch) = sim.past(&task);
-        sleep(secs(10)).await;
-        sim.wire.proxy(|sent| {
-            if is_inquiry(&sent.request) {
-                return Act::Refuse(dap::Problem::plain(502, "no"));
-            }
-            assert!(is_test(&sent.request), "reports are sent under a wrong key");
-            Act::Pass
-        });
-        sim.store(&task, time, 4).await;
-        sleep(secs(60)).await;
-        sim.heal();
-        repair(sim, &task, Role::Leader).await;
-        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
-    });
-}
-
-/// This is open: control does not record whether it was an inquiry that showed the difference.
-#[test]
-#[should_panic(expected = "the task stays paused")]
 fn a_repair_ends_another_pause_though_every_inquiry_gets_503() {
     scenario(Setup::new([]), async |sim| {
         *sim.wire.strips.lock() = Some("splitsum");
@@ -611,13 +545,6 @@ fn a_repair_ends_another_pause_though_every_inquiry_gets_503() {
         let collected = tokio::time::timeout(secs(120), sim.collect(&task, batch)).await;
         assert_eq!(collected.expect("the task stays paused").unwrap().count, 4);
     });
-}
-
-/// This is open: every other sign of splitsum takes the verify key.
-#[test]
-#[should_panic(expected = "reports are sent under a wrong key")]
-fn so_does_a_wrong_verify_key_if_the_proxy_blocks_inquiries_too() {
-    assert_that_a_hidden_verify_key_pauses(Draft::V09, true);
 }
 
 #[test]
@@ -676,7 +603,9 @@ fn a_difference_that_no_test_shows_costs_few_reports() {
         let task = sim.add_task(&TaskSpec::new(Draft::V09)).await;
         sleep(secs(3)).await;
         // This Helper holds another verify key, until its operator mends that.
-        sim.wire.script(|sent| if sent.reports.is_empty() { Act::Pass } else { Act::RejectAll });
+        sim.wire.script(|sent| {
+            if sent.reports.is_empty() { Act::Pass } else { Act::RejectAs(Reason::VdafVerifyError) }
+        });
         sim.store(&task, sim.past(&task).0, 1500).await;
         sleep(secs(60)).await;
         let counts = sim.counts(&sim.leader, &task).await;
@@ -741,34 +670,5 @@ fn junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job() {
         sleep(secs(60)).await;
         assert_eq!(sim.leader.sent::<ReadLedger>(), ledgers, "a whole ledger is read");
         assert_eq!(sim.counts(&sim.leader, &task).await.aggregated, 4);
-    });
-}
-
-/// Only real reports can show such a difference, and their rejection is final.
-#[test]
-#[should_panic(expected = "valid reports are rejected")]
-fn a_difference_that_no_test_shows_costs_no_report() {
-    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
-        let task = sim.task(0);
-        sim.make_helper_foreign().await;
-        _ = sim.wire.always(|| Act::RejectAll);
-        sim.store(&task, sim.past(&task).0, 4).await;
-        sleep(secs(10)).await;
-        assert_eq!(sim.counts(&sim.leader, &task).await.pending, 4, "valid reports are rejected");
-    });
-}
-
-#[test]
-fn a_repair_does_not_stop_a_task_whose_helper_calls_all_tests_invalid() {
-    scenario(Setup::new([]), async |sim| {
-        sim.wire.is_foreign.store(true, Ordering::Relaxed);
-        sim.wire.proxy(|sent| {
-            if is_test(&sent.request) { Act::Refuse(super::invalid_message()) } else { Act::Pass }
-        });
-        let task = add_task(sim, Draft::V09, &[Role::Leader], VERIFY_KEY).await;
-        repair(sim, &task, Role::Leader).await;
-        let (time, batch) = sim.past(&task);
-        sim.store(&task, time, 4).await;
-        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
     });
 }

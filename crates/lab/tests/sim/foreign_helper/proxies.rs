@@ -71,6 +71,8 @@ fn a_lost_inquiry_does_not_leave_a_task_without_vouching() {
         });
         sim.link_anew().await;
         sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0.minus(600), 2)).await;
+        sleep(secs(60)).await;
+        sim.wire.heal();
         sim.drain(task).await;
         _ = sim.wire.always(|| Act::Overrule(too_large()));
         all_count(sim, task, 4).await;
@@ -306,7 +308,6 @@ fn a_proxy_that_passes_only_well_formed_dap_stops_no_task() {
                 }))
             }
         });
-        sim.link_anew().await;
         let (time, batch) = sim.past(task);
         sim.store(task, time, 4).await;
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
@@ -333,29 +334,15 @@ fn a_job_that_ends_as_an_inquiry_does_is_answered_as_a_job() {
 }
 
 #[test]
-fn a_helper_that_begins_to_vouch_behind_a_proxy_that_hides_it_is_found_out() {
+fn a_helper_that_begins_to_give_receipts_is_known_as_splitsum() {
     each_draft(async |sim, task| {
-        sim.wire.hides_inquiries.store(true, Relaxed);
-        *sim.wire.strips.lock() = Some("splitsum");
+        let is_splitsum = || sim.leader.metadata().partner_of(task.key).unwrap().is_splitsum();
         sim.make_helper_foreign().await;
-        sim.leader.restart(sim.leader.leader_of(state::GroupId::CONTROL));
         sleep(secs(600)).await;
+        assert!(!is_splitsum());
         sim.wire.is_foreign.store(false, Relaxed);
         sleep(secs(70)).await;
-        assert!(sim.leader.metadata().partner_of(task.key).unwrap().is_splitsum());
-    });
-}
-
-/// Two Leaders with one token are one Leader to the Helper.
-#[test]
-#[should_panic(expected = "the Helper refuses a sound batch")]
-fn nor_does_a_job_that_an_earlier_leader_sends_after_a_move() {
-    each_draft(async |sim, task| {
-        let (time, batch) = sim.past(task);
-        sim.store(task, time, 4).await;
-        sim.drain(task).await;
-        ForeignLeader::new(sim, task).aggregate(&sim.reports(task, time, 2)).await;
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        assert!(is_splitsum());
     });
 }
 
@@ -413,7 +400,6 @@ fn nor_does_one_that_has_always_hidden_all_of_splitsums_headers_too() {
         assert!(!task.dap.id.is_bound());
         sim.wire.hides_inquiries.store(true, Relaxed);
         *sim.wire.strips.lock() = Some("splitsum");
-        sim.link_anew().await;
         sim.wire.script(|sent| if sent.reports.len() > 2 { Act::Overrule(too_large()) } else { Act::Pass });
         all_count(sim, task, 4).await;
     });

@@ -3,12 +3,9 @@
 use std::sync::Arc;
 
 use aggregator::AlarmKind;
-use dap::{Draft, Problem};
+use dap::Problem;
 use http::StatusCode;
-use state::{
-    Format,
-    control::{EndTask, NoteHelperEnd, ReadMetadata},
-};
+use state::control::EndTask;
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -55,20 +52,6 @@ fn the_helpers_end_is_heard_through_a_proxy_that_strips_its_digest() {
     });
 }
 
-/// Nothing can tell the Leader, and it must take uploads during an outage.
-#[test]
-#[should_panic(expected = "reports are taken that cannot count")]
-fn no_report_is_taken_after_the_end_of_a_helper_that_is_out_of_reach() {
-    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
-        let task = sim.task(0);
-        sim.wire.proxy(|_| Act::Unreachable);
-        sim.helper.order(&EndTask { task: task.key, at: sim.helper.time().plus(5) }).await.unwrap();
-        sleep(secs(120)).await;
-        sim.upload(sim.leader.any_id(), &sim.reports(&task, sim.leader.time(), 2)).await;
-        assert_eq!(sim.counts(&sim.leader, &task).await.stored, 0, "reports are taken that cannot count");
-    });
-}
-
 #[test]
 fn a_helper_that_is_down_raises_an_alarm_though_no_report_waits() {
     each_draft(async |sim, _| {
@@ -95,22 +78,6 @@ fn the_helpers_end_is_heard_through_a_proxy_that_strips_any_or_all_of_its_header
 }
 
 #[test]
-fn reports_that_were_taken_with_a_date_just_past_the_end_count() {
-    each_draft(async |sim, task| {
-        sim.store(task, sim.leader.time().plus(240), 4).await;
-        hears_of_the_end(sim, task, async || ()).await;
-        sleep(secs(240)).await;
-        sim.drain(task).await;
-        assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 4);
-
-        // Another Leader goes by the timestamp, as DAP says.
-        let leader = ForeignLeader::new(sim, task);
-        let late = sim.reports(task, sim.leader.time().minus(60), 1);
-        assert_eq!(leader.aggregate(&late).await.0, [Err(dap::Reason::TaskExpired)]);
-    });
-}
-
-#[test]
 fn a_helpers_clock_raises_its_alarm_though_it_holds_back_every_job() {
     each_draft(async |sim, task| {
         for id in sim.leader.ids() {
@@ -123,25 +90,5 @@ fn a_helpers_clock_raises_its_alarm_though_it_holds_back_every_job() {
         sleep(secs(20)).await;
         assert!(sim.leader.has_alarm(AlarmKind::ReportsRetried));
         assert!(sim.leader.has_alarm(AlarmKind::HelperClock), "no alarm names the clock");
-    });
-}
-
-#[test]
-fn a_node_without_control_hears_of_an_end_after_its_test_was_refused() {
-    scenario(Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
-        let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
-        let _news = sim.leader.hold::<ReadMetadata>(Leg::Request, None);
-        let _record = sim.leader.hold::<NoteHelperEnd>(Leg::Request, None);
-        sleep(secs(5)).await;
-        let upload = async || sim.upload(node, &sim.reports(&task, sim.leader.time(), 1)).await;
-        assert_eq!(upload().await, [Upload::Stored]);
-        sim.wire.proxy(|sent| {
-            if is_test(&sent.request) { Act::Refuse(super::invalid_message()) } else { Act::Pass }
-        });
-        sim.helper.order(&EndTask { task: task.key, at: sim.helper.time().plus(5) }).await.unwrap();
-        sleep(secs(4)).await;
-        sim.wire.heal();
-        sleep(secs(4)).await;
-        assert_eq!(upload().await, [Upload::Unknown], "a report is taken after the end");
     });
 }

@@ -147,6 +147,13 @@ fn job_key(request: &Request<Bytes>) -> JobKey {
     (request.uri().path().into(), request.body().clone())
 }
 
+/// Whether this is the job of long ago with which the Leader confirms a Helper of other software.
+fn is_valid_test(task: &TaskInfo, request: &Request<Bytes>) -> bool {
+    let bucket = task.dap.bucket_of(Time(946_684_800));
+    let inits = decode_request(&task.dap, request.body());
+    matches!(inits.as_deref(), Ok([init]) if task.dap.bucket_of(init.share.metadata.time) == bucket)
+}
+
 impl History {
     pub fn new(env: &Arc<Env>) -> Arc<Self> {
         Arc::new(Self { env: env.clone(), record: Mutex::default(), verifier_shares: Mutex::default() })
@@ -177,7 +184,7 @@ impl History {
     }
 
     /// `times` are the Leader's and the Helper's.
-    pub fn leader_sent(&self, from: NodeId, times: [Time; 2], request: Request<Bytes>) -> Sent {
+    pub fn leader_sent(&self, from: NodeId, times: [Time; 2], mut request: Request<Bytes>) -> Sent {
         let record = &mut *self.record.lock();
         let (path, body) = job_key(&request);
         let task = record.tasks.iter().find(|task| path.contains(&task.dap.id.to_string())).unwrap().clone();
@@ -195,6 +202,9 @@ impl History {
         if is_fence(&request) {
             assert_eq!(task.dap.draft, Draft::V09, "a fence goes under an ID that the Leader chose");
             record.fences.insert(path.clone());
+        }
+        if is_valid_test(&task, &request) {
+            request.headers_mut().insert(super::wire::TEST_HEADER, 1.into());
         }
         if share_request.is_some() || is_test(&request) || is_inquiry(&request) {
             return Sent { task, reports: Vec::new(), request };
@@ -270,6 +280,9 @@ impl History {
         }
         if is_inquiry(&sent.request) {
             return self.inquiry_answered(sent, now, reply);
+        }
+        if is_valid_test(&sent.task, &sent.request) {
+            return;
         }
         if is_test(&sent.request) {
             let answers = decode_response(&sent.task.dap, reply.body()).unwrap();

@@ -123,6 +123,9 @@ impl Sim {
         if setup.format.is_served() {
             sim.await_readiness().await;
         }
+        let is_confirmed = |task: &state::control::TaskRecord| !task.handshake.awaits_helper;
+        until("each task is confirmed", async || sim.leader.metadata().tasks.values().all(is_confirmed))
+            .await;
         sleep(Duration::from_secs(3)).await;
         sim
     }
@@ -141,14 +144,16 @@ impl Sim {
         let key = TaskKey(self.tasks().len() as u32 + 1);
         let task = Arc::new(TaskInfo::new(&self.env, key, spec, &self.leader, &self.helper));
         let settings = [task.settings.clone(), task.leader_settings(&self.helper)];
+        let is_foreign = self.wire.is_foreign.load(std::sync::atomic::Ordering::Relaxed);
+        let software = if is_foreign { Software::Other } else { Software::Splitsum };
         for (cluster, settings) in [&self.helper, &self.leader].into_iter().zip(settings) {
-            let put = PutTask { settings: settings.clone(), software: Software::Splitsum, how: Put::Add };
-            // The older command has no place for options.
-            let add = async || match settings.task.options.is_empty() {
-                true => cluster.order(&AddTask(settings.clone())).await.ok(),
-                false => cluster.order(&put).await.ok(),
+            let add = async || match cluster.metadata().format {
+                Format::LATEST => {
+                    cluster.order(&PutTask { settings: settings.clone(), software, how: Put::Add }).await
+                }
+                _ => cluster.order(&AddTask(settings.clone())).await,
             };
-            assert_eq!(until("a task is added", add).await, key);
+            assert_eq!(until("a task is added", async || add().await.ok()).await, key);
         }
         self.history.record.lock().tasks.push(task.clone());
         task

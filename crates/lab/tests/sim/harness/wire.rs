@@ -14,7 +14,7 @@ use bytes::Bytes;
 use client::http::Error;
 use dap::{
     Draft, Problem, ProblemType, Reason, ReportId, Time,
-    job::{Answer, decode_response, encode_response},
+    job::{Answer, encode_response},
 };
 use http::{Method, Request, Response, StatusCode};
 use parking_lot::Mutex;
@@ -31,7 +31,7 @@ pub struct Sent {
     pub request: Request<Bytes>,
 }
 
-const TEST_HEADER: &str = "splitsum-test";
+pub(super) const TEST_HEADER: &str = "splitsum-test";
 
 /// Whether the Leader sends this to test the Helper.
 pub fn is_test(request: &Request<Bytes>) -> bool {
@@ -76,9 +76,7 @@ pub enum Act {
     Overrule(Problem),
     /// The Leader gets this at once, and the Helper gets the request a second later.
     RefuseEarly(Problem),
-    /// Each report fails verification, though the Helper's nodes never see it.
-    RejectAll,
-    /// The same, for this reason.
+    /// Each report gets this verdict, though the Helper's nodes never see it.
     RejectAs(Reason),
     /// Changes the last byte of the request's body.
     Damage,
@@ -311,9 +309,9 @@ impl Wire {
                 });
                 Ok(refusal(&problem))
             }
-            Act::RejectAll | Act::RejectAs(_) => {
-                let reason = if let Act::RejectAs(reason) = act { reason } else { Reason::VdafVerifyError };
-                let answers = sent.reports.iter().map(|&id| (id, Answer::Reject(reason)));
+            Act::RejectAs(reason) => {
+                let inits = dap::job::decode_request(&sent.task.dap, sent.request.body()).unwrap();
+                let answers = inits.iter().map(|init| (init.share.metadata.id, Answer::Reject(reason)));
                 Ok(Response::new(encode_response(&sent.task.dap, answers).into()))
             }
             Act::Damage => {
@@ -366,18 +364,9 @@ impl Wire {
             let start = self.helper.metadata().tasks.get(&sent.task.key).and_then(|task| task.starts_at);
             self.history.note_helper_start(sent.task.key, start.unwrap_or_default());
         }
-        // Only splitsum adds a second answer to a test job's, as a greeting.
-        let (dap, mut plain) = (&sent.task.dap, reply.clone());
-        if is_test(&sent.request)
-            && !is_inquiry(&sent.request)
-            && let Ok([first, (_, Answer::Reject(_))]) = decode_response(dap, reply.body()).as_deref()
-        {
-            *plain.body_mut() = encode_response(dap, [*first]).into();
-        }
         if knows_inquiries || !is_inquiry(&sent.request) || reply.status() != StatusCode::NOT_FOUND {
-            self.history.helper_answered(&sent, self.helper.time(), &plain);
+            self.history.helper_answered(&sent, self.helper.time(), &reply);
         }
-        let reply = if self.is_foreign.load(Relaxed) { plain } else { reply };
         self.helper.env.transit().await.then_some(reply).ok_or_else(broken)
     }
 

@@ -18,8 +18,9 @@ use aggregator::{
     KnownTask, MetadataCache, Node, RequestError,
     helper::{AggregationJobs, Helper, JobBody, JobReader},
     leader::{Leader, Uploads},
+    status::split_token,
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
-    token_hash,
+    token_hash, v5,
     vouching::{self, Digest, Inquiry, RECEIPT_HEADER},
 };
 use bytes::Bytes;
@@ -167,7 +168,14 @@ impl DapEndpoint {
         let action = route.action(method)?;
         let is_allowed = |cache: &MetadataCache, task: &KnownTask| match (action, token(headers)) {
             (Action::Upload, _) => Ok(true),
-            (_, Some(token)) => self.node.accepts_token(cache, Bearer::Task(task.key), token_hash(token)),
+            (_, Some(token)) => {
+                let accepts =
+                    |token| self.node.accepts_token(cache, Bearer::Task(task.key), token_hash(token));
+                match split_token(token).filter(|_| action.role() == Role::Helper) {
+                    Some((agreed, _)) if accepts(agreed)? => Ok(true),
+                    _ => accepts(token),
+                }
+            }
             (_, None) => Ok(false),
         };
         let suffices = |cache: &MetadataCache| {
@@ -270,15 +278,15 @@ impl DapEndpoint {
         id: Option<JobId>,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
-        let task = request.task;
+        let (task, headers) = (request.task, request.headers);
         let is_test = request.headers.contains_key(TEST_HEADER);
         let leader_time = test_job::leader_time(request.headers);
-        if task.standing.is_open_to_repair() && test_job::is_hopeless(&task.settings, request.headers) {
+        if task.standing.is_open_to_repair() && v5::is_hopeless(&task.settings, request.headers) {
             return Err(Problem::plain(409, "this Helper holds the task with other parameters").into());
         }
         let refusal = |error| Refusal::of(task.dap().draft, error);
         let created = |mut body: Vec<u8>| {
-            aggregator::greeting::add(&task.settings, &mut body);
+            v5::add_greeting(&task.settings, &mut body);
             message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body)
         };
         let (body, _memory) = self.read_job(request, is_test).await?;
@@ -288,14 +296,14 @@ impl DapEndpoint {
         }
         if is_test {
             let mut reply = created(AggregationJobs::answer_test(task, &body.bytes).map_err(refusal)?);
-            // The Leader acts on this for all its nodes, so it must not come from a stale cache.
-            let cache = self.node.refresh().await?;
+            let cache = self.node.cache_with(|_| !v5::relies_on_test_headers(headers)).await?;
             let key = find_task(&cache, task.dap().draft, task.dap().id)?.key;
             reply.headers_mut().extend(test_job::reply_headers(&cache.metadata.tasks[&key]));
             return Ok(self.with_receipt(task, digest, self.with_cluster_time(reply, leader_time)));
         }
-        let response =
-            helper.aggregation_jobs.initialize(task, id, body, leader_time).await.map_err(refusal)?;
+        let leader_id = token(headers).and_then(split_token).map(|(_, id)| id);
+        let task = &helper.task_for(task, leader_id).await?;
+        let response = helper.aggregation_jobs.initialize(task, id, body).await.map_err(refusal)?;
         let mut reply = self.with_cluster_time(created(response.body), leader_time);
         if let Some(time) = response.not_started_before {
             reply.headers_mut().insert(test_job::NOT_STARTED_HEADER, time.0.into());

@@ -137,6 +137,7 @@ impl TaskRecordV5 {
             spoiled: self.spoiled,
             imported_at: self.imported_at,
             standing: self.standing,
+            handshake: Default::default(),
         };
         (record, partner)
     }

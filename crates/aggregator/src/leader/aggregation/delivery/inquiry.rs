@@ -34,7 +34,7 @@ impl Inquirer<'_> {
 
     async fn ask(&self, job: JobName, ask: Ask) -> Result<Outcome, PeerError> {
         let Self { attempt, task, .. } = *self;
-        attempt.context.helper.inquire_anywhere(task, &Inquiry::Job(job, ask), true, attempt.timeout()).await
+        attempt.context.helper.inquire_anywhere(task, &Inquiry::Job(job, ask), attempt.timeout()).await
     }
 
     pub(super) async fn outcome(&self) -> Result<Outcome, PeerError> {

@@ -1,0 +1,162 @@
+//! The Helper's half of the [status exchange](crate::status).
+
+use dap::Time;
+use state::{
+    Capability, GroupId, TaskKey,
+    control::{
+        AgreeToEnd, DeclareSoftware, EndTask, FixTask, Handshake, NoteSuccessor, Software, Successor,
+        TaskRecord,
+    },
+};
+
+use crate::{
+    core::{Core, metadata::MetadataCache},
+    error::TransientError,
+    status::{Status, StatusAsk},
+    test_job::{self, Description, Harm},
+};
+
+/// What the Helper makes of the Leader's word.
+#[derive(Debug, PartialEq)]
+struct Consequences {
+    freezes: bool,
+    successor: Option<Successor>,
+    ends_at: Option<Time>,
+}
+
+impl Consequences {
+    /// A Leader that holds the task otherwise sends no report, so it must neither bar a repair nor displace another.
+    fn of(ask: &StatusAsk, handshake: Handshake, is_same_task: bool) -> Self {
+        let is_current = handshake.successor.is_none_or(|it| it.id == ask.leader);
+        let sets_start = if ask.is_new { is_same_task } else { is_current && handshake.successor.is_some() };
+        let awaits_end = handshake.asked_end.is_some() && !handshake.is_end_agreed;
+        Self {
+            freezes: ask.freezes && is_same_task,
+            successor: match sets_start {
+                true => ask.leads_from.map(|from| Successor { id: ask.leader, from }),
+                false => handshake.successor,
+            },
+            ends_at: ask.no_reports_from.filter(|_| awaits_end && is_current),
+        }
+    }
+}
+
+/// Acts on what the Leader says, and then answers it. The Leader acts on that for all its nodes, so it never comes from a
+/// stale cache.
+pub(super) async fn answer(
+    core: &Core,
+    task: TaskKey,
+    ask: StatusAsk,
+) -> Result<(Description, Status), TransientError> {
+    let mut cache = core.refresh().await?;
+    if heed(core, &cache, task, &ask).await? {
+        cache = core.refresh().await?;
+    }
+    let record = record_of(&cache, task)?;
+    let Handshake { successor, asked_end, is_end_agreed, .. } = record.handshake;
+    let description = Description::of(record, Some(ask.leader));
+    let status = Status {
+        time: core.time_for_job(ask.time),
+        asks_for_end: asked_end.is_some() && asked_end == description.span[1] && !is_end_agreed,
+        names_leader: successor.is_some_and(|it| it.id == ask.leader),
+    };
+    Ok((description, status))
+}
+
+pub(super) fn record_of(cache: &MetadataCache, task: TaskKey) -> Result<&TaskRecord, TransientError> {
+    cache.metadata.tasks.get(&task).ok_or(JUST_REPAIRED)
+}
+
+const JUST_REPAIRED: TransientError = TransientError::Busy("the task has just been repaired");
+
+/// Tells control the [`Consequences`], and returns whether they change the answer.
+async fn heed(
+    core: &Core,
+    cache: &MetadataCache,
+    task: TaskKey,
+    ask: &StatusAsk,
+) -> Result<bool, TransientError> {
+    let record = record_of(cache, task)?;
+    let comparison = test_job::compare_description(&record.settings, &ask.parameters);
+    let is_same_task = comparison.is_some_and(|it| it.harm() == Harm::None);
+    let Consequences { freezes, successor, ends_at } = Consequences::of(ask, record.handshake, is_same_task);
+    let is_raised = cache.metadata.format.has(Capability::Partners);
+
+    let freezes = freezes && record.standing.is_open_to_repair();
+    let fix = FixTask { task, repairs: record.standing.repairs };
+    if freezes && !core.propose_idempotent(GroupId::CONTROL, &fix).await? {
+        return Err(JUST_REPAIRED);
+    }
+    let declares = is_raised && !cache.metadata.partners[&record.partner].is_splitsum();
+    if declares {
+        let declare = DeclareSoftware { partner: record.partner, software: Software::Splitsum };
+        _ = core.propose_idempotent(GroupId::CONTROL, &declare).await?;
+    }
+    let succeeds = is_raised && successor != record.handshake.successor;
+    if succeeds {
+        core.propose_idempotent(GroupId::CONTROL, &NoteSuccessor(task, successor)).await?;
+    }
+    if let Some(at) = ends_at {
+        core.propose_idempotent(GroupId::CONTROL, &AgreeToEnd(EndTask { task, at })).await?;
+    }
+    Ok(succeeds || ends_at.is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use state::control::LeaderId;
+
+    use super::*;
+
+    fn ask(leader: u8, leads_from: u64) -> StatusAsk {
+        StatusAsk {
+            leader: LeaderId([leader; 8]),
+            time: None,
+            parameters: Vec::new(),
+            leads_from: Some(Time(leads_from)),
+            is_new: false,
+            freezes: true,
+            no_reports_from: None,
+        }
+    }
+
+    fn led_by(leader: u8, from: u64) -> Handshake {
+        let successor = Some(Successor { id: LeaderId([leader; 8]), from: Time(from) });
+        Handshake { successor, ..Handshake::default() }
+    }
+
+    #[test]
+    fn only_a_new_leader_displaces_another_and_only_that_one_moves_its_start() {
+        let after = |ask| Consequences::of(&ask, led_by(1, 100), true).successor;
+        assert_eq!(after(ask(2, 200)), led_by(1, 100).successor);
+        assert_eq!(after(StatusAsk { is_new: true, ..ask(2, 200) }), led_by(2, 200).successor);
+        assert_eq!(after(ask(1, 50)), led_by(1, 50).successor);
+        assert_eq!(after(StatusAsk { leads_from: None, ..ask(1, 0) }), None);
+    }
+
+    /// Its jobs that are under way do not name it, and would be rejected.
+    #[test]
+    fn a_leader_that_is_already_at_work_does_not_become_a_successor() {
+        assert_eq!(Consequences::of(&ask(1, 100), Handshake::default(), true).successor, None);
+    }
+
+    #[test]
+    fn a_leader_with_other_parameters_changes_nothing() {
+        let consequences =
+            Consequences::of(&StatusAsk { is_new: true, ..ask(2, 200) }, led_by(1, 100), false);
+        assert_eq!(
+            consequences,
+            Consequences { freezes: false, successor: led_by(1, 100).successor, ends_at: None }
+        );
+    }
+
+    #[test]
+    fn a_task_ends_only_if_the_helper_has_asked_and_its_present_leader_has_answered() {
+        let ended = |leader| StatusAsk { no_reports_from: Some(Time(900)), ..ask(leader, 100) };
+        let asked = Handshake { asked_end: Some(Time(500)), ..led_by(1, 100) };
+        assert_eq!(Consequences::of(&ask(1, 100), asked, true).ends_at, None);
+        assert_eq!(Consequences::of(&ended(1), led_by(1, 100), true).ends_at, None);
+        assert_eq!(Consequences::of(&ended(2), asked, true).ends_at, None);
+        assert_eq!(Consequences::of(&ended(1), asked, true).ends_at, Some(Time(900)));
+    }
+}

@@ -1,0 +1,109 @@
+//! The Leader's half of the [status exchange](crate::status), and how control is told what a Helper has shown.
+
+use dap::Time;
+use state::{
+    Capability, GroupId,
+    control::{NoteDifference, NoteHelperEnd, NoteHelperVouches, NoteNamed, NoteTest, Phase, StartTask},
+    format,
+};
+
+use super::{
+    client::{CallResult, PeerError, link_of},
+    finding::{Agreement, Finding},
+    prober::Prober,
+};
+use crate::{
+    core::metadata::KnownTask, error::TransientError, status::StatusAsk, test_job, v5, vouching::Inquiry,
+};
+
+/// What the Leader has to tell, beyond the task's record.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum News {
+    None,
+    /// It is about to send the task's first report.
+    FirstJob,
+    /// See [`StatusAsk::no_reports_from`].
+    NoReportsFrom(Time),
+}
+
+impl Prober<'_> {
+    /// Makes the exchange at any of a splitsum Helper's addresses.
+    pub(super) async fn exchange(self, news: News) -> Result<Finding, PeerError> {
+        let call = async |base| {
+            let outcome = self.exchange_at(base, news).await;
+            CallResult { outcome, may_have_acted: false, connection_failed: false }
+        };
+        self.client.at_any_address(self.task, call).await.0.outcome
+    }
+
+    pub(super) async fn exchange_at(self, base: &str, news: News) -> Result<Finding, PeerError> {
+        let KnownTask { settings, starts_at, closed, handshake, standing, leader_id, .. } = self.task;
+        let ask = StatusAsk {
+            leader: *leader_id,
+            time: self.client.core.now(),
+            parameters: test_job::describe(settings).as_bytes().into(),
+            leads_from: starts_at
+                .filter(|&start| start != StartTask::NEVER_RAN_ELSEWHERE && !closed.has_ended()),
+            is_new: handshake.awaits_helper && !closed.has_ended(),
+            freezes: news == News::FirstJob || standing.phase == Phase::Fixed,
+            no_reports_from: if let News::NoReportsFrom(time) = news { Some(time) } else { None },
+        };
+        let body = Inquiry::Task.encode_with_rider(settings, self.client.core.env.platform.random(), &ask);
+        let answer = match self.client.send_inquiry(self.task, base, body.into(), self.timeout).await {
+            // This has no MAC, but it only makes the task wait.
+            Err(error) if error.is_unsound_inquiry() => {
+                return Ok(Finding::of(Agreement::of_other_verify_key()));
+            }
+            answer => answer?,
+        };
+        let unreadable = || PeerError::unavailable("its status cannot be read");
+        let (description, status) =
+            format::decode(&answer).ok().or_else(|| v5::read_status(&answer)).ok_or_else(unreadable)?;
+        Ok(Finding {
+            helper_time: status.time,
+            span: Some(description.span),
+            status: Some(status),
+            ..Finding::of(Agreement::of(description.compare(settings).ok_or_else(unreadable)?))
+        })
+    }
+
+    /// Tells control what the Helper has shown, unless it knows.
+    pub async fn record(self, finding: &Finding) -> Result<(), TransientError> {
+        let &KnownTask { key: task, standing, handshake, .. } = self.task;
+        let core = &self.client.core;
+        if finding.span.is_some() && finding.helper_end() != self.task.helper_ends_at {
+            core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: finding.helper_end() })
+                .await?;
+        }
+        if finding.status.is_some() && !self.task.partner.is_splitsum() {
+            let note = NoteHelperVouches { task, urls: link_of(self.task).urls.clone() };
+            core.propose_idempotent(GroupId::CONTROL, &note).await?;
+        }
+        let differs = finding.agreement.differs();
+        if core.format().has(Capability::Partners) {
+            if let Some(differs) = differs.filter(|&differs| differs != handshake.helper_differs) {
+                core.propose_idempotent(GroupId::CONTROL, &NoteDifference(task, differs)).await?;
+            }
+            if let Some(status) = finding.status.filter(|status| status.names_leader != handshake.is_named) {
+                core.propose_idempotent(GroupId::CONTROL, &NoteNamed(task, status.names_leader)).await?;
+            }
+        }
+        // What the Helper has not said under its MAC stays as it is known.
+        let described = finding.status.and(finding.agreement.description());
+        let age = described.map_or(standing.helper_max_report_age_secs, |it| it.max_report_age_secs);
+        let note = NoteTest {
+            task,
+            differs: differs == Some(true),
+            helper_max_report_age_secs: age.filter(|&age| age < self.task.settings.max_report_age_secs),
+            helper_starts_at: if finding.status.is_some() {
+                finding.helper_start()
+            } else {
+                standing.helper_starts_at
+            },
+        };
+        if standing.after(&note) != standing {
+            core.propose_idempotent(GroupId::CONTROL, &note).await?;
+        }
+        Ok(())
+    }
+}

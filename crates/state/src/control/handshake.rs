@@ -1,0 +1,152 @@
+//! What the two operators have told each other of a task: that it may begin, who leads it, and that it is to end.
+//!
+//! A rejection by the Helper is final. So the Leader takes no upload until the Helper has confirmed the task, and the Helper
+//! rejects no report as too late until the Leader has agreed to the end.
+
+use dap::{Role, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Declined, EndTask, Founded, Phase};
+use crate::{TaskKey, message::requests};
+
+requests! {
+    since V6;
+    Command ConfirmTask => ();
+    Command NoteDifference => ();
+    Command NoteNamed => ();
+    Command NoteSuccessor => ();
+    Command AskForEnd => Result<(), Declined>;
+    Command AgreeToEnd => ();
+}
+
+handlers! {
+    confirm_task,
+    note_difference,
+    note_named,
+    note_successor,
+    ask_for_end,
+    agree_to_end,
+}
+
+/// The part of a task's record that these commands keep. A task from before format 6 has the default, and so is confirmed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handshake {
+    /// On the Leader, the Helper has yet to confirm the task as it now is. Uploads get 503, and no job is sent.
+    pub awaits_helper: bool,
+    /// On the Leader, a test has shown a difference, and none has passed since.
+    pub helper_differs: bool,
+    /// On the Leader, the Helper knows it as the task's [`Successor`], so its jobs must name it.
+    pub is_named: bool,
+    /// On the Helper, the Leader that has taken the task over from another.
+    pub successor: Option<Successor>,
+    /// On the Helper, the end that its operator has asked the Leader for.
+    pub asked_end: Option<Time>,
+    /// On the Helper, the Leader has answered that it takes no more uploads.
+    pub is_end_agreed: bool,
+}
+
+impl Handshake {
+    /// When the task has ended for this `leader`, because another has taken it over.
+    pub fn end_for(&self, leader: Option<LeaderId>) -> Option<Time> {
+        self.successor.filter(|it| Some(it.id) != leader).map(|it| it.from)
+    }
+}
+
+/// Tells a Leader's cluster from any other that has the same task and token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderId(pub [u8; 8]);
+
+/// A Leader that a task has moved to. If an earlier one's reports counted in its buckets, their sums would never match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    /// Which Leader it is.
+    pub id: LeaderId,
+    /// Its start. From then on, the task has ended for every other Leader.
+    pub from: Time,
+}
+
+/// Lets a Leader's task take uploads, unless it has been repaired since the Helper confirmed it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ConfirmTask {
+    /// The task.
+    pub task: TaskKey,
+    /// The [`super::Standing::repairs`] of the settings that the Helper confirmed.
+    pub repairs: u32,
+}
+
+/// Sets [`Handshake::helper_differs`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteDifference(pub TaskKey, pub bool);
+
+/// Sets [`Handshake::is_named`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteNamed(pub TaskKey, pub bool);
+
+/// Sets [`Handshake::successor`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteSuccessor(pub TaskKey, pub Option<Successor>);
+
+/// Has a Helper ask its Leader to end a task. An end is only ever brought forward.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskForEnd(pub EndTask);
+
+/// Ends a Helper's task at the time from which its Leader has no report, if its operator has asked for an end.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AgreeToEnd(pub EndTask);
+
+impl Founded {
+    /// Changes the handshake of a task, if there is one. Nodes hear of it only if it differs.
+    pub(super) fn change_handshake(&mut self, task: TaskKey, change: impl FnOnce(&mut Handshake)) {
+        let Some(record) = self.metadata.tasks.get_mut(&task) else { return };
+        let old = record.handshake;
+        change(&mut record.handshake);
+        if record.handshake != old {
+            self.change_metadata();
+        }
+    }
+
+    /// Keeps the tasks paused that may be paused when the cluster enters format 6.
+    pub(super) fn inherit_differences(&mut self) {
+        if self.metadata.identity.role == Role::Leader {
+            for task in self.metadata.tasks.values_mut() {
+                task.handshake.helper_differs =
+                    task.standing.is_disputed && task.standing.phase == Phase::Unused;
+            }
+        }
+    }
+
+    fn confirm_task(&mut self, ConfirmTask { task, repairs }: ConfirmTask) {
+        if self.metadata.tasks.get(&task).is_some_and(|record| record.standing.repairs == repairs) {
+            self.change_handshake(task, |it| it.awaits_helper = false);
+        }
+    }
+
+    fn note_difference(&mut self, NoteDifference(task, differs): NoteDifference) {
+        self.change_handshake(task, |it| it.helper_differs = differs);
+    }
+
+    fn note_named(&mut self, NoteNamed(task, is_named): NoteNamed) {
+        self.change_handshake(task, |it| it.is_named = is_named);
+    }
+
+    fn note_successor(&mut self, NoteSuccessor(task, successor): NoteSuccessor) {
+        self.change_handshake(task, |it| it.successor = successor);
+    }
+
+    fn ask_for_end(&mut self, AskForEnd(EndTask { task, at }): AskForEnd) -> Result<(), Declined> {
+        if !self.metadata.tasks.contains_key(&task) {
+            return Err(Declined("there is no such task".into()));
+        }
+        self.change_handshake(task, |it| {
+            it.asked_end = Some(it.asked_end.map_or(at, |earlier| earlier.min(at)))
+        });
+        Ok(())
+    }
+
+    fn agree_to_end(&mut self, AgreeToEnd(end): AgreeToEnd) {
+        if self.metadata.tasks.get(&end.task).is_some_and(|record| record.handshake.asked_end.is_some()) {
+            self.change_handshake(end.task, |it| it.is_end_agreed = true);
+            _ = self.end_task(end);
+        }
+    }
+}
