@@ -180,8 +180,11 @@ async fn no_task_is_imported_or_ended_by_a_time_that_may_be_hours_behind() {
     start_skewed(missing, SPLITSUM.as_ref(), true, OUTAGE).await.unwrap();
     missing.ready(&http).await.unwrap();
     // The outage still looks like a step, so only a start that is typed, and no earlier than the default, is taken.
-    let edge_in = |hours: u64| format!("starts_at = {}", (client::now().0 / 3600 + hours) * 3600);
-    for starts_at in [String::new(), edge_in(1)] {
+    let in_hours = |hours| {
+        let time = std::time::SystemTime::now() + Duration::from_hours(hours);
+        format!("starts_at = '{}'", humantime::format_rfc3339_seconds(time))
+    };
+    for starts_at in [String::new(), in_hours(1)] {
         clusters.write_moved(&credential, &starts_at);
         eventually("it names the step", async || {
             let done = run(clusters.dir(), import).await;
@@ -190,7 +193,7 @@ async fn no_task_is_imported_or_ended_by_a_time_that_may_be_hours_behind() {
         })
         .await;
     }
-    clusters.write_moved(&credential, &edge_in(5));
+    clusters.write_moved(&credential, &in_hours(5));
     eventually("it is imported", async || run(clusters.dir(), import).await.status.success()).await;
     let start = clusters.json(leader, "task list").await[1]["starts_at"].as_u64().unwrap();
     assert!(start + 60 > client::now().0 + OUTAGE.as_secs());
