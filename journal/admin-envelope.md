@@ -17,3 +17,6 @@ only a command that still runs can learn it. A call that changes nothing moves i
 
 **What stays.** A lane cannot read control, so an order to a lane still names its task's revision. A reset of the admin token insists after 30 s, or a thief could hold it off.
 The old envelopes replay from old logs, and commands still number their tries for nodes of 0.5.0.
+So the product grew: 408 lines were added and 180 deleted.
+
+**A wrong guess.** Not every command moves the metadata's version. At format 5 a pause of a paused task let a late resume through, so a node now moves it itself.

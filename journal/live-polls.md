@@ -19,4 +19,4 @@ Another collector waits for one more of its own polls. A sleeping job is still w
 
 **What is left.** Two late requests, one after the other, look like a live collector. At format 5 nodes record no polls, so any job still seals.
 
-**Deleted:** the lapse, the mark in a job's ID and query, and the withdrawing of `collect`. `withdraw` and `give_up` stay in the library, since the manual offered them.
+**Product lines:** 298 added and 278 deleted. Gone are the lapse, the mark in a job's ID and query, and the withdrawing of `collect`. `withdraw` and `give_up` stay in the library, since the manual offered them.
