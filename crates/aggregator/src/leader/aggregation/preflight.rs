@@ -18,7 +18,7 @@ use super::{
     held::{awaited_start, latest_bucket},
 };
 use crate::{
-    core::metadata::KnownTask,
+    core::{alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
     leader::peer::{
         client::PeerError,
@@ -53,6 +53,10 @@ impl<'a> Preflight<'a> {
             Ok(Finding { agreement: Agreement::Differs(difference), .. })
                 if contact.pauses_for(&difference) =>
             {
+                // The Helper answers again, and no job will finish to end these.
+                for kind in [AlarmKind::HelperUnavailable, AlarmKind::JobRefused] {
+                    attempt.core.alarms.clear(kind, Some(&task.dap().name));
+                }
                 Err(Failure::Paused(difference.what))
             }
             // A job that went now would go as to other software, and could never be cancelled.
