@@ -119,7 +119,7 @@ impl Input {
         };
         let mut is_first = !matches!(self.supply, Supply::Arguments(_));
         (1..).zip(lines).filter(is_wanted).filter_map(move |(number, line)| {
-            let has_words = line.as_ref().is_ok_and(|line| is_first && line.contains(char::is_alphabetic));
+            let has_words = is_first && line.as_deref().is_ok_and(may_be_heading);
             let mut parsed = line.and_then(|line| parser.parse(&line)).transpose()?;
             is_first = false;
             if has_words {
@@ -129,6 +129,12 @@ impl Input {
             Some(parsed.map(|it| (number, it)).with_context(|| format!("{} {number}", self.place)))
         })
     }
+}
+
+/// Whether a line has words, and no cell that is a number.
+fn may_be_heading(line: &str) -> bool {
+    line.contains(char::is_alphabetic)
+        && line.split([',', ';', '\t']).all(|cell| cell.trim().parse::<u64>().is_err())
 }
 
 /// Whether this is a regular file that holds as much as it states. Those in /proc and /sys take up no blocks, and state
@@ -247,6 +253,7 @@ mod tests {
                 .contains("heading, leave it out with `--lines 3-`")
         );
         assert_eq!(read(text, "3-").unwrap().len(), 1);
+        assert!(!format!("{:#}", read(b"NaN,2,3", "1-").unwrap_err()).contains("heading"));
     }
 
     #[test]

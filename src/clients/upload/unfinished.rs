@@ -234,7 +234,7 @@ mod tests {
 
     async fn begin_from(folder: &Path, input: &Input, hour: u64) -> Result<Unfinished> {
         let task: Task = serde_json::from_value(serde_json::json!({
-            "id": dap::TaskId([1; 32]), "name": "t", "draft": 9, "vdaf": { "type": "count" }, "leader_url": "https://l/",
+            "id": dap::TaskId([1; 32]), "name": "t", "draft": 9, "vdaf": "count", "leader_url": "https://l/",
             "helper_url": "https://h/", "time_precision_secs": 3600, "min_batch_size": 3,
         }))?;
         let (origin, selected) = (Origin::fresh(Time(hour * 3600)), "1-".parse()?);

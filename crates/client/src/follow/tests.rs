@@ -13,7 +13,7 @@ fn hours(start: u64, end: u64) -> Interval {
 /// A follower that has joined these hours.
 fn asking(start: u64, end: u64) -> Follower {
     let task = serde_json::json!({
-        "id": dap::TaskId([1; 32]), "name": "t", "draft": 9, "vdaf": { "type": "count" }, "leader_url": "https://l/",
+        "id": dap::TaskId([1; 32]), "name": "t", "draft": 9, "vdaf": "count", "leader_url": "https://l/",
         "helper_url": "https://h/", "time_precision_secs": HOUR, "min_batch_size": 3,
     });
     let task = serde_json::from_value(task).unwrap();
