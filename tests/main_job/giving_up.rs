@@ -167,8 +167,9 @@ async fn a_collect_that_is_ended_killed_or_paused_closes_nothing_until_it_goes_o
         tokio::time::sleep(Duration::from_secs(8)).await;
         succeeds(clusters.dir(), &upload).await;
         kill_process(pid, Signal::CONT).unwrap();
-        let printed = timeout(PATIENCE, paused.wait_with_output()).await.unwrap().unwrap().stdout;
-        assert_eq!(serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["count"], 2);
+        let ended = timeout(PATIENCE, paused.wait_with_output()).await.unwrap().unwrap();
+        assert!(ended.status.success(), "{dap}: {ended:?}");
+        assert_eq!(serde_json::from_slice::<serde_json::Value>(&ended.stdout).unwrap()["count"], 2);
     }
 }
 
