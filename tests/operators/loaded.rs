@@ -38,6 +38,7 @@ async fn rotating_everything_while_nodes_are_cut_off_and_then_restarting_each_lo
         ..local.plan(&TASKS).unwrap()
     };
     let hours = [2, 3].map(|hours| client::now().minus(hours * 3600));
+    let first_keys = key_ids(local, 2).await;
     let steady = Fleet::start(plan(rate, hours[0])).await.unwrap();
 
     let recorder = Recorder::create(&folder.path().join("faults.history"), vec![], vec![]).unwrap();
@@ -45,7 +46,7 @@ async fn rotating_everything_while_nodes_are_cut_off_and_then_restarting_each_lo
     let schedule = faults::schedule(&scenario, false).unwrap();
     let mut cut_off = std::pin::pin!(injector.inject(&schedule));
     let rotating = async {
-        rotate_everything(local).await;
+        rotate_everything(local, first_keys).await;
         // These installs are new, so they fetch the new keys.
         let mut plan = plan(rate / 10.0, hours[1]);
         [&mut plan.leader, &mut plan.helper].into_iter().for_each(|side| side.urls.truncate(2));
@@ -54,7 +55,7 @@ async fn rotating_everything_while_nodes_are_cut_off_and_then_restarting_each_lo
             aggregated(local, hours[1]).await > 100
         })
         .await;
-        assert_eq!(key_ids(local, 2).await, [1, 1], "the nodes that are cut off have not heard");
+        assert_eq!(key_ids(local, 2).await, first_keys, "the nodes that are cut off have not heard");
         fresh
     };
     let fresh = tokio::select! {
@@ -81,7 +82,7 @@ async fn rotating_everything_while_nodes_are_cut_off_and_then_restarting_each_lo
 }
 
 /// Returns once both clusters advertise their new key, and every older token has lapsed or soon will.
-async fn rotate_everything(local: &Local) {
+async fn rotate_everything(local: &Local, first_keys: [u8; 2]) {
     let admin = async |role: &str, line: &str| {
         succeeds(&local.dir, &format!("{line} --profile {role}/admin.toml")).await;
     };
@@ -107,7 +108,7 @@ async fn rotate_everything(local: &Local) {
         )
         .await;
     }
-    while [key_ids(local, 0).await, key_ids(local, 1).await] != [[2, 2]; 2] {
+    while [key_ids(local, 0).await, key_ids(local, 1).await] != [first_keys.map(|id| id.wrapping_add(1)); 2] {
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }

@@ -9,7 +9,7 @@ import { test } from "node:test";
 import type { Task } from "@divviup/dap";
 import type { Page } from "playwright-core";
 import { launch } from "./chromium.js";
-import { collect, eventually, parameters, rotateKeys } from "./local.js";
+import { collect, eventually, keyId, local, parameters, rotateKeys } from "./local.js";
 
 /** The library's own record of the keys that it fetched. */
 type Keys = { aggregators: { hpkeConfigList: { configs: [{ id: number }] } }[] };
@@ -18,6 +18,8 @@ declare const task: Keys & { sendMeasurement(value: number): Promise<void> };
 
 const spec = { type: "sum", bits: 10, ...parameters("browser") } as const;
 const library = readFileSync("node_modules/@divviup/dap/dist/browser.js");
+const keyIds = (position: 0 | 1) =>
+  [local.leader, local.helper].map(({ profile }) => keyId(profile, position));
 
 /** Loads the page anew, so the library holds no key, though the browser's cache may. */
 async function visit(page: Page, url: string) {
@@ -48,19 +50,19 @@ test("a page on another origin loses no report to a change of keys", async (t) =
   const start = edge();
 
   await visit(page, url);
-  assert.deepEqual(await upload(page, 1), [1, 1]);
+  assert.deepEqual(await upload(page, 1), keyIds(0));
   await rotateKeys();
-  assert.deepEqual(await upload(page, 2), [1, 1], "an open page goes on with the retired keys");
+  assert.deepEqual(await upload(page, 2), keyIds(0), "an open page goes on with the retired keys");
   await visit(page, url);
-  assert.deepEqual(await upload(page, 4), [1, 1], "so does a new page, from the browser's cache");
+  assert.deepEqual(await upload(page, 4), keyIds(0), "so does a new page, from the browser's cache");
 
   // The Leader refuses a closed key and an unknown one alike, so the page is given an unknown one.
   // By the time that a key is closed, the cache, good for a day, has run out.
   await page.evaluate(() => {
-    for (const { hpkeConfigList } of task.aggregators.slice(0, 1)) hpkeConfigList.configs[0].id = 200;
+    for (const { hpkeConfigList } of task.aggregators.slice(0, 1)) hpkeConfigList.configs[0].id ^= 0x80;
   });
   await (await page.context().newCDPSession(page)).send("Network.clearBrowserCache");
-  assert.deepEqual(await upload(page, 8), [2, 2], "the library fetches the new keys, and sends again");
+  assert.deepEqual(await upload(page, 8), keyIds(1), "the library fetches the new keys, and sends again");
 
   await eventually(() => assert.deepEqual(statuses, [200, 200, 200, 400, 200]));
   assert.deepEqual(collect("browser", "--from", String(start), "--to", String(edge() + 2)), [4, [15]]);

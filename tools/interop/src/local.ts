@@ -62,6 +62,11 @@ export async function eventually(check: () => unknown): Promise<void> {
   }
 }
 
+/** The ID of an operator's first or second key. The first is drawn at random. */
+export function keyId(profile: string, position: 0 | 1): number {
+  return JSON.parse(splitsum("key", "list", "--profile", profile, "--json")).keys[position].id;
+}
+
 /** Makes both operators advertise their second key. */
 export async function rotateKeys() {
   for (const { profile, url } of [local.leader, local.helper]) {
@@ -75,7 +80,7 @@ export async function rotateKeys() {
     });
     await eventually(async () => {
       const configs = new Uint8Array(await (await fetch(`${url}v09/hpke_config`)).arrayBuffer());
-      assert.equal(configs[2], 2);
+      assert.equal(configs[2], keyId(profile, 1));
     });
   }
 }
