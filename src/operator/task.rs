@@ -56,6 +56,9 @@ pub(crate) enum Command {
     Repair {
         /// A task file as for `import`, with the right parameters. Each task is found by its ID
         file: PathBuf,
+        /// As for `import`
+        #[arg(long)]
+        accept_risk: bool,
         #[command(flatten)]
         floor: Floor,
     },
@@ -128,7 +131,9 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             .await
         }
         Command::Import(args) => import(&operator, args).await,
-        Command::Repair { file, floor } => repair(&operator, &file, floor.floor).await,
+        Command::Repair { file, accept_risk, floor: Floor { floor } } => {
+            repair(&operator, &file, Terms { floor, accept_risk, ..Terms::default() }).await
+        }
         Command::Policy(args) => policy(&operator, args).await,
         Command::Manage(command) => manage::run(&operator, command).await,
     }
@@ -342,10 +347,10 @@ async fn tell_starts(admin: &admin::Admin, ids: &[dap::TaskId]) -> Result<()> {
     Ok(())
 }
 
-async fn repair(operator: &Operator, file: &Path, floor: Option<u64>) -> Result<()> {
+async fn repair(operator: &Operator, file: &Path, terms: Terms) -> Result<()> {
     let admin = operator.admin()?;
     for spec in TaskSpec::read(file)? {
-        let repaired = spec.repair(&admin, file.parent().unwrap_or(file), floor).await;
+        let repaired = spec.repair(&admin, file.parent().unwrap_or(file), terms).await;
         repaired.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
     }
     print::say!(

@@ -118,6 +118,15 @@ async fn a_leader_imports_a_type_that_one_report_can_spoil_only_if_its_helper_ch
         write(number, vdaf, software);
         succeeds(dir, &import).await;
     }
+
+    write(6, "type = 'multihot', length = 3, max_weight = 3", "other");
+    let repair = format!("task repair t.toml {LEADER}");
+    fails(dir, &repair, &["one crafted report", "--accept-risk"]).await;
+    succeeds(dir, &format!("{repair} --accept-risk")).await;
+    let link = format!("task link t4 --helper-software other {LEADER}");
+    fails(dir, &link, &["one crafted report", "--accept-risk"]).await;
+    // The Helper lacks this task, so the check that follows the change fails.
+    fails(dir, &format!("{link} --accept-risk"), &["The link has been changed"]).await;
 }
 
 #[tokio::test]

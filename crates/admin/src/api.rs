@@ -498,6 +498,9 @@ pub struct LinkTask {
     pub system_ca: bool,
     /// Where to send jobs, each without the path of the task's Helper URL.
     pub addresses: Vec<String>,
+    /// See [`Terms::accept_risk`].
+    #[serde(default)]
+    pub accept_risk: bool,
     /// What the Helper runs.
     #[serde(default)]
     pub software: Option<Software>,

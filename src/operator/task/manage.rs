@@ -152,6 +152,9 @@ pub(crate) struct LinkChanges {
     /// What the Helper runs: "splitsum" or "other"
     #[arg(long, value_name = "NAME")]
     helper_software: Option<Software>,
+    /// Declare other software even if one crafted report can then spoil the task's buckets
+    #[arg(long, requires = "helper_software")]
+    accept_risk: bool,
 }
 
 /// Pauses or resumes a task, and lists the tasks.
@@ -173,6 +176,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 system_ca: changes.system_ca,
                 addresses: changes.helper_address,
                 software: changes.helper_software,
+                accept_risk: changes.accept_risk,
             };
             admin.call(&call).await?;
             print::say!("The link has been changed. Checking it:");

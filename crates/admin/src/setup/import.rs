@@ -47,8 +47,9 @@ impl TaskSpec {
     }
 
     /// Gives this task's parameters to the cluster's task with the same ID. `floor` is [`Terms::floor`].
-    pub async fn repair(&self, admin: &Admin, folder: &Path, floor: Option<u64>) -> Result<()> {
-        let (_, call) = prepare(admin, self, folder, floor).await?;
+    pub async fn repair(&self, admin: &Admin, folder: &Path, terms: Terms) -> Result<()> {
+        let (_, mut call) = prepare(admin, self, folder, terms.floor).await?;
+        call.terms.accept_risk = terms.accept_risk;
         admin.call(&api::RepairTask(call)).await
     }
 }

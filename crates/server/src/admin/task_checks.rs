@@ -23,6 +23,12 @@ pub(super) fn known(metadata: &ClusterMetadata, new: &TaskSettings) -> Option<Ta
     Some(metadata.settings_of(record))
 }
 
+/// The parameters that the cluster holds under the ID of `new`, and what that task's partner runs.
+pub(super) fn held<'a>(metadata: &'a ClusterMetadata, new: &Task) -> Option<(&'a Task, Software)> {
+    let record = metadata.tasks.values().find(|old| old.settings.task.id == new.id)?;
+    Some((&record.settings.task, metadata.partners[&record.partner].software))
+}
+
 /// Refuses a task that cannot be added. Control takes one with known parameters for a repeat, and would keep its other
 /// settings without a word.
 pub(super) fn check_addition(
@@ -44,16 +50,20 @@ pub(super) fn check_addition(
     refuse_unless(old.collect_early == settings.collect_early, "collect_early", advice)
 }
 
-/// Refuses a new task whose buckets anybody could spoil, because a Helper of this `software` lacks splitsum's extra check.
+/// Refuses a task whose buckets anybody could spoil, because a Helper of this `software` lacks splitsum's extra check. One that
+/// the cluster already holds with that risk passes.
 pub(super) fn check_risk(
     metadata: &ClusterMetadata,
-    api::AddTask { settings, terms }: &api::AddTask,
+    task: &Task,
     software: Software,
+    accept_risk: bool,
 ) -> Outcome<()> {
-    let is_exposed = metadata.identity.role == Role::Leader
-        && software == Software::Other
-        && settings.task.vdaf.is_open_to_false_joint_randomness();
-    if !is_exposed || terms.accept_risk || known(metadata, settings).is_some() {
+    let is_exposed = |(task, software): (&Task, _)| {
+        metadata.identity.role == Role::Leader
+            && software == Software::Other
+            && task.vdaf.is_open_to_false_joint_randomness()
+    };
+    if accept_risk || !is_exposed((task, software)) || held(metadata, task).is_some_and(is_exposed) {
         return Ok(());
     }
     let cause = "with this vdaf and a Helper of other software, anybody can upload one crafted report that has its whole \

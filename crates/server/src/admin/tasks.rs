@@ -22,7 +22,7 @@ use super::{
     ApiError, LANES_PATIENCE, Outcome, Session,
     task_checks::{
         check_addition, check_among_others, check_link, check_risk, check_same_access, check_same_offer,
-        known, named,
+        held, known, named,
     },
 };
 
@@ -85,7 +85,9 @@ impl Session<'_> {
         };
         let partner = self.cache.metadata.tasks[&task].partner;
         if let Some(software) = call.software {
-            relink(&self.cache.metadata)?;
+            let metadata = &self.cache.metadata;
+            relink(metadata)?;
+            check_risk(metadata, &metadata.tasks[&task].settings.task, software, call.accept_risk)?;
             self.propose_as_admin(&control::DeclareSoftware { partner, software }).await??;
         }
         self.decide(relink).await??;
@@ -314,7 +316,9 @@ impl Session<'_> {
         self.check_key_for(&task.settings).await?;
         let check = |metadata: &ClusterMetadata| {
             check_addition(metadata, &task)?;
-            check_risk(metadata, &task, software)?;
+            let new = &task.settings.task;
+            let software = held(metadata, new).map_or(software, |(_, held)| held.max(software));
+            check_risk(metadata, new, software, task.terms.accept_risk)?;
             known(metadata, &task.settings).map_or(Ok(()), |old| check_same_access(&old, &task.settings))
         };
         self.add_with_start(&task, software, start, check).await
@@ -386,6 +390,8 @@ impl Session<'_> {
                 terms,
                 named(metadata).filter(|other| other.id != old.task.id),
             )?;
+            let software = metadata.partners[&record.partner].software;
+            check_risk(metadata, &settings.task, software, terms.accept_risk)?;
             let link = (self.cache.role() == Role::Leader).then(|| link_after_repair(old, &settings));
             let settings =
                 TaskSettings { helper: link.transpose().map_err(ApiError::invalid)?, ..settings.clone() };
