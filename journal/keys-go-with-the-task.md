@@ -28,6 +28,9 @@ verdict, and sends such reports again. That costs one inquiry for a job in which
 may call a second send a replay, so its keys are reviewed with the test that precedes jobs, and a mixed job waits whole. Splitting
 mixed jobs was turned down: evenly mixed reports would end in a job each.
 
+The Helper's answer can be newer than its verdict. A job that was sent again after the import got the stored rejections, and the
+Leader believed them. So under an imported key, such a job's reports get a second try, and the Helper's ledger may count junk twice.
+
 Held reports keep their batch from being released. No timer can tell whether a key will return, so `key abandon` says that it will not.
 
 ## A new Leader
@@ -50,10 +53,9 @@ reports for an earlier key, and demands their refusal.
 ## The collector's key
 
 A result is made once, so a wrong key cost every batch. `collect` now compares its key with a hash in the task's public file, and
-each operator can repair the key of a task that is in use. Between the two repairs no share may be made. Naming the key in a header of
-the request would fail behind a proxy that strips it, and with a Helper of 0.5.0. So the Leader first asks for the Helper's
-description of the task, which has a MAC. That is one more inquiry a batch. A repair that falls between it and the request can still
-spoil that batch, which is a new loss only if the old key was right.
+each operator can repair the key of a task that is in use. Between the two repairs no share may be made. At first the Leader only asked for the
+Helper's description of the task beforehand, and a repair that fell between that and the request spoiled the batch. The request now
+names the key too, in its query since proxies strip headers, and the Helper compares it. The inquiry stays for Helpers of 0.5.0.
 
 ## Lines of the product
 

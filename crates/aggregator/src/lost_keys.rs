@@ -4,9 +4,13 @@
 //! and now and then, it [asks](crate::vouching::Inquiry::Keys) whether it still holds them. It refuses uploads that name a
 //! lost key's ID, so a Helper that advertises another key under that ID moves on to a free one.
 
-use dap::{HpkeConfig, Time};
+use dap::{HpkeConfig, Reason, Time};
 use serde::{Deserialize, Serialize};
 use state::control::{HelperKey, KeyName};
+
+/// A rider of that inquiry. If it is true, the Helper counts each key that it has imported as lost, since it once lacked it.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct CountImported(pub bool);
 
 /// The Helper's answer to that inquiry.
 #[derive(Serialize, Deserialize)]
@@ -15,6 +19,11 @@ pub(crate) struct Answer {
     pub lost: Vec<KeyName>,
     /// The keys that it gives to clients.
     pub advertised: Vec<KeyName>,
+}
+
+/// Whether a report may get this verdict for want of its key.
+pub(crate) fn is_unread(reason: Reason) -> bool {
+    matches!(reason, Reason::HpkeDecryptError | Reason::HpkeUnknownConfigId)
 }
 
 /// The name by which the operators know a public key.

@@ -110,7 +110,7 @@ fn options(
 }
 
 /// Both operators must compute this alike, whichever release each runs. A new encoding needs a new `name`.
-fn digest(name: &str, value: &impl Serialize) -> String {
+pub(crate) fn digest(name: &str, value: &impl Serialize) -> String {
     let encoded = postcard::to_stdvec(&(name, value)).expect("a task is plain data");
     hex::encode(&blake3::derive_key("splitsum test job, format 1", &encoded)[..8])
 }

@@ -10,7 +10,7 @@ use crate::{
     background,
     core::Core,
     error::TransientError,
-    lost_keys::{self, Answer},
+    lost_keys::{self, Answer, CountImported},
 };
 
 /// A cluster with this many keys makes no more at a Leader's word, so that no Leader can use up the room for them.
@@ -18,7 +18,11 @@ const MAX_KEYS_FOR_LEADERS: usize = 64;
 
 /// Says which of the keys that a Leader has `seen` this cluster has lost. If it advertises a key under one of their IDs, it
 /// begins a rotation. The Leader asks again until that is over.
-pub(super) async fn answer_inquiry(core: &Core, seen: &[KeyName]) -> Result<Answer, TransientError> {
+pub(super) async fn answer_inquiry(
+    core: &Core,
+    seen: &[KeyName],
+    CountImported(count_imported): CountImported,
+) -> Result<Answer, TransientError> {
     let seen = &seen[..seen.len().min(HelperKey::MOST)];
     // A stale cache would call a new key lost.
     let cache = core.refresh().await?;
@@ -28,7 +32,8 @@ pub(super) async fn answer_inquiry(core: &Core, seen: &[KeyName]) -> Result<Answ
     };
     let keys = &cache.metadata.keys;
     let asked = keys.iter().filter(|key| seen.iter().any(|name| name.id == key.id));
-    let lost = lost_keys::lost(seen, &asked.map(name).collect::<Result<Vec<_>, TransientError>>()?);
+    let mut lost =
+        lost_keys::lost(seen, &asked.clone().map(name).collect::<Result<Vec<_>, TransientError>>()?);
     let (ids, newest) = (Vec::from_iter(lost.iter().map(|name| name.id)), cache.metadata.newest_key());
     if newest.state == KeyState::Advertised && ids.contains(&newest.id) && keys.len() < MAX_KEYS_FOR_LEADERS {
         let rotate = async {
@@ -40,6 +45,9 @@ pub(super) async fn answer_inquiry(core: &Core, seen: &[KeyName]) -> Result<Answ
             ?outcome,
             "rotating the HPKE key, since clients may have an earlier Helper's under its ID"
         );
+    }
+    for key in asked.filter(|key| count_imported && key.usage.is_imported) {
+        lost.push(name(key)?);
     }
     let advertised = keys.iter().filter(|key| key.state == KeyState::Advertised).map(name);
     Ok(Answer { lost, advertised: advertised.collect::<Result<_, TransientError>>()? })

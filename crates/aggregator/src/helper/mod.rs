@@ -59,13 +59,15 @@ impl Helper {
         Self { aggregation_jobs: AggregationJobs::new(core), core: core.clone(), probes: Mutex::default() }
     }
 
-    /// Answers the Leader's request for this operator's share of a batch, and seals the batch.
+    /// Answers the Leader's request for this operator's share of a batch, and seals the batch. The request may
+    /// [name the collector's key](crate::collector_key).
     pub async fn aggregate_share(
         &self,
         task: &Arc<KnownTask>,
         body: &[u8],
+        named_key: Option<&str>,
     ) -> Result<AggregateShare, RequestError> {
-        release_share(&self.core, task, body).await
+        release_share(&self.core, task, body, named_key).await
     }
 
     /// The task as it is for the `leader` that has sent a job. For all but its successor, it has ended at that one's start.
@@ -108,11 +110,17 @@ impl Helper {
                     seal(settings, name, &Description::of(status::record_of(&cache, task.key)?, None))
                 }
             },
-            Inquiry::Share(request) => match self.aggregate_share(task, &request).await {
-                Err(RequestError::Batch(BatchError::Forgotten)) => seal(settings, name, &Bytes::new()),
-                share => seal(settings, name, &share?.body),
-            },
-            Inquiry::Keys(seen) => seal(settings, name, &keys::answer_inquiry(&self.core, &seen).await?),
+            Inquiry::Share(request) => {
+                let named_key: Option<String> = Inquiry::rider(settings, body);
+                match self.aggregate_share(task, &request, named_key.as_deref()).await {
+                    Err(RequestError::Batch(BatchError::Forgotten)) => seal(settings, name, &Bytes::new()),
+                    share => seal(settings, name, &share?.body),
+                }
+            }
+            Inquiry::Keys(seen) => {
+                let count_imported = Inquiry::rider(settings, body).unwrap_or_default();
+                seal(settings, name, &keys::answer_inquiry(&self.core, &seen, count_imported).await?)
+            }
         })
     }
 

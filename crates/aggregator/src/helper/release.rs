@@ -30,6 +30,7 @@ use crate::{
         metadata::{KnownTask, MetadataCache},
     },
     error::TransientError,
+    lost_keys::is_unread,
 };
 
 /// Writes a release for each report that the job's committed verdicts call too early. It is safe to repeat.
@@ -44,6 +45,28 @@ pub(super) async fn release_too_early(
     let too_early = rejected.iter().filter(|(_, reason)| is_too_early(*reason));
     let reports = too_early.map(|&(at, _)| inits[at as usize].share.metadata).map(|it| (it.id, it.time));
     release(core, claimer, task, job, reports.collect()).await
+}
+
+/// The same for each report that they call undecryptable, if its key is an imported one. A send after the import may have
+/// claimed its ID, and a splitsum Leader gives it a second try.
+pub(super) async fn release_keyless(
+    core: &Core,
+    claimer: &ClaimBatcher,
+    task: &KnownTask,
+    job: JobKey,
+    inits: &[Init<'_>],
+    rejected: &[(u32, Reason)],
+) -> Result<(), TransientError> {
+    let cache = core.cache().ok_or(TransientError::Starting)?;
+    let is_imported = |id| cache.metadata.keys.iter().any(|key| key.id == id && key.usage.is_imported);
+    let unread =
+        rejected.iter().filter(|(_, reason)| is_unread(*reason)).map(|&(at, _)| inits[at as usize].share);
+    let keyless = unread.filter(|share| is_imported(share.ciphertext.config_id));
+    let reports = Vec::from_iter(keyless.map(|share| (share.metadata.id, share.metadata.time)));
+    if reports.is_empty() {
+        return Ok(());
+    }
+    release(core, claimer, task, job, reports).await
 }
 
 fn is_too_early(reason: Reason) -> bool {

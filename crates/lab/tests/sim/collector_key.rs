@@ -1,8 +1,8 @@
 //! Repairs of the collector's key while its task is in use.
 
-use aggregator::AlarmKind;
+use aggregator::{AlarmKind, vouching::Inquiry};
 use crypto::hpke::PrivateKey;
-use dap::{HpkeConfig, Role};
+use dap::{HpkeConfig, Problem, Role};
 use state::control::{Declined, Put, PutTask, Software, TaskSettings};
 
 use crate::harness::*;
@@ -50,6 +50,39 @@ fn no_share_is_released_until_both_operators_have_repaired_the_collectors_key() 
             set_key(sim, task, first, &wrong).await;
             set_key(sim, task, second, &wrong).await;
             assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
+        });
+    }
+}
+
+#[test]
+fn a_repair_just_after_the_leader_has_compared_the_keys_spoils_no_batch() {
+    // After a 410 the Leader asks for the share in an inquiry.
+    for status in [None, Some(410)] {
+        each_draft(async |sim, task| {
+            let (right, (time, batch)) = (&task.settings.collector, sim.past(task));
+            sim.store(task, time, 3).await;
+            sim.drain(task).await;
+            let (compared, mut has_compared) = tokio::sync::mpsc::unbounded_channel();
+            let comparison_bytes = Inquiry::Task.encode(&task.settings, [0; 16]).len();
+            sim.wire.proxy(move |Sent { request, .. }| match status {
+                _ if is_inquiry(request) && request.body().len() == comparison_bytes => {
+                    _ = compared.send(());
+                    Act::Delay(secs(8))
+                }
+                Some(status) if request.uri().path().ends_with("aggregate_shares") => {
+                    Act::Refuse(Problem::plain(status, "no"))
+                }
+                _ => Act::Pass,
+            });
+            let mut job = sim.collection(task, batch);
+            let mistake = async {
+                has_compared.recv().await;
+                tokio::time::sleep(secs(1)).await;
+                set_key(sim, task, Role::Helper, &PrivateKey::generate().config(right.id)).await;
+            };
+            futures::join!(sim.keeps_waiting(&mut job, secs(60)), mistake);
+            set_key(sim, task, Role::Helper, right).await;
+            assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
         });
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use aggregator::{AlarmKind, lost_keys::name_of};
+use aggregator::{AlarmKind, lost_keys::name_of, vouching::Inquiry};
 use crypto::{Forgery, hpke::PrivateKey};
 use dap::{Draft, Time};
 use state::control::{AbandonKeys, HelperKey, ImportKey, NoteHelperKeys, StartTask};
@@ -46,7 +46,6 @@ async fn assert_held(sim: &Sim, task: &Arc<TaskInfo>, pending: u64) {
 
 async fn restore(sim: &Sim, task: &TaskInfo, key: &PrivateKey) {
     let (settings, now) = (task.settings.clone(), sim.helper.time());
-    sim.history.record.lock().keyless.clear();
     let start = StartTask { settings, at: StartTask::NEVER_RAN_ELSEWHERE, may_expire: false, now };
     sim.helper.order(&start).await.unwrap();
     sim.helper.order(&ImportKey { id: LOST_ID, secret: key.to_secret(), replace: false, now }).await.unwrap();
@@ -62,6 +61,28 @@ fn reports_for_a_lost_key_wait_alone_and_count_once_the_helper_has_imported_it()
             restore(sim, task, &key).await;
             assert_eq!(sim.collect(task, batch).await.unwrap().count, 6 + sound as u64);
             assert!(!sim.leader.has_alarm(AlarmKind::ReportsHeld));
+        });
+    }
+}
+
+/// The Helper answers the job's next send with the verdicts that it stored while it lacked the key.
+#[test]
+fn so_do_those_whose_rejection_reaches_the_leader_only_after_the_import() {
+    for sound in [0, 2] {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            let key = lose_a_key(sim, task, time, sound).await;
+            sim.wire.proxy(|sent| match Inquiry::decode(sent.request.body()) {
+                Some(Inquiry::Keys(_)) => Act::Close,
+                _ => Act::Pass,
+            });
+            until("the Helper has rejected them", async || {
+                sim.counts(&sim.helper, task).await.rejected.values().sum::<u64>() >= 3
+            })
+            .await;
+            restore(sim, task, &key).await;
+            sim.wire.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 6 + sound as u64);
         });
     }
 }

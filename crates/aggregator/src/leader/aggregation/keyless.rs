@@ -8,7 +8,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use dap::{Bucket, JobId, Reason};
-use state::{TaskKey, control::Phase, lane::TaskWork};
+use state::{
+    TaskKey,
+    control::Phase,
+    lane::{Job, TaskWork},
+};
 
 use super::{
     attempt::{Attempt, Failure},
@@ -18,7 +22,7 @@ use super::{
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
     leader::log_reader::Head,
-    lost_keys::Answer,
+    lost_keys::{Answer, CountImported, is_unread},
     vouching::Inquiry,
 };
 
@@ -47,14 +51,15 @@ pub(super) fn wait_of<'a>(
 }
 
 /// Has the reports sent again that a splitsum Helper could not decrypt for want of their key. If none under a known key has
-/// passed, the Helper is asked whether it holds that key, since junk gets the same verdict.
+/// passed, the Helper is asked whether it holds that key, since junk gets the same verdict. A stored verdict may be older than
+/// the key's import, so under an imported key only a successor's is final.
 pub(super) async fn spare(
     attempt: &Attempt,
     task: &KnownTask,
+    job: &Job,
     prepared: &PreparedJob,
     verdicts: &mut Verdicts,
 ) -> Result<(), Failure> {
-    let is_unread = |reason| matches!(reason, Reason::HpkeDecryptError | Reason::HpkeUnknownConfigId);
     let Verdicts { accepted, rejected, .. } = verdicts;
     let unread = Vec::from_iter(rejected.iter_mut().filter(|(_, reason)| is_unread(*reason)));
     if unread.is_empty() || !task.partner.is_splitsum() {
@@ -66,8 +71,10 @@ pub(super) async fn spare(
     let mut held = task.helper_keys.iter().filter(|key| key.lost_at.is_none());
     if held.any(|key| failed.contains(&key.name.id) && !passed.contains(&key.name.id)) {
         let inquiry = Inquiry::Keys(task.helper_keys.iter().map(|key| key.name).collect());
+        let count_imported = CountImported(job.retry_at.is_none());
+        let encode = |nonce| inquiry.encode_with_rider(&task.settings, nonce, &count_imported);
         let Answer { lost, .. } =
-            attempt.context.helper.inquire_anywhere(task, &inquiry, attempt.timeout()).await?;
+            attempt.context.helper.send_inquiry_anywhere(task, encode, attempt.timeout()).await?;
         awaited.extend(lost.iter().filter(|name| !abandoned.contains(name)).map(|name| name.id));
     }
     for (_, reason) in unread.into_iter().filter(|(at, _)| awaited.contains(&prepared.helper_key_of(*at))) {

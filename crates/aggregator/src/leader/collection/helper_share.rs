@@ -12,6 +12,7 @@ use http::{Method, StatusCode};
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    collector_key,
     core::metadata::KnownTask,
     leader::peer::client::{Call, HelperClient, PeerError, Receipt},
     test_job::{COLLECTOR_KEY, Description},
@@ -98,16 +99,14 @@ pub(super) struct Source<'a> {
 }
 
 impl Source<'_> {
-    /// Fails unless the Helper says that it would encrypt to the same key. Either operator can repair that key, and a result
-    /// that was made between their repairs could never be read.
+    /// Fails unless the Helper says that it would encrypt to the same key. A Helper of 0.5.0 does not look at the
+    /// [key that the request names](collector_key).
     async fn check_collector_key(self, timeout: Duration) -> Result<(), PeerError> {
         let description: Description =
             self.helper.inquire_anywhere(self.task, &Inquiry::Task, timeout).await?;
         match description.compare(&self.task.settings) {
             Some(comparison) if comparison.differing.iter().all(|&(name, _)| name != COLLECTOR_KEY) => Ok(()),
-            _ => Err(PeerError::unavailable(format!(
-                "the Helper's {COLLECTOR_KEY} differs from ours. Whoever has the wrong one must run `splitsum task repair`"
-            ))),
+            _ => Err(PeerError::unavailable(collector_key::DIFFERS)),
         }
     }
 
@@ -115,13 +114,15 @@ impl Source<'_> {
     pub(super) async fn ask(self, timeout: Duration, is_patient: bool) -> Result<Bytes, NoShare> {
         let Self { helper, task, request } = self;
         let is_splitsum = task.partner.is_splitsum();
+        let (key, mut resource) = (collector_key::name(&task.settings), "aggregate_shares".to_owned());
         if is_splitsum {
             self.check_collector_key(timeout).await?;
+            resource.extend(["?", collector_key::QUERY, &key]);
         }
         let call = Call {
             task,
             method: Method::POST,
-            resource: "aggregate_shares".into(),
+            resource,
             media: Media::ShareRequest,
             body: request.encode(task.dap()).into(),
             timeout,
@@ -141,7 +142,9 @@ impl Source<'_> {
             }
             Err(error) => return Err(error.into()),
         };
-        match helper.inquire_anywhere::<Bytes>(task, &Inquiry::Share(call.body), timeout).await {
+        let inquiry = Inquiry::Share(call.body);
+        let encode = |nonce| inquiry.encode_with_rider(&task.settings, nonce, &key);
+        match helper.send_inquiry_anywhere::<Bytes>(task, encode, timeout).await {
             Ok(share) if share.is_empty() => Err(NoShare::Lost),
             Ok(share) => Ok(checked(task, share)?),
             Err(error) => Err(NoShare::Peer(refusal.map(PeerError::Refused).unwrap_or_else(|| {

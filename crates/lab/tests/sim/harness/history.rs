@@ -93,7 +93,7 @@ pub struct Record {
     helper_starts: BTreeMap<TaskKey, Time>,
     /// Where a scenario has had the Helper expire a task's earlier buckets.
     pub helper_expired_before: BTreeMap<TaskKey, dap::Bucket>,
-    /// The reports that a scenario has made for a key which the Helper still lacks.
+    /// The reports that a scenario has made for a key which the Helper then lacked.
     pub keyless: BTreeSet<ReportId>,
     /// Its operator has given those up.
     pub abandons_keyless: bool,
@@ -384,8 +384,9 @@ impl History {
                 );
                 // Like "too early", that is no final verdict.
                 verdict = Err(Reason::ReportTooEarly);
-            } else if record.keyless.contains(&record.fates[key].report.id) {
-                assert!(matches!(verdict, Err(Reason::HpkeDecryptError | Reason::HpkeUnknownConfigId)));
+            } else if record.keyless.contains(&record.fates[key].report.id)
+                && matches!(verdict, Err(Reason::HpkeDecryptError | Reason::HpkeUnknownConfigId))
+            {
                 // Nor is this (R7e).
                 verdict = Err(Reason::ReportTooEarly);
             } else {

@@ -213,7 +213,9 @@ impl DapEndpoint {
                 let Err(error) = Box::pin(helper().aggregation_jobs.continue_job(task, job)).await;
                 Err(refusal(error))
             }
-            Action::Share => Box::pin(self.aggregate_share(helper(), request)).await,
+            Action::Share => {
+                Box::pin(self.aggregate_share(helper(), route.named_key.as_deref(), request)).await
+            }
             Action::Inquire => Box::pin(self.answer_inquiry(helper(), request)).await,
             Action::Discard(Some(job)) => {
                 Box::pin(helper().aggregation_jobs.delete_job(task, job)).await?;
@@ -321,13 +323,14 @@ impl DapEndpoint {
     async fn aggregate_share<B: Content>(
         &self,
         helper: &Helper,
+        named_key: Option<&str>,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
         let task = request.task;
         let draft = task.dap().draft;
         let (body, digest, _memory) =
             self.read_from_leader(request, Media::ShareRequest, SMALL_BODY_BYTES).await?;
-        let share = match helper.aggregate_share(task, &body).await {
+        let share = match helper.aggregate_share(task, &body, named_key).await {
             // This never changes, so with a receipt the Leader can tell collectors that it is final.
             Err(error @ RequestError::Batch(BatchError::Expired)) => {
                 return Ok(self.with_receipt(

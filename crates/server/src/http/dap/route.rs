@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use aggregator::{KnownTask, MetadataCache, vouching::INQUIRY_RESOURCE};
+use aggregator::{KnownTask, MetadataCache, collector_key, vouching::INQUIRY_RESOURCE};
 use dap::{Draft, JobId, JobNaming, Problem, ProblemType, Role, TaskId, Uploads};
 use http::{Method, Uri};
 
@@ -16,6 +16,8 @@ pub(super) struct Route {
     /// Only `hpke_config` can be without one.
     pub(super) task: Option<TaskId>,
     pub(super) resource: Resource,
+    /// The [collector's key](collector_key) that the query names.
+    pub(super) named_key: Option<String>,
 }
 
 /// A resource of DAP. One with an ID is a single job or share, and one without is their collection.
@@ -82,11 +84,16 @@ impl Route {
         let invalid = |error: dap::InvalidId| {
             Problem::new(draft, ProblemType::InvalidMessage, format!("bad ID: {error}"))
         };
+        let value_of = |name| query?.split('&').find_map(|pair| pair.strip_prefix(name));
         if path == "hpke_config" {
-            let named =
-                query.and_then(|query| query.split('&').find_map(|pair| pair.strip_prefix("task_id=")));
-            let task = named.map(str::parse).transpose().map_err(invalid)?;
-            return Ok(Self { draft: draft_for(task), names_draft, task, resource: Resource::HpkeConfig });
+            let task = value_of("task_id=").map(str::parse).transpose().map_err(invalid)?;
+            return Ok(Self {
+                draft: draft_for(task),
+                names_draft,
+                task,
+                resource: Resource::HpkeConfig,
+                named_key: None,
+            });
         }
         let (task, path) =
             path.strip_prefix("tasks/").and_then(|path| path.split_once('/')).ok_or_else(unknown)?;
@@ -101,7 +108,8 @@ impl Route {
             INQUIRY_RESOURCE if path == kind => Resource::Inquiries,
             _ => return Err(unknown()),
         };
-        Ok(Self { draft: draft_for(task), names_draft, task, resource })
+        let named_key = value_of(collector_key::QUERY).map(String::from);
+        Ok(Self { draft: draft_for(task), names_draft, task, resource, named_key })
     }
 
     /// What `method` does to this resource, or why it is not allowed.
