@@ -91,7 +91,7 @@ impl Rig {
     }
 }
 
-/// A known issue: most tests propose without a [`History`], and so take for granted that no node stands still.
+/// Most tests propose without a [`History`], and so take for granted that no node stands still.
 #[test]
 #[should_panic(expected = "Unknown")]
 fn a_plain_proposal_outlasts_a_leader_that_stands_still() {

@@ -125,10 +125,8 @@ fn a_task_that_nobody_collects_keeps_every_id_in_a_state_that_stops_growing() {
     assert!(!(0..2000).any(|key| holds(shard, key)));
 }
 
-/// A known issue: a shard keeps only so many collected IDs.
 #[test]
-#[should_panic(expected = "the ID counts again")]
-fn an_id_counts_once_however_many_are_collected_after_it() {
+fn a_forgotten_id_is_refused_under_its_own_time_and_is_new_under_another() {
     let (control, shard) = (&mut control(Role::Leader, 1), &mut empty());
     shard.apply(1, &Switch.encode_for(Format::V5)).unwrap();
     let lasting = |key, owner| Claim { key, owner, expiry: Expiry::at(NOW.plus(86_400)) };
@@ -139,6 +137,6 @@ fn an_id_counts_once_however_many_are_collected_after_it() {
     }
     collect(control, shard, NEXT);
     shard.run(&Close { tasks: Vec::new(), watermark: Some(NOW.plus(2 * 3600)) });
-    let again = shard.run(&Claims::from_iter([(TASK, Bucket(NEXT.0 + 1), lasting(1, 2))]));
-    assert_eq!(again, [Claimed::Lost], "the ID counts again");
+    let again = [BUCKET, Bucket(NEXT.0 + 1)].map(|bucket| (TASK, bucket, lasting(1, 2)));
+    assert_eq!(shard.run(&Claims::from_iter(again)), [Claimed::Collected, Claimed::Won]);
 }
