@@ -274,6 +274,7 @@ impl Builder<'_> {
         }
         let missing = operator.nodes.len() + 1..=count.unwrap_or(3);
         if !missing.is_empty() {
+            operator.nodes[0].listening(&Http::new(Some(&operator.ca_pem()?))?).await?;
             let admin = operator.admin()?;
             let invitation =
                 setup::invite(&admin, SETUP_TIMEOUT).await.with_context(|| operator.nodes[0].log_tail())?;
