@@ -204,6 +204,26 @@ fn nor_do_they_if_the_leader_runs_other_software() {
 }
 
 #[test]
+fn a_helpers_clock_that_is_years_ahead_while_a_voter_is_down_expires_nothing_and_lets_nothing_count_twice() {
+    each_draft(async |sim, task| {
+        let (leader, (time, _)) = (ForeignLeader::new(sim, task), sim.past(task));
+        let [before, during, after] = [(); 3].map(|()| sim.reports(task, time, 1));
+        assert_eq!(leader.aggregate(&before).await.0, [Ok(())]);
+        sim.helper.crash(NodeId(3));
+        sim.helper.host(NodeId(2), |host| host.clock_error_secs = 3650 * DAY_SECS as i64);
+        sleep(secs(900)).await;
+        assert_eq!(leader.aggregate(&during).await.0, [Ok(())]);
+        sim.helper.start(NodeId(3));
+        sleep(secs(60)).await;
+        let distant = sim.reports(task, time.plus(DAY_SECS), 1);
+        let (verdicts, _) = leader.aggregate(&[before, during, after, distant].concat()).await;
+        let replayed = Err(dap::Reason::ReportReplayed);
+        assert_eq!(verdicts, [replayed, replayed, Ok(()), Err(dap::Reason::ReportTooEarly)]);
+        assert!(sim.helper.watermark() <= sim.leader.time());
+    });
+}
+
+#[test]
 fn one_clock_that_is_years_ahead_admits_no_distant_report_while_a_voter_and_the_helper_are_down() {
     each_draft(async |sim, task| {
         let (time, _) = sim.past(task);
