@@ -12,7 +12,7 @@ use std::{
 };
 
 use admin::files::LockedDir;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use dap::Task;
 use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr};
@@ -110,6 +110,7 @@ impl Unfinished {
         let name = blake3::hash(&serde_json::to_vec(&(task.id, &input.supply))?).to_hex();
         let folder = LockedDir::new(&root.join("uploads").join(&name[..32])).await;
         let folder = folder.context("the upload cannot save its state: give it a folder with --state")?;
+        let mut closest: Option<(_, Verdict, Self)> = None;
         for entry in fs::read_dir(folder.path())? {
             let path = entry?.path();
             let file = File::options().read(true).append(true).open(&path);
@@ -127,32 +128,29 @@ impl Unfinished {
             if named && state.origin != new.origin {
                 continue;
             }
-            let mut earlier = Self { path, file, state, is_resumed: true };
+            let earlier = Self { path, file, state, is_resumed: true };
             let (measurements, verdict) = earlier.compare(task, input, &new);
             match verdict {
                 _ if is_running => ensure!(
                     !is_file || measurements == Measurements::Other,
                     "another upload is sending these lines now"
                 ),
-                Verdict::Resume => {
-                    say!("resuming the unfinished upload for {}", print::time(earlier.state.origin.at));
-                    if measurements == Measurements::More {
-                        (earlier.state.selected, earlier.state.digest) = (new.selected, new.digest);
+                Verdict::Resume | Verdict::Refuse => {
+                    // Lines that it shares with one upload would count twice under the seed of another that has fewer.
+                    let State { origin, digest, is_settled, .. } = &earlier.state;
+                    let shared = if measurements == Measurements::Other { 0 } else { digest.count };
+                    let fit = (shared, verdict == Verdict::Resume, origin.at, !is_settled);
+                    if closest.as_ref().is_none_or(|(best, ..)| fit > *best) {
+                        closest = Some((fit, verdict, earlier));
                     }
-                    earlier.state.is_settled = false;
-                    return earlier.save().map(|()| earlier);
                 }
-                Verdict::Refuse => bail!(
-                    "an earlier upload from this input has not finished, and this one has other lines or another time, \
-                     so lines could count twice or never\nto finish it, give its {} measurements with `--at {} --lines {}`\n{}",
-                    earlier.state.digest.count,
-                    earlier.state.origin.at.0,
-                    earlier.state.selected.up_to(earlier.state.digest.last_line),
-                    earlier.how_to_forget(),
-                ),
                 Verdict::Leave => {}
                 Verdict::Forget => fs::remove_file(&earlier.path)?,
             }
+        }
+        if let Some((_, verdict, earlier)) = closest {
+            ensure!(verdict == Verdict::Resume, earlier.refusal());
+            return earlier.resume(new);
         }
 
         let path = folder.path().join(format!("{:016x}.jsonl", rand::random::<u64>()));
@@ -164,6 +162,27 @@ impl Unfinished {
         // The three folders above the file may be new too.
         upload.path.ancestors().skip(1).take(3).try_for_each(|folder| File::open(folder)?.sync_all())?;
         Ok(upload)
+    }
+
+    fn resume(mut self, new: State) -> Result<Self> {
+        say!("resuming the unfinished upload for {}", print::time(self.state.origin.at));
+        if new.origin != self.state.origin && new.digest != self.state.digest {
+            (self.state.selected, self.state.digest) = (new.selected, new.digest);
+        }
+        self.state.is_settled = false;
+        self.save().map(|()| self)
+    }
+
+    fn refusal(&self) -> String {
+        let State { origin, selected, digest, .. } = &self.state;
+        format!(
+            "an earlier upload from this input has not finished, and this one has other lines or another time, \
+             so lines could count twice or never\nto finish it, give its {} measurements with `--at {} --lines {}`\n{}",
+            digest.count,
+            origin.at.0,
+            selected.up_to(digest.last_line),
+            self.how_to_forget(),
+        )
     }
 
     fn compare(&self, task: &Task, input: &Input, new: &State) -> (Measurements, Verdict) {
@@ -263,6 +282,23 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn each_of_several_unfinished_uploads_resumes_its_own() {
+        let piped = |count| {
+            let mut input = Input::of_arguments(&vec!["1".into(); count]);
+            input.supply = Supply::Stream;
+            input
+        };
+        let (folder, mut origins) = (tempfile::tempdir().unwrap(), Vec::new());
+        for count in (1..=12).rev() {
+            origins.push((count, begin_from(folder.path(), &piped(count), 5).await.unwrap().state.origin));
+        }
+        for (count, origin) in origins {
+            let again = begin_from(folder.path(), &piped(count), 5).await.unwrap();
+            assert_eq!(again.state.origin, origin, "{count} lines");
+        }
+    }
+
+    #[tokio::test]
     async fn a_file_is_refused_while_it_is_being_sent_and_is_new_once_that_has_succeeded() {
         let folder = tempfile::tempdir().unwrap();
         let first = begin(folder.path(), "1\n", 5).await.unwrap();
@@ -279,6 +315,21 @@ mod tests {
         first.save().and_then(|()| Ok(first.file.write_all(b"\n{\"orig")?)).unwrap();
         drop(first);
         assert!(!begin(folder.path(), "0\n", 5).await.unwrap().is_resumed);
+    }
+
+    #[tokio::test]
+    async fn lines_that_may_have_counted_in_a_closed_bucket_are_new_only_with_another_typed_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut first = begin(folder.path(), "1\n", 5).await.unwrap();
+        first.state.is_settled = true;
+        first.save().unwrap();
+        drop(first);
+        let mut again = begin(folder.path(), "1\n", 6).await.unwrap();
+        assert_eq!(again.state.origin.at, Time(5 * 3600));
+        (again.state.typed_time, again.state.is_settled) = ("18000".into(), true);
+        again.save().unwrap();
+        drop(again);
+        assert!(!begin(folder.path(), "1\n", 7).await.unwrap().is_resumed);
     }
 
     #[tokio::test]
