@@ -28,10 +28,11 @@
 //! So the entry that moves a vote lists the earlier voters' nodes in each member's [`MemberInfo`], and the
 //! leader takes them off the list as they confirm.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use openraft::{ChangeMembers, LogIdOptionExt};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::liveness::Follower;
 use super::{Context, Raft, Replica};
@@ -45,8 +46,6 @@ const STABLE_ACKS: u32 = 15;
 /// How long to wait for a node to say whether it has deleted its replica. One that takes longer is asked
 /// again at a later step.
 const ANSWER_TICKS: u32 = 2;
-/// A node has the disk's timeout to make a learner. That doubles this often, or a slow disk might never make one.
-const ORDER_DOUBLINGS: u32 = 3;
 /// How often a leader with nothing to do looks again, unless it is prompted.
 const IDLE_TICKS: u32 = 20;
 /// A follower that lacks more than this many entries is busy catching up.
@@ -61,8 +60,9 @@ struct Reconciler<'a> {
     recent: Option<LogId>,
     /// The entry that committed the membership once more.
     repeated: Option<LogId>,
-    /// How many orders to make a learner have run out of time in a row.
-    late_orders: u32,
+    /// The orders to make a learner that have yet to be answered. A node carries them out in turn, and each undoes the
+    /// one before. So none is repeated for being late, or a slow disk would never catch up.
+    orders: BTreeMap<NodeId, AbortOnDropHandle<Option<ReplicaId>>>,
 }
 
 /// The group as the leader sees it at one step.
@@ -75,13 +75,15 @@ struct Observation {
 
 /// Reconciles whenever this replica leads. It never returns.
 pub(crate) async fn run(context: &Context, replica: &Replica, raft: &Raft) {
-    let mut reconciler = Reconciler { context, replica, raft, recent: None, repeated: None, late_orders: 0 };
+    let mut reconciler =
+        Reconciler { context, replica, raft, recent: None, repeated: None, orders: BTreeMap::new() };
     loop {
         let is_busy = replica.leader() == Some(context.node) && reconciler.step().await;
         reconciler.recent = replica.applier.applied();
         if is_busy {
             tokio::time::sleep(replica.timing.tick / 2).await;
         } else {
+            reconciler.orders.clear();
             _ = tokio::time::timeout_at(replica.timing.after(IDLE_TICKS), replica.reconcile.notified()).await;
         }
     }
@@ -206,6 +208,7 @@ impl Reconciler<'_> {
         let has_member =
             |node| members(group.stored.membership()).any(|id| id.node == node && group.is_wanted(id));
         let presumed = self.replica.presumed.lock().clone();
+        self.orders.retain(|node, _| group.wanted.contains(node));
         for &node in
             group.wanted.iter().filter(|&&node| !has_member(node) && !presumed.nodes().contains(&node))
         {
@@ -217,14 +220,16 @@ impl Reconciler<'_> {
             let directory = self.context.directory.get();
             let gets_source = directory.source.is_some_and(|source| directory.wanted(source).contains(&node));
             let request = Packet::new(&(request, &presumed), vec![message::to_blob(&gets_source)]);
-            let patience = self.context.timing.disk_timeout * (1 << self.late_orders.min(ORDER_DOUBLINGS));
-            let call = self.context.net.call(node, ConnectionClass::Urgent, request);
-            let Ok(reply) = tokio::time::timeout(patience, call).await else {
-                self.late_orders += 1;
+            let net = self.context.net.clone();
+            let call = async move {
+                message::decode_reply(&net.call(node, ConnectionClass::Urgent, request).await.ok()?).ok()
+            };
+            let order = self.orders.entry(node).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(call)));
+            let Ok(answer) = tokio::time::timeout(self.context.timing.disk_timeout, order).await else {
                 continue;
             };
-            if let Ok(Ok(learner)) = reply.as_ref().map(message::decode_reply::<ReplicaId>) {
-                self.late_orders = 0;
+            self.orders.remove(&node);
+            if let Ok(Some(learner)) = answer {
                 tracing::info!(group = %self.replica.group, %learner, "adding a learner");
                 self.change(
                     &group.stored,

@@ -20,6 +20,7 @@ pub struct Diaries;
 ///
 /// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up.
 /// `huge` holds up its digests, and is given the heads of the last one that was begun.
+/// `opening-secs` in the data directory says how long it takes to open.
 #[derive(Default, Serialize, Deserialize)]
 struct Diary {
     heads: Vec<String>,
@@ -42,6 +43,9 @@ impl Machines for Diaries {
     ) -> io::Result<Box<dyn Machine>> {
         assert_eq!(fs::read_dir(work_dir)?.count(), 0);
         fs::write(work_dir.join("litter"), "")?;
+        if let Ok(secs) = fs::read_to_string(work_dir.join("../../../opening-secs")) {
+            std::thread::sleep(std::time::Duration::from_secs(secs.parse().unwrap()));
+        }
         let huge = work_dir.with_file_name("huge");
         let Some((state, files)) = from else { return Ok(Box::new(Diary { huge, ..Diary::default() })) };
         self.verify(group, state, files)?;

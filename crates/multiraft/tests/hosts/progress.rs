@@ -68,6 +68,14 @@ fn so_does_a_spare_that_fails_to_make_a_learner_on_a_sound_disk() {
 }
 
 #[test]
+fn a_spare_becomes_a_voter_however_long_it_takes_to_make_a_learner() {
+    let mut rig = Rig::grown(4, Timing { disk_timeout: std::time::Duration::from_secs(1), ..timing() });
+    fs::write(rig.configs[&4].data_dir.join("opening-secs"), "9").unwrap();
+    rig.place(&[1, 2, 4]);
+    rig.await_voters(&[1, 2, 4]);
+}
+
+#[test]
 fn a_node_with_little_room_takes_the_source_before_any_other_group() {
     let (mut rig, lane) = (Rig::grown(4, timing()), GroupId(8));
     rig.on(1, |host| async move { host.found(lane).await }).unwrap();
