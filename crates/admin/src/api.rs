@@ -80,6 +80,7 @@ calls! {
     "pause-task": PauseTask => ();
     "withdraw-task": WithdrawTask => ();
     "end-task": EndTask => ();
+    "recover-tasks": RecoverTasks => Vec<String>;
     "list-jobs": ListJobs => Vec<JobInfo>;
     "halve-job": HalveJob => bool;
     "settle-job": SettleJob => bool;
@@ -554,6 +555,15 @@ pub struct RefetchShare {
     pub at: Time,
     /// Fetch nothing, and go back to the first copy.
     pub undo: bool,
+}
+
+/// Lets tasks go on that were stopped because the cluster had been restored from an old copy. The reply has their names.
+#[derive(Serialize, Deserialize)]
+pub struct RecoverTasks {
+    /// The name or ID of a task, which stands for all of its partner's. `None` stands for every task.
+    pub task: Option<String>,
+    /// Whether every bucket expires that may have lost a report, or a result.
+    pub drop_reports: bool,
 }
 
 /// Asks a Leader for a task's open aggregation jobs, the oldest first.

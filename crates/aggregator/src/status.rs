@@ -8,7 +8,7 @@
 
 use dap::Time;
 use serde::{Deserialize, Serialize};
-use state::control::{Identity, LeaderId};
+use state::control::{Identity, LeaderId, Testimony};
 
 #[cfg(doc)]
 use crate::test_job::Description;
@@ -32,6 +32,8 @@ pub(crate) struct StatusAsk {
     pub freezes: bool,
     /// It takes no more uploads, and has none with this timestamp or a later one.
     pub no_reports_from: Option<Time>,
+    /// What it has to say on [restores](crate::restores). The Helper's follows its [`Status`].
+    pub testimony: Option<Testimony>,
 }
 
 /// What the Helper says besides its description.

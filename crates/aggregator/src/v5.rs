@@ -62,6 +62,6 @@ pub fn relies_on_test_headers(request: &HeaderMap) -> bool {
 }
 
 /// Reads the answer of a Helper that has not seen the rider of a status exchange.
-pub(crate) fn read_status(answer: &[u8]) -> Option<(Description, Status)> {
-    Some((format::decode(answer).ok()?, Status::default()))
+pub(crate) fn read_status(answer: &[u8]) -> Option<(Description, Status, Option<state::control::Testimony>)> {
+    Some((format::decode(answer).ok()?, Status::default(), None))
 }

@@ -43,6 +43,10 @@ pub(crate) enum Tag {
     TakeOrder = 61,
     Settled = 62,
     // 63 to 69: recovery.
+    BeginEpoch = 63,
+    HearTestimony = 64,
+    AcceptRestore = 65,
+    ReadTimeline = 66,
     AddTask = 70,
     SetHelperLink = 71,
     Advance = 72,

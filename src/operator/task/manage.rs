@@ -72,6 +72,20 @@ pub(crate) enum Command {
         #[arg(long)]
         all: bool,
     },
+    /// Let tasks go on that have stopped because the whole cluster was restored from an old copy.
+    ///
+    /// What it took or released after that copy is lost. If the newest disks still exist, put them back instead.
+    #[command(group = clap::ArgGroup::new("choice").required(true))]
+    Recover {
+        /// The task's name or ID [default: every task that has stopped]
+        task: Option<String>,
+        /// Let every uncollected bucket expire, up to the one in which the restore was noticed
+        #[arg(long, group = "choice")]
+        drop_reports: bool,
+        /// Keep those buckets. Their totals may lack reports, and a batch may be released a second time
+        #[arg(long, group = "choice")]
+        accept_risk: bool,
+    },
     /// As the Leader, fetch the Helper's share of a collected batch again, if the collector cannot decrypt it.
     ///
     /// The Helper is asked for the very same reports, so the total cannot change. The first copy is kept.
@@ -223,6 +237,14 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 format!(
                     "The batch from {start} to {end} now has {copy} of the Helper's share. Collect it again."
                 )
+            })
+        }
+        Command::Recover { task, drop_reports, .. } => {
+            operator.report(&admin.call(&api::RecoverTasks { task, drop_reports }).await?, |names| {
+                match &names[..] {
+                    [] => "No such task is stopped.".into(),
+                    names => format!("These tasks go on: {}", names.join(", ")),
+                }
             })
         }
         Command::Jobs(Named { task }) => {

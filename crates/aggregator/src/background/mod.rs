@@ -39,6 +39,7 @@ pub(crate) fn start(core: &Arc<Core>) {
     core.spawn(detector::name_suspects(core.clone()));
     core.spawn(keys::hold_keys(core.clone()));
     core.spawn(watch::watch_starts(core.clone()));
+    core.spawn(crate::restores::watch(core.clone()));
     core.spawn(watch::watch_losses(core.clone()));
 }
 

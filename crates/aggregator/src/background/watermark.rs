@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use state::{GroupId, control::Advance};
 use tokio::time::sleep;
 
-use crate::{core::Core, failure_watch::FailureWatch, settings::STARTUP_POLL};
+use crate::{core::Core, failure_watch::FailureWatch, restores, settings::STARTUP_POLL};
 
 /// How long a new leader of control waits before its first step. A whole period would stop the watermark for as long as
 /// the lead changed more often than that.
@@ -15,8 +15,16 @@ pub(super) const FIRST_WAIT_SECS: u64 = 10;
 /// bounded by the wait before it, which is on the monotonic clock, so a lasting one makes little expire at once.
 pub(super) async fn advance_watermark(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "move the watermark");
-    let mut next_wait_secs = FIRST_WAIT_SECS;
+    let (mut next_wait_secs, mut has_epoch) = (FIRST_WAIT_SECS, false);
     loop {
+        // Each step is a beat, and a copy of the cluster must not add any to an epoch that the original went on with.
+        if !has_epoch {
+            let Some(is_begun) = watch.note(restores::begin_epoch(&core).await) else {
+                sleep(STARTUP_POLL).await;
+                continue;
+            };
+            has_epoch = is_begun;
+        }
         let wait_secs = std::mem::replace(&mut next_wait_secs, Advance::EVERY_SECS);
         let started = core.cache().is_some_and(|cache| cache.metadata.watermark.is_some());
         sleep(if started { Duration::from_secs(wait_secs) } else { STARTUP_POLL }).await;

@@ -53,6 +53,8 @@ pub enum AlarmKind {
     HelperClock,
     /// The wall clocks of this cluster's nodes disagree.
     ClocksDisagree,
+    /// The other operator has shown that this whole cluster was restored from an old copy.
+    ClusterRestored,
     /// A task has no start although a key is imported, so it could release again what another server has released.
     TaskWithoutStart,
 }
@@ -80,6 +82,7 @@ impl AlarmKind {
         Self::ReportsHeld,
         Self::HelperClock,
         Self::ClocksDisagree,
+        Self::ClusterRestored,
         Self::TaskWithoutStart,
     ];
 

@@ -5,13 +5,14 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         AgreeToEnd, DeclareSoftware, EndTask, FixTask, Handshake, NoteSuccessor, Software, Successor,
-        TaskRecord,
+        TaskRecord, Testimony,
     },
 };
 
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::TransientError,
+    restores::Hearing,
     status::{Status, StatusAsk},
     test_job::{self, Description, Harm},
 };
@@ -47,7 +48,7 @@ pub(super) async fn answer(
     core: &Core,
     task: TaskKey,
     ask: StatusAsk,
-) -> Result<(Description, Status), TransientError> {
+) -> Result<(Description, Status, Option<Testimony>), TransientError> {
     let mut cache = core.refresh().await?;
     if heed(core, &cache, task, &ask).await? {
         cache = core.refresh().await?;
@@ -60,7 +61,10 @@ pub(super) async fn answer(
         asks_for_end: asked_end.is_some() && asked_end == description.span[1] && !is_end_agreed,
         names_leader: successor.is_some_and(|it| it.id == ask.leader),
     };
-    Ok((description, status))
+    let hearing = Hearing::begin(core, record.partner).await?;
+    let testimony = hearing.testimony();
+    hearing.end(core, ask.testimony).await?;
+    Ok((description, status, testimony))
 }
 
 pub(super) fn record_of(cache: &MetadataCache, task: TaskKey) -> Result<&TaskRecord, TransientError> {
@@ -117,6 +121,7 @@ mod tests {
             is_new: false,
             freezes: true,
             no_reports_from: None,
+            testimony: None,
         }
     }
 

@@ -96,16 +96,15 @@ fn an_old_witness_or_none_accuses_no_disk() {
     assert_eq!(rig.read(1), "old publish");
 }
 
-/// A known issue: no node keeps anything that tells this from a power cut at the time of the backups.
+/// No node keeps anything that tells this from a power cut at the time of the backups. Only the other operator can.
 #[test]
-#[should_panic(expected = "the past is served")]
-fn nor_do_they_serve_if_the_witnesses_are_restored_with_them() {
+fn old_copies_whose_witnesses_went_back_too_pass_for_a_power_cut() {
     let mut rig = backed_up(3, timing());
     rig.propose(1, "publish");
     (1..=3).for_each(|node| rig.stop(node));
     rig.configs.values().for_each(|config| fs::remove_file(&config.witness_file).unwrap());
     boot_from_backups(&mut rig);
-    assert_halts(&rig);
+    assert_eq!(rig.read(1), "old");
 }
 
 /// A witness is otherwise written only each 100 ticks. These are long, so that a crash comes first.

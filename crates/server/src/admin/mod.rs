@@ -12,6 +12,7 @@ mod members;
 mod needs;
 mod refetch;
 mod requests;
+mod restores;
 mod status_page;
 mod task_checks;
 mod tasks;
@@ -223,6 +224,7 @@ impl<'a> Session<'a> {
             api::SettleJob::NAME => answer(body, |call| self.settle(call)).await,
             api::RefetchShare::NAME => answer(body, |call| self.refetch(call)).await,
             api::CancelRequests::NAME => answer(body, |call| self.cancel_requests(call)).await,
+            api::RecoverTasks::NAME => answer(body, |call| self.recover_tasks(call)).await,
             api::RotateKey::NAME => answer(body, |call| self.rotate_key(call)).await,
             api::CloseKey::NAME => answer(body, |call| self.close_key(call)).await,
             api::ReopenKey::NAME => answer(body, |call| self.reopen_key(call)).await,

@@ -29,10 +29,12 @@ mod policy;
 mod put;
 mod repair;
 mod requests;
+mod restores;
 mod second_copies;
 mod standing;
 mod start;
 mod tasks;
+mod timeline;
 mod tokens;
 mod tries;
 
@@ -75,12 +77,14 @@ pub use self::{
     policy::{ChangePolicy, DemandNoise, Policy},
     put::{Put, PutTask},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
+    restores::{AcceptRestore, BeginEpoch, HearTestimony, ReadTimeline},
     second_copies::{FindResult, SetSecondCopy},
     standing::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
     },
     start::{ImportTask, Start, StartTask},
     tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
+    timeline::{Recollection, Testimony, Timeline},
     tokens::{AsAdmin, Bearer, RotateToken, RotateTokenUnlessOvertaken},
     tries::{NoteTry, Try, UnlessRetried},
 };
@@ -117,6 +121,7 @@ const HANDLERS: &[Handler] = &[
     put::HANDLER,
     requests::HANDLER,
     second_copies::HANDLER,
+    restores::HANDLER,
     standing::HANDLER,
     start::HANDLER,
     tasks::HANDLER,
@@ -254,6 +259,7 @@ pub(crate) struct Founded {
     pub demands: Demands,
     /// The admin call that made the latest change, from format 6 on.
     pub latest_call: Option<AdminCall>,
+    pub timelines: restores::Timelines,
     /// The index of the entry being applied.
     pub index: u64,
 }
@@ -321,6 +327,9 @@ impl Machine for Control {
                 message.answer(|ReadAdminRevision| state.map(Founded::admin_revision).unwrap_or_default())
             }
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
+            ReadTimeline::TAG => {
+                message.answer(|query| state.map(|state| state.timeline(query)).unwrap_or_default())
+            }
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
             FindResult::TAG => message.answer(|query| state.and_then(|state| state.find_result(query))),
             ReadPendingCollections::TAG => message
@@ -377,6 +386,7 @@ impl Control {
             holds: BTreeMap::new(),
             demands: BTreeMap::new(),
             latest_call: None,
+            timelines: Default::default(),
             index,
         });
         true

@@ -5,7 +5,7 @@
 //!
 //! Format 5 keeps the same facts in each task's record, and `format::v5` converts between the two.
 
-use dap::Role;
+use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMetadata, Declined, Founded, HelperKey, HelperLink, TaskRecord, TaskSettings, TokenHash};
@@ -80,6 +80,8 @@ pub struct Partner {
     pub abandoned_keys: Vec<super::KeyName>,
     /// On a Helper, the tokens that this Leader may show, the newest last.
     pub leader_tokens: Vec<TokenHash>,
+    /// When it showed that this cluster has been restored from a copy, until the operator [accepts](super::AcceptRestore) that.
+    pub showed_restore_at: Option<Time>,
 }
 
 /// Changes how the Leader reaches a task's Helper.
@@ -122,6 +124,7 @@ impl Partner {
             helper_keys: Vec::new(),
             abandoned_keys: Vec::new(),
             leader_tokens,
+            showed_restore_at: None,
         }
     }
 

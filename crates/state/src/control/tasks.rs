@@ -391,9 +391,15 @@ impl Founded {
     }
 
     pub(super) fn advance(&mut self, Advance { now }: Advance) {
+        self.timelines.own.beat();
+        let next_version = self.metadata.version + 1;
         let metadata = self.change_metadata();
         if metadata.watermark.is_none() && metadata.format.has(Capability::FoundingTime) {
             metadata.founded_at = Some(now);
+        }
+        if metadata.format.has(Capability::Timelines) {
+            // Nodes pass on the watermark alone only if no version is skipped, and partners' beats are entries too.
+            metadata.version = next_version;
         }
         // The first step is free: no task exists before it, so nothing can expire.
         let watermark =

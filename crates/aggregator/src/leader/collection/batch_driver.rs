@@ -28,11 +28,14 @@ use crate::{
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
     failure_watch::FailureWatch,
+    leader::Prober,
     leader::peer::client::HelperClient,
     settings::FULL_RATE_POLLERS,
     share::{encrypt_share, read_sums, spread_seals},
 };
 
+/// How long the Helper has to give its status.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many of one task's batches may be on their way to the Helper's share at once.
 const BATCHES_AT_ONCE: usize = 32;
 /// A batch that has waited this long for the Helper makes way for the next, and counts as a retry from then on.
@@ -272,6 +275,9 @@ impl BatchDriver {
     async fn may_ask_helper(&mut self) -> Result<bool, TransientError> {
         let core = &self.context.core;
         if !self.is_asked {
+            let (client, task) = (&*self.context.helper, &*core.task(self.task).await?);
+            let (now, timeout) = (core.time_bounds()?.now, STATUS_TIMEOUT);
+            Prober { client, task, now, timeout, is_patient: true }.check_not_restored().await?;
             let ask = AskHelper { task: self.task, interval: self.interval };
             self.is_asked = core.propose(GroupId::CONTROL, &ask).await?;
         }

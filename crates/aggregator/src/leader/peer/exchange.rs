@@ -13,7 +13,12 @@ use super::{
     prober::Prober,
 };
 use crate::{
-    core::metadata::KnownTask, error::TransientError, status::StatusAsk, test_job, v5, vouching::Inquiry,
+    core::metadata::KnownTask,
+    error::TransientError,
+    restores::{self, Hearing},
+    status::StatusAsk,
+    test_job, v5,
+    vouching::Inquiry,
 };
 
 /// What the Leader has to tell, beyond the task's record.
@@ -38,7 +43,11 @@ impl Prober<'_> {
 
     pub(super) async fn exchange_at(self, base: &str, news: News) -> Result<Finding, PeerError> {
         let KnownTask { settings, starts_at, closed, handshake, standing, leader_id, .. } = self.task;
+        let core = &self.client.core;
+        // A node that cannot reach control still learns what the Helper says of the task.
+        let hearing = Hearing::begin(core, self.task.partner_key).await.ok();
         let ask = StatusAsk {
+            testimony: hearing.as_ref().and_then(Hearing::testimony),
             leader: *leader_id,
             time: self.client.core.now(),
             parameters: test_job::describe(settings).as_bytes().into(),
@@ -48,7 +57,7 @@ impl Prober<'_> {
             freezes: news == News::FirstJob || standing.phase == Phase::Fixed,
             no_reports_from: if let News::NoReportsFrom(time) = news { Some(time) } else { None },
         };
-        let body = Inquiry::Task.encode_with_rider(settings, self.client.core.env.platform.random(), &ask);
+        let body = Inquiry::Task.encode_with_rider(settings, core.env.platform.random(), &ask);
         let answer = match self.client.send_inquiry(self.task, base, body.into(), self.timeout).await {
             // This has no MAC, but it only makes the task wait.
             Err(error) if error.is_unsound_inquiry() => {
@@ -57,14 +66,30 @@ impl Prober<'_> {
             answer => answer?,
         };
         let unreadable = || PeerError::unavailable("its status cannot be read");
-        let (description, status) =
+        let (description, status, testimony) =
             format::decode(&answer).ok().or_else(|| v5::read_status(&answer)).ok_or_else(unreadable)?;
+        if let Some(hearing) = hearing {
+            // If control cannot be told, the next exchange tries again.
+            _ = hearing.end(core, testimony).await;
+        }
         Ok(Finding {
             helper_time: status.time,
             span: Some(description.span),
             status: Some(status),
             ..Finding::of(Agreement::of(description.compare(settings).ok_or_else(unreadable)?))
         })
+    }
+
+    /// Fails unless the task's batches may be released. After a restore every process is new, so each hears a splitsum
+    /// Helper once first.
+    pub(crate) async fn check_not_restored(self) -> Result<(), TransientError> {
+        let core = &self.client.core;
+        let is_heard = || core.heard_partners.lock().contains(&self.task.partner_key);
+        if self.task.partner.is_splitsum() && !is_heard() {
+            _ = self.exchange(News::None).await;
+            is_heard().then_some(()).ok_or(TransientError::Busy("the Helper has yet to give its status"))?;
+        }
+        restores::check(&*core.task(self.task.key).await?)
     }
 
     /// Tells control what the Helper has shown, unless it knows.

@@ -384,6 +384,7 @@ fn check<'a>(
     bounds: TimeBounds,
     reports: impl Iterator<Item = Report<'a>>,
 ) -> Result<CheckedUpload, TransientError> {
+    crate::restores::check(task)?;
     let (mut latest_admitted, mut has_untried_keys) = (None, false);
     let check = |report: Report<'_>| {
         let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);

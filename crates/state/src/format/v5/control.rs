@@ -54,6 +54,7 @@ impl From<ControlV5> for Founded {
             holds: stored.holds,
             demands: BTreeMap::new(),
             latest_call: None,
+            timelines: Default::default(),
             index: stored.index,
         }
     }

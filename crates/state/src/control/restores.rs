@@ -1,0 +1,107 @@
+//! What control does about its [`Timeline`]: it keeps it, remembers its partners', and stops the tasks of a partner that
+//! shows that the cluster has been restored from a copy. Only those stop, since a partner may lie.
+
+use std::collections::BTreeMap;
+
+use dap::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Founded, PartnerKey, TaskSettings,
+    timeline::{Recollection, Testimony, Timeline},
+};
+use crate::message::requests;
+
+requests! {
+    since V6;
+    Command BeginEpoch => ();
+    Command HearTestimony => ();
+    Command AcceptRestore => ();
+    Query ReadTimeline => (Timeline, Recollection);
+}
+
+handlers! {
+    begin_epoch,
+    hear_testimony,
+    accept_restore,
+}
+
+/// It changes each minute, so it is no part of the metadata.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Timelines {
+    pub(super) own: Timeline,
+    partners: BTreeMap<PartnerKey, Recollection>,
+}
+
+/// Begins an epoch. Each leader of control does so before it moves the watermark.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BeginEpoch {
+    /// The ID by which partners know this cluster.
+    pub cluster: [u8; 8],
+    /// The epoch's ID, which is random.
+    pub id: [u8; 8],
+}
+
+/// Takes in what a partner has said under its MAC.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HearTestimony {
+    /// Who said it.
+    pub partner: PartnerKey,
+    /// What it said.
+    pub testimony: Testimony,
+    /// The latest that cluster time may be.
+    pub now: Time,
+}
+
+/// Lets the tasks go on that were stopped because the cluster had been restored.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AcceptRestore {
+    /// Whose tasks.
+    pub partners: Vec<PartnerKey>,
+    /// Whether every bucket expires that may have lost a report, or a result.
+    pub expires: bool,
+}
+
+/// Asks for the cluster's timeline, and what it remembers of a partner.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadTimeline(pub PartnerKey);
+
+impl Founded {
+    pub(super) fn timeline(&self, ReadTimeline(partner): ReadTimeline) -> (Timeline, Recollection) {
+        let mut own = self.timelines.own.clone();
+        own.era = self.metadata.era();
+        (own, self.timelines.partners.get(&partner).cloned().unwrap_or_default())
+    }
+
+    fn begin_epoch(&mut self, BeginEpoch { cluster, id }: BeginEpoch) {
+        self.timelines.own.begin_epoch(cluster, id);
+    }
+
+    fn hear_testimony(&mut self, HearTestimony { partner, testimony, now }: HearTestimony) {
+        let Some(known) = self.metadata.partners.get(&partner).map(|it| it.showed_restore_at) else { return };
+        let (own, mut recollection) = self.timeline(ReadTimeline(partner));
+        recollection.hear(&own, &testimony, 1);
+        if recollection.shows_loss() && known.is_none() {
+            self.change_metadata().partners.entry(partner).and_modify(|it| it.showed_restore_at = Some(now));
+        }
+        self.timelines.partners.insert(partner, recollection);
+    }
+
+    fn accept_restore(&mut self, AcceptRestore { partners, expires }: AcceptRestore) {
+        let mut shown_at = BTreeMap::new();
+        for key in partners {
+            let partner = self.change_metadata().partners.get_mut(&key);
+            if let Some(time) = partner.and_then(|it| it.showed_restore_at.take()) {
+                self.timelines.partners.entry(key).and_modify(Recollection::give_up_loss);
+                shown_at.insert(key, time);
+            }
+        }
+        let edges = self.metadata.tasks.iter().filter(|_| expires).filter_map(|(&key, record)| {
+            let latest = shown_at.get(&record.partner)?.plus(TaskSettings::MAX_LEAD_SECS);
+            Some((key, record.settings.task.bucket_of(latest).next()))
+        });
+        for (task, edge) in Vec::from_iter(edges) {
+            self.expire_buckets(task, edge);
+        }
+    }
+}

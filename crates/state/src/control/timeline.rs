@@ -1,0 +1,221 @@
+//! How a cluster learns from the other operator that all of it has been restored from a copy. This has only the rule, and
+//! [`restores`](super::restores) the commands.
+//!
+//! To its own nodes, such a restore looks just like a power cut. So control keeps a [`Timeline`]. Each of its leaders begins
+//! an *epoch* with a random ID, and each step of the watermark is a *beat* of that epoch. The other operator remembers the
+//! latest [`Beat`] that it has been told of. A cluster whose timeline lacks that beat has lost part of its past. It cannot
+//! catch up with it either, since it goes on in a new epoch.
+//!
+//! The other operator keeps such a beat until the cluster has given it up, so a reply that is lost loses no evidence.
+
+use serde::{Deserialize, Serialize};
+
+/// How many epochs a timeline keeps. A beat from before them accuses nobody.
+const EPOCHS_KEPT: usize = 32;
+/// How many of one partner's clusters are remembered. While a task moves, it has two.
+const CLUSTERS_KEPT: usize = 2;
+
+/// One moment of a cluster's [`Timeline`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Beat {
+    cluster: [u8; 8],
+    era: u16,
+    /// How many epochs came before its own.
+    place: u64,
+    epoch: Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Epoch {
+    id: [u8; 8],
+    beats: u32,
+}
+
+/// The past that a cluster's control has lived through.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timeline {
+    /// Tells it from another cluster's that has run the same task.
+    cluster: [u8; 8],
+    /// Control's [era](super::ClusterMetadata::era). The operator who recovered control knows what that may have lost.
+    pub(super) era: u16,
+    /// How many epochs came before those that are kept.
+    dropped: u64,
+    epochs: Vec<Epoch>,
+}
+
+/// What a cluster remembers of its dealings with one partner.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recollection {
+    /// The latest beat of each of the partner's clusters.
+    theirs: Vec<Beat>,
+    /// A beat of this cluster that the partner remembers, and this cluster does not.
+    lost: Option<Beat>,
+    /// The last such beat that the operator has given up.
+    given_up: Option<Beat>,
+}
+
+/// What each operator tells the other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    timeline: Timeline,
+    remembers: Vec<Beat>,
+    given_up: Option<Beat>,
+}
+
+impl Timeline {
+    pub(super) fn begin_epoch(&mut self, cluster: [u8; 8], id: [u8; 8]) {
+        self.cluster = cluster;
+        self.epochs.push(Epoch { id, beats: 0 });
+        if self.epochs.len() > EPOCHS_KEPT {
+            self.epochs.remove(0);
+            self.dropped += 1;
+        }
+    }
+
+    pub(super) fn beat(&mut self) {
+        self.epochs.last_mut().into_iter().for_each(|epoch| epoch.beats += 1);
+    }
+
+    fn latest(&self) -> Option<Beat> {
+        let (&epoch, earlier) = self.epochs.split_last()?;
+        let place = self.dropped.saturating_add(earlier.len() as u64);
+        Some(Beat { cluster: self.cluster, era: self.era, place, epoch })
+    }
+
+    fn has_lost(&self, beat: &Beat) -> bool {
+        let lacks = |at: u64| {
+            let own = self.epochs.get(at as usize);
+            own.is_none_or(|own| own.id != beat.epoch.id || own.beats < beat.epoch.beats)
+        };
+        beat.cluster == self.cluster
+            && beat.era >= self.era
+            && beat.place.checked_sub(self.dropped).is_some_and(lacks)
+    }
+}
+
+impl Testimony {
+    /// Whether it is no longer than any cluster's can be. A partner does not get to choose the size of an entry in control.
+    pub fn is_well_formed(&self) -> bool {
+        self.timeline.epochs.len() <= EPOCHS_KEPT && self.remembers.len() <= CLUSTERS_KEPT
+    }
+}
+
+impl Recollection {
+    /// What the cluster that has this timeline tells the partner.
+    pub fn testimony(&self, timeline: &Timeline) -> Testimony {
+        Testimony { timeline: timeline.clone(), remembers: self.theirs.clone(), given_up: self.given_up }
+    }
+
+    /// Takes in what the partner has said. Fewer than `least_beats` more of one epoch are not worth noting.
+    pub fn hear(&mut self, own: &Timeline, heard: &Testimony, least_beats: u32) {
+        let lost = heard.remembers.iter().find(|&beat| own.has_lost(beat) && Some(*beat) != self.given_up);
+        self.lost = lost.copied().or(self.lost);
+        let Some(latest) = heard.timeline.latest() else { return };
+        let Some(known) = self.theirs.iter_mut().find(|known| known.cluster == latest.cluster) else {
+            self.theirs.insert(0, latest);
+            return self.theirs.truncate(CLUSTERS_KEPT);
+        };
+        let moves_on = if heard.timeline.has_lost(known) {
+            heard.given_up == Some(*known)
+        } else {
+            (latest.era, latest.epoch.id) != (known.era, known.epoch.id)
+                || latest.epoch.beats >= known.epoch.beats.saturating_add(least_beats)
+        };
+        if moves_on {
+            *known = latest;
+        }
+    }
+
+    /// Whether the partner has shown that this cluster has lost part of its past.
+    pub fn shows_loss(&self) -> bool {
+        self.lost.is_some()
+    }
+
+    pub(super) fn give_up_loss(&mut self) {
+        self.given_up = self.lost.take();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Clone, Default)]
+    struct Side(Timeline, Recollection);
+
+    impl Side {
+        fn new(cluster: u8) -> Self {
+            let mut side = Self::default();
+            side.0.begin_epoch([cluster; 8], [0; 8]);
+            side
+        }
+
+        fn elects(&mut self, epoch: u8) {
+            self.0.begin_epoch(self.0.cluster, [epoch; 8]);
+        }
+
+        fn tells(&self, other: &mut Self) {
+            other.1.hear(&other.0, &self.1.testimony(&self.0), 1);
+        }
+
+        /// Returns whether this side then knows of a loss.
+        fn asks(&mut self, other: &mut Self) -> bool {
+            self.tells(other);
+            other.tells(self);
+            self.1.shows_loss()
+        }
+    }
+
+    /// A copy of a cluster, and a partner that has heard of what the cluster did `next`.
+    fn restored(next: fn(&mut Side)) -> (Side, Side) {
+        let (copy, mut partner) = (Side::new(1), Side::new(2));
+        let mut original = copy.clone();
+        assert!(!original.asks(&mut partner));
+        next(&mut original);
+        assert!(!original.asks(&mut partner));
+        (copy, partner)
+    }
+
+    #[test]
+    fn a_copy_that_lacks_a_beat_or_an_epoch_is_found_out_however_long_it_has_run() {
+        for next in [|it: &mut Side| it.0.beat(), |it: &mut Side| it.elects(1)] {
+            let (mut copy, mut partner) = restored(next);
+            copy.elects(2);
+            (0..100).for_each(|_| copy.0.beat());
+            assert!(copy.asks(&mut partner) && !partner.1.shows_loss());
+        }
+    }
+
+    #[test]
+    fn the_evidence_outlasts_a_lost_reply() {
+        let (mut copy, mut partner) = restored(|it| it.elects(1));
+        copy.elects(2);
+        copy.tells(&mut partner);
+        assert!(copy.asks(&mut partner));
+    }
+
+    #[test]
+    fn a_loss_that_is_given_up_is_not_found_again_but_a_second_restore_is() {
+        let (mut copy, mut partner) = restored(|it| it.elects(1));
+        let (mut first, late_partner) = (copy.clone(), partner.clone());
+        first.elects(2);
+        assert!(first.asks(&mut partner));
+        first.1.give_up_loss();
+        late_partner.tells(&mut first);
+        assert!(!first.asks(&mut partner));
+        assert_eq!(partner.1.theirs, [first.0.latest().unwrap()]);
+        assert!(copy.asks(&mut partner));
+    }
+
+    #[test]
+    fn many_elections_a_recovery_or_another_cluster_are_no_loss() {
+        let (mut own, mut partner) = restored(|_| {});
+        (1..=2 * EPOCHS_KEPT as u8).for_each(|epoch| own.elects(epoch));
+        assert!(!own.asks(&mut partner));
+        assert!(!Side::new(3).asks(&mut partner));
+        let mut recovered = Side::new(1);
+        assert!(recovered.clone().asks(&mut partner), "the other cluster has displaced this one");
+        recovered.0.era = 1;
+        assert!(!recovered.asks(&mut partner));
+    }
+}
