@@ -129,8 +129,8 @@ fn a_checkpoint_that_was_harmed_under_the_last_release_changes_no_total() {
 
 #[test]
 #[ignore = "builds the last release"]
-fn comparisons_and_loans_leave_the_replicas_alike_and_the_way_back_open() {
-    assert_case_passes("way-back-after-a-comparison", "released");
+fn a_loan_between_upgraded_nodes_leaves_the_way_back_open() {
+    assert_case_passes("way-back-after-a-loan", "released");
 }
 
 #[test]
