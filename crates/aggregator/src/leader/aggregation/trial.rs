@@ -2,10 +2,9 @@
 //!
 //! A Helper's rejection is final. So a task that has counted nothing, and whose Helper has not described it, risks only
 //! [`FREE_REJECTIONS`] reports. Then it is *on trial*: each lane sends a few reports at a time, and the first that counts
-//! frees the rest. Junk looks the same, and must not stop the task. So every other turn takes the newest reports, and the
-//! others take reports at random.
+//! frees the rest. Junk looks the same, and must not stop the task. So the [turns](Turn) look for a valid report in three ways.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use state::{
     TaskKey,
@@ -24,7 +23,21 @@ const GAPS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Turn {
     Newest,
+    /// The oldest of the largest job. Each such turn halves that job, so the turns spread evenly over it, and cannot keep
+    /// missing a row of valid reports.
+    Sweep,
+    /// Junk cannot be placed so as to take all of these.
     Random,
+}
+
+impl Turn {
+    fn next(self) -> Self {
+        match self {
+            Self::Newest => Self::Sweep,
+            Self::Sweep => Self::Random,
+            Self::Random => Self::Newest,
+        }
+    }
 }
 
 /// One lane's tasks that are on trial.
@@ -66,9 +79,10 @@ impl Trials {
             let parts = jobs.iter().map(|job| (job.first, job.count));
             let parts = parts.chain(runs.iter().map(|it| (it.run.first, it.run.count.into()))).enumerate();
             // It changes even if nothing starts, so a run that must wait takes no other's turn.
-            trial.turn = if trial.turn == Turn::Newest { Turn::Random } else { Turn::Newest };
+            trial.turn = trial.turn.next();
             let chosen = match trial.turn {
                 Turn::Newest => parts.max_by_key(|&(_, (first, _))| first),
+                Turn::Sweep => parts.max_by_key(|&(_, (first, count))| (count, Reverse(first))),
                 Turn::Random => {
                     let mut left = random() % parts.clone().map(|(_, (_, count))| count).sum::<u64>().max(1);
                     parts

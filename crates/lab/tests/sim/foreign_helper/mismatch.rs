@@ -634,6 +634,22 @@ fn junk_does_not_keep_a_new_task_on_trial() {
 }
 
 #[test]
+fn a_few_valid_reports_ahead_of_much_junk_end_a_trial_within_a_minute() {
+    scenario(Setup::new([]), async |sim| {
+        sim.wire.is_foreign.store(true, Ordering::Relaxed);
+        let task = sim.add_task(&TaskSpec::new(Draft::V18)).await;
+        sleep(secs(3)).await;
+        let time = sim.past(&task).0;
+        let mut reports = sim.reports(&task, time, 2);
+        reports.extend((0..500).map(|_| sim.forged(&task, time, Forgery::BrokenProof)));
+        sim.upload(NodeId(1), &reports).await;
+        sleep(secs(60)).await;
+        let counts = sim.counts(&sim.leader, &task).await;
+        assert_eq!((counts.aggregated, counts.pending), (2, 0));
+    });
+}
+
+#[test]
 fn junk_in_very_many_buckets_is_read_in_parts_and_not_for_each_job() {
     let spec = TaskSpec { precision_secs: 1, ..TaskSpec::new(Draft::V18) };
     let mut setup = Setup::new([]);
