@@ -66,4 +66,6 @@ capabilities! {
     Timelines: V6,
     /// A partner's software is declared, and a task is confirmed and ended by agreement with it.
     Partners: V6,
+    /// No node takes a send out of doubt because it was refused.
+    LastingDoubt: V6,
 }

@@ -60,6 +60,11 @@ impl Job {
         self.accepted_when_invalid.is_some()
     }
 
+    /// Whether it may only look unsent, if 0.5.0 has had it. That took back a send which other software had refused.
+    pub fn may_hide_a_send(&self) -> bool {
+        self.is_refused && self.sends_in_doubt == 0 && self.encoding == 1
+    }
+
     /// The bytes that must be read to send it.
     pub fn bytes(&self) -> u64 {
         self.stretches.iter().map(|stretch| stretch.run.bytes).sum()
