@@ -57,6 +57,8 @@ One to four runs each, on a machine shared with other work, so the seconds are r
 - **That large probes are cheap.** On every tick they come to 2 Mbit/s a node, on links that are short of room. They are now nine ticks apart.
 - **That a spare need reserve only what a voter does.** The test of the reserve passed. On real processes a spare with 98 MB free then
   became a voter of no group, since the others waited for control. With control's log and state counted too, it kept 118 MB, and took every place.
+- **That an order to make a learner can be repeated when it is late.** Each repeat undid the one before. With syncs of 0.7 s, a new cluster
+  had deleted 59 replicas after 242 s, and had not formed. A leader now keeps waiting for its first order, and that cluster formed in 101 s (0.5.0: 102 s).
 
 ## What remains
 
