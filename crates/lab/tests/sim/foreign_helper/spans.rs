@@ -3,9 +3,12 @@
 use std::sync::Arc;
 
 use aggregator::AlarmKind;
-use dap::Problem;
+use dap::{Draft, Problem};
 use http::StatusCode;
-use state::control::EndTask;
+use state::{
+    Format,
+    control::{EndTask, NoteHelperEnd, ReadMetadata},
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -90,5 +93,27 @@ fn a_helpers_clock_raises_its_alarm_though_it_holds_back_every_job() {
         sleep(secs(20)).await;
         assert!(sim.leader.has_alarm(AlarmKind::ReportsRetried));
         assert!(sim.leader.has_alarm(AlarmKind::HelperClock), "no alarm names the clock");
+    });
+}
+
+/// A Helper of 0.5.0 ends a task without asking, and only control's leader listens for that.
+#[test]
+#[should_panic(expected = "a report is taken after the end")]
+fn a_node_without_control_hears_of_an_end_after_its_test_was_refused() {
+    scenario(Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
+        let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
+        let _news = sim.leader.hold::<ReadMetadata>(Leg::Request, None);
+        let _record = sim.leader.hold::<NoteHelperEnd>(Leg::Request, None);
+        sleep(secs(5)).await;
+        let upload = async || sim.upload(node, &sim.reports(&task, sim.leader.time(), 1)).await;
+        assert_eq!(upload().await, [Upload::Stored]);
+        sim.wire.proxy(|sent| {
+            if is_test(&sent.request) { Act::Refuse(super::invalid_message()) } else { Act::Pass }
+        });
+        sim.helper.order(&EndTask { task: task.key, at: sim.helper.time().plus(5) }).await.unwrap();
+        sleep(secs(4)).await;
+        sim.wire.heal();
+        sleep(secs(4)).await;
+        assert_eq!(upload().await, [Upload::Unknown], "a report is taken after the end");
     });
 }
