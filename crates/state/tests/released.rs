@@ -22,6 +22,7 @@ const FORMAT_2: &[u8] = include_bytes!("../../../tests/fixtures/format-2.transcr
 const FORMAT_3: &[u8] = include_bytes!("../../../tests/fixtures/format-3.transcript");
 const FORMAT_4: &[u8] = include_bytes!("../../../tests/fixtures/format-4.transcript");
 const FORMAT_5: &[u8] = include_bytes!("../../../tests/fixtures/format-5.transcript");
+const FORMAT_6: &[u8] = include_bytes!("../../../tests/fixtures/format-6.transcript");
 
 /// The tags of the queries that only nodes at format 1 asked, which no node answers any more.
 const RETIRED_QUERIES: [u8; 2] = [16, 17];
@@ -113,7 +114,7 @@ fn empty_shard() -> Shard<Memory> {
 #[test]
 fn every_reply_and_checkpoint_is_the_releases() {
     for (transcript, count) in
-        [(FORMAT_1, 32), (FORMAT_2, 60), (FORMAT_3, 61), (FORMAT_4, 63), (FORMAT_5, 86)]
+        [(FORMAT_1, 32), (FORMAT_2, 60), (FORMAT_3, 61), (FORMAT_4, 63), (FORMAT_5, 86), (FORMAT_6, 97)]
     {
         let groups = groups(transcript);
         assert_eq!(groups.len(), count);
