@@ -1,10 +1,10 @@
 //! The *status exchange*: all that two splitsum operators tell each other of a task, apart from its jobs, shares and keys.
 //!
-//! The Leader sends a [`StatusAsk`] as the rider of an [`Inquiry::Task`](crate::vouching::Inquiry::Task). The Helper answers
-//! with its [`Description`] of the task and a [`Status`]. Both have a MAC under the verify key, and travel in the bodies of a
+//! The Leader sends a `StatusAsk` as the rider of an [`Inquiry::Task`](crate::vouching::Inquiry::Task). The Helper answers
+//! with its `Description` of the task and a `Status`. Both have a MAC under the verify key, and travel in the bodies of a
 //! job and its reply, so a proxy can lose them but never change them.
 //!
-//! A Helper of 0.5.0 does not see the rider, and [gives its description alone](crate::v5::read_status).
+//! A Helper of 0.5.0 does not see the rider, and gives its description alone.
 
 use dap::Time;
 use serde::{Deserialize, Serialize};

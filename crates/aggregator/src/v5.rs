@@ -1,6 +1,6 @@
 //! What only a partner that runs 0.5.0 needs. All of it goes when format 5 is no longer served.
 //!
-//! - Its Helper gives no [`Status`], and cannot be told to take no more repairs. Nor does its Leader tell ours. So each job
+//! - Its Helper gives no `Status`, and cannot be told to take no more repairs. Nor does its Leader tell ours. So each job
 //!   carries the [`PARAMETERS_HEADER`].
 //! - Its Leader has no declaration of what the Helper runs. It *marks* the ID of a test report, in a way that takes the verify
 //!   key, and a splitsum Helper *greets* it: it follows its rejection of that report with another, whose ID is a MAC.
