@@ -52,7 +52,7 @@ impl Hearing {
                 if after.shows_loss() {
                     era::check(core).await?;
                 }
-                let hear = HearTestimony { partner, testimony, now: core.time_bounds()?.latest };
+                let hear = HearTestimony { partner, testimony, now: core.time_bounds()?.trusted };
                 core.propose_idempotent(GroupId::CONTROL, &hear).await?;
             }
             if after.shows_loss() {
