@@ -32,8 +32,10 @@ pub(crate) fn read(keys_dir: &Path) -> Result<Pins> {
 
 /// Saves the keys. A founder that is still alone saves nothing, since a node restored from a backup of that
 /// file would trust no other.
-pub(crate) fn write(keys_dir: &Path, pins: &Pins) -> Result<()> {
-    if pins.len() < 2 {
+///
+/// Nor does a node save keys that lack its `own`. If `recover` has made the cluster forget it, its copy is the way back in.
+pub(crate) fn write(keys_dir: &Path, own: NodeId, pins: &Pins) -> Result<()> {
+    if pins.len() < 2 || !pins.contains_key(&own) {
         return Ok(());
     }
     let texts: BTreeMap<_, _> = pins.iter().map(|(node, key)| (node, hex::encode(key.0))).collect();
@@ -43,4 +45,19 @@ pub(crate) fn write(keys_dir: &Path, pins: &Pins) -> Result<()> {
 /// The same keys in the Raft host's types.
 pub(crate) fn for_replication(pins: &Pins) -> multiraft::Pins {
     pins.iter().map(|(node, key)| (multiraft::NodeId(node.0), key.0)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_the_cluster_has_forgotten_keeps_its_copy() {
+        let dir = tempfile::tempdir().unwrap();
+        let first = |count| Pins::from_iter((1..=count).map(|id| (NodeId(id), KeyPin([7; 32]))));
+        for (told, kept) in [(6, 6), (4, 6), (5, 5)] {
+            write(dir.path(), NodeId(5), &first(told)).unwrap();
+            assert_eq!(read(dir.path()).unwrap(), first(kept));
+        }
+    }
 }

@@ -29,7 +29,7 @@ pub async fn join(dir: &Path, Invitation(profile): &Invitation, plan: &NodePlan)
     let joined = Admin::new(profile.clone())?.call(&call).await.context("cannot join")?;
     node.config.seeds = joined.seeds;
     let config = node.write_keys(joined.id, &profile.ca, &joined.certificates)?;
-    crate::config::pins::write(&config.keys_dir, &joined.pins)?;
+    crate::config::pins::write(&config.keys_dir, joined.id, &joined.pins)?;
     node.write_config()
 }
 
