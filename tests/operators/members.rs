@@ -26,7 +26,7 @@ async fn after_two_of_controls_machines_are_lost_recover_gives_a_cluster_that_kn
     let operator =
         async |line| run(dir, &format!("{line} --profile leader/admin.toml")).await.status.success();
     eventually("an invitation can be dated", async || operator("member invite").await).await;
-    assert!(operator("member drain leader-2 leader-3").await);
-    assert!(operator("member remove leader-2 leader-3").await);
+    succeeds(dir, "member drain leader-2 leader-3 --profile leader/admin.toml").await;
+    succeeds(dir, "member remove leader-2 leader-3 --profile leader/admin.toml").await;
     eventually("the cluster is healthy", async || operator("status --check").await).await;
 }
