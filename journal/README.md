@@ -9,9 +9,11 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A cheaper browser in the fleet](a-cheaper-browser.md)
 - [A relay that recovers, and a client that does not believe a filter](a-relay-that-recovers.md)
 - [The peak on a thousand nodes](a-thousand-at-the-peak.md)
+- [One envelope for admin changes](admin-envelope.md)
 - [The aggregator's layers](aggregator-layers.md)
 - [Binding a DAP-09 task's parameters](agreeing-on-tasks.md)
 - [A reading of the code against its specifications](audit.md)
+- [The Leader is told by its partner, or waits](be-told-by-the-partner.md)
 - [A fleet of browsers](browser-fleet.md)
 - [Catching up, and what `openraft` really does](catching-up.md)
 - [Cheaper syncs, fewer checkpoints, and disks with few operations](cheaper-syncs.md)
@@ -26,10 +28,12 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Testing a date before sending it](early-reports.md)
 - [Hearing that the Helper has ended a task](ending-tasks.md)
 - [Evicting the idle first](eviction-order.md)
+- [The first copy of a share is stored, and can be fetched again](fetching-a-share-again.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
 - [The fleet and the benchmark](fleet.md)
 - [A follower that lets a rush pass, and a name whose first address hangs](following-a-rush.md)
+- [A follower skips only on proof](following-on-proof.md)
 - [Format 3: serve two formats, and read the rest](format-3.md)
 - [A format version for the cluster](format-version.md)
 - [Full disks, readiness and stopping](full-disks.md)
@@ -37,6 +41,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A pace that cannot run away](gradual-pace.md)
 - [ML-KEM and ECDSA in batches](handshakes-in-batches.md)
 - [Cheaper handshakes](handshakes.md)
+- [Judging health by progress](health-by-progress.md)
 - [Where the Helper keeps its verdicts](helper-verdicts.md)
 - [The Leader holds a seal, and collectors see no count](holding-a-seal.md)
 - [Keeping a full disk where it is](holding-the-reserve.md)
@@ -45,6 +50,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Runs against the Janus server](janus-interop.md)
 - [One wake-up does everything](keeping-step.md)
 - [When an old HPKE key may be deleted](key-rotation.md)
+- [Keys go with the task](keys-go-with-the-task.md)
 - [The X25519 ladder, again](ladder.md)
 - [What a lane remembers about its queue](lane-queue.md)
 - [One lane trait for three processors](lanes.md)
@@ -52,9 +58,11 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Jobs that span buckets](late-reports.md)
 - [A lean fleet, in several processes](lean-fleet.md)
 - [The links between nodes](links.md)
+- [Only a live poll seals a batch](live-polls.md)
 - [Seeing lost reports](lost-reports.md)
 - [Many tasks, costly tasks and long vectors](many-tasks.md)
 - [A mark that is ahead of its disk](marks-ahead-of-disks.md)
+- [Noise in each operator's share](noise.md)
 - [An Oblivious HTTP gateway](oblivious-http.md)
 - [One connection type, without a socket](one-front-door.md)
 - [A check that shares no code with the product](outside-check.md)
@@ -63,9 +71,11 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Pacing the front door](pacing-the-front-door.md)
 - [When a retired HPKE key closes](pinned-keys.md)
 - [Prio3 in vector lanes](prio3.md)
+- [A job that has been sent changes only on proof](proof-before-a-change.md)
 - [An idle node that is nearly silent](quiet-nodes.md)
 - [Reading format 4 against the promises](reading-format-4.md)
 - [A full cluster stays in the balancer](ready-when-full.md)
+- [Recovery is told, or waits](recovery-is-told.md)
 - [Replicas that come back: the model, and what it changed](recovery-model.md)
 - [Thin or fat link-time optimisation](release-profile.md)
 - [Releasing the claim on a report that was too early](releasing-claims.md)
@@ -90,6 +100,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Stock cryptography in the client library](stock-client.md)
 - [An imported task has a start, and a proposed one a salt](task-starts.md)
 - [Testing the Helper before a report is risked](testing-the-helper.md)
+- [A Helper between two clocks goes by the later one](the-later-of-two-clocks.md)
 - [What an upload costs, once cryptography is cheap](upload-path.md)
 - [Collection jobs that wait, and that pile up](waiting-batches.md)
 - [What the disk costs a report, and writing without a copy](writing-without-a-copy.md)
@@ -175,7 +186,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An import during a step forward of the clocks expired the buckets to come](bug-forward-step-misdates-a-start.md)
 - [A full disk never got rid of a damaged replica](bug-full-disk-keeps-a-damaged-replica.md)
 - [One full disk and a power cut stopped two sound nodes](bug-full-disk-stops-recovery.md)
-- [A Leader whose disks are full cannot replace a lost voter of control (open)](bug-full-leader-cannot-replace-a-control-voter.md)
+- [A Leader whose disks are full cannot replace a lost voter of control](bug-full-leader-cannot-replace-a-control-voter.md)
 - [A voter of control could not catch up on a Leader whose backlog had filled the disks](bug-full-leader-strands-a-control-voter.md)
 - [A node with no room agreed to a format that it could not record](bug-full-node-agrees-to-a-format.md)
 - [A spare with a full disk was given a lost node's place](bug-full-spare-is-chosen.md)
@@ -221,7 +232,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A node that was moved to another machine and back lost acknowledged reports](bug-moved-node-comes-home.md)
 - [A task that moved to a new splitsum cluster lost the reports of clients with saved keys](bug-moved-task-loses-cached-keys.md)
 - [Go's HTTP/2 client lost an upload when a window narrowed](bug-narrowed-window-resets-go.md)
-- [A moved Helper's first key is refused if the old one had its ID (open)](bug-new-helpers-first-key-is-refused.md)
+- [A moved Helper's first key is refused if the old one had its ID](bug-new-helpers-first-key-is-refused.md)
 - [A busy node closed a new proxy whose requests were whole](bug-new-proxy-is-closed.md)
 - [`task import --never-ran-elsewhere` ignored the file's `starts_at`](bug-new-task-ignores-its-start.md)
 - [A new watcher sealed a held hour in the middle of a rush](bug-new-watcher-ends-a-hold.md)
@@ -233,7 +244,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Old copies of every disk were served as the present](bug-old-disks-after-a-reboot.md)
 - [The `join` of 0.4.0 succeeded at format 5, and the node was then shut out](bug-old-join-succeeds-and-is-shut-out.md)
 - [A node restored from an old backup of its keys trusted nobody](bug-old-keys-backup-trusts-nobody.md)
-- [A leader on 0.4.0 sends a damaged snapshot again and again (open)](bug-old-leader-resends-a-damaged-snapshot.md)
+- [A leader on 0.4.0 sends a damaged snapshot again and again](bug-old-leader-resends-a-damaged-snapshot.md)
 - [A node of 0.4.0 ignored a repair of `collect_early`](bug-old-node-ignores-a-repair-of-collect-early.md)
 - [A checkpoint loaded the state of the one before](bug-older-state-in-checkpoint.md)
 - [One 400 counted as a passed test](bug-one-400-passes-the-test.md)
@@ -287,7 +298,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A killed `member remove a b` could not be run again](bug-remove-cannot-be-run-again.md)
 - [The sample for a repair missed most reports](bug-repair-sample-misses-most-reports.md)
 - [A repaired task's public file could not be renewed after a rotation](bug-repaired-file-cannot-be-renewed.md)
-- [A task stays paused after a repair, if every inquiry gets 5xx (open)](bug-repaired-helper-stays-paused.md)
+- [A task stays paused after a repair, if every inquiry gets 5xx](bug-repaired-helper-stays-paused.md)
 - [One repeated upload a second stopped a follower](bug-repeats-hold-a-follower.md)
 - [A flood of repeats stalled counting on a slow index](bug-repeats-stall-a-slow-index.md)
 - [A replaced token outlived its overlap](bug-replaced-token-keeps-working.md)
@@ -303,7 +314,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A second `--input` dropped the first](bug-second-input-drops-the-first.md)
 - [Behind a cache, a second refusal brought a closed key back](bug-second-refusal-brings-the-old-key-back.md)
 - [An upgrade that was taken back and made again stopped the cluster](bug-second-upgrade-freezes-groups.md)
-- [A short hour keeps a follower's doubt, so a second spell of 404s skips live hours (open)](bug-short-hour-keeps-a-followers-doubt.md)
+- [A short hour keeps a follower's doubt, so a second spell of 404s skips live hours](bug-short-hour-keeps-a-followers-doubt.md)
 - [Bulk uploads of very short reports took several times their size](bug-short-reports-take-memory.md)
 - [A short upload never said how to resume](bug-short-upload-never-says-how-to-resume.md)
 - [One node with bad links stopped all counting](bug-sick-node-keeps-the-lead.md)

@@ -1,4 +1,4 @@
-# A moved Helper's first key is refused if the old one had its ID (open)
+# A moved Helper's first key is refused if the old one had its ID
 
 **Found by** a model tester, working on the clients.
 

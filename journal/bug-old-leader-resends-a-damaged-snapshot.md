@@ -1,4 +1,4 @@
-# A leader on 0.4.0 sends a damaged snapshot again and again (open)
+# A leader on 0.4.0 sends a damaged snapshot again and again
 
 **Found by** a model tester, from reading the code.
 

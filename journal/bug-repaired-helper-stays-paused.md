@@ -1,4 +1,4 @@
-# A task stays paused after a repair, if every inquiry gets 5xx (open)
+# A task stays paused after a repair, if every inquiry gets 5xx
 
 **Found by** a model tester, who tried to break [the fix for a lost inquiry](bug-stripped-headers-hide-a-wrong-key.md), which caused it. No release had it.
 

@@ -1,4 +1,4 @@
-# A short hour keeps a follower's doubt, so a second spell of 404s skips live hours (open)
+# A short hour keeps a follower's doubt, so a second spell of 404s skips live hours
 
 **Found by** a model tester, who tried to break [the fix for a second spell](bug-follower-loses-its-probe.md).
 
