@@ -17,6 +17,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A fleet of browsers](browser-fleet.md)
 - [Catching up, and what `openraft` really does](catching-up.md)
 - [Cheaper syncs, fewer checkpoints, and disks with few operations](cheaper-syncs.md)
+- [Running CI's steps side by side](ci-side-by-side.md)
 - [A step of all of an operator's clocks](clock-steps.md)
 - [Idle and stalled connections](connections.md)
 - [What a request costs at the door, and what binds it](cost-of-a-request.md)
