@@ -20,7 +20,7 @@ on its end. The same trial now loses none of 3,000.
 other software, so that it could never be cancelled: 5 of 200 seeds. It now begins again. The exchange and the test job each read the Helper's
 control, which delayed a task's first job by 100 ms. Only a Leader of 0.5.0 now causes the second read.
 
-**What stays for 0.5.0,** in `v5.rs`: the Helper's greeting and `splitsum-parameters`. A Leader without control no longer hears of the end at such
+**What stays for 0.5.0,** in `v5.rs`: the Helper's greeting, `splitsum-parameters`, and the watch that a node without control keeps for the end at such
 a Helper, which does not wait for agreement.
 
 **Lines.** Of product lines, unit tests included, the partner's record added 479 and deleted 167, and the exchange added 1785 and deleted 993. We had expected

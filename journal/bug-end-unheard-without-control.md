@@ -7,7 +7,7 @@ the task. 15 s later, 300 of 300 uploads were acknowledged, and all were then re
 
 **Cause.** Only control's leader polled the Helper, and an end reached the nodes only through control.
 
-**Fix** (`aggregator/src/leader/peer/lone_watch.rs`). A node whose metadata is three polls old asks the Helper itself, and answers
+**Fix** (`aggregator/src/v5/lone_watch.rs`). A node whose metadata is three polls old asks the Helper itself, and answers
 uploads from that end on with 503. It is not a refusal, since only control's record is final. The node forgets the end once control
 has been back for 30 s.
 

@@ -4,6 +4,9 @@
 //!   carries the [`PARAMETERS_HEADER`].
 //! - Its Leader has no declaration of what the Helper runs. It *marks* the ID of a test report, in a way that takes the verify
 //!   key, and a splitsum Helper *greets* it: it follows its rejection of that report with another, whose ID is a MAC.
+//! - Its Helper ends a task without asking, so a node that cannot read control keeps a `lone_watch`.
+
+pub(crate) mod lone_watch;
 
 use dap::{
     Reason, ReportId,

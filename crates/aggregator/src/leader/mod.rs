@@ -64,6 +64,7 @@ impl Leader {
         let throttle = Arc::new(Throttle::default());
         let helper = Arc::new(HelperClient::new(core));
         core.spawn(witness::ask_while_in_doubt(helper.clone()));
+        core.spawn(crate::v5::lone_watch::watch_without_control(helper.clone()));
         let censuses = Arc::new(Censuses::new(core));
         Self {
             uploads: Uploads::new(core, &throttle),

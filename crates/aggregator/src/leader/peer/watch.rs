@@ -43,20 +43,20 @@ use crate::{
 };
 
 /// How often a splitsum Helper's keys are polled.
-const POLL_EVERY: Duration = Duration::from_secs(1);
+pub(crate) const POLL_EVERY: Duration = Duration::from_secs(1);
 /// How often any other Helper's are.
 const POLL_OTHERS_EVERY: Duration = Duration::from_secs(10);
 /// How long each request to a quick Helper may take.
-const TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a round waits for its answers. A later round takes those that are slower.
 const ROUND_PATIENCE: Duration = Duration::from_millis(400);
 /// How many of one Helper's tasks are asked about at once.
-const QUESTIONS_AT_ONCE: usize = 32;
+pub(crate) const QUESTIONS_AT_ONCE: usize = 32;
 /// Tells a task's alarms here from those that its jobs raise.
 const ALARM_SOURCE: &str = "watch";
 
 /// The tasks that may still take an upload, or send a report.
-fn watched_tasks(cache: &MetadataCache) -> impl Iterator<Item = &Arc<KnownTask>> {
+pub(crate) fn watched_tasks(cache: &MetadataCache) -> impl Iterator<Item = &Arc<KnownTask>> {
     cache.tasks().filter(|task| {
         let last_expiry = |end| Some(task.settings.remembers_until(task.dap().bucket_of(end)));
         let own_end = cache.metadata.tasks[&task.key].ends_at;
@@ -71,9 +71,9 @@ fn is_live(cache: &MetadataCache, task: &KnownTask) -> bool {
 }
 
 /// How a Helper is reached: its addresses, and the authority that it is trusted by. Partners that share both share a poll.
-type Route = (Vec<String>, Option<String>);
+pub(crate) type Route = (Vec<String>, Option<String>);
 
-fn route_of(task: &KnownTask) -> Route {
+pub(crate) fn route_of(task: &KnownTask) -> Route {
     (addresses_of(task).to_vec(), link_of(task).ca_pem.clone())
 }
 

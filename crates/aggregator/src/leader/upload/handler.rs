@@ -398,6 +398,9 @@ fn check<'a>(
         Some(_) if task.ends_at.is_some_and(|end| end <= bounds.likely) => {
             Err(TransientError::Busy("the task may have ended, but the time is in doubt"))
         }
+        Some(time) if task.unrecorded_end.is_reached_by(time.max(bounds.likely)) => {
+            Err(TransientError::Busy("the Helper has ended the task, and control has yet to record that"))
+        }
         Some(_) if task.handshake.awaits_helper => {
             Err(TransientError::Busy("the Helper has yet to confirm the task"))
         }

@@ -7,7 +7,7 @@ use dap::{Draft, Problem};
 use http::StatusCode;
 use state::{
     Format,
-    control::{EndTask, NoteHelperEnd, ReadMetadata},
+    control::{AskForEnd, EndTask, NoteHelperEnd, ReadMetadata},
 };
 use tokio::time::sleep;
 
@@ -96,9 +96,8 @@ fn a_helpers_clock_raises_its_alarm_though_it_holds_back_every_job() {
     });
 }
 
-/// A Helper of 0.5.0 ends a task without asking, and only control's leader listens for that.
+/// A Helper of 0.5.0 ends a task without asking.
 #[test]
-#[should_panic(expected = "a report is taken after the end")]
 fn a_node_without_control_hears_of_an_end_after_its_test_was_refused() {
     scenario(Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
         let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
@@ -115,5 +114,17 @@ fn a_node_without_control_hears_of_an_end_after_its_test_was_refused() {
         sim.wire.heal();
         sleep(secs(4)).await;
         assert_eq!(upload().await, [Upload::Unknown], "a report is taken after the end");
+    });
+}
+
+#[test]
+fn a_node_without_control_leaves_a_raised_helper_alone() {
+    each_draft(async |sim, task| {
+        let node = sim.leader.leader_of(sim.leader.lanes()[0]);
+        let _news = sim.leader.hold::<ReadMetadata>(Leg::Request, None);
+        let _record = sim.leader.hold::<NoteHelperEnd>(Leg::Request, None);
+        sim.helper.order(&AskForEnd(EndTask { task: task.key, at: sim.helper.time() })).await.unwrap();
+        sleep(secs(10)).await;
+        assert_eq!(sim.upload(node, &sim.reports(task, sim.leader.time(), 1)).await, [Upload::Stored]);
     });
 }
