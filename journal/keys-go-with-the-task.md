@@ -30,6 +30,7 @@ mixed jobs was turned down: evenly mixed reports would end in a job each.
 
 The Helper's answer can be newer than its verdict. A job that was sent again after the import got the stored rejections, and the
 Leader believed them. So under an imported key, such a job's reports get a second try, and the Helper's ledger may count junk twice.
+A successor can be older than the import too, so its verdict is final only if it fell due after the node heard that the key was held.
 
 Held reports keep their batch from being released. No timer can tell whether a key will return, so `key abandon` says that it will not.
 

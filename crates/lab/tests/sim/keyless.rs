@@ -2,10 +2,17 @@
 
 use std::sync::Arc;
 
-use aggregator::{AlarmKind, lost_keys::name_of, vouching::Inquiry};
+use aggregator::{
+    AlarmKind,
+    lost_keys::name_of,
+    vouching::{self, Digest, Inquiry},
+};
 use crypto::{Forgery, hpke::PrivateKey};
-use dap::{Draft, Time};
-use state::control::{AbandonKeys, HelperKey, ImportKey, NoteHelperKeys, StartTask};
+use dap::{Draft, Problem, Time};
+use state::{
+    control::{AbandonKeys, HelperKey, ImportKey, KeyName, NoteHelperKeys, StartTask},
+    shard::Commit,
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -51,6 +58,23 @@ async fn restore(sim: &Sim, task: &TaskInfo, key: &PrivateKey) {
     sim.helper.order(&ImportKey { id: LOST_ID, secret: key.to_secret(), replace: false, now }).await.unwrap();
 }
 
+fn asks_for_keys(sent: &Sent) -> bool {
+    matches!(Inquiry::decode(sent.request.body()), Some(Inquiry::Keys(_)))
+}
+
+async fn until_helper_rejects(sim: &Sim, task: &Arc<TaskInfo>, count: u64) {
+    until("the Helper has rejected them", async || {
+        sim.counts(&sim.helper, task).await.rejected.values().sum::<u64>() >= count
+    })
+    .await;
+}
+
+/// Has the Helper reject the three reports, and keeps the Leader from finishing their job.
+async fn reject_unrecorded(sim: &Sim, task: &Arc<TaskInfo>) {
+    sim.wire.proxy(|sent| if asks_for_keys(sent) { Act::Close } else { Act::Pass });
+    until_helper_rejects(sim, task, 3).await;
+}
+
 #[test]
 fn reports_for_a_lost_key_wait_alone_and_count_once_the_helper_has_imported_it() {
     for sound in [0, 2] {
@@ -72,19 +96,111 @@ fn so_do_those_whose_rejection_reaches_the_leader_only_after_the_import() {
         each_draft(async |sim, task| {
             let (time, batch) = sim.past(task);
             let key = lose_a_key(sim, task, time, sound).await;
-            sim.wire.proxy(|sent| match Inquiry::decode(sent.request.body()) {
-                Some(Inquiry::Keys(_)) => Act::Close,
-                _ => Act::Pass,
-            });
-            until("the Helper has rejected them", async || {
-                sim.counts(&sim.helper, task).await.rejected.values().sum::<u64>() >= 3
-            })
-            .await;
+            reject_unrecorded(sim, task).await;
             restore(sim, task, &key).await;
             sim.wire.heal();
             assert_eq!(sim.collect(task, batch).await.unwrap().count, 6 + sound as u64);
         });
     }
+}
+
+/// Until control has recorded the loss, the reports go from one successor to the next.
+#[test]
+fn so_do_those_of_a_retry_that_was_rejected_just_before_the_import() {
+    for is_resent in [false, true] {
+        each_draft(async |sim, task| {
+            let (time, batch) = sim.past(task);
+            let key = lose_a_key(sim, task, time, 2).await;
+            let _record = sim.leader.hold::<NoteHelperKeys>(Leg::Request, None);
+            let mut is_retried = false;
+            sim.wire.proxy(move |sent| {
+                is_retried |= (1..5).contains(&sent.reports.len());
+                match is_retried {
+                    true if is_resent && asks_for_keys(sent) => Act::Close,
+                    true if !is_resent && !sent.reports.is_empty() => Act::Delay(secs(3)),
+                    _ => Act::Pass,
+                }
+            });
+            until_helper_rejects(sim, task, 6).await;
+            sleep(secs(if is_resent { 10 } else { 0 })).await;
+            restore(sim, task, &key).await;
+            sim.wire.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
+        });
+    }
+}
+
+/// A send that claimed their IDs and got no further would make replays of them.
+#[test]
+fn so_do_those_whose_next_send_stalls_at_the_helper() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = &sim.task(0);
+        let (time, batch) = sim.past(task);
+        let key = lose_a_key(sim, task, time, 2).await;
+        let _record = sim.leader.hold::<NoteHelperKeys>(Leg::Request, None);
+        reject_unrecorded(sim, task).await;
+        sim.wire.proxy(|_| Act::Close);
+        sleep(secs(1)).await;
+        restore(sim, task, &key).await;
+        // A commit that times out is proposed once more.
+        let _stalls = [(); 2].map(|()| sim.helper.hold_next::<Commit>(Leg::Request));
+        // A proxy refuses all but one more send, so the Leader must then ask for the stored verdicts.
+        let mut is_resent = false;
+        sim.wire.proxy(move |sent| match sent.reports.len() {
+            5 if std::mem::replace(&mut is_resent, true) => Act::Refuse(Problem::plain(403, "no")),
+            0 if !is_resent && asks_for_keys(sent) => Act::Close,
+            _ => Act::Pass,
+        });
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
+    });
+}
+
+/// A Helper of 0.5.0 does not say that a key which it holds was imported.
+#[test]
+#[should_panic(expected = "is lost")]
+fn so_do_those_that_a_helper_of_the_last_release_rejected_before_the_import() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+        let task = &sim.task(0);
+        let (time, batch) = sim.past(task);
+        let key = lose_a_key(sim, task, time, 2).await;
+        let _record = sim.leader.hold::<NoteHelperKeys>(Leg::Request, None);
+        reject_unrecorded(sim, task).await;
+        restore(sim, task, &key).await;
+        sim.wire.proxy(|sent| {
+            if !asks_for_keys(sent) {
+                return Act::Pass;
+            }
+            let (task, body) = (sent.task.clone(), sent.request.body());
+            let id = dap::job::decode_request(&task.dap, body).unwrap()[0].share.metadata.id;
+            let digest = Digest::of(body);
+            Act::Rewrite(Box::new(move |reply| {
+                let (_, advertised): (Vec<KeyName>, Vec<KeyName>) =
+                    vouching::open(&task.settings, digest, &reply).unwrap();
+                vouching::seal(&task.settings, (digest, id), &(Vec::<KeyName>::new(), advertised)).into()
+            }))
+        });
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 8, "a report is lost");
+    });
+}
+
+#[test]
+fn junk_under_an_imported_key_is_rejected_at_its_second_try() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let key = lose_a_key(sim, task, time, 0).await;
+        assert_held(sim, task, 3).await;
+        restore(sim, task, &key).await;
+        sim.drain(task).await;
+        sleep(secs(10)).await;
+        let sends = sim.wire.always(|| Act::Pass);
+        let junk = sim.forged(task, time, Forgery::HelperUndecryptable);
+        sim.history.record.lock().keyless.insert(junk.id);
+        sim.history.record.lock().abandons_keyless = true;
+        assert_eq!(sim.deliver(&[junk]).await, [Upload::Stored]);
+        sim.drain(task).await;
+        assert_eq!(sends(), 2);
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 6);
+    });
 }
 
 #[test]

@@ -13,6 +13,7 @@ use state::{
 use super::{
     dates::{DateTests, Hold},
     delivery::{Objection, Wait},
+    keyless::Imports,
     lane_client::{LaneClient, Replica},
     ration::ResendRation,
     trial::FREE_REJECTIONS,
@@ -41,6 +42,7 @@ pub(crate) struct JobContext {
     pub helper: Arc<HelperClient>,
     pub(super) contacts: Arc<Contacts>,
     pub(super) dates: DateTests,
+    pub(super) imports: Imports,
     pub claims: ClaimBatcher,
     pub(super) verify_limiter: VerifyLimiter,
     resends: ResendRation,
@@ -59,6 +61,7 @@ impl JobContext {
             helper: helper.clone(),
             contacts: Arc::new(Contacts::new(helper)),
             dates: DateTests::default(),
+            imports: Imports::default(),
             claims: ClaimBatcher::new(core, &memory),
             verify_limiter: VerifyLimiter::new(&core.settings),
             resends: ResendRation::default(),

@@ -7,10 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dap::{Bucket, JobId, Reason};
+use dap::{Bucket, JobId, Reason, Time};
+use parking_lot::Mutex;
 use state::{
     TaskKey,
-    control::Phase,
+    control::{KeyName, PartnerKey, Phase},
     lane::{Job, TaskWork},
 };
 
@@ -21,6 +22,7 @@ use super::{
 };
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
+    error::TransientError,
     leader::log_reader::Head,
     lost_keys::{Answer, CountImported, is_unread},
     vouching::Inquiry,
@@ -51,8 +53,7 @@ pub(super) fn wait_of<'a>(
 }
 
 /// Has the reports sent again that a splitsum Helper could not decrypt for want of their key. If none under a known key has
-/// passed, the Helper is asked whether it holds that key, since junk gets the same verdict. A stored verdict may be older than
-/// the key's import, so under an imported key only a successor's is final.
+/// passed, the Helper is asked whether it holds that key, since junk gets the same verdict.
 pub(super) async fn spare(
     attempt: &Attempt,
     task: &KnownTask,
@@ -68,19 +69,51 @@ pub(super) async fn spare(
     let passed = BTreeSet::from_iter(accepted.iter().map(|&at| prepared.helper_key_of(at)));
     let failed = BTreeSet::from_iter(unread.iter().map(|(at, _)| prepared.helper_key_of(*at)));
     let (mut awaited, abandoned) = (task.partner.awaited_keys(), &task.partner.abandoned_keys);
-    let mut held = task.helper_keys.iter().filter(|key| key.lost_at.is_none());
-    if held.any(|key| failed.contains(&key.name.id) && !passed.contains(&key.name.id)) {
-        let inquiry = Inquiry::Keys(task.helper_keys.iter().map(|key| key.name).collect());
-        let count_imported = CountImported(job.retry_at.is_none());
-        let encode = |nonce| inquiry.encode_with_rider(&task.settings, nonce, &count_imported);
-        let Answer { lost, .. } =
-            attempt.context.helper.send_inquiry_anywhere(task, encode, attempt.timeout()).await?;
+    let held = task.helper_keys.iter().filter(|key| key.lost_at.is_none()).map(|key| key.name);
+    let doubted = Vec::from_iter(held.filter(|name| failed.contains(&name.id) && !passed.contains(&name.id)));
+    if !doubted.is_empty() {
+        let lost = keys_lacked(attempt, task, job, &doubted).await?;
         awaited.extend(lost.iter().filter(|name| !abandoned.contains(name)).map(|name| name.id));
     }
     for (_, reason) in unread.into_iter().filter(|(at, _)| awaited.contains(&prepared.helper_key_of(*at))) {
         *reason = Reason::ReportTooEarly;
     }
     Ok(())
+}
+
+/// Each key that a Helper has imported, with the time when this node first heard that it holds it.
+pub(super) type Imports = Mutex<BTreeMap<(PartnerKey, [u8; 8]), Time>>;
+
+/// The keys that the Helper may have lacked when it judged the job. A verdict may be older than a key's import, so those include
+/// an imported one, unless the job is a successor that fell due after the Helper was heard to hold it.
+async fn keys_lacked(
+    attempt: &Attempt,
+    task: &KnownTask,
+    job: &Job,
+    doubted: &[KeyName],
+) -> Result<Vec<KeyName>, Failure> {
+    let inquiry = Inquiry::Keys(task.helper_keys.iter().map(|key| key.name).collect());
+    let ask = |count_imported| {
+        let (inquiry, rider) = (&inquiry, CountImported(count_imported));
+        let encode = move |nonce| inquiry.encode_with_rider(&task.settings, nonce, &rider);
+        attempt.context.helper.send_inquiry_anywhere::<Answer>(task, encode, attempt.timeout())
+    };
+    let mut lacked = ask(true).await?.lost;
+    if doubted.iter().any(|name| lacked.contains(name)) {
+        let lost = ask(false).await?.lost;
+        let now = attempt.core.clock.steady().ok_or(TransientError::Starting)?;
+        let mut imports = attempt.context.imports.lock();
+        lacked.retain(|name| {
+            let key = (task.partner_key, name.digest);
+            if lost.contains(name) {
+                imports.remove(&key);
+                return true;
+            }
+            let heard_at = *imports.entry(key).and_modify(|at| *at = now.min(*at)).or_insert(now);
+            job.retry_at.is_none_or(|due| due <= heard_at)
+        });
+    }
+    Ok(lacked)
 }
 
 /// One lane's jobs that wait for a key.
