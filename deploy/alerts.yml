@@ -1,5 +1,5 @@
 # Alert rules for Prometheus. They expect one job for each cluster, with a name that starts with "splitsum".
-# docs/monitoring.md says what to do about each.
+# docs/reference/monitoring.md says what to do about each.
 groups:
   - name: splitsum
     rules:

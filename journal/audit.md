@@ -6,7 +6,7 @@ This review is model-made. The model wrote none of the code before it began; nob
 
 | | Against | Result |
 |---|---|---|
-| `dap`, and the Leader's and Helper's handlers | Each MUST for an aggregator in DAP-09 and DAP-18 | Mismatches are below. [Conformance](../docs/conformance.md) has the deliberate ones. |
+| `dap`, and the Leader's and Helper's handlers | Each MUST for an aggregator in DAP-09 and DAP-18 | Mismatches are below. [Conformance](../docs/reference/conformance.md) has the deliberate ones. |
 | `crypto` | Each MUST in VDAF-08 and VDAF-18 | None |
 | Every `unsafe` block | All are in `simd/`: intrinsics behind feature detection, casts between vectors and arrays, one `asm!` | Sound |
 | Every endpoint: DAP, admin, join, metrics, and between nodes | Who may call it, and whether that is checked before a body is read | No missing check; two gaps in revocation |

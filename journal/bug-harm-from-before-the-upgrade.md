@@ -10,7 +10,7 @@ back, and knew nothing of 200 acknowledged reports. Neither of their hours could
 
 **Fix.** `meta` says whether a replica is trusted, and earlier releases leave that out whenever they write the file. A replica that is not
 trusted serves nothing until another voter has the same state and the same terms as of one entry. If both others differ and are trusted, it
-is rebuilt. [The manual](../docs/replication.md#replicas-from-an-earlier-release) has the cases.
+is rebuilt. [The manual](../docs/internals/replication.md#replicas-from-an-earlier-release) has the cases.
 
 The asker stops applying for one round trip, the other names the later of their two positions, and each freezes its machine there. So the
 comparison needs no entry in the log and no format version, and works under a leader on 0.4.0. A shard's digest is a sum over its live

@@ -15,7 +15,7 @@ earlier. Copying the keys when the task is added would not do, since only the He
 **Cost.** As after a move, such a Helper's [first key is refused for a week](bug-new-helpers-first-key-is-refused.md), for that task.
 
 **What was tried for a Leader.** Nothing tells a new Leader that its URL has had another. So it was made to try its key on every upload under the ID 1 in its first two days. The case
-then passed, and so did the simulator's scenarios and an audit. It is not in the code, since every new cluster would then refuse undecryptable uploads, which `docs/conformance.md` promises to acknowledge
+then passed, and so did the simulator's scenarios and an audit. It is not in the code, since every new cluster would then refuse undecryptable uploads, which `docs/reference/conformance.md` promises to acknowledge
 and count in the ledger. Each would also pay a key exchange for each upload, which for a moved task costs about a third more. The tests of load all run on new clusters, and were not run with it.
 It remains a fix, if that promise is given up.
 A random first ID would only make the loss rarer, and scripts name the first key as 1.

@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-This check is model-made, by a model that wrote none of the node. [docs/drills.md](../docs/drills.md) describes the tool.
+This check is model-made, by a model that wrote none of the node. [docs/guides/drills.md](../docs/guides/drills.md) describes the tool.
 Every run was on one 32-core machine that other work kept at a load average of 20 to 290, so rates hold and latencies say
 little.
 

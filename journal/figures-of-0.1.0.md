@@ -1,7 +1,7 @@
 # The figures of 0.1.0
 
 These were the manual's measurements before the write path and the front door were paced. They are of release 0.1.0, but for the
-browsers', which are of 0.2.0. [Performance](../docs/performance.md) has today's, from slower machines, so do not compare the two pages.
+browsers', which are of 0.2.0. [Performance](../docs/reference/performance.md) has today's, from slower machines, so do not compare the two pages.
 
 Unless a section says otherwise, `splitsum bench` ran 3 + 3 nodes on 8 cores of a quiet 32-core virtual AMD EPYC (Zen 5, IFMA, yardstick
 138 to 151 µs). Reports were Histogram(32) under DAP-18, one a request over 2,048 kept connections. A figure is one run of 20 or 30 s,
@@ -9,7 +9,7 @@ and a range spans three. [Separate machines](separate-machines.md) has the runs 
 
 ## From real browsers
 
-`splitsum bench --mode browser --dap 9 --rate N` uploads [as Firefox does](../docs/load-testing.md): one post-quantum TLS
+`splitsum bench --mode browser --dap 9 --rate N` uploads [as Firefox does](../docs/guides/load-testing.md): one post-quantum TLS
 handshake for each report, from 30 to 300 ms away, with the connection left open afterwards. Each row is one run of 12 s
 on the machine above, while its host was busy. The yardstick took 291 to 313 µs, twice its usual time, so a quiet host
 should do better.
@@ -93,11 +93,11 @@ end of an hour. For a third of the time, tests ran on other cores and the same d
 | The hour's result | Exact, for 187,418,880 reports, and 60 s after its end, which is the grace period. |
 | Backlog and logs | Read each minute, no report had waited over 1 s, and no node's logs held over 530 MB. |
 | CPU | 2.1 cores at first and 2.7 at the end, and up to 4.5 in between. |
-| A Leader node's memory | From 140 to 830 MB. That is 2.6 bytes for each report ID, which [is remembered](../docs/sizing.md) for `max_report_age`. |
+| A Leader node's memory | From 140 to 830 MB. That is 2.6 bytes for each report ID, which [is remembered](../docs/reference/sizing.md) for `max_report_age`. |
 
 ### While a node fails
 
-A [drill](../docs/drills.md#running-clusters) sent 60,000/s over 6,144 connections. It killed each Leader node in turn for 5 s,
+A [drill](../docs/guides/drills.md#running-clusters) sent 60,000/s over 6,144 connections. It killed each Leader node in turn for 5 s,
 control's leader among them, paused each, and did one of each to a Helper node. In the 10 s after every fault, the other
 Leader nodes accepted all uploads at the first try, with a p99 of at most 32 ms.
 

@@ -1,6 +1,6 @@
 # The figures of 0.4.0
 
-[Performance](../docs/performance.md) has the method and the summary. This page has every run, the targets that were set before the
+[Performance](../docs/reference/performance.md) has the method and the summary. This page has every run, the targets that were set before the
 work began, and what got worse. The measuring and this account are a model's.
 
 The nodes were those of `453324c` and of 0.3.0 (`50255ff`), in turns, under `453324c`'s fleet. Rows marked "mended search" used `65ba673`

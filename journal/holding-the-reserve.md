@@ -86,4 +86,4 @@ tenths of the room. Before, the other tasks' uploads stopped for good. Now they 
 
 That test passed on a busy machine, and then failed every time on a quiet one. There a burst of moves copied 50 MB between two checkpoints. The log is deleted
 only up to a checkpoint, so each lane kept 25 MB that the rule for moving could not see, and nothing was ever worth moving again. Counting those bytes would have
-moved a plain backlog for ever. Instead, checkpoints lie closer together [while room is short](../docs/replication.md).
+moved a plain backlog for ever. Instead, checkpoints lie closer together [while room is short](../docs/internals/replication.md).

@@ -1,10 +1,10 @@
 # Runs against the Janus server
 
 Janus 0.7.135 (commit `e977a408`) ran unmodified, with PostgreSQL 15, as the Helper and then as the Leader.
-[Conformance](../docs/conformance.md#results-against-other-implementations) has the conclusions.
+[Conformance](../docs/reference/conformance.md#results-against-other-implementations) has the conclusions.
 
 In each role, three splitsum nodes and one Janus operator
-ran on one machine, with tasks from [`task import`](../docs/tasks.md#with-another-implementation). `splitsum fleet` sent 3,000
+ran on one machine, with tasks from [`task import`](../docs/guides/tasks.md#with-another-implementation). `splitsum fleet` sent 3,000
 reports a second, a tenth of them invalid and a tenth repeated, with `--foreign-helper` when Janus was the Helper.
 `splitsum collect` fetched each batch twice, and every count and total was the fleet's.
 

@@ -3,7 +3,7 @@
 The [drills](drills.md) build their reports with the product's own encoders and vector kernels, and judge with its own
 types. A misreading of a draft would be on both sides of them, and DAP-18 has no other implementation to test against. So
 `tools/audit/` was written from the drafts and the manual, by a model that wrote none of the product and did not read its source.
-[docs/testing.md](../docs/testing.md#the-outside-check) describes it.
+[docs/internals/testing.md](../docs/internals/testing.md#the-outside-check) describes it.
 
 ## Every promise, and what checks it
 
@@ -147,7 +147,7 @@ after the last change to the nodes. **No promise was broken, and no run failed,*
 
 ### What is promised
 
-The README and [the promises](../docs/promises.md) make the same five promises, at 3,000 and at 60,000 reports a second. These rules and
+The README and [the promises](../docs/concepts/promises.md) make the same five promises, at 3,000 and at 60,000 reports a second. These rules and
 mechanisms are new or changed.
 
 | Promise | Check |
@@ -292,7 +292,7 @@ and no run failed.** An earlier build failed the check, and [the check was repla
 
 ### What is promised
 
-The README and [the promises](../docs/promises.md) still make the five promises above. These rules are new or changed. A test that
+The README and [the promises](../docs/concepts/promises.md) still make the five promises above. These rules are new or changed. A test that
 is not "here" or a drill was not run for this list.
 
 | Promise | Check |
@@ -465,7 +465,7 @@ The rates are averages: uploads wait while the Leader has no majority. Reports a
 load test had the machine's other 16 and the same disk.
 
 **Separate machines:** 8 cores for each Leader node and 4 for each Helper node, with 8 GB data disks, set up as
-[Deployment](../docs/deployment.md) says. Four more machines of 8 cores each ran `drive` for one task. Their network is tunnelled
+[Deployment](../docs/guides/deployment.md) says. Four more machines of 8 cores each ran `drive` for one task. Their network is tunnelled
 through their own cores. `search` ran on every node throughout: 331 passes finished, and five more found their node gone.
 
 | Faults on separate machines | First | Second |

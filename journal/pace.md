@@ -5,7 +5,7 @@ entries a second, each with a sync of its own, and their threads went to sleep s
 overhead kept a thousand nodes on one machine, and a 500-IOPS disk, far below the peak.
 
 CPU on the virtual machines varied by up to 40% between two runs of one build. So the steps below were steered by counts,
-which repeated to within 3%, and CPU was only confirmed at the end. [Performance](../docs/performance.md) has those figures.
+which repeated to within 3%, and CPU was only confirmed at the end. [Performance](../docs/reference/performance.md) has those figures.
 
 ## The benchmark first
 

@@ -35,7 +35,7 @@ The replay index's table, the lazy sums' bounds, held reports, ends and withdraw
 
 ## Left as it is
 - A collector can still find a short hour's count with *valid* uploads: it pads a neighbouring hour, and watches when the two together stop being short, or when the threshold of
-  their hold doubles. That gives less than padding the hour itself, which the [threat model](../docs/threat-model.md) names.
+  their hold doubles. That gives less than padding the hour itself, which the [threat model](../docs/concepts/threat-model.md) names.
 - A damaged replica keeps every later segment of the shared log on disk until it is replaced, other groups' finished reports too, up to 96 MB. Its records may be the last copy.
 - A read error in the shared log, as opposed to damage, keeps the whole node from starting.
 - If a proxy strips the header that says "not started", those rejections are final.

@@ -1,4 +1,4 @@
-"""Two clusters that are set up as docs/deployment.md says, with `init` and `join`. Each node has a loopback address."""
+"""Two clusters that are set up as docs/guides/deployment.md says, with `init` and `join`. Each node has a loopback address."""
 
 import random, tomllib
 from rig import *
@@ -138,7 +138,7 @@ class Cluster:
 
 
 def agree(leader, helper, tasks=None):
-    """Steps 2 to 4 of docs/deployment.md."""
+    """Steps 2 to 4 of docs/guides/deployment.md."""
     (WORK / "tasks.toml").write_text(tasks or task(vdaf='{ type = "histogram", length = 4 }'))
     addresses = [word for node in helper.nodes.values() for word in ("--helper-address", f"https://{node.host}:8443/")]
     splitsum("key", "new-collector", "collector.json")

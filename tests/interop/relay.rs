@@ -31,7 +31,7 @@ impl Relay {
         let servers = String::from_iter(
             leader.node_urls().map(|url| format!("server {} max_fails=0 max_conns=1000;", address_of(&url))),
         );
-        let manual = include_str!("../../docs/relay.md");
+        let manual = include_str!("../../docs/guides/relay.md");
         let mut config = manual.split("```nginx").nth(1).unwrap().split("```").next().unwrap().to_owned();
         for (theirs, ours) in [
             ("server leader.example:443 max_fails=0 max_conns=1000;", servers),

@@ -1,4 +1,4 @@
-//! Follows docs/deployment.md word for word, with a folder and a loopback address for each machine.
+//! Follows docs/guides/deployment.md word for word, with a folder and a loopback address for each machine.
 
 mod balancer;
 mod durability;
@@ -17,7 +17,7 @@ use server::config::Config;
 
 use crate::SPLITSUM;
 
-const PAGE: &str = include_str!("../../docs/deployment.md");
+const PAGE: &str = include_str!("../../docs/guides/deployment.md");
 const MACHINES: [&str; 7] = ["l1", "l2", "l3", "h1", "h2", "h3", "c1"];
 const SEND: &str = r#"send() { cp "$1" "../${2/://}"; }"#;
 

@@ -188,18 +188,18 @@ fn the_manual_has_working_examples_and_every_setting_with_its_default() {
     let examples =
         |page: &'static str| page.split("```toml\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     assert_eq!(
-        examples(include_str!("../../docs/tasks.md"))
+        examples(include_str!("../../docs/guides/tasks.md"))
             .map(|text| TaskSpec::parse(text, "tasks.md").unwrap().len())
             .sum::<usize>(),
         3
     );
-    let page = include_str!("../../docs/configuration.md");
+    let page = include_str!("../../docs/reference/configuration.md");
     admin::files::parse_toml::<server::config::Config>(examples(page).next().unwrap(), "configuration.md")
         .unwrap();
     for (key, default) in toml::Table::try_from(aggregator::Settings::default()).unwrap() {
         assert!(
             page.contains(&format!("| `{key}` | {default} |")),
-            "docs/configuration.md lacks {key} = {default}"
+            "docs/reference/configuration.md lacks {key} = {default}"
         );
     }
 }
@@ -216,6 +216,9 @@ fn the_image_is_built_from_everything_but_history_and_build_output() {
 fn every_alarm_has_a_runbook_entry() {
     for kind in aggregator::AlarmKind::ALL {
         let row = format!("| `{}` |", serde_json::json!(kind).as_str().unwrap());
-        assert!(include_str!("../../docs/operation.md").contains(&row), "docs/operation.md lacks {row}");
+        assert!(
+            include_str!("../../docs/guides/operation.md").contains(&row),
+            "docs/guides/operation.md lacks {row}"
+        );
     }
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Checks that the client library can be used from outside this repository. It publishes nothing.
 #
-# It packages the library and the crates under it. Then it compiles the first Rust example of docs/clients.md in a new
+# It packages the library and the crates under it. Then it compiles the first Rust example of docs/guides/clients.md in a new
 # project, whose only dependency is the line that the same page gives.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -34,13 +34,13 @@ first_block() {
     inside && $0 == "```" { found = 1; exit }
     inside { print }
     index($0, fence) == 1 { inside = 1 }
-    END { if (!found) { print "docs/clients.md has no block that opens with " fence >"/dev/stderr"; exit 1 } }
-  ' "$root/docs/clients.md"
+    END { if (!found) { print "docs/guides/clients.md has no block that opens with " fence >"/dev/stderr"; exit 1 } }
+  ' "$root/docs/guides/clients.md"
 }
 
 dependency=$(first_block toml | sed '/^\[dependencies\]$/d; /^$/d')
 if [[ $dependency != splitsum-client* || $dependency == *$'\n'* ]]; then
-  echo "docs/clients.md must give splitsum-client as the only dependency" >&2
+  echo "docs/guides/clients.md must give splitsum-client as the only dependency" >&2
   exit 1
 fi
 

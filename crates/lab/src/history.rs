@@ -113,7 +113,7 @@ pub enum Event {
     End,
 }
 
-/// One of the five promises of `docs/promises.md`.
+/// One of the five promises of `docs/concepts/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// An acknowledged report is counted or accounted for, exactly once.

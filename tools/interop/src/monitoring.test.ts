@@ -78,12 +78,12 @@ test("every query in the dashboard returns numbers, and the counts are the uploa
 });
 
 test("every rule is evaluated, reads series that exist, and is in the manual", async () => {
-  const manual = readFileSync("../../docs/monitoring.md", "utf8");
+  const manual = readFileSync("../../docs/reference/monitoring.md", "utf8");
   await eventually(async () => {
     const [{ rules }] = (await ask("rules")).groups;
     for (const rule of rules) {
       assert.equal(rule.health, "ok", rule.name);
-      assert(manual.includes(`\`${rule.name}\``), `docs/monitoring.md lacks ${rule.name}`);
+      assert(manual.includes(`\`${rule.name}\``), `docs/reference/monitoring.md lacks ${rule.name}`);
       for (const name of rule.query.match(/splitsum_\w+/g) ?? []) {
         assert((await query(name)).length > 0, `${rule.name} reads ${name}, which no node has`);
       }

@@ -15,7 +15,7 @@ export async function withRelay(use: (url: string) => Promise<void>): Promise<nu
   const address = `127.0.0.1:${(probe.address() as AddressInfo).port}`;
   await once(probe.close(), "close");
 
-  const manual = readFileSync(new URL("../../../docs/relay.md", import.meta.url), "utf8");
+  const manual = readFileSync(new URL("../../../docs/guides/relay.md", import.meta.url), "utf8");
   const block = /```nginx([^`]*)```/.exec(manual)?.[1];
   assert(block, "the manual shows a relay");
   const site = block

@@ -7,7 +7,7 @@ fn bound() -> Task {
     Task { id: task.salted_id(*b"salty"), ..task }
 }
 
-/// The expected ID was computed with Python's `hashlib`, from the formula in docs/tasks.md.
+/// The expected ID was computed with Python's `hashlib`, from the formula in docs/guides/tasks.md.
 #[test]
 fn a_bound_id_follows_the_manuals_formula() {
     assert_eq!(bound().id.to_string(), "bound_2_c2FsdHmIVwveSn4mSjR-2Awt-ABBP2CLuaE");

@@ -21,7 +21,7 @@ fn a_task_without_options_has_the_public_file_of_release_0_5_0() {
     assert!(file.ends_with(r#""time_precision_secs":3600,"min_batch_size":10000}"#), "{file}");
 }
 
-/// The expected ID was computed with Python's `hashlib`, from the formula in docs/tasks.md.
+/// The expected ID was computed with Python's `hashlib`, from the formula in docs/guides/tasks.md.
 #[test]
 fn a_bound_id_with_options_follows_the_manuals_formula() {
     let task = with(Draft::V18, json!({"privacy": {"epsilon": 0.5}, "dialect": "janus-0.9"})).unwrap();
