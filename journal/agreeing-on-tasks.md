@@ -31,3 +31,22 @@ tell whether its files were safe to change, since a second command might be usin
 
 The worst race was not the reported one. `member list` and `task accept` add addresses to the profile, and wrote back the token that they
 had read at their start. Beside `key rotate-admin`, that would restore a token that lapses an hour later.
+
+## Finer points, as of format 6
+
+| Who | Command | Does |
+|---|---|---|
+| Collector | `key new-collector collector.json` | Makes the collector's private key and token, and `collector.pub.json` for the Leader. It needs no cluster. |
+| Leader | `task propose FILE --helper-url URL --collector-key PUB [--helper-ca PEM] [--out DIR]` | Draws each task's verify key and token, adds the task, and writes its files. Running it again in the same folder changes nothing, and is refused with another collector's token, `--helper-ca` or `--helper-address` than the task has now. If the folder's offer is one that the cluster does not hold, its files are set aside and a new task is proposed. A name whose files would be another task's, as with `a>1` and `a<1`, needs another `--out`. |
+| Helper | `task review OFFER...` | Prints the parameters, the fingerprint and a hash of the collector's key. |
+| Helper | `task accept OFFER... [--floor N]` | Adds the task, unless it is outside the Helper's [policy](../docs/guides/tasks.md#the-helpers-policy), its [ID](../docs/reference/extensions.md#task-ids) does not fit it, or it names another Helper URL. Running it again changes nothing, and is refused if the offer's token is not the newest. |
+| Leader | `task check TASK` | Tests each of the Helper's addresses. |
+
+| File | Goes to | Note |
+|---|---|---|
+| `NAME.offer.json` | the Helper alone | A client that learns the verify key in it can get invalid measurements counted. |
+| `NAME.task.json` | clients and the collector | See [clients](../docs/guides/clients.md). |
+| `NAME.collector.json` | the collector alone | It puts the collector's private key [on the Leader's machine](../docs/concepts/threat-model.md#privacy). So `propose` writes it, in place of asking for `--collector-key`, only in a trial where both operators' URLs are on loopback. If this file exists beforehand, `propose` uses it. |
+
+`--floor N` on `task accept` or `task import` replaces the default minimum for that command. It cannot go below a
+minimum that has been set with `task policy`. `local up` waives the policy for its own tasks.

@@ -16,3 +16,20 @@ empty disk. Going on without it would trade a right answer for availability.
 
 **Tests.** `inherited::one_that_nobody_can_confirm_fills_no_other_until_the_missing_voter_turns_out_to_be_empty` in `multiraft`'s `hosts`.
 `inherited::one_serves_beside_a_laggard_while_the_third_is_down` is expected to fail.
+
+## Finer points, as of format 6
+
+Harm from before that start may not show in a replica's own files. So a replica that such a release has written is
+*inherited*: it votes and takes entries, but answers nothing, fills no other replica, and gives up the lead if it wins it.
+It asks each other voter for a digest of its whole state as of one entry, and for its table of terms. That shows nothing of its
+older checkpoints, so a replica that is sent one of those becomes inherited too.
+
+| If | Then |
+|---|---|
+| Every other voter agrees, or one that is trusted does | It is trusted for good. |
+| The rest are empty, or are behind the start of its log | The same, since they have nothing to compare. |
+| A voter is down | The group waits for it, even with an empty disk, or for [the last resort](../docs/guides/recovery.md#the-last-resort). |
+| Both others differ from it, and are trusted | It is damaged, and is rebuilt. |
+| There is any other difference | The group serves nothing and deletes nothing, and `status` says so. |
+
+A shard's digest reads all of its report IDs, once for each partner. Meanwhile `status` counts the replica as out of service.

@@ -66,3 +66,29 @@ circular, since the time comes over those connections. So nodes ignore the dates
 and a removed member holds the authority's key anyway. The Helper's certificate has no pin, and is judged by cluster time.
 Otherwise that node would have rejoined, taken back its lane, and never drained it. On one machine, 0.3.0 did not become
 ready after such a power cut, and this build did in 1.1 s.
+
+## Finer points, as of format 6
+
+Time decides which reports are accepted and when their IDs are forgotten, so one wrong clock must not be able to lose a
+report or admit a replay. No node therefore judges a timestamp by its own wall clock. It uses *cluster time*: the latest
+time that a majority of control's voters have passed, carried forward on the node's monotonic clock. If the three voters
+read 14:00:01, 14:00:02 and 19:30:00, cluster time is 14:00:02. If one voter is silent and the other two disagree, a Leader
+takes the later one if a Helper's time is within a minute of it. Otherwise a time that has surely passed stands in for
+the silent voter: the node's own, or after a restart the watermark. A Helper calls a report too early only by the later one,
+since a report that is taken early still counts in its own bucket.
+
+All of an operator's clocks can also step together. So whatever cannot be undone goes by *proven time*, which leaves out
+a step forward until it has lasted ten minutes and, on a Leader, until a Helper's clock has made it too. A node that has
+just started cannot know of a step, and counts on from the watermark until then. It takes it for a step if the clocks
+are behind the watermark, or over two minutes ahead of it. So after a long stop, nothing that fell due during the stop
+expires before a Helper has answered. A batch is sealed without the ten minutes if the Helper's clock has passed its end.
+
+While the time is in doubt, an upload is refused only if it is too late or too early by every time that may be right.
+That lasts until a step is believed, and for as long as two clocks disagree without a third. The later of those admits
+reports that are up to a day ahead. Later ones get 503, or are refused if a Helper bears out the earlier clock. An upload also gets
+503 if only a doubted step has passed its task's end, unless a Helper's time is before that end. A report that is due only
+by a doubted time is queued apart, so that it holds no other report back if the clocks return.
+
+Deleting is guarded once more. Control keeps a *watermark* that follows proven time at a limited pace, and only the
+watermark makes anything expire. It moves once a minute, and ten seconds after control's lead has changed. In a cluster of over 48 nodes, lanes hear of it less often:
+every ten minutes among 500.

@@ -120,3 +120,24 @@ the lost uploads under P1.
 - **A wrong guess:** a third or more of the first drills' uploads were refused as late, which looked like batches closing
   early. The fleet's threads each held a stamped batch while they waited, so stamps were 3 s old. They now reserve a place
   first, and the checker gained its test for early closing.
+
+## Finer points, as of format 6
+
+Late reports are checked in the ledgers, but in buckets of a few seconds they never reach the minimum. To check their
+totals too, shorten `late_span`, or use an hourly task, as `browsers.toml` does.
+
+While at most one node has a fault and the network has none, a minute without an accepted upload, or without an aggregated
+report, breaks P5, as does `patience` if that is shorter. Collecting is demanded only once the faults have ended. A drill
+also fails if its own proxies ran out of files or ports, if a network fault that its scenario names touched no call, or if
+none of its random ones did. The output also gives each Leader node's first-try acceptance and
+latency, over the run and for the 10 seconds after each fault.
+
+### Leaks
+
+About once a second the drill uploads a report of 128 random bits, alone in its bucket, so that the bucket's sum is that
+report's share. It searches for those shares, and for keys and tokens, in several encodings, in the nodes' files, logs
+and metrics and in the jobs and replies. Then it decrypts the files with each node's storage key, and searches again.
+
+It may find only an operator's own sums, HPKE keys and peer's token, and only under that key. It must find the sums, so
+a search that sees nothing cannot pass. Each operator's keys must also fail to open the other's shares. Memory, and
+traffic inside a cluster, are not searched.

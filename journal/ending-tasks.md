@@ -32,3 +32,18 @@ Expiring all of the task's buckets would have reused an existing rule, but the l
 task that has one. One log orders the two.
 
 What is left: the Leader acknowledges doomed uploads for as long as it cannot reach the Helper, since it cannot tell an end from an outage.
+
+## Finer points, as of format 6
+
+| Run on | What happens |
+|---|---|
+| the Leader | The command fails if a lane has not heard of an end at once, since that lane may still take uploads: run it again. If a later end passes while the Leader is down, uploads get 503 until it [believes the time](../docs/internals/architecture.md#time). |
+| the Helper | It asks the Leader, which ends the task for good and then answers. Until then the Helper counts every report, and its `task list` says "asked of the Leader". A Leader of 0.5.0 stops taking uploads, but never answers. |
+| the Helper, with `--drop-reports` | It rejects every report dated from the end on, whatever the Leader has acknowledged. A Leader of other software cannot be asked, so have it end the task first, and then use this. |
+
+The Leader also refuses uploads for as long as its Helper has ended or withdrawn the task alone. It hears of that within seconds from
+splitsum, and within a minute from other software.
+
+For ten minutes after a step of the clocks, or a stop of the whole cluster for over two, an end that is not at once is
+refused. Give longer notice if the Leader has hundreds of nodes or tasks, or cannot reach the Helper. With other software, or a
+cache in front of the Helper's `hpke_config`, have the Leader end the task first.

@@ -170,3 +170,267 @@ All are in bulk.
 |  | Now | 289, 243, 305 | 52.1, 57.4, 52.5 | 35.8, 36.6, 35.6 | 9.7, 10.0, 9.7 | 6, 6, 6 | 20, 20, 17 | 165, 157, 177 | 0.84 |
 | Count, mended search | 0.3.0 | 237, 292, 176 | 149.0, 134.8, 164.6 | 22.8, 24.4, 20.9 | 9.8, 10.4, 9.0 | 28, 25, 27 | 187, 180, 135 | 358, 340, 349 |  |
 |  | Now | 301, 237, 220 | 170.4, 167.0, 156.9 | 19.7, 19.3, 20.2 | 7.7, 7.2, 7.6 | 21, 20, 17 | 151, 257, 216 | 329, 304, 301 | 0.87 |
+
+## Summaries, and later builds
+
+Unless a section says otherwise, reports are Histogram(32) under DAP-18, and every upload was accepted at the first try
+and sustained. A range spans three runs of 10 or 15 s, in turns with release 0.3.0, and "Ratio" is the median CPU a report
+over 0.3.0's. "Memory" is the largest node's peak. The *yardstick* is one thread doing both sides' cryptography for one
+report with the stock `hpke` and `prio` crates, so a longer one means a slower or busier machine.
+
+| Machine | Cores | For the nodes | AVX-512 IFMA | Yardstick |
+|---|--:|--:|---|---|
+| Zen 3 | 32 | 8 | no | 229 to 391 µs, and mostly under 260 |
+| Zen 5 | 8 | 4 (`--cores 4`) | yes | 168 to 516 µs |
+
+All were virtual AMD EPYCs on shared hosts. The Zen 5 rows come from five machines whose speeds differed by over a half, so
+compare their ratios, and not their times.
+
+### The cost beside earlier releases
+
+A new cluster of this version takes more CPU than one of 0.5.0, mostly at the Leader, which tries its key on every upload in its first
+week. The causes were not timed apart, nor was an older cluster. These are three alternating runs of `splitsum bench --mode MODE --rate RATE
+--seconds 15` on 32 cores of an EPYC, with exact totals. The host was quiet only for the first pair.
+
+| Load | 0.5.0, µs a report | This version | Ratio of medians | Of the first pair | p99, 0.5.0 | p99, this version |
+|---|--:|--:|--:|--:|--:|--:|
+| Bulk, 60,000/s | 47, 53, 69 | 62, 74, 93 | 1.40 | 1.32 | 15 to 29 ms | 25 to 177 ms |
+| Pooled, 60,000/s | 68, 78, 67 | 86, 105, 105 | 1.55 | 1.27 | 25 to 45 ms | 40 to 165 ms |
+| Pooled, 3,000/s | 172, 183, 257 | 210, 310, 211 | 1.15 | 1.22 | 16 to 17 ms | 17 to 23 ms |
+
+Version 0.5.0 takes about 5% more CPU a report than 0.4.0. That is for all of its changes together, and none was
+measured by itself.
+
+| `--mode` | CPU a report (median) | 0.4.0's | Upload p99 | 0.4.0's |
+|---|--:|--:|--:|--:|
+| `pooled` | 91 to 98 µs (91) | 85 to 87 µs (86) | 16 to 17 ms | 15 to 16 ms |
+| `http2` | 102 to 119 µs (113) | 106 to 109 µs (107) | 14 to 15 ms | 13 to 14 ms |
+
+Each range spans three runs of `splitsum bench --mode MODE --rate 20000 --seconds 15`, in turns with 0.4.0, with release
+builds on a quiet 32-core AMD EPYC. CPU is that of both clusters, and every total was exact. The build was commit
+`9ecffa2`, which lacks a few small later fixes.
+
+### From real browsers
+
+`--mode browser --dap 9` uploads [as Firefox does](../docs/guides/load-testing.md#browsers), with one post-quantum TLS handshake for each
+report, from 30 to 300 ms away. Latency is the 99th percentile above the network's delay.
+
+| Browsers a second | Machine | CPU a report | Ratio | Cores | Latency | Memory |
+|--:|---|--:|--:|--:|--:|--:|
+| 3,000 | Zen 3 | 230 to 252 µs | **0.70** | 0.7 to 0.8 | 54 to 58 ms | 61 MB |
+| 22,000 | Zen 3 | 182 to 195 µs | **0.67** | 4.0 to 4.3 | 72 to 80 ms | 121 MB |
+| 36,000, one run | Zen 3 | 192 µs | | 6.9 | 99 ms | 157 MB |
+| 60,000, one run | Zen 3, `--cores 14` | 201 µs | | 12.1 | 153 ms | 209 MB |
+| 3,000 | Zen 5 | 249 to 325 µs | 0.66 | 0.7 to 1.0 | 52 to 65 ms | 69 MB |
+| 12,000 | Zen 5 | 158 to 176 µs | 0.71 | 1.9 to 2.1 | 63 to 77 ms | 101 MB |
+| 22,000, near the limit | Zen 5 | 132 to 152 µs | | 2.9 to 3.3 | 200 to 934 ms | 139 MB |
+
+**So 60,000 browsers a second take 14 Zen 3 cores.** That run lasted 10 s. Eight cores of either kind have not been shown
+to take that rate directly, but they do [through a relay](../docs/reference/performance.md#figures).
+
+### By interface
+
+*Pooled* uploads use 8,192 kept HTTP/1.1 connections, as from a proxy, and HTTP/2 uses 96. Oblivious HTTP uses 8, as from
+[a relay](../docs/guides/relay.md), whose own CPU is not counted. All have one report a request, except bulk uploads, which have 256.
+
+### Saturated
+
+With no `--rate`, the benchmark keeps a queue in front of the nodes, so the latency is mostly that queue's.
+
+| `--mode` | Machine | Reports a second | CPU a report | Ratio | Upload p99 | Memory |
+|---|---|--:|--:|--:|--:|--:|
+| `pooled` | Zen 3 | 68,000 to 87,000 | 73 to 80 µs | 0.86 | 115 to 239 ms | 375 MB |
+| `http2` | Zen 3 | 89,000 to 104,000 | 63 to 72 µs | 0.84 | 90 to 313 ms | 410 MB |
+| `ohttp` | Zen 3 | 73,000 to 80,000 | 78 to 90 µs | 0.83 | 256 to 557 ms | 359 MB |
+| `bulk` | Zen 3 | 83,000 to 117,000 | 53 to 60 µs | 0.86 | 91 to 189 ms | 503 MB |
+| `pooled`, four runs | Zen 5 | 52,000 to 66,000 | 55 to 62 µs | 0.84 | 251 to 375 ms | 313 MB |
+| `pooled --dap 9` | Zen 5 | 55,000 to 62,000 | 55 to 59 µs | 0.80 | 283 to 328 ms | 276 MB |
+| `http2` | Zen 5 | 92,000 to 104,000 | 29 to 34 µs | 0.75 | 446 to 737 ms | 398 MB |
+| `http2 --connections 1000` | Zen 5 | 48,000 to 103,000 | 34 to 56 µs | 1.01 | 696 to 1,098 ms | 384 MB |
+| `ohttp` | Zen 5 | 78,000 to 107,000 | 31 to 39 µs | 0.72 | 475 to 778 ms | 354 MB |
+| `ohttp --dap 9` | Zen 5 | 71,000 to 79,000 | 43 to 49 µs | 0.70 | 465 to 627 ms | 324 MB |
+| `bulk` | Zen 5 | 86,000 to 87,000 | 33 to 35 µs | 0.82 | 270 to 457 ms | 409 MB |
+| `pooled` | Zen 5, `SPLITSUM_CPU=avx2` | 39,000 to 44,000 | 78 to 86 µs | 0.79 | 126 to 250 ms | 252 MB |
+| `bulk` | Zen 5, `SPLITSUM_CPU=avx2` | 50,000 to 56,000 | 60 to 66 µs | 0.78 | 101 to 811 ms | 305 MB |
+
+The Zen 5's `http2` rows and its first `ohttp` row are from the quickest of those machines. Use 0.4.0's `bench` to
+compare builds: in bulk, 0.3.0's can steer itself down to a few hundred reports a second.
+
+### At a fixed rate
+
+| Load | Machine | CPU a report | Ratio | Cores | Upload p99 | Memory |
+|---|---|--:|--:|--:|--:|--:|
+| 3,000/s pooled | Zen 3 | 164 to 197 µs | 0.75 | 0.5 to 0.6 | 14 to 17 ms | 72 MB |
+| 60,000/s pooled | Zen 3 | 70 to 72 µs | **0.73** | 4.2 to 4.3 | 22 to 23 ms | 201 MB |
+| 60,000/s by Oblivious HTTP, one run | Zen 3 | 103 µs | | 6.2 | 34 ms | 197 MB |
+| 100,000/s in bulk | Zen 3 | 46 to 51 µs | 0.77 | 4.6 to 5.1 | 19 to 55 ms | 254 MB |
+| 3,000/s pooled | Zen 5 | 189 to 207 µs | 0.72 | 0.6 | 13 to 14 ms | 74 MB |
+| 60,000/s pooled | Zen 5, `--share-cores` | 57 to 58 µs | 0.85 | 3.4 to 3.5 | 32 to 41 ms | 217 MB |
+| 60,000/s by Oblivious HTTP | Zen 5, `--cores 3` | 49 to 50 µs | 0.74 | 3.0, so full | 569 to 770 ms | 297 MB |
+| 80,000/s in bulk | Zen 5 | 19 to 30 µs | 0.92 | 1.5 to 2.4 | 10 to 22 ms | 202 MB |
+| 30,000/s pooled, uneven | Zen 5 | 65 to 76 µs | 0.88 | 1.9 to 2.3 | 19 to 24 ms | 140 MB |
+
+The uneven load is `--task page-load --task errors --uneven --late 0.1 --invalid 0.02 --repeated 0.01`. Part of the saving
+at 3,000 a second comes from nodes that [share one lane](keeping-step.md). Separate machines mostly do not, and
+save less.
+
+### By task
+
+These are in bulk on a Zen 5. A request held 256 short reports, or 8 long ones.
+
+| Type | Length | Reports a second | CPU a report | Ratio | Written a report |
+|---|--:|--:|--:|--:|--:|
+| Count | | 157,000 to 170,000, saturated | 19 to 20 µs | 0.87 | 1.1 KB |
+| Sum, 8 bits | | 100,000 | 25 to 27 µs | 0.87 | 1.9 KB |
+| Multihot, at most 4 set | 32 | 60,000 | 36 to 37 µs | 0.84 | 4.2 KB |
+| Histogram | 10,000 | 700 | 2.3 to 2.4 ms | 0.87 | 530 KB |
+| SumVec of 0 to 255 | 8 | 60,000 | 38 to 39 µs | 0.81 | 6.1 KB |
+| | 1,000 | 2,500 to 2,700, saturated | 1.2 ms | 0.80 | 440 KB |
+
+[The journal](draining-by-blocks.md) has backlogs of 500 tasks, and a distant Helper.
+
+### A browser
+
+The run offered 15,000 a second, and its yardstick was 229 µs.
+
+| µs a report | Measured | Floor | How the floor was found |
+|---|--:|--:|---|
+| The kernel's work for the connection | 53.0 | 39.5 | Timed: the same 13 packets in 7 system calls, with no cryptography |
+| X25519 in the handshake | 6.9 | 2.3 | Estimated |
+| ML-KEM | 5.0 | 1.5 | Estimated |
+| ECDSA | 2.5 | 1.2 | Estimated |
+| The transcript and key schedule | 11.0 | 5.0 | Timed on a quiet Zen 5, one message at a time |
+| AES-GCM | 1.7 | 1.1 | Timed on a quiet Zen 5 |
+| `rustls`, HTTP, allocation and copying | 32.9 | 1.2 | Estimated, roughly |
+| The report itself, in both clusters | 62.0 | 5.8 | As in bulk, above |
+| **All** | **175** | **58** | |
+
+[The journal](handshakes-in-batches.md) says what was tried on each.
+
+### On slow disks
+
+Each node had a 4-core Zen 5 machine of its own (yardstick 200 to 370 µs), on a tunnelled network, and both operators' disks
+had the same cap. `splitsum fleet` sent `page-load` and `errors` for 14 to 40 s, and the totals were exact. Each figure is one run, on a
+build from shortly before the release.
+
+| Operations a second, each disk | Load | Upload p99 |
+|--:|---|--:|
+| 250 | 3,000/s pooled | 46 and 54 ms |
+| 500 | 60,000/s over HTTP/2 | 158 and 171 ms |
+| 500 | The same, with the Helper paused for 22 s | 161 ms |
+| No cap | 30,000/s pooled | 33 ms |
+| No cap | 42,000/s pooled | 40 and 75 ms |
+| No cap | 24,000/s pooled, on the other nodes while one is killed | 47, 67, 127 and 463 ms |
+| No cap | The same while one is paused | 87, 142 and 187 ms |
+| No cap | 42,000/s pooled, while one is killed; is paused | 237 ms; 334 ms |
+
+That network carried only about 50,000 pooled uploads a second. On 250 operations a second, the Leader's CPU a report is 1.4 to 1.7
+times 0.3.0's, and its p99 under a fifth.
+
+### A thousand nodes on one machine
+
+500 + 500 nodes and their fleet shared a Zen 5 machine with 8 cores. Each node is a process with its own storage, and
+`tick_ms` is 1000 at this size, so failover takes six seconds. Here *sustained* allows a report 10 s.
+
+```sh
+splitsum bench --nodes 1000 --task page-load --task errors --rate 60000 --seconds 600   # needs 17 GB of disk
+```
+
+With `--seconds 45` on 8 cores of a Zen 3, a build from shortly before 0.5.0 (b198127) took every upload at the first try in three runs, with
+exact totals. It sustained the rate in one of them, and in the others a report waited 11 and 13 s. A report took 103 to 112 µs of CPU, and the upload
+p99 was 0.68 to 1.56 s. On such a machine on another day, 0.4.0
+took 95 to 103 µs. With `--share-cores`, which puts the fleet on the nodes' 8 cores, an earlier build (1180b15) did not sustain it: three
+runs took 55,000 to 59,000 uploads a second, with exact totals.
+
+The longer runs below are of 0.4.0. Every run offered 60,000 a second, and had exact totals. The last row is of the release's nodes, and the others are single runs of
+builds from shortly before it. **So the peak was sustained only on the quicker machines, and not yet by the release itself.**
+
+| Run | Yardstick | CPU a report | Upload p99 | Oldest pending report | Sustained |
+|---|--:|--:|--:|--:|---|
+| Ten minutes | 182 µs | 62 µs | 1.02 s | 8 s | yes |
+| Ten minutes | 243 µs | 68 µs | 0.89 s | 7 s | yes |
+| A minute, with the busiest node of each side killed | | 71 µs | 1.29 s | 13 s | no; 187 uploads were resent |
+| 40 s with `--shards 64` | | 90 µs | 3.5 s | 10 s | no |
+| 45 s on slower machines, two runs | 281 and 315 µs | | 4.6 s in the second | 10 to 11 s | no |
+
+In the long runs the nodes held 10.4 GB together, and the fleet took another 36 to 38 µs a report. A C program with the same
+processes, sockets and syncs, and no TLS, Raft or cryptography, took 41 to 49 µs for nodes and fleet together.
+
+At this tick a kept HTTP/1.1 connection carries up to seven uploads a second.
+
+### Against Janus
+
+**These figures are of release 0.3.0, and were not measured again.** Janus 0.7.135 and splitsum ran on a Zen 5 under DAP-09, with one
+report a request on kept connections. The fleet's CPU is not counted.
+
+| | splitsum 0.3.0 | Janus and PostgreSQL | Janus costs |
+|---|--:|--:|--:|
+| Both at 5,000 a second | 116 to 131 µs | 667 to 785 µs | **6 times** as much |
+| Each at its highest rate, on another machine, whose 8 cores the fleet shared | 70 to 71 µs, at about 55,000/s | 1,187 to 1,311 µs, at 5,200 to 5,700/s | **17 to 19 times** |
+
+The two differ because splitsum's cost falls as its rate rises. Use the first to compare the cost of one load.
+
+Janus had one copy of the data and no TLS. It was tuned: PostgreSQL for each side with frequent auto-analyze, upload batches
+of 250, four job creators, jobs of 500, and jemalloc.
+
+### Prio3 alone
+
+Each cell is the time to verify one report in µs, as Leader / Helper, under DAP-18 and without HPKE, on one thread of a
+Zen 5. They come from `cargo run --release -p splitsum-crypto --example prio3`, which also times DAP-09 and the client.
+
+| Type | `prio` | Portable | AVX2 | IFMA | IFMA, one report alone |
+|---|---|---|---|---|---|
+| Count | 1.5 / 2.9 | 0.44 / 0.83 | 0.17 / 0.31 | 0.08 / 0.14 | 1.4 / 1.8 |
+| Sum, 32 bits | 77 / 80 | 4.5 / 6.1 | 1.6 / 2.2 | 0.44 / 0.60 | 5.1 / 6.5 |
+| Histogram, 32 | 12 / 15 | 4.3 / 5.5 | 1.2 / 1.6 | 0.42 / 0.56 | 5.4 / 6.7 |
+| Histogram, 10,000 | 1,330 / 1,704 | 581 / 726 | 146 / 195 | 55 / 68 | 388 / 533 |
+| SumVec, 8 bytes | 13 / 23 | 8.5 / 12 | 1.6 / 2.3 | 0.55 / 0.77 | 7.2 / 8.8 |
+| SumVec, 10,000 bytes | 11,815 / 14,795 | 6,994 / 8,537 | 1,207 / 1,583 | 484 / 575 | 3,646 / 9,286 |
+| Multihot, 32 | 12 / 16 | 4.7 / 6.0 | 1.3 / 1.7 | 0.44 / 0.59 | 5.7 / 7.0 |
+
+This is the quicker of two runs. The other, while the host was busier, took up to 3.3 times as long.
+
+### Not measured on this release
+
+A burst of hours and a backlog of 100 million were not run on 0.5.0, and 1,000 nodes ran for only 45 s. Its longest burst was
+`splitsum bench --task page-load --task errors --rate 60000 --seconds 300` (b198127, 8 cores of a Zen 3). One run sustained it, with
+exact totals, at 83 µs of CPU a report and an upload p99 of 42 ms.
+
+The longest outage of a Helper on 0.5.0 was of 3 minutes, in one `splitsum drill` that offered 60,000 reports a second for 250 s (b198127, six nodes on
+tmpfs, on 32 cores). All 15 million were accepted at the first try, with an upload p99 of 31 ms, and every total was exact. With the drain and the checks it took 296 s.
+
+For earlier releases, the journal has runs on [up to 48 machines a side, with five billion IDs and a backlog of 100
+million](separate-machines.md), and [one of 75 minutes](figures-of-0.1.0.md).
+
+### Separate machines
+
+Separate machines differ from one in three ways:
+
+- **Loopback shifts cost between client and node,** since each side runs the other's receive path. For a browser, a node pays
+  9 to 18 µs of the client's work and escapes about 26 of its own, so allow up to 20 µs more. On a kept connection it pays about 5 µs of
+  the client's, and again escapes its own.
+- Lightly loaded nodes share one lane only if the hop between them is quick, so a low rate may cost more than it does here.
+- On a disk that is short of operations, the Leader took 217 to 255 µs a report at 3,000 a second on kept connections.
+
+Each of three copies also stores the following, as [measured on an earlier build](separate-machines.md) with 27 nodes.
+
+| | Size |
+|---|--:|
+| A waiting report, with `page-load` and `errors` mixed evenly | 1.8 KB, or 2.3 KB on a node that takes 600 a second |
+| A report ID on disk | 29 bytes |
+| A report ID in memory | 2.4 bytes |
+
+### Disks
+
+A sync costs ext4 about three operations. A node spaces its syncs when its disk stalls, so [a slower disk adds
+latency](#on-slow-disks) long before it limits the rate. Bandwidth has no such slack. These are a device's own
+counts on separate machines, with `page-load` and `errors` mixed evenly, which writes more than `page-load` alone.
+
+| Reports a second | A Leader node's operations a second | Its writes |
+|--:|---|--:|
+| 3,000 | fit in a cap of 250 | about 10 MB/s in its first minute |
+| 30,000 | 1,450, with no cap | 67 MB/s |
+| 60,000 | fit in a cap of 500 | 105 MB/s |
+
+A Helper node took 60 to 100 operations and 0.6 to 4.4 MB a second. The log that a node's light groups share takes up to 96 MB
+of disk, and its spare files come on top.

@@ -47,3 +47,40 @@ as final, not even one for an outdated key.
 ## Janus as a development dependency
 Its crates turn on `prio`'s `experimental` feature, which brings in `fixed` and its comparisons with plain integers. In test
 builds of the root package, `a < b.into()` then no longer infers; write `a < u64::from(b)`.
+
+## Finer points, as of format 6
+
+A process can hold only as many connections as it may open files (`ulimit -Hn`). A fleet that needs more shares its
+workers out among several processes by itself, and `--fleet-processes N` sets their number. Each process sends to every
+node, and the summary covers them all.
+
+Kept HTTP/1.1 connections are read every millisecond, or 48 times within the usual latency if that is less often. So the
+fleet adds about a millisecond to a short latency, and 2 to 4% to a long one.
+
+A node works as hard for these browsers as for real ones, but the fleet takes two short cuts. Its TLS private keys are
+fixed, publicly known values that need no arithmetic, so **an eavesdropper can read these connections**; they carry only
+made-up, encrypted reports. And only one browser in 64 is `rustls`, and checks the certificate and the signature. The others
+send the same packets from a short client of the fleet's own, which checks only the keys. Against a server that chooses
+HTTP/2, another cipher or another key exchange, every browser is `rustls`, and the fleet costs more.
+
+So many connections can exhaust the fleet's own machine, above all its ports when the nodes are elsewhere. The fleet
+reports that apart from the nodes' failures:
+
+| In `--json` | Meaning |
+|---|---|
+| `shortages` | Tries that failed for want of a file, a port, memory or a process, or that got no response after the fleet had held them up for a second. `fleet` and `bench` then exit with 1. |
+| `unsent` | Reports that never left the fleet. They count neither as sent nor as refused. |
+| `fleet_delay` | How long the fleet itself held uploads up. From a p99 of 100 ms, the summary says that the fleet lacked CPU. |
+
+With 24 or more nodes to a core, the nodes get a longer [tick](../docs/reference/configuration.md), and run at niceness 10 so that the fleet
+keeps its schedule.
+
+Without `--rate`, it searches for the highest rate for ten seconds, and then keeps steering the rate so that about two
+seconds of work are queued. It keeps raising the rate while the nodes' cores are under half busy and nothing waits long. Upload latency is then that of a saturated system, so use `--rate` to see the latency at a
+given load.
+
+A node that is killed during the run is left out of the figures.
+
+| Figure | How it is measured |
+|---|---|
+| fleet | Its own CPU. It "was itself the limit" only if the nodes' cores were under 85% busy in the last three fifths of the schedule. Besides, it must have failed to make reports in time, or left the cores half idle in its search, or had over a tenth of the uploads wait for a connection and fallen 5% short of any `--rate`. |

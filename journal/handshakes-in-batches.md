@@ -90,3 +90,15 @@ on a public port, beside the one that other clients would still need. It was not
 
 On two cores that sustain 10,000 a second, 20,000 for ten seconds were stored at 10,500 to 15,000 a second. Of 200,000, 504 were
 reset, and latency was normal between 5 and 7 s after the end. 60,000 a second on 8 cores was not tried: this machine would need twelve.
+
+## Finer points, as of format 6
+
+| Part | In a batch | Left to AWS-LC |
+|---|---|---|
+| X25519MLKEM768, X25519 | The client's keys are read from its hello before `rustls` sees it. | P-256, TLS 1.2, a hello that comes in pieces or is a second one, and lone handshakes |
+| The signature | ECDSA with a P-256 certificate, whatever the key exchange | Other certificates, and lone signatures |
+| AES-128-GCM | No batch, but a key is expanded only for each record. | Other ciphers, and processors without vector AES |
+
+Each signature's nonce depends on the key, fresh randomness and the message, so a cloned machine does not give its key away.
+Signatures equal the `p256` crate's byte for byte, and ML-KEM's ciphertexts equal AWS-LC's. Both kernels wipe their stack, and
+tests trace their branches and time them. With `stock_front_end = true`, the DAP port uses none of this.

@@ -65,3 +65,26 @@ One to four runs each, on a machine shared with other work, so the seconds are r
 - A link that carries over about 10 Mbit/s counts as busy, and not as sick, however much more is wanted of it. Counting then goes on at its pace.
 - A link's delay under load is remembered for two minutes. A second node whose port narrows within that time may be found only afterwards.
 - A Helper that is merely slow gets some jobs by a detour.
+
+## Finer points, as of format 6
+
+Heartbeats can pass while no work does. So each node measures how long its work waits, and tells its partners.
+
+| Work | Is late after |
+|---|---|
+| A heartbeat | Two ticks |
+| Entries and requests on their way to a partner | Two ticks for each 256 KB, up to 8 MB |
+| A sync of a log or of the witness | 200 ms |
+| The next entry of a group that it leads | 5 s |
+
+Any two nodes of a triple can commit, and a pair is as late as the latest work of either node, or between them. A node is
+*sick* when every pair that it is in has been late for 40 ticks, and twice as late as a pair of its partners, or eight times if
+those are late too. If its heartbeats fail, eight ticks are enough. An idle pair counts as it did when it last had work. So nodes
+that are all slow alike are not sick. Nothing but speed depends on this verdict.
+
+- **A sick node** logs that it stands back, fails `/readyz`, and hands over its groups. If that takes 30 ticks, it closes
+  those replicas for 50, and the others hold an election. A node whose disk is out of service does the same.
+- **Once it is well,** it gets its groups back after 50 ticks. That doubles with each relapse, up to 6,000.
+- **If only one link has stalled,** requests go around it, through the third node.
+- **A node that votes nowhere, and could not fill a replica,** passes for silent, so control gives its place to another. That
+  is so if its work has stalled, its disk or its `mark_dir` is full, or it has just failed to make a replica.

@@ -57,3 +57,15 @@ so requests stay, and the Leader's operator can list and cancel them.
 
 ## Tasks that collect early
 A task with `collect_early` is not held. Its operator has asked for totals before an interval has ended, when its reports are always still arriving.
+
+## Finer points, as of format 6
+
+| | With buckets of an hour | With short buckets |
+|---|---|---|
+| A rush is growth faster than | an eighth to a quarter of the interval's own average rate | the same |
+| A request for an interval that has long ended first watches it for | 0.5 s, once for a series of requests | at most a 600th of a bucket |
+| A rush is over once it has paused for | 5 s | at most a 60th of a bucket |
+| A batch is held for at most | 10 minutes | at most half a bucket |
+
+The limit counts from when a request first found the batch ready but for the rush. Asking again neither renews nor ends
+the hold, and nor does the loss of a node.

@@ -87,3 +87,37 @@ tenths of the room. Before, the other tasks' uploads stopped for good. Now they 
 That test passed on a busy machine, and then failed every time on a quiet one. There a burst of moves copied 50 MB between two checkpoints. The log is deleted
 only up to a checkpoint, so each lane kept 25 MB that the rule for moving could not see, and nothing was ever worth moving again. Counting those bytes would have
 moved a plain backlog for ever. Instead, checkpoints lie closer together [while room is short](../docs/internals/replication.md).
+
+## Finer points, as of format 6
+
+A full Leader stays where it is, however long the outage lasts and whatever clients send:
+
+- Counts of refused uploads wait in each node's memory. The metrics show them at once, and the ledger when there is
+  room. A node that is restarted meanwhile loses its counts.
+- No job is made until the Helper answers a test job. If it then fails real ones, a task's jobs are resent ever more
+  slowly, down to one in ten minutes, until one finishes.
+- Elections, seals, expiries and the operator's commands go on.
+
+A task that is paused, or whose Helper alone is away, stops no other while its reports fit. They are copied to the end of
+the log, so that the finished reports between them can be deleted. The less room is left, the more often that happens, up
+to 16 bytes copied for each that is freed. Uploads stop once pending reports take about nine tenths of the room.
+
+| Level of free space | On a 500 GB disk with 400 GB of log and 100 MB of state | Below that level |
+|---|--:|---|
+| The reserve: the full level, plus `disk_reserve_mb`, a twentieth of the logs, six times the state and control's stored results | 23 GB | The disk no longer counts towards a lane's two. `disk_low` is raised. |
+| Full: 1% of the disk (from 16 MB to 1 GB), plus twice the state and control's stored results | 1.2 GB | The node is out of service, and hands over its groups. Two such disks in a triple make a Helper answer jobs with 503. |
+| Half of that 1% | 512 MB | The node stores no more reports. It skips them with a snapshot once the others have finished them. |
+| An eighth of that 1% | 128 MB | The node takes no entries at all. |
+
+A disk that is smaller than the other two of its triple fills first, and its node is out of service until the backlog
+has drained. If two disks of a triple are below the last level, because something else filled them, free some space on
+one.
+
+Each answer to a heartbeat says how much [room](../docs/guides/operation.md#full-disks) the node's disk has. A leader keeps no log for
+a follower that is full, since only a snapshot can free that disk.
+
+Every node reserves room for a replica of control, whose size control's leader tells it with each poll. A node with little
+room that is given a place in control takes no other group until it votes there, or for two minutes.
+
+If both followers are too full to take the end of the leader's log, nothing after it can commit either. The leader then
+steps aside for 5 s, and the followers elect one of themselves, which cuts off those uncommitted entries.

@@ -4,7 +4,7 @@ Janus 0.7.135 (commit `e977a408`) ran unmodified, with PostgreSQL 15, as the Hel
 [Conformance](../docs/reference/conformance.md#results-against-other-implementations) has the conclusions.
 
 In each role, three splitsum nodes and one Janus operator
-ran on one machine, with tasks from [`task import`](../docs/guides/tasks.md#with-another-implementation). `splitsum fleet` sent 3,000
+ran on one machine, with tasks from [`task import`](../docs/guides/importing.md#with-another-implementation). `splitsum fleet` sent 3,000
 reports a second, a tenth of them invalid and a tenth repeated, with `--foreign-helper` when Janus was the Helper.
 `splitsum collect` fetched each batch twice, and every count and total was the fleet's.
 
@@ -39,3 +39,8 @@ In each role, Janus's client library and `splitsum upload` sent reports, and Jan
 | 3,000 SumVec reports in one request | 3,250 | exact |
 | Histogram of 400, epsilon 0.5 | 120 | a deviation of 8.1 and 8.3, for a stated 8.0 |
 | SumVec of 400 up to 2, epsilon 0.5 | 120 | 4,811 and 4,491, for a stated 4,800 |
+
+## Finer points, as of format 6
+
+The Leader polls a Helper that defers after 250 ms, and then at doubling gaps up to its `Retry-After`. A wait that runs
+out makes the next twice as long. `task check` waits only 3 s.

@@ -67,3 +67,27 @@ names the key too, in its query since proxies strip headers, and the Helper comp
 | A random ID, and trying the key | 89 | 39 |
 | Holding reports | 271 | 19 |
 | The collector's key | 98 | 15 |
+
+## Finer points, as of format 6
+
+A client needs a public key from each operator to make a report, though it sends the report only to the Leader. `upload`
+saves both keys, so that later runs work while the Helper is down. They are in `~/.cache/splitsum`, or `D/client-keys`
+with `--dir`, or the folder that `--key-cache` names. Whoever can write there can put in their own keys, and so read
+your measurements. Deleting the folder is always safe. No report is made while both operators give the same key, unless
+you have given one address for both.
+
+| A saved key's age | What `upload` does |
+|---|---|
+| Within the `max-age` that its operator gave (a day for splitsum; an hour if none is given) | Uses it. |
+| Up to half as long again | Asks the operator, and uses it if there is no answer within 2 s. `must-revalidate` forbids that. |
+| Older, or `no-store` or `no-cache` | Fails unless the operator answers. The Helper may have dropped the key, and the Leader would accept a report that then counts for nothing. |
+
+If the Leader refuses a report for an outdated key, the keys are fetched and the report is made again, once. A
+splitsum Leader does so also for the keys of a server from which the task [has moved](../docs/guides/importing.md#moving-a-task). If the same
+key comes back, it is fetched once more past any cache, with `Cache-Control: no-cache` and a random `fresh=` in the query.
+The report keeps its ID.
+
+| What is new | How the Leader knows |
+|---|---|
+| The Leader | It tries its key on each upload, which costs one more key exchange. It does so for a week from its founding, and from the import of a task that has a [start](../docs/guides/importing.md#when-an-imported-task-starts). |
+| The Helper | It remembers up to 16 keys that were advertised at the task's `helper_url`, and asks which of them the Helper lacks. Other software can be asked only under DAP-09. |

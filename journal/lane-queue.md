@@ -30,3 +30,20 @@ task and lane.
 **Claim, then record the job.** Recording first would save a step, since claims are repeatable. But they stop being repeatable when the
 watermark passes: a claim that won becomes "too old", and the resent job would differ. So the claims' outcomes are recorded
 in the job.
+
+## Finer points, as of format 6
+
+When a triple is dissolved, its groups move to the others. Its lanes become *dormant*: they get no more uploads, but
+they finish their reports and answer for their sums, until a new triple takes them over.
+
+An entry has one *section* for each task and bucket that it has reports for. The lane notes each section in one of that
+task's queues:
+
+| Queue | Takes |
+|---|---|
+| The newest bucket's | Punctual reports. When a later bucket begins, this queue is left to drain. |
+| The late queue | Reports of every earlier bucket. |
+| One for each due time | Reports dated in the near future. |
+
+A job takes runs that follow one another in the log, from any of a task's queues, and its outcome has a sum for each
+bucket. A job stops growing at 16 MiB of reports, so that its sums fit in one entry on both sides.

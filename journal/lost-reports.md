@@ -37,3 +37,23 @@ Uploads to a task that has ended raise nothing. Clients go on sending for months
 `tracing-appender` supplies the bounded queue. Its source shows two gaps. When the queue is full, dropping its guard prints
 to standard output, which under systemd or Docker can be the same full pipe, so the guard is dropped on a thread that
 nobody waits long for. And it does not count lines whose write fails, so the writer under it does.
+
+## Finer points, as of format 6
+
+Each node judges the last 10 seconds of what it has handled or, for a quiet task, its last 20 reports in up to 30 hours.
+It takes at least five losses to raise an alarm. Uploads that cannot be decoded may be anybody's junk, so they count toward
+those five only once there are 20 to judge. The alarm ends when their share falls, or when they stop: for 10
+seconds if they are 503s, and otherwise for five times the usual gap between them, from 30 seconds to 6 hours.
+
+A refusal counts in the bucket of its report's timestamp. So that clients cannot create rows without end, it counts in
+the bucket in which it arrived if that timestamp is far outside those that the task admits, or was never read. A request
+for an unknown task is in no ledger, but in the metrics as `wrong_protocol`. Nor is a connection that was turned away in any ledger.
+
+A node writes a final refusal before it replies, unless that fails or takes over a second. It writes its other counts
+every second, and when it is told to stop. A crash loses those that it had not yet written, and
+none is ever counted twice. `ledger` warns on standard error if a node has crashed, is silent or cannot write its
+counts.
+
+The page only reads, but the token is the full admin credential. It stays in the page's memory, and the node passes it
+on to the other members' admin addresses to ask them. Each node keeps its own samples in memory, so the charts leave out
+a node that is down, and lose its past when it restarts. The page loads nothing from elsewhere.

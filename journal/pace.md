@@ -86,3 +86,27 @@ The price is latency. The median upload at 3,000 a second went from 5 to 8 ms. A
 from 24 to 44 ms in one pair, probably because jobs now start in larger bursts. On separate machines with a jittery network
 it was 108 ms at 60,000 a second, where 0.1.0 had measured 55. Whether four queueing delays is too long a period there was
 not examined.
+
+## Finer points, as of format 6
+
+A node reads its sockets as often as its recent requests ask on average, and writes an entry as often as the uploads
+among them do. So a proxy with a small pool hurries it, but only in proportion to what that proxy brings. A full batch
+ends any wait. A long [`tick_ms`](../docs/reference/configuration.md) lengthens every period, up to a third of a second for uploads.
+
+While an entry is still under way, the next also waits for up to the *queueing delay*, and never for more than a tick.
+That is how much longer entries have lately taken than the quickest of their size would. So a node that is short of disk
+operations or of cores makes fewer and larger entries, with no setting to tune. Neither the distance between nodes nor an
+entry's own size counts, so a longer period cannot feed on itself. Jobs' steps and claims slow down under queueing too.
+
+Three more rules make one wake-up do the work of many:
+
+- **Nodes keep step.** Periods end on multiples of themselves by the wall clock, and so does a node's other periodic
+  work. Each neighbourhood has its own offset. Clocks that disagree cost some sharing, and nothing else.
+- **Neighbours share a lane** while they take under 12 MB a second between them, so that their entries share one append
+  and its syncs. A cluster of one triple does so only if its senders are in no hurry, and its entries take only a few milliseconds.
+- **A light load runs on one thread.** While a node's connections need under a fifth of a core, the thread that
+  replicates serves them too.
+
+Cycles come as often as recent requests ask on average ([the pace](../docs/internals/architecture.md#the-pace)). A nearly idle node waits a
+quarter as long. Only as many threads serve as the load needs, up to `cores`. In one cycle a connection gets at most
+256 KB read, or about 4,000 HTTP/2 frames, and fewer if they touch many streams.

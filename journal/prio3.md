@@ -54,3 +54,8 @@ With HPKE, in batches of 64 on IFMA, each aggregator takes about 4 µs and the c
   10,000 bytes.
 - Memory follows the number of lanes, not how many are in use. A process that made and verified the largest reports,
   with the most lopsided chunk lengths, peaked at 261 MB.
+
+## Finer points, as of format 6
+
+A thread that verifies holds only the shares that it is working on, whatever the size of the job. That is 32 MB for
+eight of the largest reports. A `chunk_length` far from the default can take several times that.

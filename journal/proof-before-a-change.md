@@ -42,3 +42,11 @@ A report that makes other software refuse whole jobs under DAP-18 needs an opera
 
 The review expected the code to shrink, and it did not. 643 product lines were deleted and 744 added, with the new command and without the
 model's 250. The timers went, but naming each event and action takes about 150 lines.
+
+## Finer points, as of format 6
+
+| Subject | Choice |
+|---|---|
+| A report that is refused alone | If a sealed batch waits for it and the task has no other job, the Leader sends a job of one report with a broken proof, not marked as a test. It gives the report up only if the Helper rejects that one for its proof. |
+| Before a split under DAP-09 | A Helper of other software is sent one junk report under the job's ID. If it answers 409, it has the job, which then stays as it is. |
+| Digests | The Leader's requests carry `Content-Digest` (RFC 9530), and the Helper refuses a body that contradicts its `sha-256`. |

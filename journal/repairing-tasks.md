@@ -47,3 +47,31 @@ other three refused. Refusing whenever a node holds no report would not do: one 
 that mends the Leader must work through any node. Forwarding the whole call to a node with reports has the same gap. So the node
 asks one replica of each lane for its counts, and no answer means no repair. A repair that leaves the public parameters alone
 needs no sample, since reports depend on nothing else.
+
+## Finer points, as of format 6
+
+Some differences spare most reports: the two ages and, under DAP-09, `time_precision` and `min_batch_size`. They do not
+pause a task that already works, which gets the alarm `task_differs` instead. If the Helper's `max_report_age` is the
+shorter, the Leader refuses uploads by that.
+
+Reports that the Leader cannot decrypt look like junk, and are rejected. But until a task is in use they wait, with the
+alarm `reports_held`, if a test has found a difference, if the task has been repaired, if they differ only by a URL's
+trailing slash, or if over 100 would be rejected. So a repair of the wrong side loses nothing, and can be undone.
+
+| Can be repaired | On the Leader | On the Helper, within its policy |
+|---|---|---|
+| `name`, the URLs, `min_batch_size`, `collect_early`, the collector's key | yes | yes |
+| the `vdaf`'s other numbers | yes † | yes |
+| `time_precision`, and the `vdaf`'s type and `length` | no: its stored reports are filed by them | yes †, and its ledger starts again |
+| `max_report_age`, `expire_after` | yes †, but `max_report_age` only to less | yes †, and its ledger starts again |
+| `verify_key` | yes † | no: a Leader that has seen reports must not choose it |
+
+† Not for [some older tasks](../docs/guides/upgrades.md#what-earlier-releases-lack).
+
+The Leader tries a repair on the reports that wait in each of its lanes, or on a random 4,096 of them. It refuses if fewer would be readable,
+or if a lane cannot be read. Tokens stay as they are. If the task's ID is [a hash of its parameters](../docs/reference/extensions.md#task-ids), only the two keys and the ages can be repaired.
+
+- A withdrawn task releases no batch, even if jobs that were under way have counted enough reports for one.
+- Without `--drop-reports`, the Leader holds the task's uploads back while it looks for reports, so a command that is
+  refused leaves the task as it was. At format version 4 it ends the task first.
+- A Helper cannot see what waits at the Leader, so it always needs `--drop-reports`. The Leader then refuses every upload.

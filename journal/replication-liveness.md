@@ -32,3 +32,39 @@ entry, against 593, 731 and 726. Followers apply up to 50 ms later.
   test with a hung disk showed it in 4 runs of 48.
 - A removed replica with an old directory waited for ever, as it still believed itself wanted. It now fetches a directory
   when it hears no leader.
+
+## Finer points, as of format 6
+
+A proposal avoids nodes that are down or silent, and looks for a leader until its timeout. If only the link to the
+leader is cut, another member forwards it. A node that can call no member sends reads, and entries without a body, through
+its partners, and from format 5 on reads the clocks of control's voters through them too.
+
+`rustls` makes the handshake and derives every key. The `records` crate then encrypts with AWS-LC's AES-128-GCM, straight
+into and out of the socket's buffers, and updates a key after 2²⁴ records.
+
+Votes, entries and snapshots each have their own connection to a peer. A node that cannot find a group asks its seeds,
+and the other nodes that it knows, for their directories.
+
+A group whose members are all well is named on every third tick, which is a *beat*, and any other group on every tick. A
+node with nothing to do sleeps from beat to beat. For 100 ticks after it has woken late, or a peer has been slow to
+answer, it names every group on every tick. Ticks and beats fall on multiples of the wall clock, so that neighbours wake
+together. If their clocks differ, that saving is all that is lost.
+
+Followers stand for election after six silent ticks, with a pre-vote. A leader without a quorum stops reporting that it
+leads after ten. After 15 the connection is closed, and whatever waited on it has an unknown outcome.
+
+Each group has a preferred leader, which spreads the load. Leadership returns to that node once it is healthy and has
+caught up. A node that shuts down hands over its groups first.
+
+A name is looked up apart from the dial. While look-ups fail or take over a second, a node dials the last address that it
+found, and asks again after up to 4 s. A node whose own address is gone waits a minute for its name to lead to its machine.
+
+- **The standby.** While a group has just its wanted members and all are healthy, the follower that is last in line for
+  the lead is fed in batches of about 20 entries or 256 KB, at most five ticks apart. So the third copy of an entry can come half a
+  second after the two that commit it. If an entry has not committed within twice the standby's round trip, or 4 ms if
+  that is more, the standby gets it at once. While the other follower or the leader's own disk is usually that
+  slow, the standby gets every entry at once. In such a group, news of a commit waits up to ten ticks for an entry to
+  travel with, so a follower may apply an entry a second late.
+- **Gathering.** When several nodes send uploads to one lane, each entry waits until all of them have sent theirs, so
+  that they share an append. It waits for at most a two-hundredth of a tick for each node, and a tenth in all. Any other
+  proposal that closely follows a third node's waits up to a tenth of a tick. A node that has a group to itself never waits.

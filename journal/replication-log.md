@@ -62,3 +62,44 @@ so does the aligned buffer), AES-GCM (7%), pinning pages (5%) and the checksum (
   (60, 196 and 32 ms without deletion, against 75, 98 and 428 with it). The noise hid it.
 - That purged segments could be unlinked in the background under their own names. A property test reopened the log during
   that, and the vanishing file read as damage. They are now renamed away first.
+
+## Finer points, as of format 6
+
+Control's files are *packs* of old results, encrypted under a key that follows from the cluster's secret. Its state holds each
+result's place and hash, and every read checks that. A replica reads all its packs when it opens, and a little of them at each
+checkpoint, so that damage is found within a day, while the others can still rebuild it.
+
+The log uses group commit: all the appends that are waiting share one direct write and one sync. Each write is padded to
+a whole block, so a synced block is never written again. A block is 4 KB, or the disk's sector if that is larger. Records carry CRC-32C checksums. If the last write is bad, a crash tore
+it, and it is cut off. If a bad write has another after it, the disk is damaged. Only the newest segment is checked at
+start, so damage in an older one is found when it is read. A body of 64 KB or more is written from the memory in which
+it arrived, without a copy.
+
+| Piece | Is checked against | When |
+|---|---|---|
+| An entry, in a segment or in the shared log | The table in `meta` of where each term starts. A term and an index name one entry and all before it, so entries that agree with the table are one log. | Whenever it is read |
+| A checkpoint's manifest | Its folder's name, its group, and the log's entry at its index | At each start |
+| A checkpoint's state | A checksum in the manifest | Whenever it is loaded or sent |
+| A replay index's file | Checksums that the state names | Each page when it is read. All of it before a snapshot is sent, and again before it is installed. |
+
+A log from 0.4.0 or earlier gets its table at the first start, from its own entries. It is damaged if its terms fall, or
+if one does not begin with a leader's first entry. Such a release's checkpoints get their checksums then too.
+
+A group takes a checkpoint after about 128 MB of log or 30 s. One with a large state waits up to 90 s, and an idle one
+up to ten minutes. A state of over 16 MB is saved again only once its log is as large, or after a day, unless that would free
+reports or files of IDs.
+
+Within 384 MB of its disk's reserve, a group takes checkpoints sixteen times as often, so that its log is freed in small steps.
+
+During a backlog, a replica keeps its snapshot, the checkpoint after that and the newest, and others only while they
+take under an eighth of the log.
+
+Segments are 16 MB. Deleting a file can stall a whole disk, so a busy log keeps up to 24 of its purged segments for a
+minute or so, and writes over them. A sync is cheaper if it does not make the file longer, so a log also writes up to
+512 KB of zeros ahead of small batches, and the shared log up to 4 MB, unless its disk is down to its reserve.
+
+### Followers that fall behind
+
+A follower can catch up from the log or from a snapshot, and the leader keeps log for it only while that is the cheaper
+way. It keeps as much as the snapshot's size, but at least 16 MB and at most 1 GB. Even then it waits only 15 s for a
+silent follower, and 10 minutes for a live one.

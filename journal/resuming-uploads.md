@@ -31,3 +31,35 @@ of its measurements until it has succeeded, in a private file. The printed optio
 | Warn if the state cannot be saved | Nobody reads that either. It is refused. |
 
 An upload costs four syncs before its first request, and one after its last.
+
+## Finer points, as of format 6
+
+Times are RFC 3339 (`2027-01-05T14:00:00Z`), a date and time in UTC (`"2027-01-05 14:00"`), Unix seconds, `"3h ago"` or
+`now`. A zone's name, as in `2027-01-05T09:00[America/Bogota]`, is refused unless its offset is there too. So is what could
+be a range, such as `2027-01-05T09:00-10:00`, and a number of under ten digits other than 0. A time with a negative offset needs its seconds.
+
+`--input` takes one measurement a line, with no heading. A file of any size is streamed, while `-`, standard input, is
+held in memory. Commas, semicolons, tabs or spaces separate a vector's entries. Every line is checked before any is
+sent, and a number with two readings, such as `1.200` or `"1,200"`, is refused. The command exits with 0 only if every
+report was accepted.
+
+A line is at most 1 MB. Only the bytes that were checked are sent: if the file is cut short or rewritten meanwhile, the
+upload stops there, and lines that are added to it are left out.
+
+| After a failure, the next upload has | From the same file | From a pipe | As arguments |
+|---|---|---|---|
+| The same measurements and bucket | resumes | resumes | resumes |
+| The same measurements and `--at`, such as `now`, in a later bucket | resumes | resumes | is new |
+| More lines after the same ones, in the same bucket | resumes | resumes | is new |
+| More lines and the same `--at`, in a later bucket | is refused | is refused | is new |
+| Other measurements, or another `--at` | is refused while the first has lines left | is new | is new |
+
+A refusal says how to finish the earlier upload, or give it up. One from a pipe or from arguments is forgotten 30 days after its last run. A resumed
+upload leaves out the lines that it knows were accepted, and calls every line that fails `unknown`, since an earlier run may have stored it.
+
+A try has 15 s. Under DAP-18 a request holds up to 512 KB, and fewer reports after a failure, so it gets through a slow link or a
+proxy's limit on size. A size that has got through is kept, unless it fails six times in a row or for 10 s. If a request gets through at a
+size that has just failed, the size returns to up to four times the largest that has got through. Without a relay, it then stays below any
+that got 413, and a 429, a 503 or a failure to connect always leaves the size as it is.
+A single large report gets longer after each timeout. `upload` sends up to eight requests at once, and fewer on
+a slow link. It takes one `--input`, and a second `--at` or `--lines` only to resume.

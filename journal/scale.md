@@ -89,3 +89,18 @@ their cores with compilers. On 8 cores that ran nothing else the percentile was 
 - In one minute, at 210 million IDs, CPU rose by half and the 99th percentile of entries passed 100 ms. Afterwards CPU was lower than
   before. That fits every replica making its largest merge at once, since shards fill at one pace, but it was not profiled.
   Staggering the merges is untried.
+
+## Finer points, as of format 6
+
+| Work | As the cluster grows |
+|---|---|
+| A node's replication | Stays the same: two peers, unless groups are moving. |
+| A node's uploads and jobs | It talks to at most 48 lanes, to one gatherer of claims for each 32 shards, and to four of the Helper's addresses unless they are busy. |
+| A gatherer of claims | **Grows**: every lane or Helper node with a job sends its claims there. Each shard then takes one entry a round, however many nodes there are. |
+| Shards | **Grows** with their number. On a thousand nodes, 64 shards cost 20 µs a report more than 16. |
+| Expiry | Above 48 nodes, lanes hear of the watermark less often: every ten minutes among 500. They expire reports that much later. |
+| Cluster metadata and cluster time | 16 members read them from control, and each member passes them on to 16 more. A change reaches 272 members in about 2 seconds, and 4,000 in 3. |
+| While control has no leader | Each member asks control itself, and a lane with a backlog always does. That is about 48 reads a second in all, over a connection from each. |
+| Control's failure detector | It probes 12 members every 3 seconds, and also those that are silent or that their partners have missed. So a lost node that holds groups is noticed within about 10 s at any size. A lost spare takes up to a quarter of a second for each member. |
+| The size of the cluster metadata | **Grows**: it lists every member and group. A node fetches it when anything but the watermark changes. |
+| A collection | **Grows**: control's leader seals and reads every lane. |

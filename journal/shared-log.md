@@ -103,3 +103,33 @@ Thirteen faults were then planted one at a time. Eleven were caught at once: fou
 damage taken for the end in the newest and in an older segment, releasing what is unsettled, and ignoring either size of sector. Taking old records of a
 reused file for entries was missed, because random work seldom reused a file. A steady workload now catches it. The last, purging without settling first,
 turned out not to be a fault, and that step was deleted.
+
+## Finer points, as of format 6
+
+A node has about twenty logs, and a sync costs the same whatever it holds. So an append of up to 64 KB goes to the node's
+*shared log*, where one write and one sync serve every group that has something waiting. An append waits 2 ms for company,
+unless it holds uploads. Larger appends go straight to their group's own segments, so the bytes of a peak are written once.
+
+An entry in the shared log is durable, and is acknowledged. It also stays in memory until its replica *settles*, which
+copies it to the group's own segments in one large write. A replica settles when it has 1 to 2 MB waiting, when it takes a
+large append or a checkpoint, and after 45 s at the latest. The shared log is read only at a start, and its segments are
+deleted or written over once all that they hold is settled.
+
+| If | Then |
+|---|---|
+| Its last write is bad | A crash tore it, and it is cut off. |
+| Any other write is bad | Each replica keeps the entries that can be read up to its first gap. Every replica on the node then [recovers](../docs/internals/replication.md#recovery) as an old copy. |
+| It holds entries that a replica has since cut off | They do not count. Each record has a tag, which its replica changes whenever it opens or cuts its log. |
+| A read fails at a start | It is tried again for 3 s. Only then does it count as a bad write. |
+| A replica is too damaged to open, and so cannot settle | Its records may be the last copy, so they stay until it is rebuilt. They are copied to the end every 30 s, and keep no others on disk. |
+| It has reached 96 MB | It takes no more, and each log syncs by itself. |
+| The disk is within 96 MB of its reserve | All replicas settle, and the shared log is emptied and not used. |
+| The node is idle | It is an empty file. |
+
+### Disks with few operations
+
+A cloud disk is quick until its ration of operations is spent, and then stalls everything. A node that sees such stalls
+leaves a *gap* between the writes to each log, of up to 100 ms, so that more appends share each sync. The gap grows with
+each stall and shrinks by a tenth a second. Appends that hold no uploads wait twice as long. The shared log then takes
+larger appends too, from any log that grows by under 6 MB a second. Checkpoints and deletions
+space their syncs further apart still, since each of those costs as much as three of a log's.

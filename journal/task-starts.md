@@ -38,3 +38,32 @@ would have given a new cluster the old ID and verify key. It now does so only if
 | A clock that is behind at the import | The watermark stands in for it. |
 | The earlier server goes on running after the start | Nothing here can. The manual says to stop it. |
 | A Helper accepts an old offer with a bound ID, and imports the old key afterwards | Nothing, and the threat model says so. Stopping it would refuse `key import` on every Helper that has a task. |
+
+## Finer points, as of format 6
+
+Importing a known task changes nothing but its start. It is refused if the file has other ages, `collect_early`, tokens or
+`helper_ca` than the cluster has now, and names the command that changes them. It renews `NAME.task.json` even then. A known
+task's file may leave `collector_token` out, as it must once the collector has changed its token by itself.
+
+The server that ran a task before may have released its earlier buckets. If they were released again with one report
+left out, the difference would be that client's measurement. So an imported task has a start, which `task import` and
+`task list` show. No report of an earlier bucket counts, though a batch may reach back before the start.
+If the Helper refuses such a batch, as when one operator still holds reports from before the move, a splitsum Leader answers as if its
+first bucket had expired. A follower then names that bucket as skipped, and goes on. Other software may close an interval that it
+refuses, so with such a Helper the Leader gives that answer without asking.
+
+- For ten minutes after the clocks have stepped forward across a bucket's edge, or after a stop of the whole cluster that looks
+  like that, `--expire-earlier` is refused, and so is a new task with this start, unless its `starts_at` is as late. A Leader must also have reached a Helper since.
+- While one of control's voters is missing and the other two clocks disagree, the cluster's time may be far behind. It
+  then refuses to give a task this start, or an end.
+
+Importing again with a later `starts_at` also puts a start off, and with `--expire-earlier` alone it starts a task that
+has no start at the next edge. Only a Helper whose task has yet to begin can put it off without that option. Once a task
+has begun, its start moves no further than the next edge. A start inside a sealed batch leaves the batch's later buckets
+to be collected in another interval. It is refused while the Leader awaits the Helper's share of that batch, even after a
+refusal, since the Helper may have released it.
+
+The operators' starts may differ, and the later one holds. A splitsum Helper tells its start when it confirms the task, and the
+Leader refuses earlier uploads. If the Helper's start is put off afterwards, the stored reports from before it wait, with the alarm
+`reports_held`. They count if that start is lifted, and are otherwise dropped a day after their `max_report_age`. With other
+software, give the Leader a start that is no earlier than the Helper's.

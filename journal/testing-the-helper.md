@@ -56,3 +56,9 @@ gives that pattern once in 8,192 tries. The first test that disagrees ends it, s
 
 The search for the limit had the same fault in a harmless form: three padded tests that failed in an outage counted as a limit, and
 jobs were split for up to ten minutes. A failure now counts only if a small test passes right after it.
+
+## Finer points, as of format 6
+
+Since a test cannot find everything at other software, such a task risks only about 100 reports until one has counted.
+After that each lane sends eight at a time, with the alarm `reports_held`, and the first that counts frees the rest. The
+wait between two sends grows from a second to a minute.

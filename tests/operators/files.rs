@@ -189,6 +189,7 @@ fn the_manual_has_working_examples_and_every_setting_with_its_default() {
         |page: &'static str| page.split("```toml\n").skip(1).map(|rest| rest.split("```").next().unwrap());
     assert_eq!(
         examples(include_str!("../../docs/guides/tasks.md"))
+            .chain(examples(include_str!("../../docs/guides/importing.md")))
             .map(|text| TaskSpec::parse(text, "tasks.md").unwrap().len())
             .sum::<usize>(),
         3
@@ -217,8 +218,8 @@ fn every_alarm_has_a_runbook_entry() {
     for kind in aggregator::AlarmKind::ALL {
         let row = format!("| `{}` |", serde_json::json!(kind).as_str().unwrap());
         assert!(
-            include_str!("../../docs/guides/operation.md").contains(&row),
-            "docs/guides/operation.md lacks {row}"
+            include_str!("../../docs/reference/alarms.md").contains(&row),
+            "docs/reference/alarms.md lacks {row}"
         );
     }
 }
