@@ -184,3 +184,15 @@ async fn a_proposed_task_is_found_with_dir_and_a_change_shows_only_its_own_task(
         assert!(said.contains("added") && !said.contains("sums"), "{said}");
     }
 }
+
+#[tokio::test]
+async fn upload_says_once_how_to_resume_and_says_why_an_old_report_is_refused() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    fs::write(dir.join("lines"), "1\n".repeat(20_000)).unwrap();
+    let output = common::run(dir, "upload --dir . sums --input lines").await;
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && said.matches("if killed").count() == 1, "{said}");
+    let at = client::now().minus(8 * 86_400).0;
+    fails(dir, &format!("upload --dir . sums 1 --at {at}"), &["older than the task's max_report_age"]).await;
+}
