@@ -376,8 +376,9 @@ fn describe(
         ("leader", task.leader_url.clone()),
         ("helper", task.helper_url.clone()),
     ];
-    let TaskOptions { privacy, task_info, task_interval, dialect } = &task.options;
+    let TaskOptions { privacy, task_info, task_interval, dialect, meaning } = &task.options;
     let options = [
+        meaning.as_ref().map(|meaning| ("meaning", json!(meaning).to_string())),
         privacy.zip(task.noise_scale()).map(|(privacy, scale)| {
             (
                 "privacy",

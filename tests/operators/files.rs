@@ -71,6 +71,40 @@ async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_start
     }
 }
 
+#[test]
+fn a_meaning_that_cannot_work_is_refused_with_its_key_and_cause() {
+    let vdaf = CLEAN.lines().nth(3).unwrap();
+    let many = format!("{:?}", Vec::from_iter((0..101).map(|label| label.to_string())));
+    for (keys, cause) in [
+        ("", "say what it measures"),
+        (
+            "buckets = [50, 250, 100]",
+            "buckets: each edge must be above the one before it, and 100 follows 250",
+        ),
+        ("buckets = [0.5, 0.5]", "0.5 follows 0.5"),
+        ("buckets = [1, inf]", "buckets[1]: an edge has"),
+        ("buckets = [nan]", "buckets[0]: an edge has"),
+        ("buckets = [0.30000000000000004]", "15 significant digits"),
+        ("buckets = [1]\nlabels = ['a', 'b']", "labels: it cannot go with buckets"),
+        ("labels = ['ok', 'OK ']", "labels: \"OK\" is there twice"),
+        ("labels = ['ok', '']", "labels: each text must be 1 to 100 bytes"),
+        ("labels = [\"a\\nb\"]", "control character"),
+        ("mean = { max = 0 }", "mean.max: must be from 1"),
+        ("mean = 5", "{ max = 60000 }"),
+        ("unit = 'ms'", "unit: it needs buckets"),
+        ("rate = true\nby = { os = [] }", "by: os has no labels"),
+        ("rate = true\nby = { 'a=b' = ['c'] }", "only letters"),
+        (&format!("labels = {many}\nby = {{ os = {many} }}"), "by: the task would have 10201 totals"),
+        (
+            &format!("{vdaf}\nbuckets = [1, 2]"),
+            "vdaf: what the task measures needs { type = \"histogram\", length = 3 }",
+        ),
+    ] {
+        let error = format!("{:#}", TaskSpec::parse(&CLEAN.replace(vdaf, keys), "tasks.toml").unwrap_err());
+        assert!(error.contains(cause), "{keys}: {error}");
+    }
+}
+
 #[tokio::test]
 async fn a_wrong_node_file_is_named_with_its_key_and_cause() {
     let folder = tempfile::tempdir().unwrap();

@@ -95,8 +95,9 @@ fn parameters(settings: &TaskSettings) -> [(&'static str, String, Harm); 10] {
 }
 
 /// Each option's name, and its value in the header if it is set. So a release that lacks an option describes it rightly.
+/// The meaning is left out, since neither operator acts on it.
 fn options(
-    TaskOptions { privacy, task_info, task_interval, dialect }: &TaskOptions,
+    TaskOptions { privacy, task_info, task_interval, dialect, meaning: _ }: &TaskOptions,
 ) -> [(&'static str, Option<String>); 4] {
     fn hashed(name: &'static str, value: &Option<impl Serialize>) -> (&'static str, Option<String>) {
         (name, value.as_ref().map(|value| digest(name, value)))

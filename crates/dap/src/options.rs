@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Draft, Privacy, Reason, Time, codec::Writer};
+use crate::{Draft, Meaning, Privacy, Reason, Time, codec::Writer};
 
 /// The type of DAP-18's only task extension.
 const TASK_INTERVAL: u16 = 1;
@@ -22,6 +22,9 @@ pub struct TaskOptions {
     /// How the task's other parties depart from its draft.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub dialect: Option<Dialect>,
+    /// What the totals stand for. Without it they are only numbered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub meaning: Option<Box<Meaning>>,
 }
 
 /// Bytes that mean nothing to splitsum. In text files they are unpadded base64url.
@@ -93,12 +96,16 @@ impl TaskOptions {
 
     /// Appends those that are set and have no place in `TaskConfiguration`, each after its name.
     pub(crate) fn encode_others(&self, out: &mut Vec<u8>) {
-        let Self { privacy, dialect, task_info: _, task_interval: _ } = self;
+        let Self { privacy, dialect, meaning, task_info: _, task_interval: _ } = self;
         if let Some(Privacy { epsilon }) = privacy {
             out.extend(b"epsilon".iter().chain(&epsilon.millionths.get().to_be_bytes()));
         }
         if let Some(dialect) = dialect {
             out.extend(b"dialect".iter().chain(&[*dialect as u8]));
+        }
+        if let Some(meaning) = meaning {
+            out.extend(b"meaning");
+            meaning.encode(out);
         }
     }
 }

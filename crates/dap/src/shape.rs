@@ -5,7 +5,7 @@
 use crate::{Draft, Field, Role, Task, Vdaf, VdafVersion, input_share_len};
 
 /// The most entries in a vector, or buckets in a histogram.
-const MAX_LENGTH: u32 = 10_000;
+pub(crate) const MAX_LENGTH: u32 = 10_000;
 /// The largest encoded report. An aggregator holds whole reports in memory, and in one entry of its log.
 const MAX_REPORT_BYTES: usize = 4_000_000;
 /// The tag of every AEAD in HPKE.

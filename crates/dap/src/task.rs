@@ -79,6 +79,8 @@ impl Task {
             Err("time_precision must be between one second and one year")
         } else if self.min_batch_size == 0 {
             Err("min_batch_size must be at least 1")
+        } else if self.options.meaning.as_ref().is_some_and(|it| it.check(self.draft, &self.vdaf).is_err()) {
+            Err("the task's meaning is not valid, or does not fit its vdaf: ask for the task's original file")
         } else {
             self.options.check(self.draft, self.time_precision_secs)
         }

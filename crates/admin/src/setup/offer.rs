@@ -354,7 +354,7 @@ pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> R
 pub(super) fn check_knows_options(cluster: &api::Cluster, task: &Task) -> Result<()> {
     ensure!(
         task.options.is_empty() || cluster.format.has(Capability::TaskOptions),
-        "privacy, task_info, task_interval and dialect need format version 6, and the cluster is at {}: \
+        "buckets, labels, mean, rate, privacy, task_info, task_interval and dialect need format version 6, and the cluster is at {}: \
          upgrade every node first",
         cluster.format
     );

@@ -1,12 +1,16 @@
 //! Task files: the TOML in which a person describes tasks.
 
 use std::{
+    collections::BTreeMap,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use dap::{Dialect, Draft, Opaque, Privacy, Secret, Task, TaskId, TaskInterval, TaskOptions, Time, Vdaf};
+use dap::{
+    Dialect, Draft, Edge, Mean, Meaning, Opaque, Privacy, Secret, Task, TaskId, TaskInterval, TaskOptions,
+    Time, Vdaf,
+};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use state::control::{Software, TaskSettings};
 
@@ -29,8 +33,18 @@ pub struct TaskSpec {
     /// The draft of DAP that its clients speak.
     #[serde(deserialize_with = "read_draft")]
     pub dap: Draft,
-    /// What is measured, and how it is added up.
-    pub vdaf: VdafSpec,
+    /// What is measured, and how it is added up. The keys of a [`Meaning`], which follow, imply it.
+    vdaf: Option<VdafSpec>,
+    #[serde(default)]
+    buckets: Vec<Edge>,
+    #[serde(default)]
+    labels: Vec<String>,
+    mean: Option<Mean>,
+    #[serde(default)]
+    rate: bool,
+    unit: Option<String>,
+    #[serde(default)]
+    by: BTreeMap<String, Vec<String>>,
     /// The length of a time bucket. Reports' times are rounded to it.
     #[serde(with = "files::duration")]
     pub time_precision: Duration,
@@ -165,11 +179,37 @@ impl TaskSpec {
             "expire_after: it is {} days, and must be at least a day longer than max_report_age",
             self.expire_after.as_secs() / 86_400
         );
+        match self.meaning() {
+            Some(meaning) => meaning.check(self.dap, &self.vdaf())?,
+            None => {
+                ensure!(self.vdaf.is_some(), "say what it measures, with buckets, labels, mean, rate or vdaf")
+            }
+        }
         // A cluster may hold an imported task from before this limit, so it judges those itself.
         if self.agreed.is_none() {
-            check_sum_fits(self.dap, self.vdaf.0)?;
+            check_sum_fits(self.dap, self.vdaf())?;
         }
         check_task(&self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into()))
+    }
+
+    fn meaning(&self) -> Option<Meaning> {
+        let tidy = |text: &String| task_name::composed(text.trim());
+        let all = |texts: &[String]| texts.iter().map(tidy).collect();
+        let meaning = Meaning {
+            buckets: self.buckets.clone(),
+            labels: all(&self.labels),
+            mean: self.mean,
+            rate: self.rate,
+            unit: self.unit.as_ref().map(tidy),
+            by: self.by.iter().map(|(name, labels)| (name.clone(), all(labels))).collect(),
+        };
+        (meaning != Meaning::default()).then_some(meaning)
+    }
+
+    /// The type that is written, or else the one that the meaning implies.
+    fn vdaf(&self) -> Vdaf {
+        let implied = || self.meaning().unwrap_or_default().vdaf(self.dap, crypto::default_chunk_length);
+        self.vdaf.map_or_else(implied, |VdafSpec(vdaf)| vdaf)
     }
 
     /// The task's public parameters, once its ID and its operators are known.
@@ -178,7 +218,7 @@ impl TaskSpec {
             id,
             name: self.name.clone(),
             draft: self.dap,
-            vdaf: self.vdaf.0,
+            vdaf: self.vdaf(),
             leader_url,
             helper_url,
             time_precision_secs: self.time_precision.as_secs(),
@@ -190,6 +230,7 @@ impl TaskSpec {
                     .task_interval
                     .map(|IntervalTable { start, end }| TaskInterval { start, end }),
                 dialect: self.dialect,
+                meaning: self.meaning().map(Box::new),
             },
         }
     }

@@ -50,6 +50,34 @@ fn a_bound_id_fits_no_other_options() {
     }
 }
 
+/// All of these have one type, so nothing else would show that a client counts by another of them.
+#[test]
+fn a_bound_id_fits_no_other_meaning() {
+    let vdaf = Vdaf::Histogram { length: 4, chunk_length: 2 };
+    let meanings = [
+        json!({"buckets": [1, 2, 3]}),
+        json!({"buckets": [1, 2, 3.00000000000001]}),
+        json!({"buckets": [1, 2, 3], "unit": "s"}),
+        json!({"labels": ["a", "b", "c", "d"]}),
+        json!({"labels": ["b", "a", "c", "d"]}),
+        json!({"buckets": [1], "by": {"os": ["a", "b"]}}),
+        json!({"rate": true, "by": {"os": ["a", "b"]}}),
+        json!({"rate": true, "by": {"os": ["b", "a"]}}),
+        json!({"rate": true, "by": {"arm": ["a", "b"]}}),
+    ];
+    let members = meanings.map(|meaning| json!({"vdaf": vdaf, "meaning": meaning}));
+    let tasks = members.into_iter().chain([json!({"vdaf": vdaf})]);
+    let tasks = Vec::from_iter(tasks.map(|members| with(Draft::V09, members).unwrap()));
+    for proposed in &tasks {
+        let id = proposed.salted_id(*b"salty");
+        for held in &tasks {
+            assert_eq!(Task { id, ..held.clone() }.check_id().is_ok(), held == proposed, "{held:?}");
+            let [held, proposed] = [held, proposed].map(|task| Task { draft: Draft::V18, ..task.clone() });
+            assert_eq!(held.aad_prefix(), proposed.aad_prefix());
+        }
+    }
+}
+
 #[test]
 fn an_unusable_option_is_refused_with_its_cause() {
     for (draft, members, cause) in [

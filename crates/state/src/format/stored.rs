@@ -6,11 +6,11 @@
 //!
 //! Times, buckets, IDs and drafts need no copy, since each is stored as its plain number or bytes.
 
-use std::num::NonZeroU32;
+use std::{collections::BTreeMap, num::NonZeroU32};
 
 use dap::{
-    Dialect, Draft, Epsilon, HpkeConfig, Interval, Opaque, Privacy, Reason, Role, Task, TaskId, TaskInterval,
-    TaskOptions, Vdaf, collect::ShareRequest,
+    Dialect, Draft, Edge, Epsilon, HpkeConfig, Interval, Mean, Meaning, Opaque, Privacy, Reason, Role, Task,
+    TaskId, TaskInterval, TaskOptions, Vdaf, collect::ShareRequest,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_with::{As, DeserializeAs, SerializeAs};
@@ -39,6 +39,7 @@ store_as! {
     Task => StoredTask,
     Privacy => StoredPrivacy,
     Epsilon => StoredEpsilon,
+    Meaning => StoredMeaning,
     Vdaf => StoredVdaf,
     Role => StoredRole,
     HpkeConfig => StoredHpkeConfig,
@@ -70,6 +71,19 @@ struct StoredOptions {
     task_info: Option<Opaque>,
     task_interval: Option<TaskInterval>,
     dialect: Option<Dialect>,
+    #[serde(with = "As::<Option<Box<StoredLayout>>>")]
+    meaning: Option<Box<Meaning>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Meaning")]
+struct StoredMeaning {
+    buckets: Vec<Edge>,
+    labels: Vec<String>,
+    mean: Option<Mean>,
+    rate: bool,
+    unit: Option<String>,
+    by: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Serialize, Deserialize)]
