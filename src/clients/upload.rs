@@ -114,6 +114,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     ensure!(digest.count > 0, "there is no measurement to upload");
     let cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
+    let left = &mut selection.lines.clone();
     let upload = async {
         client.sharder().await?;
         let (selected, mut total) = (selection.lines.clone(), digest.count);
@@ -121,19 +122,20 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         let state = State { origin, typed_time, selected, digest, accepted: None, is_settled: false };
         let (folder, is_named) = (args.state.folder(&args.source)?, selection.origin.is_some());
         let upload = Unfinished::begin(&folder, client.task(), &input, state, is_named).await?;
-        let (origin, mut left) = (upload.state.origin, selection.lines.clone());
+        let (origin, left) = (upload.state.origin, left);
         if let Some(accepted) = &upload.state.accepted {
-            left = left.without(accepted);
-            total = input.digest(vdaf, &left, u64::MAX)?.count;
+            *left = selection.lines.clone().without(accepted);
+            total = input.digest(vdaf, left, u64::MAX)?.count;
         }
-        let mut tally = Tally::new(&left, total, upload, args.json);
+        let mut tally = Tally::new(left, total, upload, args.json);
         tally.say_how_to_resume();
-        stream::upload(&client, input.read(vdaf, &left).take(total as usize), origin, &mut tally).await?;
-        tally.finish().await
+        stream::upload(&client, input.read(vdaf, left).take(total as usize), origin, &mut tally).await?;
+        anyhow::Ok(tally)
     };
-    let outcome = upload.await;
+    let tally = upload.await;
     cache.save(&client).await;
-    outcome
+    // This deletes the upload's state, so a kill during anything later would pass a success off as a failure.
+    tally?.finish().await
 }
 
 /// The file in which the operators' keys for one task are kept between runs.

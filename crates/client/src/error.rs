@@ -14,6 +14,8 @@ pub(crate) const JOB_ABANDONED: &str =
     "https://docs.divviup.org/references/janus-errors#collection-job-abandoned";
 /// How the cause of an unknown outcome begins if no later try can settle it.
 const NO_LONGER_TAKEN: &str = "no longer taken, but ";
+/// How it begins if the report can still be sent under a new key.
+const KEY_OUTDATED: &str = "its key is outdated, but ";
 
 /// A failed upload or collection. The variant says whether it is safe, and of any use, to try again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -83,6 +85,15 @@ impl Error {
         }
     }
 
+    /// Whether the report's key is outdated, even if an earlier try may have been stored. Make the report again under the
+    /// same ID and time, since only one of those counts.
+    pub fn needs_new_key(&self) -> bool {
+        match self {
+            Self::Unknown { cause, .. } => cause.starts_with(KEY_OUTDATED),
+            other => other.is_outdated_config(),
+        }
+    }
+
     /// Whether the Leader has given up a collection job. A new job for the same interval may succeed.
     pub fn is_abandoned_job(&self) -> bool {
         matches!(self, Self::Refused(problem) if problem.uri == JOB_ABANDONED)
@@ -91,13 +102,13 @@ impl Error {
     /// The outcome of a report that ended in this error, but may have been stored before, for the reason `why`.
     /// A refusal stays final, unless it is of a key, since a new key may help.
     pub(crate) fn in_doubt(self, why: &str) -> Self {
-        let is_final = match &self {
+        let start = match &self {
             Self::Unknown { .. } => return self,
-            Self::Refused(problem) if problem.uri == KEY_PROBLEM => false,
-            Self::Refused(_) | Self::Rejected(_) => !self.is_outdated_config(),
-            _ => false,
+            Self::Refused(problem) if problem.uri == KEY_PROBLEM => "",
+            _ if self.is_outdated_config() => KEY_OUTDATED,
+            Self::Refused(_) | Self::Rejected(_) => NO_LONGER_TAKEN,
+            _ => "",
         };
-        let start = if is_final { NO_LONGER_TAKEN } else { "" };
         Self::Unknown { cause: format!("{start}{why}: {self}"), after: self.retry_after(), report: None }
     }
 

@@ -193,7 +193,7 @@ impl Client {
         remake: impl FnOnce(Vec<usize>) -> F,
     ) -> Vec<Result<ReportId, Error>> {
         let mut outcomes = self.send(reports).await;
-        let is_outdated = |index: &usize| outcomes[*index].as_ref().is_err_and(Error::is_outdated_config);
+        let is_outdated = |index: &usize| outcomes[*index].as_ref().is_err_and(Error::needs_new_key);
         let outdated: Vec<_> = (0..outcomes.len()).filter(is_outdated).collect();
         if !outdated.is_empty() {
             self.forget_keys().await;

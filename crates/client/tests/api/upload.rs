@@ -93,12 +93,25 @@ async fn a_report_of_a_bulk_upload_keeps_its_id_under_a_new_key() {
 }
 
 #[tokio::test]
-async fn a_refusal_after_an_unknown_outcome_makes_no_second_report() {
-    let server =
-        StandIn::start(|n, _| if n == 0 { None } else { problem(Draft::V09, ProblemType::OutdatedConfig) })
-            .await;
-    assert!(matches!(client(&server, Draft::V09).upload(&SLOW_PAGE).await, Err(Error::Unknown { .. })));
-    assert_eq!(server.bodies(), vec![server.bodies()[0].clone(); 2]);
+async fn a_key_that_is_outdated_after_an_unknown_outcome_is_replaced_under_the_same_id_and_time() {
+    for takes_new_key in [true, false] {
+        let server = StandIn::start(move |n, _| match n {
+            0 => None,
+            2 if takes_new_key => reply(200, ""),
+            _ => problem(Draft::V09, ProblemType::OutdatedConfig),
+        })
+        .await;
+        let outcome = client(&server, Draft::V09).upload(&SLOW_PAGE).await;
+        let (task, bodies) = (server.task(Draft::V09), server.bodies());
+        let [first, second, third] = &bodies[..] else { panic!("{} uploads", bodies.len()) };
+        assert_eq!(first, second);
+        let [first, third] = [first, third].map(|body| Report::decode_all(&task, body).unwrap()[0].metadata);
+        assert_eq!((first.id, first.time), (third.id, third.time));
+        match takes_new_key {
+            true => assert_eq!(outcome, Ok(first.id)),
+            false => assert!(matches!(outcome, Err(Error::Unknown { .. })), "{outcome:?}"),
+        }
+    }
 }
 
 #[tokio::test]
