@@ -80,6 +80,7 @@ pub struct Machines {
     pub long_answers: u64,
     /// How far all of this operator's clocks are from the true time.
     pub clock_error_secs: i64,
+    pub disputes: super::disputes::Disputes,
 }
 
 pub struct Cluster {

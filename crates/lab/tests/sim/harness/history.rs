@@ -97,6 +97,8 @@ pub struct Record {
     pub keyless: BTreeSet<ReportId>,
     /// Its operator has given those up.
     pub abandons_keyless: bool,
+    /// How far ahead a clock of the Helper's has been while nothing could outvote it.
+    pub disputed_lead_secs: u64,
     pub asked: BTreeSet<(TaskKey, Interval)>,
     pub results: BTreeMap<(TaskKey, Interval), Bytes>,
 }
@@ -414,8 +416,10 @@ impl History {
                 twin.is_accepted() && !is_forgotten(&twin.report) && !came_after(twin) && !is_released(twin)
             })
         };
+        // While two of its clocks disagree without the third, a Helper goes by the later one.
+        let latest = now.plus(record.disputed_lead_secs + 300);
         let is_right = match verdict {
-            Ok(()) => report.forgery.is_none() && report.time <= now.plus(300) && !twin_counts(),
+            Ok(()) => report.forgery.is_none() && report.time <= latest && !twin_counts(),
             Err(Reason::ReportTooEarly) => {
                 self.env.mark(Mark::HelperSaidTooEarly);
                 report.time.plus(CLOCK_SLACK_SECS) > fate.job_sent.plus(TaskSettings::MAX_LEAD_SECS)

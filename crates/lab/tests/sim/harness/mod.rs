@@ -6,6 +6,7 @@
 
 mod audit;
 mod cluster;
+mod disputes;
 mod env;
 mod foreign;
 mod group;
