@@ -1,6 +1,6 @@
 //! `splitsum firefox`: what Firefox must be told before it can upload to a task.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
@@ -10,6 +10,9 @@ use serde_json::{Value, json};
 
 use super::Source;
 use crate::print;
+
+/// How long an operator that has just answered gets to list its keys.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Print the preferences that pin both operators' current keys in Firefox, and the task as it describes one.
 #[derive(clap::Args)]
@@ -35,11 +38,16 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let client = args.source.client(args.helper_ca.as_deref())?;
     let task = client.task();
     let definition = define(task).with_context(|| format!("Firefox cannot upload to {}", task.name))?;
-    let [leader_key, helper_key] = client.sharder().await?.keys().clone();
+    // This names an operator that cannot be reached, and refuses one key for both.
+    client.sharder().await?;
+    let [leader, helper] = client.aggregators();
     let mut preferences = BTreeMap::new();
-    for (role, url, key) in
-        [("leader", &task.leader_url, leader_key), ("helper", &task.helper_url, helper_key)]
+    for (role, url, operator) in [("leader", &task.leader_url, leader), ("helper", &task.helper_url, helper)]
     {
+        let keys = operator.hpke_configs(task, PATIENCE).await?;
+        let key = keys.into_iter().find(|key| key.x25519_key().is_some() && key.is_usable());
+        let key =
+            key.with_context(|| format!("the {role} offers no X25519 key, and Firefox takes no other"))?;
         let pinned = BASE64_URL_SAFE_NO_PAD.encode(HpkeConfig::encode_list(&[key]));
         preferences.insert(format!("toolkit.telemetry.dap.{role}.hpke"), pinned);
         // Firefox adds a slash of its own, and not every server or proxy takes two.

@@ -5,7 +5,9 @@ mod tokens;
 use std::path::PathBuf;
 
 use admin::{api, files::duration, setup};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
+use clap::builder::BoolishValueParser;
+use dap::{Aead, Kem, KeyKind};
 use serde_json::json;
 
 use super::{CommandGroup, Operator};
@@ -19,7 +21,14 @@ pub(crate) enum Command {
     /// List the HPKE keys, and when each was last used. This is the default.
     List,
     /// Make a new HPKE key. It is advertised once every node holds it, and the old one stays in use.
-    Rotate,
+    Rotate {
+        /// Whether this and later rotations advertise a post-quantum X-Wing key ahead of the X25519 one
+        // It is off by default, since it triples a small report's bytes. Turn it on if measurements must stay secret for
+        // many years, or for clients that have no other suite (`journal/x-wing.md`).
+        #[arg(long, alias = "xwing", value_name = "on|off", hide_possible_values = true)]
+        #[arg(value_parser = BoolishValueParser::new(), num_args = 0..=1, default_missing_value = "on")]
+        x_wing: Option<bool>,
+    },
     /// Set how often the HPKE key rotates by itself.
     Schedule {
         /// Such as 30d, or `off`
@@ -61,19 +70,47 @@ pub(crate) enum Command {
         /// Take the key from this credential, and draw only a new token
         #[arg(long, value_name = "FILE")]
         same_key_as: Option<PathBuf>,
+        /// The kind of key: x25519 (the default), x-wing or p-256
+        #[arg(long, value_parser = parse_kem, conflicts_with = "same_key_as")]
+        kem: Option<Kem>,
+        /// The cipher: aes-128-gcm (the default), aes-256-gcm or chacha20-poly1305
+        #[arg(long, value_parser = parse_aead, conflicts_with = "same_key_as")]
+        aead: Option<Aead>,
     },
     #[command(flatten)]
     Token(tokens::Command),
 }
 
+fn parse_kem(name: &str) -> Result<Kem> {
+    match &*name.to_lowercase().replace('-', "") {
+        "x25519" => Ok(Kem::X25519HkdfSha256),
+        "xwing" => Ok(Kem::XWing),
+        "p256" => Ok(Kem::DhP256HkdfSha256),
+        _ => bail!("it must be x25519, x-wing or p-256"),
+    }
+}
+
+fn parse_aead(name: &str) -> Result<Aead> {
+    name.parse().ok().context("it must be aes-128-gcm, aes-256-gcm or chacha20-poly1305")
+}
+
 pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     match command.unwrap_or(Command::List) {
         Command::List => {}
-        Command::Rotate => {
+        Command::Rotate { x_wing } => {
             let admin = operator.admin()?;
             let after =
                 admin.call(&api::Describe {}).await?.keys.last().context("the cluster has no key")?.id;
-            admin.call(&api::RotateKey { after }).await?;
+            if let Some(x_wing) = x_wing {
+                admin.call(&api::ChooseKeys { after, x_wing }).await?;
+                let keys = admin.call(&api::Describe {}).await?.keys;
+                let newest = keys.last().map(|key| key.state);
+                let has_x_wing =
+                    keys.iter().any(|key| key.kind == KeyKind::XWing && Some(key.state) == newest);
+                ensure!(has_x_wing == x_wing, "another rotation was under way: run this again in a minute");
+            } else {
+                admin.call(&api::RotateKey { after }).await?;
+            }
         }
         Command::Schedule { every } => {
             let every = (!every.eq_ignore_ascii_case("off")).then(|| duration::parse(&every)).transpose();
@@ -84,8 +121,12 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::Reopen { id } => operator.admin()?.call(&api::ReopenKey { id }).await?,
         Command::Import { file, replace, no_task_moved } => {
             let admin = operator.admin()?;
-            for (id, secret) in setup::read_keys(&file)? {
-                admin.call(&api::ImportKey { id, secret, replace, no_task_moved }).await?;
+            for (id, kind, secret) in setup::read_keys(&file)? {
+                let import = api::ImportKey { id, secret, replace, no_task_moved };
+                match kind {
+                    KeyKind::X25519 => admin.call(&import).await?,
+                    KeyKind::XWing => admin.call(&api::ImportXWingKey(import)).await?,
+                }
             }
         }
         Command::Abandon { task } => {
@@ -97,8 +138,10 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
                     .join("\n")
             });
         }
-        Command::NewCollector { credential, same_key_as } => {
-            let (public, key) = setup::make_collector(&credential, same_key_as.as_deref()).await?;
+        Command::NewCollector { credential, same_key_as, kem, aead } => {
+            let suite = (kem.unwrap_or(Kem::X25519HkdfSha256), aead.unwrap_or(Aead::AesGcm128));
+            let suite = (kem.is_some() || aead.is_some()).then_some(suite);
+            let (public, key) = setup::make_collector(&credential, same_key_as.as_deref(), suite).await?;
             let fingerprint = setup::collector_fingerprint(&key.hpke_config);
             let encoded = setup::encode_collector(&key.hpke_config);
             let made = json!({
@@ -135,6 +178,7 @@ async fn list(operator: &Operator) -> Result<()> {
                 key.since.map_or("-".into(), print::time),
                 key.last_used.map_or("-".into(), print::time),
                 if key.imported { "imported" } else { "made here" }.into(),
+                key.kind.to_string(),
             ]
         });
         let schedule = every.map_or("only by command".into(), |secs| format!("every {}", print::span(secs)));
@@ -142,7 +186,7 @@ async fn list(operator: &Operator) -> Result<()> {
             rotation_waits_for.as_ref().map_or(String::new(), |what| format!(" Rotation waits for {what}."));
         format!(
             "{}\nThe key rotates {schedule}.{wait}",
-            print::table(["id", "state", "since", "last used", "origin"], rows)
+            print::table(["id", "state", "since", "last used", "origin", "kind"], rows)
         )
     })
 }

@@ -24,7 +24,7 @@ fn bytes(pointer: &str) -> Vec<u8> {
 }
 
 fn private_key() -> PrivateKey {
-    PrivateKey::from_secret(&recorded("/private_key")).unwrap()
+    PrivateKey::new(dap::KeyKind::X25519, &recorded("/private_key")).unwrap()
 }
 
 #[test]

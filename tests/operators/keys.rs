@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use crate::{Clusters, eventually, fails};
 
 /// A key as Janus lists it in a task's YAML.
-fn janus_file(id: u8, key: &PrivateKey) -> String {
+pub(crate) fn janus_file(id: u8, key: &PrivateKey) -> String {
     let [public, private] = [&key.config(id).public_key[..], key.to_secret().expose()]
         .map(|bytes| BASE64_URL_SAFE_NO_PAD.encode(bytes));
     format!(
@@ -42,7 +42,11 @@ async fn first_key_id(operator: &lab::local::Operator) -> u8 {
 
 impl Clusters {
     /// Uploads ten reports of `value` to `sums`, as a client that has these keys built in.
-    async fn upload_pinned(&self, [leader, helper]: [HpkeConfig; 2], value: u64) -> Result<(), Error> {
+    pub(crate) async fn upload_pinned(
+        &self,
+        [leader, helper]: [HpkeConfig; 2],
+        value: u64,
+    ) -> Result<(), Error> {
         let client = self.local.client("sums").unwrap();
         let items = [(); 10].map(|()| (ReportId(rand::random()), self.time, Measurement::Sum(value)));
         let encoded = Sharder::new(client.task(), leader, helper).unwrap().reports(&items).unwrap();

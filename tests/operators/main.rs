@@ -19,6 +19,7 @@ mod races;
 mod restarts;
 mod rotation;
 mod seeing;
+mod suites;
 mod tasks;
 mod upgrade;
 

@@ -92,6 +92,8 @@ calls! {
     "reopen-key": ReopenKey => ();
     "abandon-keys": AbandonKeys => Vec<u8>;
     "import-key": ImportKey => ();
+    "import-x-wing-key": ImportXWingKey => ();
+    "choose-keys": ChooseKeys => ();
     "change-policy": ChangePolicy => ();
     "demand-noise": DemandNoise => ();
     "schedule-keys": ScheduleKeys => ();
@@ -153,6 +155,9 @@ pub struct Cluster {
 pub struct KeyInfo {
     /// The HPKE configuration ID, by which reports name the key.
     pub id: u8,
+    /// What kind of key it is.
+    #[serde(default)]
+    pub kind: dap::KeyKind,
     /// Where it is in its life cycle.
     pub state: KeyState,
     /// When it entered that state.
@@ -167,9 +172,10 @@ pub struct KeyInfo {
 
 impl From<&state::control::Key> for KeyInfo {
     fn from(key: &state::control::Key) -> Self {
-        let private = crypto::hpke::PrivateKey::from_secret(&key.secret).ok();
+        let private = crypto::hpke::PrivateKey::new(key.kind, &key.secret).ok();
         Self {
             id: key.id,
+            kind: key.kind,
             state: key.state,
             since: key.since,
             last_used: key.usage.last_used,
@@ -618,6 +624,19 @@ pub struct RotateKey {
     /// The ID of the newest key that the caller knows, so that repeating the call adds no second key.
     pub after: u8,
 }
+
+/// [`RotateKey`], which also says what kinds of key this rotation and later ones make.
+#[derive(Serialize, Deserialize)]
+pub struct ChooseKeys {
+    /// See [`RotateKey::after`].
+    pub after: u8,
+    /// Whether an X-Wing key is advertised ahead of the X25519 one.
+    pub x_wing: bool,
+}
+
+/// [`ImportKey`] for an X-Wing key. It is a call of its own, so that no older node takes the key for an X25519 one.
+#[derive(Serialize, Deserialize)]
+pub struct ImportXWingKey(pub ImportKey);
 
 /// Closes a retired HPKE key.
 #[derive(Serialize, Deserialize)]

@@ -24,7 +24,6 @@ use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
     aggregator::REQUEST_TIMEOUT,
     error::{Failure, is_labelled},
-    hpke,
     http::{Http, UNFIT, UNTRUSTED},
     prio3::Prio3,
     retry_after,
@@ -55,7 +54,7 @@ const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(5);
 pub struct Collector {
     task: Task,
     leader: Aggregator,
-    key: Arc<hpke::PrivateKey>,
+    credential: Arc<CollectorCredential>,
     authorization: HeaderValue,
     trust: Arc<Trust>,
 }
@@ -187,12 +186,10 @@ impl Collector {
     /// A collector with its own addresses for the Leader.
     pub fn via(task: Task, leader: Aggregator, credential: CollectorCredential) -> Result<Self, Error> {
         task.check_id().map_err(Error::input)?;
-        let key = hpke::PrivateKey::new(credential.private_key())
-            .ok_or_else(|| Error::input("an HPKE private key has 32 bytes"))?;
         let mut authorization = HeaderValue::from_bytes(&[b"Bearer ", credential.token().expose()].concat())
             .map_err(Error::input)?;
         authorization.set_sensitive(true);
-        Ok(Self { task, leader, key: key.into(), authorization, trust: Arc::default() })
+        Ok(Self { task, leader, credential: credential.into(), authorization, trust: Arc::default() })
     }
 
     /// The task that this collector collects.
@@ -535,18 +532,20 @@ impl Collector {
         }
         let aad = dap::collect::share_aad(&self.task, query);
         let decrypt = |sender: Role, share| {
-            self.key.decrypt(&self.task.draft.aggregate_share_info(sender), &aad, share).ok_or_else(|| {
-                // The Leader's is decrypted first, and shows that the credential is right.
-                let way_out = match sender {
-                    Role::Helper => {
-                        ". If it was damaged, the Leader's operator can run `splitsum task refetch`"
-                    }
-                    _ => "",
-                };
-                Error::reply(format!(
-                    "the {sender}'s share does not decrypt with this credential and task{way_out}"
-                ))
-            })
+            self.credential.open(&self.task.draft.aggregate_share_info(sender), &aad, share).ok_or_else(
+                || {
+                    // The Leader's is decrypted first, and shows that the credential is right.
+                    let way_out = match sender {
+                        Role::Helper => {
+                            ". If it was damaged, the Leader's operator can run `splitsum task refetch`"
+                        }
+                        _ => "",
+                    };
+                    Error::reply(format!(
+                        "the {sender}'s share does not decrypt with this credential and task{way_out}"
+                    ))
+                },
+            )
         };
         let shares = [decrypt(Role::Leader, &leader_share)?, decrypt(Role::Helper, &helper_share)?];
         let totals = Prio3::new(&self.task)

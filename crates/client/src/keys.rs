@@ -19,10 +19,7 @@ use transport::{
     receipt::PROMISE_HEADER,
 };
 
-use crate::{
-    Aggregator, Backoff, Error, aggregator::REQUEST_TIMEOUT, error::is_labelled, hpke::PublicKey,
-    relay::Route,
-};
+use crate::{Aggregator, Backoff, Error, aggregator::REQUEST_TIMEOUT, error::is_labelled, relay::Route};
 
 /// The lifetime of a key whose operator names none.
 const DEFAULT_LIFETIME_SECS: u64 = 3600;
@@ -101,6 +98,11 @@ impl Aggregator {
     pub async fn hpke_config(&self, task: &Task, patience: Duration) -> Result<HpkeConfig, Error> {
         Ok(KeySource::Operator(self, task).fetch(patience, Caches::Trusted).await?.config)
     }
+
+    /// All of the operator's keys, the most preferred first.
+    pub async fn hpke_configs(&self, task: &Task, patience: Duration) -> Result<Vec<HpkeConfig>, Error> {
+        Ok(KeySource::Operator(self, task).fetch_all(patience, Caches::Trusted).await?.0)
+    }
 }
 
 /// Where a key is fetched from.
@@ -175,20 +177,29 @@ impl KeySource<'_> {
         Ok(self.fetch(Duration::ZERO, Caches::Bypassed).await.unwrap_or(key))
     }
 
-    async fn fetch(self, patience: Duration, caches: Caches) -> Result<FetchedKey, Error> {
+    /// The keys, the reply that holds them, and when it was asked for.
+    async fn fetch_all(
+        self,
+        patience: Duration,
+        caches: Caches,
+    ) -> Result<(Vec<HpkeConfig>, Response<Bytes>, Time), Error> {
         let mut backoff = Backoff::new(patience);
-        let ((configs, response), asked_at) = loop {
+        loop {
             let asked_at = crate::now();
             match self.ask(caches).await.and_then(|response| Ok((self.decode(&response)?, response))) {
-                Ok(answer) => break (answer, asked_at),
+                Ok((configs, response)) => return Ok((configs, response, asked_at)),
                 Err(error) if backoff.wait(&error).await => {}
                 Err(Error::Unknown { cause, after, .. }) => return Err(Error::Retry { cause, after }),
                 Err(error) => return Err(error),
             }
-        };
-        let usable = configs.into_iter().find(|config| PublicKey::new(config).is_some());
+        }
+    }
+
+    async fn fetch(self, patience: Duration, caches: Caches) -> Result<FetchedKey, Error> {
+        let (configs, response, asked_at) = self.fetch_all(patience, caches).await?;
+        let usable = configs.into_iter().find(HpkeConfig::is_usable);
         let config =
-            usable.ok_or_else(|| Error::reply("no HPKE key is for X25519, HKDF-SHA256 and AES-128-GCM"))?;
+            usable.ok_or_else(|| Error::reply("no HPKE key is a usable one of a standard cipher suite"))?;
         Ok(FetchedKey::new(config, response.headers(), asked_at))
     }
 }

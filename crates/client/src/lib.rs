@@ -6,7 +6,6 @@ mod bulk_size;
 mod collect;
 mod error;
 pub mod follow;
-mod hpke;
 mod keys;
 mod leader_traits;
 mod prio3;

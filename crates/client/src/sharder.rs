@@ -4,25 +4,22 @@ use dap::{
     ConfigError, HpkeConfig, Measurement, MeasurementError, Metadata, ReportId, ReportShare, Role, Task, Time,
 };
 
-use crate::{hpke::PublicKey, prio3::Prio3};
+use crate::prio3::Prio3;
 
 /// Makes one task's reports for one pair of keys. [`crate::Client::sharder`] has one for the current keys.
 pub struct Sharder {
     task: Task,
     prio3: Prio3,
     configs: [HpkeConfig; 2],
-    keys: [PublicKey; 2],
 }
 
 impl Sharder {
     /// Refuses a task that is outside the limits, and a key that is not usable.
     pub fn new(task: &Task, leader: HpkeConfig, helper: HpkeConfig) -> Result<Self, ConfigError> {
-        let check = |key, config| {
-            let cause = "the HPKE configuration is not a usable key for X25519, HKDF-SHA256 and AES-128-GCM";
-            PublicKey::new(config).ok_or_else(|| ConfigError { key, cause: cause.into() })
-        };
-        let keys = [check("the Leader's key", &leader)?, check("the Helper's key", &helper)?];
-        Ok(Self { prio3: Prio3::new(task)?, task: task.clone(), configs: [leader, helper], keys })
+        let cause = "the HPKE configuration is not a usable key of a standard cipher suite";
+        ConfigError::unless(leader.is_usable(), "the Leader's key", cause)?;
+        ConfigError::unless(helper.is_usable(), "the Helper's key", cause)?;
+        Ok(Self { prio3: Prio3::new(task)?, task: task.clone(), configs: [leader, helper] })
     }
 
     /// The Leader's key and the Helper's.
@@ -51,7 +48,8 @@ impl Sharder {
         for (side, role) in [Role::Leader, Role::Helper].into_iter().enumerate() {
             let mut plaintext = Vec::new();
             dap::encode_input_share(&shares.inputs[side], &mut plaintext);
-            self.keys[side].encrypt(&self.task.draft.input_share_info(role), &aad, &plaintext, &mut report);
+            let sealed = self.configs[side].seal(&self.task.draft.input_share_info(role), &aad, &plaintext);
+            report.extend(sealed.expect("the key was checked"));
         }
         Ok(report)
     }

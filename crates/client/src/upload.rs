@@ -142,6 +142,11 @@ impl Client {
         &self.task
     }
 
+    /// The Leader and the Helper, as this client reaches them.
+    pub fn aggregators(&self) -> [&Aggregator; 2] {
+        [&self.leader, &self.helper]
+    }
+
     /// Uploads one measurement, made now. Success means that the Leader has taken the report.
     ///
     /// After [`Error::Unknown`], [send](Self::send) the report in it. Calling this again could count the measurement twice.

@@ -5,12 +5,10 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use dap::Ciphertext;
+use dap::{Ciphertext, KeyKind};
 use splitsum_crypto::hpke::{self, Keyring, Message, PrivateKey, Recipient, Sealed, x25519};
 use splitsum_crypto::simd::Backend;
 
-/// About a Leader's share of a 32-bucket histogram, and what it is bound to.
-const MESSAGE: Message<'static> = Message { aad: &[1; 128], plaintext: &[2; 1024] };
 const INFO: &[u8] = b"dap-18 input share\x01\x02";
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -18,24 +16,39 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     if sizes.is_empty() {
         sizes = vec![1, 2, 3, 4, 8, 16, 64, 256];
     }
-    let key = PrivateKey::generate();
-    let recipient = Recipient::new(&key.config(1))?;
+    println!("µs an item, best run in 0.1 s");
+    for (kind, bytes) in [(KeyKind::X25519, 1024), (KeyKind::XWing, 1024), (KeyKind::XWing, 1 << 20)] {
+        println!("\n{kind}, messages of {bytes} bytes");
+        time(kind, Message { aad: &[1; 128], plaintext: &vec![2; bytes] }, &sizes)?;
+    }
+    Ok(())
+}
+
+fn time(kind: KeyKind, message: Message<'_>, sizes: &[usize]) -> Result<(), Box<dyn std::error::Error>> {
+    let secret = PrivateKey::generate().to_secret();
+    let key = PrivateKey::new(kind, &secret)?;
+    let config = key.config(1);
+    let recipient = Recipient::new(&config)?;
     let keys = Keyring::from_iter([(1, key)]);
 
-    println!("µs an item, best run in 0.1 s; messages of 1 KB");
     println!("{:9} {:>6} {:>8} {:>8} {:>8} {:>8}", "back end", "batch", "open", "seal", "agree", "generate");
+    let seal = || config.seal(INFO, message.aad, message.plaintext).expect("the key is usable");
+    let encoded = seal();
+    let sealed = Ciphertext::decode(&encoded)?;
+    let open = best_of(1, || config.open(&secret, INFO, message.aad, &sealed).expect("it is sound"));
+    println!("{:9} {:6} {open:8.2} {:8.2}", "stock", 1, best_of(1, seal));
     for backend in Backend::available() {
-        for &size in &sizes {
-            let messages = vec![MESSAGE; size];
+        for &size in sizes {
+            let messages = vec![message; size];
             let encoded = hpke::seal_batch_on(backend, &recipient, INFO, &messages);
             let sealed = encoded
                 .iter()
-                .map(|bytes| Ok(Sealed { aad: MESSAGE.aad, ciphertext: Ciphertext::decode(bytes)? }));
+                .map(|bytes| Ok(Sealed { aad: message.aad, ciphertext: Ciphertext::decode(bytes)? }));
             let sealed = sealed.collect::<Result<Vec<_>, dap::Malformed>>()?;
             assert!(
                 hpke::open_batch_on(backend, &keys, INFO, &sealed)
                     .iter()
-                    .all(|text| text == Ok(MESSAGE.plaintext))
+                    .all(|text| text == Ok(message.plaintext))
             );
             let ephemerals = x25519::generate(backend, size);
             let pairs =

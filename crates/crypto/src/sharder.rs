@@ -1,8 +1,8 @@
 //! Making reports in bulk, valid or forged, for load generators, tests and the Leader's probe of its Helper.
 
 use dap::{
-    ConfigError, Digits, HpkeConfig, Measurement, MeasurementError, Metadata, Reason, ReportId, ReportShare,
-    Role, Task, Time, Vdaf,
+    ConfigError, Digits, HpkeConfig, Measurement, MeasurementError, Metadata, Reason, Report, ReportId,
+    ReportShare, Role, Task, Time, Vdaf,
 };
 
 use crate::{
@@ -114,7 +114,11 @@ impl Sharder {
         let mut report = self.encrypt([((id, time), &shares)].into_iter()).remove(0);
         let end = report.len();
         match forgery {
-            Forgery::LeaderUndecryptable => report[end - shape.ciphertext_bytes(Role::Helper) - 1] ^= 1,
+            Forgery::LeaderUndecryptable => {
+                let payload = Report::decode_all(&self.task, &report).ok()?[0].leader_share.payload;
+                let last = report.element_offset(payload.last()?)?;
+                report[last] ^= 1;
+            }
             Forgery::HelperUndecryptable => report[end - 1] ^= 1,
             _ => {}
         }

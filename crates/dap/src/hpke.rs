@@ -1,8 +1,57 @@
-//! HPKE public keys and ciphertexts, which both drafts encode alike.
+//! HPKE public keys and ciphertexts, which every draft encodes alike, and encryption under any standard cipher suite.
 
+pub use hpke_dispatch::{Aead, Kdf, Kem};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{Malformed, Reader, Writer, non_empty};
+use crate::{
+    Secret,
+    codec::{Malformed, Reader, Writer, non_empty},
+};
+
+/// The kinds of key that a splitsum aggregator holds. Both go with HKDF-SHA256 and AES-128-GCM.
+///
+/// Stored keys number these by position, so new kinds go last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum KeyKind {
+    /// The kind that every draft requires.
+    #[default]
+    X25519,
+    /// ML-KEM-768 joined with X25519, which is meant to withstand a quantum computer.
+    XWing,
+}
+
+impl KeyKind {
+    /// Its key encapsulation mechanism.
+    pub const fn kem(self) -> Kem {
+        match self {
+            Self::X25519 => Kem::X25519HkdfSha256,
+            Self::XWing => Kem::XWing,
+        }
+    }
+
+    /// The length of a ciphertext's encapsulated key.
+    pub const fn enc_bytes(self) -> usize {
+        match self {
+            Self::X25519 => 32,
+            Self::XWing => 1120,
+        }
+    }
+
+    /// A public key of this kind, as it is advertised under `id`.
+    pub fn config(self, id: u8, public_key: &[u8]) -> HpkeConfig {
+        HpkeConfig::new(id, self.kem(), Kdf::Sha256, Aead::AesGcm128, public_key)
+    }
+}
+
+impl std::fmt::Display for KeyKind {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(match self {
+            Self::X25519 => "X25519",
+            Self::XWing => "X-Wing",
+        })
+    }
+}
 
 /// A public key with its cipher suite.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,15 +70,55 @@ pub struct HpkeConfig {
 }
 
 impl HpkeConfig {
-    /// A key for the suite that both drafts require: X25519, HKDF-SHA256 and AES-128-GCM.
+    /// A key for any suite.
+    pub fn new(id: u8, kem: Kem, kdf: Kdf, aead: Aead, public_key: &[u8]) -> Self {
+        Self {
+            id,
+            kem_id: kem as u16,
+            kdf_id: kdf as u16,
+            aead_id: aead as u16,
+            public_key: public_key.into(),
+        }
+    }
+
+    /// A key for the suite that every draft requires: X25519, HKDF-SHA256 and AES-128-GCM.
     pub fn x25519(id: u8, public_key: [u8; 32]) -> Self {
-        Self { id, kem_id: 0x20, kdf_id: 1, aead_id: 1, public_key: public_key.into() }
+        KeyKind::X25519.config(id, &public_key)
     }
 
     /// The public key, if it is one for the suite of [`HpkeConfig::x25519`]. It may still be of low order.
     pub fn x25519_key(&self) -> Option<[u8; 32]> {
         let key = self.public_key.as_slice().try_into().ok()?;
         (*self == Self::x25519(self.id, key)).then_some(key)
+    }
+
+    /// Whether messages can be encrypted to this key. They cannot if its suite is unknown, or if it is malformed or of low order.
+    pub fn is_usable(&self) -> bool {
+        self.seal(&[], &[], &[]).is_some()
+    }
+
+    /// Encrypts in base mode, and returns an encoded [`Ciphertext`] if the key [is usable](Self::is_usable).
+    pub fn seal(&self, info: &[u8], aad: &[u8], plaintext: &[u8]) -> Option<Vec<u8>> {
+        let sealed = self.suite()?.base_mode_seal(&self.public_key, info, plaintext, aad).ok()?;
+        let mut out = Vec::new();
+        Ciphertext { config_id: self.id, enc: &sealed.encapped_key, payload: &sealed.ciphertext }
+            .encode(&mut out);
+        Some(out)
+    }
+
+    /// Decrypts a message with this key's `private` half, whatever configuration ID the message names.
+    pub fn open(
+        &self,
+        private: &Secret,
+        info: &[u8],
+        aad: &[u8],
+        sealed: &Ciphertext<'_>,
+    ) -> Option<Vec<u8>> {
+        self.suite()?.base_mode_open(private.expose(), sealed.enc, info, sealed.payload, aad).ok()
+    }
+
+    fn suite(&self) -> Option<hpke_dispatch::Config> {
+        hpke_dispatch::Config::try_from_ids(self.aead_id, self.kdf_id, self.kem_id).ok()
     }
 
     /// Encodes an `HpkeConfigList`, whose first key is the most preferred.

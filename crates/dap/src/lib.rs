@@ -41,7 +41,7 @@ mod vdaf;
 pub use codec::Malformed;
 pub use draft::{Draft, JobNaming, Rules, Uploads, VdafVersion};
 pub use error_codes::{ProblemType, Reason};
-pub use hpke::{Ciphertext, HpkeConfig};
+pub use hpke::{Aead, Ciphertext, HpkeConfig, Kdf, Kem, KeyKind};
 pub use id::{InvalidId, JobId, ReportId, TaskId};
 pub use meaning::{Edge, Mean, Meaning};
 pub use media::Media;

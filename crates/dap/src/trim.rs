@@ -4,12 +4,12 @@
 //! and must not fail the rest of its job. It keeps its ID and its time, so that it can be answered, and loses its
 //! encrypted share, so that it is certain to be rejected. This follows the layout that [`crate::job`] decodes.
 
-use crate::{Role, Shape, Task};
+use crate::{KeyKind, Role, Shape, Task};
 
 /// The length of a report's ID and time.
 const ID_AND_TIME_BYTES: usize = 16 + 8;
-/// The length of an X25519 key, which is the only kind that this Helper publishes.
-const ENC_BYTES: usize = 32;
+/// The longest encapsulated key of any kind that this Helper publishes.
+const ENC_BYTES: usize = KeyKind::XWing.enc_bytes();
 
 /// One piece of a request.
 #[derive(Clone, Copy)]

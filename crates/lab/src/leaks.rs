@@ -63,7 +63,7 @@ impl Secrets {
         for ((role, metadata), keyring) in ROLES.into_iter().zip(&both).zip(&mut keyrings) {
             let operator = local.operator(role);
             let own = &[role][..];
-            let parse = |key: &state::control::Key| Ok((key.id, PrivateKey::from_secret(&key.secret)?));
+            let parse = |key: &state::control::Key| Ok((key.id, PrivateKey::new(key.kind, &key.secret)?));
             *keyring = metadata.keys.iter().map(parse).collect::<Result<_>>()?;
             for key in &metadata.keys {
                 needles.add(format!("the {role}'s HPKE key"), key.secret.expose(), own);

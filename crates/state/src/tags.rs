@@ -91,6 +91,8 @@ pub(crate) enum Tag {
     // 143 to 149: keys.
     NumberFirstKey = 143,
     AbandonKeys = 144,
+    RotateKeyPair = 145,
+    ImportXWingKey = 146,
     NoteKeyUse = 150,
     CloseKey = 151,
     ReopenKey = 152,

@@ -1,55 +1,61 @@
 //! A collector's secrets, in the JSON that Janus's collector also reads.
 
-use aws_lc_rs::agreement::{PrivateKey, X25519};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use dap::{HpkeConfig, Secret};
+use dap::{Aead, Ciphertext, HpkeConfig, Kdf, Kem, Secret};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// A collector's secrets: the key that decrypts aggregate shares, and the bearer token that the Leader asks for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct CollectorCredential {
     id: u8,
     kem: Kem,
     kdf: Kdf,
     aead: Aead,
-    #[serde(deserialize_with = "read_key")]
     public_key: Secret,
-    #[serde(deserialize_with = "read_key")]
     private_key: Secret,
     #[serde(serialize_with = "write_token", deserialize_with = "read_token")]
     token: Secret,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Kem {
-    X25519HkdfSha256,
+impl Serialize for CollectorCredential {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, to)
+    }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Kdf {
-    Sha256,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-enum Aead {
-    AesGcm128,
+impl<'de> Deserialize<'de> for CollectorCredential {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let read = Self::deserialize(from)?;
+        let (private, public) = read.kem.gen_keypair().into_parts();
+        for (name, key, bytes) in [
+            ("private_key", &read.private_key, private.len()),
+            ("public_key", &read.public_key, public.len()),
+        ] {
+            if key.expose().len() != bytes {
+                return Err(D::Error::custom(format!("{name}: with this kem, it has {bytes} bytes")));
+            }
+        }
+        Ok(read)
+    }
 }
 
 impl CollectorCredential {
-    /// Draws a new key and token.
+    /// Draws a new token, and a key of the suite that every aggregator takes.
     pub fn generate() -> Self {
-        let private_key = Secret::new(rand::random::<[u8; 32]>());
-        let public_key = PrivateKey::from_private_key(&X25519, private_key.expose())
-            .expect("any 32 bytes are an X25519 key")
-            .compute_public_key()
-            .expect("every X25519 key has a public key");
+        Self::generate_for(Kem::X25519HkdfSha256, Aead::AesGcm128)
+    }
+
+    /// Draws a new token, and a key of this suite with HKDF-SHA256.
+    pub fn generate_for(kem: Kem, aead: Aead) -> Self {
+        let (private_key, public_key) = kem.gen_keypair().into_parts();
         Self {
             id: rand::random(),
-            kem: Kem::X25519HkdfSha256,
+            kem,
             kdf: Kdf::Sha256,
-            aead: Aead::AesGcm128,
-            public_key: Secret::new(public_key.as_ref()),
-            private_key,
+            aead,
+            public_key: Secret::new(public_key),
+            private_key: Secret::new(private_key),
             token: Secret::new(BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>())),
         }
     }
@@ -62,10 +68,15 @@ impl CollectorCredential {
 
     /// The public key to which both aggregators encrypt their shares.
     pub fn hpke_config(&self) -> HpkeConfig {
-        HpkeConfig::x25519(self.id, self.public_key.expose().try_into().expect("keys are checked when read"))
+        HpkeConfig::new(self.id, self.kem, self.kdf, self.aead, self.public_key.expose())
     }
 
-    /// The 32 bytes of the X25519 private key.
+    /// Decrypts an aggregate share.
+    pub fn open(&self, info: &[u8], aad: &[u8], share: &Ciphertext<'_>) -> Option<Vec<u8>> {
+        self.hpke_config().open(&self.private_key, info, aad, share)
+    }
+
+    /// The private key, as its mechanism encodes it.
     pub fn private_key(&self) -> &Secret {
         &self.private_key
     }
@@ -74,11 +85,6 @@ impl CollectorCredential {
     pub fn token(&self) -> &Secret {
         &self.token
     }
-}
-
-fn read_key<'de, D: Deserializer<'de>>(from: D) -> Result<Secret, D::Error> {
-    let key = Secret::deserialize(from)?;
-    if key.expose().len() == 32 { Ok(key) } else { Err(D::Error::custom("an X25519 key has 32 bytes")) }
 }
 
 fn read_token<'de, D: Deserializer<'de>>(from: D) -> Result<Secret, D::Error> {

@@ -9,7 +9,7 @@ use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use dap::{HpkeConfig, Secret};
+use dap::{Aead, HpkeConfig, Kem, Secret};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use state::control::TokenHash;
 use transport::CollectorCredential;
@@ -100,15 +100,28 @@ pub fn credential_with_token(credential: &CollectorCredential, token: &Secret) -
 }
 
 /// Makes a credential at `path` unless one is there, and writes its public half beside it. Returns that file's path
-/// and contents. With `same_key_as`, the credential has that one's key and a new token.
-pub async fn make_collector(path: &Path, same_key_as: Option<&Path>) -> Result<(PathBuf, CollectorKey)> {
+/// and contents. With `same_key_as`, the credential has that one's key and a new token. A `suite` that is
+/// named must be the credential's.
+pub async fn make_collector(
+    path: &Path,
+    same_key_as: Option<&Path>,
+    suite: Option<(Kem, Aead)>,
+) -> Result<(PathBuf, CollectorKey)> {
     let _lock = LockedDir::around(path).await?;
     if let Some(old) = same_key_as {
         ensure!(!path.exists(), "{} exists already: name a new file for the new token", path.display());
         let text = credential_with_token(&files::read_json(old)?, &new_token())?;
         files::write(path, text, Access::Private)?;
+    } else if let Some((kem, aead)) = suite.filter(|_| !path.exists()) {
+        files::write_json(path, &CollectorCredential::generate_for(kem, aead), Access::Private)?;
     }
     let key = CollectorKey::of(&read_or_make(path)?);
+    let HpkeConfig { kem_id, aead_id, .. } = key.hpke_config;
+    ensure!(
+        suite.is_none_or(|(kem, aead)| [kem as u16, aead as u16] == [kem_id, aead_id]),
+        "{} exists already, with a key of another suite: name a new file",
+        path.display()
+    );
     let public = path.with_extension("pub.json");
     files::write_json(&public, &key, Access::Public)?;
     Ok((public, key))

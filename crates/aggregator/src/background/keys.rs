@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use dap::Secret;
 use state::{
     GroupId,
-    control::{Declined, HoldKey, Key, KeyState, NoteKeyUseAt, RotateKey},
+    control::{Declined, HoldKey, Key, KeyState, NoteKeyUseAt, RotateKey, RotateKeyAvoiding, RotateKeyPair},
 };
 use tokio::time::Instant;
 
@@ -64,7 +64,9 @@ pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
         if let Some((cache, now)) = core.cache().zip(core.clock.proven())
             && cache.metadata.is_rotation_due(now)
         {
-            let outcome = rotate_key(&core, cache.metadata.newest_key().id).await;
+            let outcome =
+                rotate_key(&core, cache.metadata.newest_key().id, cache.metadata.offers_x_wing(), Vec::new())
+                    .await;
             tracing::info!(?outcome, "rotating the HPKE key, as scheduled");
             watch.note(
                 outcome.and_then(|answer| answer.map_err(|Declined(cause)| TransientError::Local(cause))),
@@ -75,15 +77,20 @@ pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
     }
 }
 
-/// Makes the key that follows the one with the ID `after`, unless that has been done.
-pub(crate) async fn rotate_key(core: &Core, after: u8) -> Result<Result<(), Declined>, TransientError> {
-    core.propose(GroupId::CONTROL, &rotation(core, after).await?).await
-}
-
-/// The command that does so.
-pub(crate) async fn rotation(core: &Core, after: u8) -> Result<RotateKey, TransientError> {
+/// Makes the key that follows the one with the ID `after`, unless that has been done, and an X-Wing key too if
+/// `has_x_wing`. Neither gets one of the IDs that are `lost`.
+pub(crate) async fn rotate_key(
+    core: &Core,
+    after: u8,
+    has_x_wing: bool,
+    lost: Vec<u8>,
+) -> Result<Result<(), Declined>, TransientError> {
     super::era::check(core).await?;
-    let secret = Secret::new([(); 2].map(|()| core.env.platform.random()).as_flattened());
+    let draw = || Secret::new([(); 2].map(|()| core.env.platform.random()).as_flattened());
     let now = core.now().ok_or(TransientError::Starting)?;
-    Ok(RotateKey { after, secret, now })
+    let rotation = RotateKeyAvoiding { rotation: RotateKey { after, secret: draw(), now }, lost };
+    match has_x_wing {
+        true => core.propose(GroupId::CONTROL, &RotateKeyPair { rotation, x_wing: draw() }).await,
+        false => core.propose(GroupId::CONTROL, &rotation).await,
+    }
 }

@@ -1,10 +1,7 @@
 //! The Helper's part in finding the keys that it has [lost](crate::lost_keys).
 
 use crypto::hpke::PrivateKey;
-use state::{
-    GroupId,
-    control::{HelperKey, Key, KeyName, KeyState, RotateKeyAvoiding},
-};
+use state::control::{HelperKey, Key, KeyName, KeyState};
 
 use crate::{
     background,
@@ -27,7 +24,7 @@ pub(super) async fn answer_inquiry(
     // A stale cache would call a new key lost.
     let cache = core.refresh().await?;
     let name = |key: &Key| {
-        let private = PrivateKey::from_secret(&key.secret).map_err(TransientError::local)?;
+        let private = PrivateKey::new(key.kind, &key.secret).map_err(TransientError::local)?;
         Ok(lost_keys::name_of(&private.config(key.id)))
     };
     let keys = &cache.metadata.keys;
@@ -35,12 +32,10 @@ pub(super) async fn answer_inquiry(
     let mut lost =
         lost_keys::lost(seen, &asked.clone().map(name).collect::<Result<Vec<_>, TransientError>>()?);
     let (ids, newest) = (Vec::from_iter(lost.iter().map(|name| name.id)), cache.metadata.newest_key());
-    if newest.state == KeyState::Advertised && ids.contains(&newest.id) && keys.len() < MAX_KEYS_FOR_LEADERS {
-        let rotate = async {
-            let rotation = background::keys::rotation(core, newest.id).await?;
-            core.propose(GroupId::CONTROL, &RotateKeyAvoiding { rotation, lost: ids }).await
-        };
-        let outcome = rotate.await;
+    let clashes = keys.iter().any(|key| key.state == KeyState::Advertised && ids.contains(&key.id));
+    if newest.state == KeyState::Advertised && clashes && keys.len() < MAX_KEYS_FOR_LEADERS {
+        let outcome =
+            background::keys::rotate_key(core, newest.id, cache.metadata.offers_x_wing(), ids).await;
         tracing::info!(
             ?outcome,
             "rotating the HPKE key, since clients may have an earlier Helper's under its ID"

@@ -354,7 +354,7 @@ fn a_credential_survives_its_file_and_prints_no_secret() {
     let mut json = serde_json::to_value(&credential).unwrap();
     let read: CollectorCredential = serde_json::from_value(json.clone()).unwrap();
     assert_eq!(read.token().expose(), json["token"].as_str().unwrap().as_bytes());
-    let key = crypto::hpke::PrivateKey::from_secret(read.private_key()).unwrap();
+    let key = crypto::hpke::PrivateKey::new(dap::KeyKind::X25519, read.private_key()).unwrap();
     assert_eq!(key.config(read.hpke_config().id), credential.hpke_config());
     assert!(!format!("{read:?}").contains(json["token"].as_str().unwrap()));
 

@@ -194,7 +194,7 @@ fn a_key_of_low_order_or_of_another_suite_is_refused() {
     for bad in [
         HpkeConfig::x25519(1, [0; 32]),
         HpkeConfig::x25519(1, one),
-        HpkeConfig { aead_id: 3, ..good.clone() },
+        HpkeConfig { aead_id: 0xffff, ..good.clone() },
         HpkeConfig { public_key: vec![9; 31], ..good.clone() },
     ] {
         assert_eq!(Sharder::new(&task, good.clone(), bad).err().unwrap().key, "the Helper's key");

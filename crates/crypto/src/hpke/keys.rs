@@ -2,51 +2,74 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
-use dap::{HpkeConfig, Secret};
+use dap::{HpkeConfig, KeyKind, Secret};
 use zeroize::Zeroizing;
 
-use super::Error;
 use super::x25519::{self, KeyPair, Peer};
+use super::{Error, x_wing};
 use crate::simd::Backend;
 
-/// An X25519 private key. Clones share one copy, which is wiped with the last of them.
+/// A private key. Clones share one copy, which is wiped with the last of them.
 #[derive(Clone)]
-pub struct PrivateKey(Arc<KeyPair>);
+pub struct PrivateKey(Arc<Private>);
+
+pub(super) enum Private {
+    X25519(KeyPair),
+    XWing(Seed),
+}
+
+/// An X-Wing key, which is expanded at its first use. A node reads all of its keys often, and most are seldom used.
+pub(super) struct Seed(Zeroizing<[u8; 32]>, OnceLock<x_wing::PrivateKey>);
+
+impl Seed {
+    pub(super) fn expanded(&self) -> &x_wing::PrivateKey {
+        self.1.get_or_init(|| x_wing::PrivateKey::expand(&self.0))
+    }
+}
 
 impl PrivateKey {
-    /// Draws a new key from the system's randomness.
+    /// Draws a new X25519 key from the system's randomness.
     pub fn generate() -> Self {
-        Self(Arc::new(KeyPair::generate()))
+        Self(Arc::new(Private::X25519(KeyPair::generate())))
     }
 
     /// Reads a stored key, which is any 32 bytes.
-    pub fn from_secret(secret: &Secret) -> Result<Self, Error> {
+    pub fn new(kind: KeyKind, secret: &Secret) -> Result<Self, Error> {
         let secret = secret.expose().try_into().map_err(|_| Error::BadPrivateKey)?;
-        Ok(Self(Arc::new(KeyPair::from_secret(secret))))
+        Ok(Self(Arc::new(match kind {
+            KeyKind::X25519 => Private::X25519(KeyPair::from_secret(secret)),
+            KeyKind::XWing => Private::XWing(Seed(Zeroizing::new(*secret), OnceLock::new())),
+        })))
     }
 
-    /// The key that follows from two secrets by HKDF-SHA256, for the use that `label` names. It takes both to know it.
+    /// The X25519 key that follows from two secrets by HKDF-SHA256, for the use that `label` names. It takes both to know it.
     pub fn derive(salt: &Secret, material: &Secret, label: &[u8]) -> Self {
         let mut secret = Zeroizing::new([0; 32]);
         let prk = Salt::new(HKDF_SHA256, salt.expose()).extract(material.expose());
         prk.expand(&[label], HKDF_SHA256)
             .and_then(|okm| okm.fill(&mut *secret))
             .expect("it is one digest long");
-        Self(Arc::new(KeyPair::from_secret(&secret)))
+        Self(Arc::new(Private::X25519(KeyPair::from_secret(&secret))))
     }
 
     /// The key's 32 bytes, for storing.
     pub fn to_secret(&self) -> Secret {
-        Secret::new(self.0.secret())
+        match &*self.0 {
+            Private::X25519(pair) => Secret::new(pair.secret()),
+            Private::XWing(seed) => Secret::new(&seed.0[..]),
+        }
     }
 
     /// The public half, as it is advertised under `id`.
     pub fn config(&self, id: u8) -> HpkeConfig {
-        HpkeConfig::x25519(id, *self.0.public())
+        match &*self.0 {
+            Private::X25519(pair) => KeyKind::X25519.config(id, pair.public()),
+            Private::XWing(seed) => KeyKind::XWing.config(id, &seed.expanded().public()),
+        }
     }
 }
 
@@ -94,7 +117,7 @@ impl Keyring {
         }
     }
 
-    pub(super) fn get(&self, id: u8) -> Option<&KeyPair> {
+    pub(super) fn get(&self, id: u8) -> Option<&Private> {
         self.keys.get(&id).map(|key| &*key.0)
     }
 }
@@ -109,17 +132,28 @@ impl FromIterator<(u8, PrivateKey)> for Keyring {
 #[derive(Clone)]
 pub struct Recipient {
     pub(super) id: u8,
-    pub(super) peer: Arc<Peer>,
+    pub(super) key: Arc<Public>,
+}
+
+pub(super) enum Public {
+    X25519(Peer),
+    XWing(x_wing::PublicKey),
+    /// Any other suite is left to the stock crate.
+    Other(HpkeConfig),
 }
 
 impl Recipient {
-    /// Refuses other cipher suites, and keys of low order.
+    /// Refuses unknown cipher suites, and keys that are malformed or of low order.
     pub fn new(config: &HpkeConfig) -> Result<Self, Error> {
-        let public = config.x25519_key().ok_or(Error::UnsupportedConfig)?;
-        x25519::agree(Backend::PORTABLE, &[(&KeyPair::generate(), &public)])
-            .get(0)
-            .ok_or(Error::UnsupportedConfig)?;
-        Ok(Self { id: config.id, peer: Arc::new(Peer::new(public)) })
+        let key = if let Some(public) = config.x25519_key() {
+            let shared = x25519::agree(Backend::PORTABLE, &[(&KeyPair::generate(), &public)]);
+            shared.get(0).map(|_| Public::X25519(Peer::new(public)))
+        } else if *config == KeyKind::XWing.config(config.id, &config.public_key) {
+            x_wing::PublicKey::new(&config.public_key).map(Public::XWing)
+        } else {
+            config.is_usable().then(|| Public::Other(config.clone()))
+        };
+        Ok(Self { id: config.id, key: Arc::new(key.ok_or(Error::UnsupportedConfig)?) })
     }
 }
 
@@ -127,9 +161,4 @@ impl fmt::Debug for Recipient {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Recipient").field("id", &self.id).finish_non_exhaustive()
     }
-}
-
-/// Whether messages can be encrypted to `config`.
-pub fn supports(config: &HpkeConfig) -> bool {
-    Recipient::new(config).is_ok()
 }

@@ -136,7 +136,7 @@ fn three_layers<L: Lanes, const INVERSE: bool>(p: &mut Polynomial<L>, first: usi
     }
 }
 
-/// Transforms `p`, which is noise, and spoils it. Each of the seven layers adds at most 0.75q.
+/// Transforms `p`, whose coefficients are within q of zero, and spoils it. Each of the seven layers adds at most 0.75q.
 pub(super) fn transform<L: Lanes>(p: &mut Polynomial<L>, out: &mut Factor<L>) {
     outline!(L, {
         for first in 0..8 {
@@ -199,4 +199,22 @@ pub(super) fn compress_4<L: Lanes>(x: L) -> L {
     let rounded = (x.mul_high_quarters(all(BARRETT)) + all(32)) >> 6 & all(15);
     let halves = rounded.dot_quarters(L::splat(quarters([1, 16, 256, 4096])));
     (halves | halves >> 32) & L::splat(0xffff)
+}
+
+/// Compress_1 of four coefficients from 0 to q, in four bits.
+#[inline(always)]
+pub(super) fn compress_1<L: Lanes>(x: L) -> L {
+    // Between a quarter and three quarters of q, just one of these differences is negative.
+    let bits = (x.sub_quarters(all(Q / 4 + 1)) ^ x.sub_quarters(all(3 * Q / 4 + 1))) >> 15 & all(1);
+    let halves = bits | bits >> 15;
+    (halves | halves >> 30) & L::splat(15)
+}
+
+/// Decompress of each lane's four lowest numbers, which have 4 or 10 `bits` each.
+#[inline(always)]
+pub(super) fn decompress<L: Lanes>(packed: L, bits: u32) -> L {
+    let halves = L::splat(LOW_HALF).select(packed, packed << (32 - 2 * bits));
+    let numbers = L::splat(EVEN_QUARTERS).select(halves, halves << (16 - bits)) & all((1 << bits) - 1);
+    // The product is twice the result, rounded down.
+    ((numbers << (15 - bits)).mul_high_quarters(all(4 * Q)) + all(1)) >> 1 & all(0xfff)
 }

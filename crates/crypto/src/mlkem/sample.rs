@@ -1,7 +1,7 @@
 //! Polynomials that are drawn from a seed: the public matrix, and the secret noise.
 
 use super::{
-    LAST_BIT, RATE_256,
+    LAST_BIT, RATE_256, SHAKE_PADDING,
     polynomial::{EVEN_QUARTERS, Polynomial, Q, all, unpack},
 };
 use crate::{
@@ -11,8 +11,6 @@ use crate::{
 
 /// The words of a block of SHAKE128.
 const RATE_128: usize = 21;
-/// SHAKE's padding starts with this byte.
-const SHAKE_PADDING: u64 = 0x1f;
 
 /// For each lane, room for a polynomial's 256 coefficients, and for 32 that overrun it.
 pub(super) type Rows = [[u8; 2 * (256 + 32)]; MAX_LANES];

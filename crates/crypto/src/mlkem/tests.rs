@@ -89,6 +89,51 @@ fn each_lane_of_each_batch_gets_fresh_randomness() {
     }
 }
 
+/// A changed bit mostly leaves the message as it was, so only encrypting it again finds the change.
+#[test]
+fn sound_damaged_and_extreme_ciphertexts_decapsulate_as_in_the_ml_kem_crate() {
+    use ml_kem::Decapsulate;
+    let mut rng = StdRng::seed_from_u64(2);
+    for count in [0, 1, 2, 7, 9, 4 * size_of::<Ciphertext>()] {
+        let seed: [u8; 64] = rng.random();
+        let (ours, stock) =
+            (PrivateKey::from_seed(&seed), ml_kem::DecapsulationKey768::from_seed(seed.into()));
+        let ciphertexts = Vec::from_iter((0..count).map(|at| {
+            let message: [u8; 32] = rng.random();
+            let mut ciphertext = stock.encapsulation_key().encapsulate_deterministic(&message.into()).0.0;
+            match at % 4 {
+                1 => ciphertext[at / 4] ^= 1 << rng.random_range(0..8),
+                2 if at < 1024 => ciphertext.fill((at / 4) as u8),
+                2 => ciphertext = rng.random(),
+                _ => {}
+            }
+            ciphertext
+        }));
+        let expected = Vec::from_iter(ciphertexts.iter().map(|it| stock.decapsulate(it.into()).0));
+        for backend in Backend::available() {
+            assert!(*ours.decapsulate(backend, &Vec::from_iter(&ciphertexts)) == expected, "{backend:?}");
+        }
+    }
+}
+
+#[test]
+fn decapsulation_leaves_nothing_on_the_stack() {
+    let key = PrivateKey::from_seed(&[7; 64]);
+    for backend in Backend::available().filter(|&backend| backend != Backend::PORTABLE) {
+        assert_eq!(stack_left_by(|| key.decapsulate(backend, &[&[9; _]; 9])), 0, "{backend:?}");
+    }
+}
+
+#[test]
+#[ignore = "takes some seconds of CPU"]
+fn the_time_does_not_show_whether_a_ciphertext_is_valid() {
+    let key = PrivateKey::from_seed(&[7; 64]);
+    let valid = encapsulate_alone(&key.public()).unwrap().ciphertext;
+    for backend in Backend::available().filter(|&backend| backend != Backend::PORTABLE) {
+        assert_time_is_constant(valid, rand::random, |it| key.decapsulate(backend, &[it; 4]));
+    }
+}
+
 struct Rounding;
 
 impl Kernel for Rounding {
@@ -101,8 +146,17 @@ impl Kernel for Rounding {
             let exact = |bits: u32| ((x.rem_euclid(Q) as u64) << (bits + 1)).div_euclid(Q as u64).div_ceil(2);
             let four = |bits: u32| (0..4).map(|at| (exact(bits) % (1 << bits)) << (at * bits)).sum::<u64>();
             assert_eq!(
-                [compress_10(reduced), compress_4(reduced)].map(|it| it.to_array()[0]),
-                [four(10), four(4)]
+                [compress_10(reduced), compress_4(reduced), polynomial::compress_1(reduced)]
+                    .map(|it| it.to_array()[0]),
+                [four(10), four(4), four(1)]
+            );
+        }
+        for (bits, x) in [4, 10].into_iter().flat_map(|bits| (0..1u64 << bits).map(move |x| (bits, x))) {
+            let packed = (0..4).fold(u64::MAX, |packed, _| packed << bits | x);
+            let exact = ((x * Q as u64) >> (bits - 1)).div_ceil(2);
+            assert_eq!(
+                polynomial::decompress(L::splat(packed), bits).to_array()[0],
+                exact * 0x1_0001_0001_0001
             );
         }
     }

@@ -19,7 +19,9 @@ fn published_vectors() {
     let root = std::env::var("SPLITSUM_VECTORS").expect("SPLITSUM_VECTORS names the folder of vectors");
     let list = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut files = 0;
-    for folder in list(Path::new(&root)).filter(|path| !path.ends_with("README.md")) {
+    for folder in
+        std::env::split_paths(&root).flat_map(|root| list(&root)).filter(|path| !path.ends_with("README.md"))
+    {
         let draft = match folder.file_name().unwrap().to_str().unwrap() {
             "vdaf-08" => Draft::V09,
             "vdaf-18" => Draft::V18,

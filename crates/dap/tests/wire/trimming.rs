@@ -20,7 +20,7 @@ fn trimmed(task: &Task, request: &[u8], part: usize) -> Vec<u8> {
 #[test]
 fn a_field_that_is_one_byte_too_long_is_emptied_and_takes_its_reports_payload_with_it() {
     for task in [Draft::V09, Draft::V18].map(task) {
-        let (shape, bytes) = (Shape::of_task(&task).unwrap(), [0xAB; 300]);
+        let (shape, bytes) = (Shape::of_task(&task).unwrap(), [0xAB; 1121]);
         let (public, payload) = (shape.public_share_bytes(), shape.payload_bytes(Role::Helper));
         let metadata =
             [0, 1, 2, 3, 4].map(|n| written(|out| Metadata::encode(&task, ReportId([n; 16]), TIME, out)));
@@ -29,14 +29,19 @@ fn a_field_that_is_one_byte_too_long_is_emptied_and_takes_its_reports_payload_wi
                 let [public_share, enc, payload] = lengths.map(|len| &bytes[..len]);
                 let (metadata, ciphertext) =
                     (Metadata::decode(&task, metadata).unwrap(), Ciphertext { config_id: 9, enc, payload });
-                Init { share: ReportShare { metadata, public_share, ciphertext }, message: &bytes }
+                Init { share: ReportShare { metadata, public_share, ciphertext }, message: &bytes[..300] }
             });
             encode_request(&task, &Vec::from_iter(inits))
         };
-        let sound = [public, 32, payload];
-        let request =
-            job([sound, [public + 1, 32, payload], [public, 33, payload], [public, 32, payload + 1], sound]);
-        let expected = job([sound, [0, 32, 0], [public, 0, 0], [public, 32, 0], sound]);
+        let (sound, x_wing) = ([public, 32, payload], [public, 1120, payload]);
+        let request = job([
+            sound,
+            [public + 1, 32, payload],
+            [public, 1121, payload],
+            [public, 32, payload + 1],
+            x_wing,
+        ]);
+        let expected = job([sound, [0, 32, 0], [public, 0, 0], [public, 32, 0], x_wing]);
         for part in 1..=request.len() {
             assert_eq!(trimmed(&task, &request[..], part), expected, "in parts of {part}");
         }

@@ -1,6 +1,7 @@
 //! The calls that change keys and tokens.
 
 use admin::api;
+use dap::KeyKind;
 use futures::future::join_all;
 use state::{
     aggregates::Close,
@@ -11,8 +12,22 @@ use super::{ApiError, LANES_PATIENCE, Outcome, Session};
 
 impl Session<'_> {
     pub(super) async fn rotate_key(&self, api::RotateKey { after }: api::RotateKey) -> Outcome<()> {
-        let secret = crypto::hpke::PrivateKey::generate().to_secret();
-        Ok(self.propose_as_admin(&control::RotateKey { after, secret, now: self.now()? }).await??)
+        // An old cache could undo the latest choice.
+        self.require_fresh()?;
+        self.choose_keys(api::ChooseKeys { after, x_wing: self.cache.metadata.offers_x_wing() }).await
+    }
+
+    pub(super) async fn choose_keys(
+        &self,
+        api::ChooseKeys { after, x_wing }: api::ChooseKeys,
+    ) -> Outcome<()> {
+        let draw = || crypto::hpke::PrivateKey::generate().to_secret();
+        let rotation = control::RotateKey { after, secret: draw(), now: self.now()? };
+        if !x_wing {
+            return Ok(self.propose_as_admin(&rotation).await??);
+        }
+        let rotation = control::RotateKeyAvoiding { rotation, lost: Vec::new() };
+        Ok(self.propose_as_admin(&control::RotateKeyPair { rotation, x_wing: draw() }).await??)
     }
 
     pub(super) async fn close_key(&self, api::CloseKey { id, force }: api::CloseKey) -> Outcome<()> {
@@ -29,17 +44,22 @@ impl Session<'_> {
 
     pub(super) async fn import_key(
         &self,
+        kind: KeyKind,
         api::ImportKey { id, secret, replace, no_task_moved }: api::ImportKey,
     ) -> Outcome<()> {
         // Nothing enters control that a node could not then use.
-        crypto::hpke::PrivateKey::from_secret(&secret).map_err(ApiError::invalid)?;
+        crypto::hpke::PrivateKey::new(kind, &secret).map_err(ApiError::invalid)?;
         if no_task_moved {
             // The word covers the tasks that exist now. Control refuses the key if another is added meanwhile.
             for record in Vec::from_iter(self.cache.metadata.tasks_without_start()) {
                 self.start_known(record, control::StartTask::NEVER_RAN_ELSEWHERE, false).await?;
             }
         }
-        Ok(self.propose_as_admin(&control::ImportKey { id, secret, replace, now: self.now()? }).await??)
+        let import = control::ImportKey { id, secret, replace, now: self.now()? };
+        match kind {
+            KeyKind::X25519 => Ok(self.propose_as_admin(&import).await??),
+            KeyKind::XWing => Ok(self.propose_as_admin(&control::ImportXWingKey(import)).await??),
+        }
     }
 
     pub(super) async fn schedule_keys(

@@ -229,7 +229,11 @@ impl<'a> Session<'a> {
             api::CloseKey::NAME => answer(body, |call| self.close_key(call)).await,
             api::ReopenKey::NAME => answer(body, |call| self.reopen_key(call)).await,
             api::AbandonKeys::NAME => answer(body, |call| self.abandon_keys(call)).await,
-            api::ImportKey::NAME => answer(body, |call| self.import_key(call)).await,
+            api::ImportKey::NAME => answer(body, |call| self.import_key(dap::KeyKind::X25519, call)).await,
+            api::ImportXWingKey::NAME => {
+                answer(body, |api::ImportXWingKey(call)| self.import_key(dap::KeyKind::XWing, call)).await
+            }
+            api::ChooseKeys::NAME => answer(body, |call| self.choose_keys(call)).await,
             api::ChangePolicy::NAME => answer(body, |call| self.change_policy(call)).await,
             api::DemandNoise::NAME => answer(body, |call| self.demand_noise(call)).await,
             api::ScheduleKeys::NAME => answer(body, |call| self.schedule_keys(call)).await,

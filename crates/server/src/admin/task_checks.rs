@@ -124,7 +124,7 @@ pub(super) fn check_among_others<'t>(
     let Task { name, draft, vdaf, .. } = &settings.task;
     let old = known(metadata, settings);
     let is_held = old.as_ref().is_some_and(|old| old.task.vdaf == *vdaf);
-    check(settings)
+    check(settings, metadata.format)
         .and_then(|()| {
             (old.is_some() || !settings.tokens.is_empty()).then_some(()).context("it has no token")
         })
@@ -139,7 +139,7 @@ pub(super) fn check_among_others<'t>(
 }
 
 /// Validates a task's settings, so that nothing enters control that a node could not then use.
-fn check(settings: &TaskSettings) -> Result<()> {
+fn check(settings: &TaskSettings, format: state::Format) -> Result<()> {
     check_task(&settings.task)?;
     settings.task.check_id().map_err(anyhow::Error::msg)?;
     let draft = settings.task.draft;
@@ -147,8 +147,12 @@ fn check(settings: &TaskSettings) -> Result<()> {
     let wanted = crypto::verify_key_len(draft);
     ensure!(len == wanted, "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted}", u8::from(draft));
     ensure!(
-        crypto::hpke::supports(&settings.collector),
-        "the collector's key must be for X25519, HKDF-SHA256 and AES-128-GCM"
+        settings.collector.is_usable(),
+        "the collector's key is not a usable key of a standard cipher suite"
+    );
+    ensure!(
+        settings.collector.x25519_key().is_some() || format.has(state::Capability::HpkeSuites),
+        "until every node is upgraded, the collector's key must be for X25519, HKDF-SHA256 and AES-128-GCM"
     );
     settings.helper.as_ref().map_or(Ok(()), check_link)
 }

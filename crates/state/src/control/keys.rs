@@ -1,7 +1,8 @@
 //! The cluster's HPKE keys, and their rotation.
 //!
-//! A key goes from pending to advertised, retired and closed, and is then deleted. Exactly one is
-//! advertised, and at most one is pending. Every node decrypts with all of them.
+//! A key goes from pending to advertised, retired and closed, and is then deleted. Exactly one X25519 key is
+//! advertised, and at most one is pending. Each may have an X-Wing key just before it in the list, which is made, advertised
+//! and retired with it, and then has a life of its own. Every node decrypts with all of them.
 //!
 //! - A key is advertised once every member holds it. A member that stays silent is not waited for
 //!   beyond a minute: it treats no key as unknown until it has read control afresh.
@@ -15,14 +16,14 @@
 #[cfg(test)]
 mod tests;
 
-use dap::{Secret, Time};
+use dap::{KeyKind, Secret, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMetadata, Declined, Founded, TaskSettings};
 use crate::{Capability, Format, NodeId, message::requests};
 
 const DAY_SECS: u64 = 86_400;
-/// The most keys that a cluster holds. It leaves some of the 256 IDs unused, so that a deleted key's ID is
+/// With this many keys, a cluster adds no more. It leaves some of the 256 IDs unused, so that a deleted key's ID is
 /// not given out again at once.
 const MAX_KEYS: usize = 200;
 /// The number of retired keys above which abandoned ones close by themselves. The other half of [`MAX_KEYS`]
@@ -59,12 +60,16 @@ requests! {
 requests! {
     since V6;
     Command NumberFirstKey => ();
+    Command RotateKeyPair => Result<(), Declined>;
+    Command ImportXWingKey => Result<(), Declined>;
 }
 
 handlers! {
     number_first_key,
     rotate_key,
     rotate_key_avoiding,
+    rotate_key_pair,
+    import_x_wing_key,
     hold_key,
     note_key_use,
     note_key_use_at,
@@ -87,6 +92,19 @@ pub struct RotateKeyAvoiding {
     /// The IDs of the [keys that are lost](super::HelperKey).
     pub lost: Vec<u8>,
 }
+
+/// A rotation that adds an X-Wing key beside the X25519 one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RotateKeyPair {
+    /// The rotation of the X25519 key.
+    pub rotation: RotateKeyAvoiding,
+    /// The X-Wing key. It must be drawn apart from the other, which a quantum computer could find.
+    pub x_wing: Secret,
+}
+
+/// [`ImportKey`] for an X-Wing key.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ImportXWingKey(pub ImportKey);
 
 /// A node says that it has just decrypted reports with these keys.
 #[derive(Debug, Serialize, Deserialize)]
@@ -182,6 +200,8 @@ pub struct Key {
     pub since: Option<Time>,
     /// What is known of who still needs it.
     pub usage: KeyUsage,
+    /// What kind of key it is.
+    pub kind: KeyKind,
 }
 
 /// What is known of who still needs a key. It is empty in format version 1.
@@ -242,9 +262,14 @@ impl Key {
 }
 
 impl ClusterMetadata {
-    /// The pending key if there is one, and otherwise the advertised key.
+    /// The pending X25519 key if there is one, and otherwise the advertised one.
     pub fn newest_key(&self) -> &Key {
         self.keys.last().expect("the advertised key is never deleted")
+    }
+
+    /// Whether the newest key has an X-Wing key beside it. The next then has one too, unless an operator says otherwise.
+    pub fn offers_x_wing(&self) -> bool {
+        self.keys.iter().any(|key| key.kind == KeyKind::XWing && key.state == self.newest_key().state)
     }
 
     /// Whether the Leader takes uploads that were encrypted to this key.
@@ -287,6 +312,18 @@ impl Founded {
     }
 
     pub(super) fn rotate_key_avoiding(&mut self, command: RotateKeyAvoiding) -> Result<(), Declined> {
+        self.add_pending_keys(command, None)
+    }
+
+    fn rotate_key_pair(&mut self, RotateKeyPair { rotation, x_wing }: RotateKeyPair) -> Result<(), Declined> {
+        self.add_pending_keys(rotation, Some(x_wing))
+    }
+
+    fn add_pending_keys(
+        &mut self,
+        command: RotateKeyAvoiding,
+        x_wing: Option<Secret>,
+    ) -> Result<(), Declined> {
         let RotateKeyAvoiding { rotation: RotateKey { after, secret, now }, lost } = command;
         let keys = &self.metadata.keys;
         let newest = self.metadata.newest_key();
@@ -294,19 +331,17 @@ impl Founded {
             return Ok(());
         }
         self.check_room_for_key()?;
-        let mut ids =
+        let ids =
             (1..=u8::MAX).map(|step| after.wrapping_add(step.wrapping_mul(self.metadata.key_id_step())));
-        let id = ids.find(|id| keys.iter().all(|key| key.id != *id) && !lost.contains(id));
-        let id = id.ok_or_else(|| Declined("no key ID is free".into()))?;
+        let mut free = ids.filter(|id| keys.iter().all(|key| key.id != *id) && !lost.contains(id));
+        let secrets =
+            x_wing.map(|secret| (KeyKind::XWing, secret)).into_iter().chain([(KeyKind::X25519, secret)]);
+        let (state, since, usage) = (KeyState::Pending, Some(now), KeyUsage::default());
+        let made =
+            secrets.map(|(kind, secret)| Some(Key { id: free.next()?, secret, state, since, usage, kind }));
+        let made: Vec<_> = made.collect::<Option<_>>().ok_or_else(|| Declined("no key ID is free".into()))?;
         self.key_holders.clear();
-        let usage = KeyUsage::default();
-        self.change_metadata().keys.push(Key {
-            id,
-            secret,
-            state: KeyState::Pending,
-            since: Some(now),
-            usage,
-        });
+        self.change_metadata().keys.extend(made);
         Ok(())
     }
 
@@ -377,8 +412,17 @@ impl Founded {
         }
     }
 
-    pub(super) fn import_key(
+    pub(super) fn import_key(&mut self, import: ImportKey) -> Result<(), Declined> {
+        self.import(KeyKind::X25519, import)
+    }
+
+    fn import_x_wing_key(&mut self, ImportXWingKey(import): ImportXWingKey) -> Result<(), Declined> {
+        self.import(KeyKind::XWing, import)
+    }
+
+    fn import(
         &mut self,
+        kind: KeyKind,
         ImportKey { id, secret, replace, now }: ImportKey,
     ) -> Result<(), Declined> {
         self.require_starts()?;
@@ -386,12 +430,12 @@ impl Founded {
         let has_tasks = !self.metadata.tasks.is_empty();
         let Ok(key) = self.change_key(id) else {
             self.check_room_for_key()?;
-            let key = Key { id, secret, state: KeyState::Retired, since: Some(now), usage };
+            let key = Key { id, secret, state: KeyState::Retired, since: Some(now), usage, kind };
             self.change_metadata().keys.insert(0, key);
             return Ok(());
         };
         // Under another key a stored report would decrypt differently, and its job would not be resent as it was.
-        if key.secret.expose() != secret.expose() && (has_tasks || !replace) {
+        if (key.kind, key.secret.expose()) != (kind, secret.expose()) && (has_tasks || !replace) {
             let way_out = match has_tasks {
                 true => {
                     "stored reports may need it: import into a cluster that has no task yet, or close that \
@@ -401,7 +445,13 @@ impl Founded {
             };
             return Err(Declined(format!("this cluster has another key with the ID {id}, and {way_out}")));
         }
-        key.secret = secret;
+        if key.kind != kind && matches!(key.state, KeyState::Pending | KeyState::Advertised) {
+            return Err(Declined(format!(
+                "this cluster's {} key has the ID {id}: run `splitsum key rotate` first",
+                key.kind
+            )));
+        }
+        (key.kind, key.secret) = (kind, secret);
         key.usage.is_imported = true;
         key.reopen(now);
         Ok(())

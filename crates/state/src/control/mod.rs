@@ -65,8 +65,8 @@ pub use self::{
     },
     helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
     keys::{
-        CloseKey, HoldKey, ImportKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt, NumberFirstKey,
-        ReopenKey, RotateKey, RotateKeyAvoiding, ScheduleKeys,
+        CloseKey, HoldKey, ImportKey, ImportXWingKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt,
+        NumberFirstKey, ReopenKey, RotateKey, RotateKeyAvoiding, RotateKeyPair, ScheduleKeys,
     },
     members::{
         Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeepMembers, KeyPin, Member, Remove,
@@ -365,6 +365,7 @@ impl Control {
             keys: vec![Key {
                 id: 1,
                 secret: hpke_key,
+                kind: dap::KeyKind::X25519,
                 state: KeyState::Advertised,
                 since: None,
                 usage: KeyUsage::default(),

@@ -62,6 +62,8 @@ capabilities! {
     CollectedIds: V5,
     /// Every node knows a task's options, such as its noise.
     TaskOptions: V6,
+    /// Every node holds X-Wing keys, and encrypts to a collector's key of any suite.
+    HpkeSuites: V6,
     /// Control keeps a timeline, and remembers its partners'.
     Timelines: V6,
     /// A partner's software is declared, and a task is confirmed and ended by agreement with it.

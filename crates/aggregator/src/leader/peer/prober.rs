@@ -266,5 +266,5 @@ pub fn usable_key(reply: &Response<Bytes>) -> anyhow::Result<HpkeConfig> {
     ensure!(reply.status().is_success(), "hpke_config answers {}", reply.status());
     let configs = HpkeConfig::decode_list(reply.body()).context("hpke_config")?;
     let usable = configs.into_iter().find(|config| hpke::Recipient::new(config).is_ok());
-    usable.context("none of its keys has the cipher suite that DAP requires")
+    usable.context("none of its keys is a usable one of a standard cipher suite")
 }

@@ -46,7 +46,8 @@ const BULK_BYTES: usize = 4 << 20;
 const JANUS_BULK_BYTES: usize = 16 << 20;
 /// The longest encapsulated key of any HPKE KEM, which is MLKEM1024-P384's. Every AEAD has the same 16-byte tag.
 const MAX_ENCAPSULATED_KEY_BYTES: usize = 1665;
-/// Room for extensions that only the Helper reads. It holds a token and a post-quantum signature, and still leaves a
+/// Room for an X-Wing key of the Leader's own, and for extensions that only the Helper reads.
+/// It holds a token and a post-quantum signature, and still leaves a
 /// report of a few kilobytes short enough to be read without a charge to the memory for bodies.
 const HELPER_EXTENSIONS_BYTES: usize = 8 << 10;
 /// Trying the keys of more reports than this is worth handing over to a compute thread.

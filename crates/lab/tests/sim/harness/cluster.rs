@@ -95,7 +95,7 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(role: Role, env: &Arc<Env>, settings: &Settings, wire: Option<Arc<Wire>>) -> Arc<Self> {
-        let key = PrivateKey::from_secret(&Secret::new(env.bytes::<32>())).unwrap();
+        let key = PrivateKey::new(dap::KeyKind::X25519, &Secret::new(env.bytes::<32>())).unwrap();
         let (env, settings, machines) = (env.clone(), settings.clone(), Mutex::default());
         Arc::new(Self { role, env, key, machines, wire, settings })
     }

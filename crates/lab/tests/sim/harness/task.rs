@@ -123,7 +123,7 @@ impl TaskInfo {
     /// Makes later reports with each operator's newest key, whether or not every node has heard of it.
     pub fn use_newest_keys(&self, leader: &Cluster, helper: &Cluster) {
         let [leader, helper] = [leader.metadata(), helper.metadata()].map(|metadata| {
-            hpke::PrivateKey::from_secret(&metadata.newest_key().secret)
+            hpke::PrivateKey::new(metadata.newest_key().kind, &metadata.newest_key().secret)
                 .unwrap()
                 .config(metadata.newest_key().id)
         });

@@ -36,8 +36,14 @@ struct KeyV1 {
 
 impl From<MetadataV1> for MetadataV2 {
     fn from(stored: MetadataV1) -> Self {
-        let key =
-            |KeyV1 { id, secret, state, since }| Key { id, secret, state, since, usage: Default::default() };
+        let key = |KeyV1 { id, secret, state, since }| Key {
+            id,
+            secret,
+            state,
+            since,
+            usage: Default::default(),
+            kind: dap::KeyKind::X25519,
+        };
         Self {
             format: Format::V1,
             identity: stored.identity,

@@ -27,6 +27,7 @@ pub(crate) struct MetadataV4 {
     pub last_node: NodeId,
     pub placement: Placement,
     pub tasks: BTreeMap<TaskKey, TaskRecordV4>,
+    #[serde(with = "crate::format::v5::key::AsKeysV5")]
     pub keys: Vec<Key>,
     pub rotate_keys_every_secs: Option<u64>,
     #[serde(with = "crate::format::v5::metadata::PolicyV5")]
