@@ -13,13 +13,18 @@ pub(super) struct Cores {
 impl Cores {
     /// The fleet gets the cores that the nodes leave, or shares theirs if they leave none.
     pub(super) fn divide(wanted: Option<usize>, share: bool) -> anyhow::Result<Self> {
-        let allowed = sched_getaffinity(None)?;
-        let mut nodes: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        let mut nodes = allowed_cores()?;
         let wanted = wanted.unwrap_or(nodes.len().min(8));
         ensure!((1..=nodes.len()).contains(&wanted), "--cores must be between 1 and {}", nodes.len());
         let rest = nodes.split_off(wanted);
         Ok(Self { fleet: if share || rest.is_empty() { nodes.clone() } else { rest }, nodes })
     }
+}
+
+/// The cores that this process may run on.
+pub(super) fn allowed_cores() -> anyhow::Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect())
 }
 
 /// Confines every thread of this process. Threads and processes that it starts later inherit that.
