@@ -29,8 +29,12 @@ may call a second send a replay, so its keys are reviewed with the test that pre
 mixed jobs was turned down: evenly mixed reports would end in a job each.
 
 The Helper's answer can be newer than its verdict. A job that was sent again after the import got the stored rejections, and the
-Leader believed them. So under an imported key, such a job's reports get a second try, and the Helper's ledger may count junk twice.
-A successor can be older than the import too, so its verdict is final only if it fell due after the node heard that the key was held.
+Leader believed them. Two fixes relied on the Helper saying which keys it had imported, which 0.5.0 cannot. The rule now asks for
+proof of the opposite: the Helper advertises the key or says that it made it, or it held the key before a successor's only send. That
+needs no clock and no memory. Junk under any other key gets a second try, so the Helper's ledger may count it twice.
+
+A send after the import may also have claimed the reports' IDs. The Helper now releases those just as it does for reports that were
+too early, which replaced two special cases. 0.5.0 never does, so the Leader cancels such a job there instead of sending it again.
 
 Held reports keep their batch from being released. No timer can tell whether a key will return, so `key abandon` says that it will not.
 

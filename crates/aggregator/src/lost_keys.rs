@@ -8,9 +8,9 @@ use dap::{HpkeConfig, Reason, Time};
 use serde::{Deserialize, Serialize};
 use state::control::{HelperKey, KeyName};
 
-/// A rider of that inquiry. If it is true, the Helper counts each key that it has imported as lost, since it once lacked it.
+/// A rider of that inquiry. If it is true, the Helper calls each key that it made itself advertised. 0.5.0 sees no rider.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct CountImported(pub bool);
+pub(crate) struct AllOwnKeys(pub bool);
 
 /// The Helper's answer to that inquiry.
 #[derive(Serialize, Deserialize)]

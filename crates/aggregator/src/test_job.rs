@@ -138,7 +138,7 @@ pub fn reply_headers(task: &TaskRecord) -> HeaderMap {
 
 /// What those headers say, as the answer to an [inquiry](crate::vouching::Inquiry::Task). No proxy can strip part of it.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Description {
+pub struct Description {
     parameters: Vec<u8>,
     /// When the task starts at the Helper, and when it ends there.
     pub span: [Option<Time>; 2],

@@ -17,7 +17,7 @@ use state::shard::{Claim, Claimed, Commit, Decided, Expiry, JobKey, ReadDecided,
 
 use super::{
     aggregation::home_of,
-    release::{calls_too_early, release},
+    release::{may_release, release},
 };
 use crate::{
     batching::claims::ClaimBatcher,
@@ -31,7 +31,7 @@ use crate::{
 
 /// The owner of a gate that a cancellation reached first. A job's key is a keyed hash, so none has this.
 const NOBODY: u64 = 0;
-/// The place of a fourth word, which says that the job has released the reports that it called too early.
+/// The place of a fourth word, which says that the job has released the reports that a later job may count.
 const RELEASED: usize = 3;
 
 /// One job's gate.
@@ -123,7 +123,7 @@ impl Gate<'_> {
                 if self.core.read(home, &ReadDecided(tombstone_of(job))).await?
                     == Some(Decided::Rejected(Vec::new())) => {}
             // The Leader would put reports in a later job while this one may still own their IDs.
-            Some(Decided::Rejected(rejected)) if owners[RELEASED].is_none() && calls_too_early(&rejected) => {
+            Some(Decided::Rejected(rejected)) if owners[RELEASED].is_none() && may_release(&rejected) => {
                 return Ok(Outcome::Begun);
             }
             Some(decided) => return Ok(Outcome::Decided(decided)),

@@ -7,7 +7,7 @@ use crate::{
     background,
     core::Core,
     error::TransientError,
-    lost_keys::{self, Answer, CountImported},
+    lost_keys::{self, AllOwnKeys, Answer},
 };
 
 /// A cluster with this many keys makes no more at a Leader's word, so that no Leader can use up the room for them.
@@ -18,7 +18,7 @@ const MAX_KEYS_FOR_LEADERS: usize = 64;
 pub(super) async fn answer_inquiry(
     core: &Core,
     seen: &[KeyName],
-    CountImported(count_imported): CountImported,
+    AllOwnKeys(all_own): AllOwnKeys,
 ) -> Result<Answer, TransientError> {
     let seen = &seen[..seen.len().min(HelperKey::MOST)];
     // A stale cache would call a new key lost.
@@ -29,8 +29,7 @@ pub(super) async fn answer_inquiry(
     };
     let keys = &cache.metadata.keys;
     let asked = keys.iter().filter(|key| seen.iter().any(|name| name.id == key.id));
-    let mut lost =
-        lost_keys::lost(seen, &asked.clone().map(name).collect::<Result<Vec<_>, TransientError>>()?);
+    let lost = lost_keys::lost(seen, &asked.clone().map(name).collect::<Result<Vec<_>, TransientError>>()?);
     let (ids, newest) = (Vec::from_iter(lost.iter().map(|name| name.id)), cache.metadata.newest_key());
     let clashes = keys.iter().any(|key| key.state == KeyState::Advertised && ids.contains(&key.id));
     if newest.state == KeyState::Advertised && clashes && keys.len() < MAX_KEYS_FOR_LEADERS {
@@ -41,9 +40,7 @@ pub(super) async fn answer_inquiry(
             "rotating the HPKE key, since clients may have an earlier Helper's under its ID"
         );
     }
-    for key in asked.filter(|key| count_imported && key.usage.is_imported) {
-        lost.push(name(key)?);
-    }
-    let advertised = keys.iter().filter(|key| key.state == KeyState::Advertised).map(name);
+    let own = asked.filter(|key| all_own && !key.usage.is_imported && key.state != KeyState::Advertised);
+    let advertised = own.chain(keys.iter().filter(|key| key.state == KeyState::Advertised)).map(name);
     Ok(Answer { lost, advertised: advertised.collect::<Result<_, TransientError>>()? })
 }

@@ -118,8 +118,8 @@ impl Helper {
                 }
             }
             Inquiry::Keys(seen) => {
-                let count_imported = Inquiry::rider(settings, body).unwrap_or_default();
-                seal(settings, name, &keys::answer_inquiry(&self.core, &seen, count_imported).await?)
+                let all_own = Inquiry::rider(settings, body).unwrap_or_default();
+                seal(settings, name, &keys::answer_inquiry(&self.core, &seen, all_own).await?)
             }
         })
     }

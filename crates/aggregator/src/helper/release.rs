@@ -1,9 +1,9 @@
-//! Releasing the IDs of reports that a job called too early, so that a later job can claim them.
+//! Releasing the IDs of reports that a job rejected for a passing reason, so that a later job can claim them.
 //!
 //! One job may reach two nodes whose times differ. One finds a report in time and claims its ID, while the other's
 //! "too early" is committed first. The job then owns an ID that it will never count, and the Leader's next job with
-//! that report would be told that it is a replay. The same can happen as a task's start is lifted, so a report
-//! from before the start counts as too early here.
+//! that report would be told that it is a replay. The same can happen as a task's start is lifted, or
+//! as a lost key is imported.
 //!
 //! A claim cannot be undone, so two more kinds of record go into the ID index. Before each reply, a job writes a
 //! *release* for every report that its stored verdicts call too early. A job that loses a claim reads who won it. If
@@ -33,8 +33,9 @@ use crate::{
     lost_keys::is_unread,
 };
 
-/// Writes a release for each report that the job's committed verdicts call too early. It is safe to repeat.
-pub(super) async fn release_too_early(
+/// Writes a release for each report that the job's committed verdicts reject, though another send may have claimed its ID. It
+/// is safe to repeat.
+pub(super) async fn release_rejected(
     core: &Core,
     claimer: &ClaimBatcher,
     task: &KnownTask,
@@ -42,40 +43,29 @@ pub(super) async fn release_too_early(
     inits: &[Init<'_>],
     rejected: &[(u32, Reason)],
 ) -> Result<(), TransientError> {
-    let too_early = rejected.iter().filter(|(_, reason)| is_too_early(*reason));
-    let reports = too_early.map(|&(at, _)| inits[at as usize].share.metadata).map(|it| (it.id, it.time));
-    release(core, claimer, task, job, reports.collect()).await
-}
-
-/// The same for each report that they call undecryptable, if its key is an imported one. A send after the import may have
-/// claimed its ID, and a splitsum Leader gives it a second try.
-pub(super) async fn release_keyless(
-    core: &Core,
-    claimer: &ClaimBatcher,
-    task: &KnownTask,
-    job: JobKey,
-    inits: &[Init<'_>],
-    rejected: &[(u32, Reason)],
-) -> Result<(), TransientError> {
-    let cache = core.cache().ok_or(TransientError::Starting)?;
-    let is_imported = |id| cache.metadata.keys.iter().any(|key| key.id == id && key.usage.is_imported);
-    let unread =
-        rejected.iter().filter(|(_, reason)| is_unread(*reason)).map(|&(at, _)| inits[at as usize].share);
-    let keyless = unread.filter(|share| is_imported(share.ciphertext.config_id));
-    let reports = Vec::from_iter(keyless.map(|share| (share.metadata.id, share.metadata.time)));
+    let key_of = |at: u32| usize::from(inits[at as usize].share.ciphertext.config_id);
+    let mut accepted_by_key = [0_u32; 256];
+    (0..inits.len() as u32).for_each(|at| accepted_by_key[key_of(at)] += 1);
+    rejected.iter().for_each(|&(at, _)| accepted_by_key[key_of(at)] -= 1);
+    // What fails under a key that has decrypted another of the job's reports is junk, which no send claims.
+    let is_junk = |at, reason| is_unread(reason) && accepted_by_key[key_of(at)] > 0;
+    let passing = rejected.iter().filter(|&&(at, reason)| may_pass(reason) && !is_junk(at, reason));
+    let reports =
+        Vec::from_iter(passing.map(|&(at, _)| inits[at as usize].share.metadata).map(|it| (it.id, it.time)));
     if reports.is_empty() {
         return Ok(());
     }
     release(core, claimer, task, job, reports).await
 }
 
-fn is_too_early(reason: Reason) -> bool {
-    matches!(reason, Reason::ReportTooEarly | Reason::TaskNotStarted)
+/// Whether a report that was rejected for this reason may be accepted a moment later.
+fn may_pass(reason: Reason) -> bool {
+    matches!(reason, Reason::ReportTooEarly | Reason::TaskNotStarted) || is_unread(reason)
 }
 
-/// Whether a job with these verdicts has any report to release.
-pub(super) fn calls_too_early(rejected: &[(u32, Reason)]) -> bool {
-    rejected.iter().any(|(_, reason)| is_too_early(*reason))
+/// Whether a job with these verdicts may have a report to release.
+pub(super) fn may_release(rejected: &[(u32, Reason)]) -> bool {
+    rejected.iter().any(|(_, reason)| may_pass(*reason))
 }
 
 /// Writes a release for each of `reports`, which a committed entry must keep the job from ever counting.

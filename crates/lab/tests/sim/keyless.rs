@@ -1,10 +1,14 @@
 //! Acknowledged reports for a key that the Helper has lost.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
+};
 
 use aggregator::{
     AlarmKind,
     lost_keys::name_of,
+    test_job::Description,
     vouching::{self, Digest, Inquiry},
 };
 use crypto::{Forgery, hpke::PrivateKey};
@@ -155,32 +159,92 @@ fn so_do_those_whose_next_send_stalls_at_the_helper() {
     });
 }
 
-/// A Helper of 0.5.0 does not say that a key which it holds was imported.
+/// The first send's verdicts are stored, and the second's claims. Neither gets further, and the Leader can then only ask.
 #[test]
-#[should_panic(expected = "is lost")]
-fn so_do_those_that_a_helper_of_the_last_release_rejected_before_the_import() {
-    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
-        let task = &sim.task(0);
+fn so_do_those_whose_two_sends_overlap_across_the_import() {
+    each_draft(async |sim, task| {
         let (time, batch) = sim.past(task);
         let key = lose_a_key(sim, task, time, 2).await;
         let _record = sim.leader.hold::<NoteHelperKeys>(Leg::Request, None);
-        reject_unrecorded(sim, task).await;
+        let pass_one_send = || {
+            let mut has_passed = false;
+            sim.wire.script(move |_| match std::mem::replace(&mut has_passed, true) {
+                false => Act::RefuseEarly(Problem::plain(403, "no")),
+                true => Act::Refuse(Problem::plain(403, "no")),
+            });
+        };
+        let first = sim.helper.hold_next::<Commit>(Leg::Request);
+        pass_one_send();
+        first.caught().await;
+        let later = sim.helper.hold::<Commit>(Leg::Request, None);
         restore(sim, task, &key).await;
-        sim.wire.proxy(|sent| {
-            if !asks_for_keys(sent) {
-                return Act::Pass;
-            }
-            let (task, body) = (sent.task.clone(), sent.request.body());
-            let id = dap::job::decode_request(&task.dap, body).unwrap()[0].share.metadata.id;
-            let digest = Digest::of(body);
-            Act::Rewrite(Box::new(move |reply| {
-                let (_, advertised): (Vec<KeyName>, Vec<KeyName>) =
-                    vouching::open(&task.settings, digest, &reply).unwrap();
-                vouching::seal(&task.settings, (digest, id), &(Vec::<KeyName>::new(), advertised)).into()
-            }))
-        });
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 8, "a report is lost");
+        pass_one_send();
+        sleep(secs(60)).await;
+        drop(first);
+        until_helper_rejects(sim, task, 3).await;
+        drop(later);
+        sleep(secs(60)).await;
+        sim.wire.heal();
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
     });
+}
+
+/// Makes the answers to inquiries those of 0.5.0, which sees no rider.
+fn answer_as_the_last_release(sent: &Sent) -> Act {
+    let (task, body) = (sent.task.clone(), sent.request.body());
+    let Some(inquiry) = Inquiry::decode(body) else { return Act::Pass };
+    let name = (Digest::of(body), dap::job::decode_request(&task.dap, body).unwrap()[0].share.metadata.id);
+    Act::Rewrite(Box::new(move |reply| match inquiry {
+        Inquiry::Task => {
+            // The description is the shortest start of the answer that decodes.
+            let [(_, dap::job::Answer::Continue(message))] =
+                dap::job::decode_response(&task.dap, &reply).unwrap()[..]
+            else {
+                panic!("an inquiry has one answer");
+            };
+            let read = |end| state::format::decode::<Description>(&message[5..end]).ok();
+            vouching::seal(&task.settings, name, &(5..message.len()).find_map(read).unwrap()).into()
+        }
+        Inquiry::Keys(_) => {
+            let (lost, mut advertised): (Vec<KeyName>, Vec<KeyName>) =
+                vouching::open(&task.settings, name.0, &reply).unwrap();
+            advertised.drain(..advertised.len() - 1);
+            vouching::seal(&task.settings, name, &(lost, advertised)).into()
+        }
+        _ => reply,
+    }))
+}
+
+/// Such a Helper would claim their IDs at a send after the import, and never release them. So there must be no second send.
+#[test]
+fn so_do_those_that_a_helper_of_the_last_release_rejected_before_the_import() {
+    for is_judged in [true, false] {
+        each_draft(async |sim, task| {
+            sim.wire.proxy(answer_as_the_last_release);
+            // They have already met today's Helper.
+            sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+            sleep(secs(10)).await;
+            let (time, batch) = sim.past(task);
+            let key = lose_a_key(sim, task, time, 2).await;
+            let _record = sim.leader.hold::<NoteHelperKeys>(Leg::Request, None);
+            let (sends, is_imported) = (Arc::new(AtomicU32::new(0)), Arc::new(AtomicBool::new(false)));
+            let shared = (sends.clone(), is_imported.clone());
+            sim.wire.proxy(move |sent| {
+                let (sends, is_imported) = &shared;
+                if sent.reports.len() == 5 && sends.fetch_add(1, Relaxed) == 0 {
+                    return if is_judged { Act::LoseReply } else { Act::Close };
+                }
+                let is_cut = sends.load(Relaxed) > 0 && is_judged && !is_imported.load(Relaxed);
+                if is_cut { Act::Close } else { answer_as_the_last_release(sent) }
+            });
+            sleep(secs(60)).await;
+            assert!(sends.load(Relaxed) > 0);
+            restore(sim, task, &key).await;
+            is_imported.store(true, Relaxed);
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 8, "a report is lost");
+            assert_eq!(sends.load(Relaxed), 1);
+        });
+    }
 }
 
 #[test]

@@ -13,7 +13,6 @@ use state::{
 use super::{
     dates::{DateTests, Hold},
     delivery::{Objection, Wait},
-    keyless::Imports,
     lane_client::{LaneClient, Replica},
     ration::ResendRation,
     trial::FREE_REJECTIONS,
@@ -42,7 +41,6 @@ pub(crate) struct JobContext {
     pub helper: Arc<HelperClient>,
     pub(super) contacts: Arc<Contacts>,
     pub(super) dates: DateTests,
-    pub(super) imports: Imports,
     pub claims: ClaimBatcher,
     pub(super) verify_limiter: VerifyLimiter,
     resends: ResendRation,
@@ -61,7 +59,6 @@ impl JobContext {
             helper: helper.clone(),
             contacts: Arc::new(Contacts::new(helper)),
             dates: DateTests::default(),
-            imports: Imports::default(),
             claims: ClaimBatcher::new(core, &memory),
             verify_limiter: VerifyLimiter::new(&core.settings),
             resends: ResendRation::default(),

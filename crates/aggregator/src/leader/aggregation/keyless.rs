@@ -4,16 +4,14 @@
 //! be recorded, and a job may have other reports too. So a splitsum Helper's verdict on a report for a lost key is not final,
 //! and that report goes into a [successor](super::retry). Other software may never judge a report again, so there the whole
 //! job waits.
+//!
+//! Nor does it help that the Helper holds the key when its verdict arrives, since it may have imported it just before. So the
+//! verdict is final only if the Helper made that key itself, or said that it held it before the job's only send.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dap::{Bucket, JobId, Reason, Time};
-use parking_lot::Mutex;
-use state::{
-    TaskKey,
-    control::{KeyName, PartnerKey, Phase},
-    lane::{Job, TaskWork},
-};
+use dap::{Bucket, JobId, Reason};
+use state::{TaskKey, control::Phase, lane::TaskWork};
 
 use super::{
     attempt::{Attempt, Failure},
@@ -22,9 +20,8 @@ use super::{
 };
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
-    error::TransientError,
-    leader::log_reader::Head,
-    lost_keys::{Answer, CountImported, is_unread},
+    leader::{log_reader::Head, peer::client::PeerError},
+    lost_keys::{AllOwnKeys, Answer, is_unread},
     vouching::Inquiry,
 };
 
@@ -52,12 +49,19 @@ pub(super) fn wait_of<'a>(
     (!may_go && !is_too_old(cache, task.key, wait.latest)).then_some(wait)
 }
 
-/// Has the reports sent again that a splitsum Helper could not decrypt for want of their key. If none under a known key has
-/// passed, the Helper is asked whether it holds that key, since junk gets the same verdict.
+/// Asks a splitsum Helper which keys it lacks. The answer's `advertised` keys are ones that it has never lacked.
+pub(super) async fn ask(attempt: &Attempt, task: &KnownTask) -> Result<Answer, PeerError> {
+    let inquiry = Inquiry::Keys(task.helper_keys.iter().map(|key| key.name).collect());
+    let encode = |nonce| inquiry.encode_with_rider(&task.settings, nonce, &AllOwnKeys(true));
+    attempt.context.helper.send_inquiry_anywhere(task, encode, attempt.timeout()).await
+}
+
+/// Has the reports sent again that a splitsum Helper may have failed to decrypt for want of their key. If none under a known key
+/// has passed, the Helper is asked about that key, since junk gets the same verdict. `before` is its answer before this attempt's send.
 pub(super) async fn spare(
     attempt: &Attempt,
     task: &KnownTask,
-    job: &Job,
+    mut before: Option<Answer>,
     prepared: &PreparedJob,
     verdicts: &mut Verdicts,
 ) -> Result<(), Failure> {
@@ -72,48 +76,19 @@ pub(super) async fn spare(
     let held = task.helper_keys.iter().filter(|key| key.lost_at.is_none()).map(|key| key.name);
     let doubted = Vec::from_iter(held.filter(|name| failed.contains(&name.id) && !passed.contains(&name.id)));
     if !doubted.is_empty() {
-        let lost = keys_lacked(attempt, task, job, &doubted).await?;
-        awaited.extend(lost.iter().filter(|name| !abandoned.contains(name)).map(|name| name.id));
+        let Answer { lost, advertised } = ask(attempt, task).await?;
+        if before.is_some() && attempt.open_job().await?.is_none_or(|job| job.sends_in_doubt > 1) {
+            before = None;
+        }
+        let was_held =
+            |name| advertised.contains(name) || before.as_ref().is_some_and(|it| !it.lost.contains(name));
+        let lacked = doubted.iter().filter(|&name| lost.contains(name) || !was_held(name));
+        awaited.extend(lacked.filter(|name| !abandoned.contains(name)).map(|name| name.id));
     }
     for (_, reason) in unread.into_iter().filter(|(at, _)| awaited.contains(&prepared.helper_key_of(*at))) {
         *reason = Reason::ReportTooEarly;
     }
     Ok(())
-}
-
-/// Each key that a Helper has imported, with the time when this node first heard that it holds it.
-pub(super) type Imports = Mutex<BTreeMap<(PartnerKey, [u8; 8]), Time>>;
-
-/// The keys that the Helper may have lacked when it judged the job. A verdict may be older than a key's import, so those include
-/// an imported one, unless the job is a successor that fell due after the Helper was heard to hold it.
-async fn keys_lacked(
-    attempt: &Attempt,
-    task: &KnownTask,
-    job: &Job,
-    doubted: &[KeyName],
-) -> Result<Vec<KeyName>, Failure> {
-    let inquiry = Inquiry::Keys(task.helper_keys.iter().map(|key| key.name).collect());
-    let ask = |count_imported| {
-        let (inquiry, rider) = (&inquiry, CountImported(count_imported));
-        let encode = move |nonce| inquiry.encode_with_rider(&task.settings, nonce, &rider);
-        attempt.context.helper.send_inquiry_anywhere::<Answer>(task, encode, attempt.timeout())
-    };
-    let mut lacked = ask(true).await?.lost;
-    if doubted.iter().any(|name| lacked.contains(name)) {
-        let lost = ask(false).await?.lost;
-        let now = attempt.core.clock.steady().ok_or(TransientError::Starting)?;
-        let mut imports = attempt.context.imports.lock();
-        lacked.retain(|name| {
-            let key = (task.partner_key, name.digest);
-            if lost.contains(name) {
-                imports.remove(&key);
-                return true;
-            }
-            let heard_at = *imports.entry(key).and_modify(|at| *at = now.min(*at)).or_insert(now);
-            job.retry_at.is_none_or(|due| due <= heard_at)
-        });
-    }
-    Ok(lacked)
 }
 
 /// One lane's jobs that wait for a key.

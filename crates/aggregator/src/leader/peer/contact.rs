@@ -70,6 +70,8 @@ struct Knowledge {
     /// Which side to mend, once the waiting reports have shown it.
     remedy: Remedy,
     is_clock_wrong: bool,
+    /// The Helper's last status had its time, which that of 0.5.0 never has.
+    is_past_v5: bool,
     /// A task is running that tests again until the alarms end.
     is_watched: bool,
 }
@@ -195,6 +197,11 @@ impl Contact {
         }
     }
 
+    /// Whether a splitsum Helper may run 0.5.0.
+    pub(crate) fn may_be_v5(&self) -> bool {
+        !self.knowledge.lock().is_past_v5
+    }
+
     /// Whether this node knows that the Helper has accepted a report, and so can no longer be repaired.
     pub(crate) fn is_working(&self) -> bool {
         self.knowledge.lock().is_working
@@ -218,6 +225,9 @@ impl Contact {
     }
 
     fn record(self: &Arc<Self>, outcome: Result<Finding, PeerError>) {
+        if let Ok(Finding { status: Some(status), .. }) = &outcome {
+            self.knowledge.lock().is_past_v5 = status.time.is_some();
+        }
         let alarm = match &outcome {
             Ok(Finding { agreement: Agreement::Differs(difference), .. }) if self.pauses_for(difference) => {
                 let remedy = self.knowledge.lock().remedy;

@@ -131,6 +131,8 @@ pub(super) enum Size {
 pub(super) enum Reply {
     /// The request never left this node.
     Unsent,
+    /// An earlier send may have arrived, and [another could cost reports](super::v5).
+    Withheld,
     /// There is no reply, or a sign of an outage, or one that cannot be read.
     Lost,
     /// A 4xx status that a smaller job might not get.
@@ -199,7 +201,7 @@ enum State {
     Over,
 }
 
-/// The states that only a splitsum Helper leads to. With no objection, an earlier attempt has had the job cancelled.
+/// The states that only a splitsum Helper leads to. With no objection, the job is withheld or already cancelled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Inquiring {
     Asking(Reply),
@@ -264,6 +266,7 @@ impl JobDelivery {
             (_, Reply::Lost) if self.facts.failures >= FAILURES_TO_TEST => {
                 Continue((State::Testing(None), Action::Test))
             }
+            (_, Reply::Withheld) => self.seek_proof(None),
             (_, Reply::Unsent | Reply::Lost) => wait(Wait::Outage),
             (Helper::Splitsum { .. }, _) => {
                 Continue((State::Splitsum(Inquiring::Asking(reply)), Action::Ask))
@@ -351,7 +354,7 @@ impl JobDelivery {
         Break(Action::Change(match objection {
             Some(objection) if self.facts.is_alone => Change::Reject(objection),
             Some(_) => Change::Split,
-            // Only a job that had to change is cancelled, whereas a proxy's 409 is enough to bring on a fence.
+            // A job is cancelled only if it cannot go as it is, whereas a proxy's 409 is enough to bring on a fence.
             None if !self.facts.is_alone && matches!(self.facts.helper, Helper::Splitsum { .. }) => {
                 Change::Split
             }
