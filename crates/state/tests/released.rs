@@ -113,9 +113,16 @@ fn empty_shard() -> Shard<Memory> {
 
 #[test]
 fn every_reply_and_checkpoint_is_the_releases() {
-    for (transcript, count) in
-        [(FORMAT_1, 32), (FORMAT_2, 60), (FORMAT_3, 61), (FORMAT_4, 63), (FORMAT_5, 86), (FORMAT_6, 97)]
-    {
+    replay_all(&[(FORMAT_1, 32), (FORMAT_2, 60), (FORMAT_3, 61), (FORMAT_4, 63), (FORMAT_5, 86)]);
+}
+
+#[test]
+fn every_reply_and_checkpoint_of_the_latest_format_is_as_recorded() {
+    replay_all(&[(FORMAT_6, 97)]);
+}
+
+fn replay_all(transcripts: &[(&'static [u8], usize)]) {
+    for &(transcript, count) in transcripts {
         let groups = groups(transcript);
         assert_eq!(groups.len(), count);
         for (kind, steps) in groups {

@@ -12,7 +12,7 @@ use state::control::{ClusterMetadata, HelperLink, Phase, Software, TaskSettings}
 use super::{ApiError, Outcome};
 
 /// The tasks that have a name, which are all but the withdrawn ones.
-pub(super) fn named(metadata: &ClusterMetadata) -> impl Iterator<Item = &Task> + Clone {
+pub(super) fn named(metadata: &ClusterMetadata) -> impl Iterator<Item = &Task> {
     let records = metadata.tasks.values().filter(|record| record.standing.phase != Phase::Withdrawn);
     records.map(|record| &record.settings.task)
 }
@@ -119,8 +119,9 @@ pub(super) fn check_among_others<'t>(
     metadata: &ClusterMetadata,
     settings: &TaskSettings,
     terms: Terms,
-    others: impl Iterator<Item = &'t Task> + Clone,
+    others: impl Iterator<Item = &'t Task>,
 ) -> Outcome<()> {
+    let others = Vec::from_iter(others);
     let Task { name, draft, vdaf, .. } = &settings.task;
     let old = known(metadata, settings);
     let is_held = old.as_ref().is_some_and(|old| old.task.vdaf == *vdaf);
@@ -129,7 +130,7 @@ pub(super) fn check_among_others<'t>(
             (old.is_some() || !settings.tokens.is_empty()).then_some(()).context("it has no token")
         })
         .and_then(|()| if is_held { Ok(()) } else { check_sum_fits(*draft, *vdaf) })
-        .and_then(|()| task_name::check_distinct(name, others.clone()))
+        .and_then(|()| task_name::check_distinct(name, others.iter().copied()))
         .and_then(|()| match metadata.identity.role {
             Role::Leader => Ok(()),
             Role::Helper => terms.check(&metadata.policy, settings, others),

@@ -33,7 +33,7 @@ const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
 impl Session<'_> {
     /// The tasks that have a name, which are all but the withdrawn ones.
-    pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, &TaskRecord)> + Clone {
+    pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, &TaskRecord)> {
         let all = self.cache.metadata.tasks.iter().map(|(&key, record)| (key, record));
         all.filter(|(_, record)| record.standing.phase != Phase::Withdrawn)
     }

@@ -53,7 +53,7 @@ impl ClusterMetadata {
 
     /// The key for a new task.
     pub(super) fn next_task_key(&self) -> TaskKey {
-        let last = self.tasks.last_key_value().map_or(0, |(key, _)| key.0);
+        let last = self.tasks.last_key_used().map_or(0, |key| key.0);
         TaskKey(last.max(first_number(self.era())) + 1)
     }
 }
@@ -66,7 +66,8 @@ impl Founded {
     pub(super) fn begin_era(&mut self, BeginEra(era): BeginEra) {
         if era > self.metadata.era() {
             let steps = u64::from(era - self.metadata.era()) << INDEX_BITS;
-            self.metadata.tasks.values_mut().for_each(|task| task.closed.skip_revisions(steps));
+            self.metadata.tasks.skip_revisions_to(u64::from(era) << INDEX_BITS);
+            self.metadata.tasks.change_all(|task| task.closed.skip_revisions(steps));
             self.metadata.version = u64::from(era) << INDEX_BITS;
             self.change_metadata().placement.skip_serials_below(first_number(era).into());
         }

@@ -108,10 +108,10 @@ impl Founded {
     /// Keeps the tasks paused that may be paused when the cluster enters format 6.
     pub(super) fn inherit_differences(&mut self) {
         if self.metadata.identity.role == Role::Leader {
-            for task in self.metadata.tasks.values_mut() {
+            self.metadata.tasks.change_all(|task| {
                 task.handshake.helper_differs =
                     task.standing.is_disputed && task.standing.phase == Phase::Unused;
-            }
+            });
         }
     }
 

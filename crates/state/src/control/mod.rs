@@ -33,6 +33,8 @@ mod restores;
 mod second_copies;
 mod standing;
 mod start;
+mod table;
+mod task_table;
 mod tasks;
 mod timeline;
 mod tokens;
@@ -83,6 +85,8 @@ pub use self::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
     },
     start::{ImportTask, Start, StartTask},
+    table::{Changes, Checksum, Followed, Indexes, Table},
+    task_table::{TaskIndexes, Tasks},
     tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
     timeline::{Recollection, Testimony, Timeline},
     tokens::{AsAdmin, Bearer, RotateToken, RotateTokenUnlessOvertaken},
@@ -220,9 +224,9 @@ pub struct ClusterMetadata {
     /// Which nodes hold which groups.
     pub placement: Placement,
     /// Every task, with its closed buckets.
-    pub tasks: BTreeMap<TaskKey, TaskRecord>,
+    pub tasks: Tasks,
     /// The other operator of each task.
-    pub partners: BTreeMap<PartnerKey, Partner>,
+    pub partners: Table<PartnerKey, Partner>,
     /// The HPKE keys, the oldest first.
     pub keys: Vec<Key>,
     /// When the cluster could first take tasks, if it was founded at format 6 or later.
@@ -298,7 +302,10 @@ impl Machine for Control {
                 })
             }
             _ => {
-                HANDLERS.iter().find_map(|apply| apply(state, &message)).unwrap_or_else(|| message.unknown())
+                let reply = HANDLERS.iter().find_map(|apply| apply(state, &message));
+                state.metadata.tasks.settle();
+                state.metadata.partners.settle();
+                reply.unwrap_or_else(|| message.unknown())
             }
         }
     }
@@ -360,8 +367,8 @@ impl Control {
             pins: BTreeMap::new(),
             last_node: first,
             placement: Placement::new(first),
-            tasks: BTreeMap::new(),
-            partners: BTreeMap::new(),
+            tasks: Table::default(),
+            partners: Table::default(),
             keys: vec![Key {
                 id: 1,
                 secret: hpke_key,
@@ -407,7 +414,12 @@ impl Founded {
         self.change_metadata().format = to;
         match to {
             Format::V1 | Format::V3 => {}
-            Format::V6 => self.inherit_differences(),
+            Format::V6 => {
+                self.inherit_differences();
+                // Format 5 stores no revisions, so replicas that started from different checkpoints differ in them.
+                self.metadata.tasks = self.metadata.tasks.renumbered();
+                self.metadata.partners = self.metadata.partners.renumbered();
+            }
             Format::V5 => self.loosen_edges(),
             Format::V4 => self.dismiss_withheld(),
             Format::V2 => {

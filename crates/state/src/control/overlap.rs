@@ -69,7 +69,9 @@ impl Founded {
     /// Expires the task's buckets before `edge`, as far as they may be. The caller tells the nodes.
     pub(super) fn expire_buckets(&mut self, task: TaskKey, edge: Bucket) {
         let edge = self.asked_across(task, edge).map_or(edge, |batch| batch.start);
-        self.metadata.tasks.entry(task).and_modify(|record| record.closed.expire_before(edge));
+        if let Some(record) = self.metadata.tasks.get_mut(&task) {
+            record.closed.expire_before(edge);
+        }
         if self.metadata.format.has(Capability::LooseEdges) {
             self.batches.dissolve_where(task, |interval| interval.start < edge);
         } else {

@@ -56,9 +56,7 @@ pub enum Put {
 impl Founded {
     fn put_task(&mut self, PutTask { settings, software, how }: PutTask) -> Result<TaskKey, Declined> {
         let id = settings.task.id;
-        let find = |state: &Self| {
-            state.metadata.tasks.iter().find(|(_, record)| record.settings.task.id == id).map(|(&key, _)| key)
-        };
+        let find = |state: &Self| state.metadata.tasks.key_of(&id);
         // No other change can make the Helper reject a report that it would have counted.
         let is_changed = find(self).map(|key| &self.metadata.tasks[&key].settings).is_none_or(|old| {
             old.task != settings.task || old.verify_key.expose() != settings.verify_key.expose()

@@ -82,7 +82,8 @@ impl Founded {
         let (own, mut recollection) = self.timeline(ReadTimeline(partner));
         recollection.hear(&own, &testimony, 1);
         if recollection.shows_loss() && known.is_none() {
-            self.change_metadata().partners.entry(partner).and_modify(|it| it.showed_restore_at = Some(now));
+            self.change_metadata().partners.get_mut(&partner).expect("it was just found").showed_restore_at =
+                Some(now);
         }
         self.timelines.partners.insert(partner, recollection);
     }

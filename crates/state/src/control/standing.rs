@@ -183,7 +183,7 @@ impl Founded {
 
     pub(super) fn note_helper_end(&mut self, NoteHelperEnd { task, at }: NoteHelperEnd) {
         if self.metadata.tasks.get(&task).is_some_and(|record| record.helper_ends_at != at) {
-            self.change_metadata().tasks.entry(task).and_modify(|record| record.helper_ends_at = at);
+            self.change_task(task).helper_ends_at = at;
         }
     }
 

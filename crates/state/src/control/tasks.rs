@@ -243,7 +243,7 @@ impl TaskRecord {
 
 impl Founded {
     pub(super) fn add_task(&mut self, AddTask(settings): AddTask) -> Result<TaskKey, Declined> {
-        let is_known = self.metadata.tasks.values().any(|record| record.settings.task.id == settings.task.id);
+        let is_known = self.metadata.tasks.key_of(&settings.task.id).is_some();
         if !is_known
             && self.metadata.needs_start(&settings.task)
             && self.metadata.format.has(Capability::ImportGuards)
@@ -264,10 +264,9 @@ impl Founded {
                 "the cluster takes tasks once three nodes have joined and caught up".into(),
             ));
         };
-        let clashes = |other: &TaskRecord| {
-            other.settings.task.id == settings.task.id || other.holds_name(&settings.task.name)
-        };
-        if let Some((&key, other)) = self.metadata.tasks.iter().find(|(_, other)| clashes(other)) {
+        let (tasks, Task { id, name, .. }) = (&self.metadata.tasks, &settings.task);
+        let clashing = tasks.named(name).filter(|(_, other)| other.holds_name(name)).chain(tasks.with_id(id));
+        if let Some((key, other)) = clashing.min_by_key(|&(key, _)| key) {
             if other.standing.phase == Phase::Withdrawn {
                 return Err(Declined(
                     "a task with that ID has been withdrawn, and an ID is never used twice".into(),
@@ -318,20 +317,16 @@ impl Founded {
         let task = end.task;
         self.end_task(end)?;
         if self.metadata.identity.role == Role::Leader && self.metadata.format.has(Capability::FirmEnds) {
-            self.metadata.tasks.entry(task).and_modify(|record| record.closed.end());
+            self.change_task(task).closed.end();
         }
         Ok(())
     }
 
     pub(super) fn repair_task(&mut self, RepairTask(new): RepairTask) -> Result<(), Declined> {
         let tasks = &self.metadata.tasks;
-        let found = tasks.iter().find(|(_, record)| record.settings.task.id == new.task.id);
-        let (&key, old) = found.ok_or_else(|| Declined("no task has that ID".into()))?;
+        let (key, old) = tasks.with_id(&new.task.id).ok_or_else(|| Declined("no task has that ID".into()))?;
         if old.takes_as_new_collector(&new, self.metadata.format) {
-            self.change_metadata()
-                .tasks
-                .entry(key)
-                .and_modify(|record| record.settings.collector = new.collector);
+            self.change_task(key).settings.collector = new.collector;
             return Ok(());
         }
         let role = self.metadata.identity.role;
@@ -345,7 +340,10 @@ impl Founded {
             Err("dap, max_report_age and expire_after cannot be repaired")
         };
         checked.map_err(|cause| Declined(cause.into()))?;
-        if tasks.iter().any(|(&other, record)| other != key && record.holds_name(&new.task.name)) {
+        if tasks
+            .named(&new.task.name)
+            .any(|(other, record)| other != key && record.holds_name(&new.task.name))
+        {
             return Err(Declined("another task has that name".into()));
         }
         let mut settings = TaskSettings { tokens: old.settings.tokens.clone(), ..new };

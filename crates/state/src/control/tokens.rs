@@ -164,7 +164,7 @@ impl Founded {
     /// [order](crate::lane::SplitJobUnlessRevised) names.
     fn outdate_lane_orders(&mut self) {
         if self.metadata.identity.role == Role::Leader && self.metadata.format.has(Capability::TokenLapses) {
-            self.metadata.tasks.values_mut().for_each(|task| task.closed.skip_revisions(1));
+            self.metadata.tasks.change_all(|task| task.closed.skip_revisions(1));
         }
     }
 

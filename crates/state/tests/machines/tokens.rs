@@ -41,7 +41,7 @@ fn a_late_rotation_is_refused_after_a_repair_has_given_its_task_a_new_key() {
     control.run_at(11, &rotation(Bearer::Task(old), 2, seen)).unwrap();
     settings.task.time_precision_secs = 3600;
     control.run_at(12, &RepairTask(settings)).unwrap();
-    let new = metadata(&control).tasks.into_keys().next_back().unwrap();
+    let new = metadata(&control).tasks.last_key_used().unwrap();
     assert_ne!(old, new);
     control.run_at(13, &rotation(Bearer::Task(new), 1, seen)).unwrap_err();
 }

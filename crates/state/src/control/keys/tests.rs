@@ -249,7 +249,7 @@ fn an_imported_key_takes_the_id_of_another_only_on_request_and_before_any_task()
     assert!(import(&mut state, 2, false) && import(&mut state, 2, false) && !import(&mut state, 1, true));
     rotate(&mut state, 1).unwrap();
     assert_eq!(keys(&state), [(2, Retired), (1, Advertised), (3, Pending)]);
-    state.metadata.tasks.clear();
+    state.metadata.tasks = Default::default();
     assert!(!import(&mut state, 1, false) && import(&mut state, 1, true));
     assert_eq!(state.metadata.keys[1].secret.expose(), [7; 32]);
 }

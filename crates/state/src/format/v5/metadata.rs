@@ -38,8 +38,8 @@ pub(crate) struct MetadataV5 {
 
 impl From<ClusterMetadata> for MetadataV5 {
     fn from(live: ClusterMetadata) -> Self {
-        let join = |(key, record): (_, TaskRecord)| {
-            (key, TaskRecordV5::join(&live.partners[&record.partner], record))
+        let join = |(&key, record): (_, &TaskRecord)| {
+            (key, TaskRecordV5::join(&live.partners[&record.partner], record.clone()))
         };
         Self {
             version: live.version,
@@ -52,7 +52,7 @@ impl From<ClusterMetadata> for MetadataV5 {
             pins: live.pins,
             last_node: live.last_node,
             placement: live.placement,
-            tasks: live.tasks.into_iter().map(join).collect(),
+            tasks: live.tasks.iter().map(join).collect(),
             keys: live.keys,
             rotate_keys_every_secs: live.rotate_keys_every_secs,
             policy: live.policy,
@@ -67,7 +67,7 @@ impl From<MetadataV5> for ClusterMetadata {
             let (record, partner) = record.split(key, stored.identity.role);
             ((record.partner, partner), (key, record))
         };
-        let (partners, tasks) = stored.tasks.into_iter().map(split).unzip();
+        let (partners, tasks): (Vec<_>, Vec<_>) = stored.tasks.into_iter().map(split).unzip();
         Self {
             version: stored.version,
             format: stored.format,
@@ -79,8 +79,8 @@ impl From<MetadataV5> for ClusterMetadata {
             pins: stored.pins,
             last_node: stored.last_node,
             placement: stored.placement,
-            tasks,
-            partners,
+            tasks: tasks.into_iter().collect(),
+            partners: partners.into_iter().collect(),
             keys: stored.keys,
             founded_at: None,
             rotate_keys_every_secs: stored.rotate_keys_every_secs,

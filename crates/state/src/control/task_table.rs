@@ -1,0 +1,86 @@
+//! The table of tasks, and the ways to find one without a search.
+
+use std::sync::Arc;
+
+use dap::TaskId;
+use imbl::{OrdMap, OrdSet};
+
+use super::{
+    PartnerKey, TaskRecord,
+    table::{Indexes, Table},
+};
+use crate::TaskKey;
+
+/// Every task's record.
+pub type Tasks = Table<TaskKey, TaskRecord, TaskIndexes>;
+
+/// The indexes of [`Tasks`].
+#[derive(Clone, Default)]
+pub struct TaskIndexes {
+    by_id: OrdMap<TaskId, TaskKey>,
+    by_name: OrdSet<(Arc<str>, TaskKey)>,
+    /// By partner, and then by revision.
+    by_partner: OrdMap<(PartnerKey, u64), TaskKey>,
+}
+
+impl Indexes<TaskKey, TaskRecord> for TaskIndexes {
+    fn update(&mut self, key: TaskKey, old: Option<(u64, &TaskRecord)>, new: Option<(u64, &TaskRecord)>) {
+        if let Some((revision, record)) = old {
+            self.by_partner.remove(&(record.partner, revision));
+        }
+        if let Some((revision, record)) = new {
+            self.by_partner.insert((record.partner, revision), key);
+        }
+        let [old, new] = [old, new]
+            .map(|side| side.map(|(_, record)| (record.settings.task.id, &*record.settings.task.name)));
+        if old == new {
+            return;
+        }
+        if let Some((id, name)) = old {
+            // A task that has started afresh has taken its ID to another key.
+            if self.by_id.get(&id) == Some(&key) {
+                self.by_id.remove(&id);
+            }
+            self.by_name.remove(&(name.into(), key));
+        }
+        if let Some((id, name)) = new {
+            self.by_id.insert(id, key);
+            self.by_name.insert((name.into(), key));
+        }
+    }
+}
+
+impl Tasks {
+    /// The key of the task with this ID.
+    pub fn key_of(&self, id: &TaskId) -> Option<TaskKey> {
+        self.indexes().by_id.get(id).copied()
+    }
+
+    /// The task with this ID.
+    pub fn with_id(&self, id: &TaskId) -> Option<(TaskKey, &TaskRecord)> {
+        self.key_of(id).map(|key| (key, &self[&key]))
+    }
+
+    /// The tasks with exactly this name, the oldest first. Withdrawn ones are among them.
+    pub fn named<'a>(&'a self, name: &str) -> impl Iterator<Item = (TaskKey, &'a TaskRecord)> + use<'a> {
+        let name = Arc::<str>::from(name);
+        let keys = self.indexes().by_name.range((name.clone(), TaskKey(0))..=(name, TaskKey(u32::MAX)));
+        keys.map(|&(_, key)| (key, &self[&key]))
+    }
+
+    /// A partner's tasks, the one that changed longest ago first.
+    pub fn of_partner(&self, partner: PartnerKey) -> impl DoubleEndedIterator<Item = (TaskKey, &TaskRecord)> {
+        self.of_partner_since(partner, 0).map(|(_, key, record)| (key, record))
+    }
+
+    /// Those that have changed after `revision`, each with its own revision, in the order of those.
+    pub fn of_partner_since(
+        &self,
+        partner: PartnerKey,
+        revision: u64,
+    ) -> impl DoubleEndedIterator<Item = (u64, TaskKey, &TaskRecord)> {
+        let keys =
+            self.indexes().by_partner.range((partner, revision.saturating_add(1))..=(partner, u64::MAX));
+        keys.map(|(&(_, revision), &key)| (revision, key, &self[&key]))
+    }
+}
