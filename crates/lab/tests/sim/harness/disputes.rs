@@ -2,29 +2,45 @@
 
 use std::collections::BTreeMap;
 
+use dap::Time;
 use state::NodeId;
 use tokio::time::Instant;
+
+#[derive(Clone)]
+pub struct Dispute {
+    asker: NodeId,
+    /// How far ahead the later clock was.
+    pub lead_secs: u64,
+    /// When that node had its next reading.
+    pub ended_at: Option<Time>,
+}
 
 #[derive(Default)]
 pub struct Disputes {
     /// When each node last asked the voters for the time, and the error of each clock that it has heard from or given up on.
     rounds: BTreeMap<NodeId, (Instant, Vec<Option<i64>>)>,
-    /// How far ahead the later clock of any such round has been.
-    pub lead_secs: u64,
+    pub all: Vec<Dispute>,
 }
 
 impl Disputes {
-    pub fn note(&mut self, asker: NodeId, asked_at: Instant, error_secs: Option<i64>) {
+    pub fn note(&mut self, asker: NodeId, asked_at: Instant, error_secs: Option<i64>, now: Time) {
         let round = self.rounds.entry(asker).or_insert((asked_at, Vec::new()));
         if round.0 != asked_at {
             *round = (asked_at, Vec::new());
         }
         round.1.push(error_secs);
-        if round.1.contains(&None)
-            && let [first, second] = Vec::from_iter(round.1.iter().flatten())[..]
+        let heard = Vec::from_iter(round.1.iter().flatten().copied());
+        if round.1.len() < 3 || heard.len() < 2 {
+            return;
+        }
+        for earlier in self.all.iter_mut().filter(|dispute| dispute.asker == asker) {
+            earlier.ended_at.get_or_insert(now);
+        }
+        if let [first, second] = heard[..]
             && first != second
+            && let Ok(lead_secs) = first.max(second).try_into()
         {
-            self.lead_secs = self.lead_secs.max(u64::try_from(*first.max(second)).unwrap_or(0));
+            self.all.push(Dispute { asker, lead_secs, ended_at: None });
         }
     }
 }

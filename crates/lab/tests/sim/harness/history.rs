@@ -97,8 +97,7 @@ pub struct Record {
     pub keyless: BTreeSet<ReportId>,
     /// Its operator has given those up.
     pub abandons_keyless: bool,
-    /// How far ahead a clock of the Helper's has been while nothing could outvote it.
-    pub disputed_lead_secs: u64,
+    pub helper_disputes: Vec<super::disputes::Dispute>,
     pub asked: BTreeSet<(TaskKey, Interval)>,
     pub results: BTreeMap<(TaskKey, Interval), Bytes>,
 }
@@ -417,7 +416,9 @@ impl History {
             })
         };
         // While two of its clocks disagree without the third, a Helper goes by the later one.
-        let latest = now.plus(record.disputed_lead_secs + 300);
+        let disputes =
+            record.helper_disputes.iter().filter(|it| it.ended_at.is_none_or(|at| at >= fate.job_sent));
+        let latest = now.plus(disputes.map(|it| it.lead_secs).max().unwrap_or(0) + 300);
         let is_right = match verdict {
             Ok(()) => report.forgery.is_none() && report.time <= latest && !twin_counts(),
             Err(Reason::ReportTooEarly) => {

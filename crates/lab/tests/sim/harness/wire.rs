@@ -365,7 +365,7 @@ impl Wire {
             self.history.note_helper_start(sent.task.key, start.unwrap_or_default());
         }
         if knows_inquiries || !is_inquiry(&sent.request) || reply.status() != StatusCode::NOT_FOUND {
-            self.history.record.lock().disputed_lead_secs = self.helper.machines.lock().disputes.lead_secs;
+            self.history.record.lock().helper_disputes = self.helper.machines.lock().disputes.all.clone();
             self.history.helper_answered(&sent, self.helper.time(), &reply);
         }
         self.helper.env.transit().await.then_some(reply).ok_or_else(broken)
