@@ -8,6 +8,7 @@ mod steady;
 mod stream;
 mod tally;
 mod unfinished;
+mod value;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -35,9 +36,11 @@ pub(crate) struct Args {
     /// The authority that signs the Helper's certificates [default: the system's]
     #[arg(long, value_name = "PEM", conflicts_with = "dir")]
     helper_ca: Option<PathBuf>,
-    /// A histogram's bucket (7), a sum's value (120), a count (0 or 1), or a vector (3,0,0,1)
-    #[arg(required_unless_present = "input", conflicts_with = "input")]
+    /// A number (850), a label, true or false, or a vector (3,0,0,1). A histogram with no meaning takes a bucket's number
+    #[arg(required_unless_present = "input", conflicts_with = "input", allow_negative_numbers = true)]
     measurements: Vec<String>,
+    #[command(flatten)]
+    notation: value::Notation,
     /// Read the measurements from a file, one a line; - is standard input
     #[arg(long, value_name = "FILE")]
     input: Vec<PathBuf>,
@@ -109,6 +112,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         .input
         .first()
         .map_or_else(|| Ok(Input::of_arguments(&args.measurements)), |path| Input::open(path))?;
+    let input = input.with_values(args.notation.of(client.task())?);
     // Every line is checked before any is sent, so that a slip does not leave half a file uploaded.
     let digest = input.digest(vdaf, &selection.lines, u64::MAX)?;
     ensure!(digest.count > 0, "there is no measurement to upload");

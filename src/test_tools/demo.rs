@@ -8,7 +8,7 @@ mod story;
 
 use std::time::Duration;
 
-use client::Batch;
+use client::{Batch, metric::Metric};
 use dap::Task;
 use indicatif::HumanCount;
 use lab::{
@@ -17,7 +17,7 @@ use lab::{
 };
 
 use super::with_clusters;
-use crate::clients::collect::output::cells;
+use crate::clients::collect::output::{cells, labels};
 
 /// Enough for the stock tasks' minimum batch of 10,000, once the invalid reports are gone.
 const INSTALLS: u64 = 12_000;
@@ -78,7 +78,7 @@ async fn demonstrate(local: &Local) -> anyhow::Result<()> {
         let hour = collector.task().bucket_of(time);
         let batch = collector.collect(dap::Interval::of(hour), COLLECTION_TIMEOUT).await?;
         let truth = summary.truth(task, hour);
-        draw(task, &batch, &truth);
+        draw(task, &batch, &truth)?;
         truth.check(&batch)?;
     }
     Ok(())
@@ -95,7 +95,9 @@ async fn crash_midway(local: &Local, fleet: &Fleet) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn draw(task: &Task, batch: &Batch, truth: &BucketTruth) {
+fn draw(task: &Task, batch: &Batch, truth: &BucketTruth) -> anyhow::Result<()> {
+    let metric = Metric::of(task)?;
+    let labels = labels(&metric.groups(batch)[0], metric.meaning().unit.as_deref());
     let counts = [batch.count, truth.valid, truth.invalid.values().sum(), truth.repeated];
     let [collected, valid, invalid, repeated] = counts.map(HumanCount);
     println!("\n{}: {collected} reports collected", task.name);
@@ -103,10 +105,11 @@ fn draw(task: &Task, batch: &Batch, truth: &BucketTruth) {
     let left = cells(&batch.totals, 26);
     let right = cells(&truth.totals, 26);
     let width = left.first().map_or(0, |cell| cell.chars().count());
-    println!("     {:<width$}    true", "collected");
+    println!("{}  {:<width$}    true", " ".repeat(labels[0].len()), "collected");
     for (index, (left, right)) in left.iter().zip(&right).enumerate() {
         let sign = if batch.totals[index] == truth.totals[index] { '=' } else { '≠' };
-        println!("{index:>3}  {left} {sign}  {}", right.trim_end());
+        println!("{}  {left} {sign}  {}", labels[index], right.trim_end());
     }
     println!();
+    Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod agreeing;
+mod answers;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;

@@ -8,6 +8,7 @@ mod error;
 pub mod follow;
 mod keys;
 mod leader_traits;
+pub mod metric;
 mod prio3;
 mod relay;
 mod sharder;

@@ -20,6 +20,7 @@ use crate::{
     error::{Failure, check_status, is_labelled},
     http::Http,
     keys::{KeySlot, KeySource},
+    metric::{Metric, Value},
     relay::{self, Route},
 };
 
@@ -152,6 +153,16 @@ impl Client {
     /// After [`Error::Unknown`], [send](Self::send) the report in it. Calling this again could count the measurement twice.
     pub async fn upload(&self, measurement: &Measurement) -> Result<ReportId, Error> {
         self.upload_all(std::slice::from_ref(measurement), crate::now()).await?.remove(0)
+    }
+
+    /// Like [`Self::upload`], for a value of a task that has a [meaning](crate::metric), and its label in each dimension.
+    pub async fn upload_value(
+        &self,
+        value: impl Into<Value<'_>>,
+        by: &[(&str, &str)],
+    ) -> Result<ReportId, Error> {
+        let measurement = Metric::of(&self.task).and_then(|metric| metric.measurement(value, by));
+        self.upload(&measurement.map_err(Error::input)?).await
     }
 
     /// Uploads measurements made at `time`, in bulk under DAP-18, and returns the outcome of each.

@@ -2,18 +2,15 @@
 
 use std::{path::Path, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use client::{
     Backoff, Collector, Error,
-    follow::{Answer, Follower, Position, Settings, Step},
+    follow::{Answer, Follower, Position, Step},
 };
 use dap::{Bucket, ProblemType};
 
 use super::{Args, Narrator, output, position::PositionFile, seen::SeenResults, wait_until};
-use crate::{
-    print::{self, say},
-    times,
-};
+use crate::print::{self, say};
 
 /// The least wait between polls while the follower is blocked, which may last for days.
 const BLOCKED_GAP: Duration = Duration::from_secs(3);
@@ -27,16 +24,11 @@ pub(super) async fn run(
     first: Option<Bucket>,
 ) -> Result<()> {
     let task = &collector.task().clone();
-    let skip_to = args.skip_to.map(|time| times::edge(task, time).context("--skip-to")).transpose()?;
+    let skip_to = args.skip_edge(task)?;
     let present = task.bucket_of(client::now());
-    ensure!(skip_to <= Some(present.next()), "--skip-to would skip buckets that have not begun");
-    let settings = Settings {
-        lag: args.lag.unwrap_or_default(),
-        patience: args.timeout.unwrap_or(Settings::default().patience),
-        leader_expiry: args.source.leader_traits()?.expiry_secs.map(Duration::from_secs),
-    };
+    let settings = args.settings(args.source.leader_traits()?);
     let first = Position::at(first.unwrap_or(Bucket(present.0.saturating_sub(1))));
-    let mut file = PositionFile::open(path, task, args.format, first).await?;
+    let mut file = PositionFile::open(path, args.printer(task), first).await?;
     let mut follower = Follower::new(task.clone(), settings, file.position().clone());
     if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
         file.record(entry, follower.position())?;

@@ -1,12 +1,16 @@
 //! A collected batch as a table, JSON or CSV.
 
-use std::io::{self, Write};
+use std::{
+    fmt::Display,
+    io::{self, Write},
+};
 
 use client::{
     Batch,
     follow::{Entry, Gap},
+    metric::{Cell, Group, Metric, Percent, Quantile, Range},
 };
-use dap::{Interval, NoiseScale, Task};
+use dap::{Interval, NoiseScale, Task, TaskId, Vdaf};
 use indicatif::HumanCount;
 use serde::Serialize;
 
@@ -19,91 +23,221 @@ pub(crate) enum Format {
     Table,
     /// One object a line, for each batch
     Json,
-    /// One row for each total of each batch
+    /// One row for each total of each batch, or for each quantile
     Csv,
 }
 
-/// The first line of CSV output.
-pub(crate) const CSV_HEADER: &str = "start,end,count,index,total";
+/// Writes one task's results.
+#[derive(Clone, Copy)]
+pub(super) struct Printer<'a> {
+    pub task: &'a Task,
+    pub format: Format,
+    pub quantiles: &'a [Percent],
+}
 
-/// One batch in JSON.
+/// One batch in JSON, or buckets that a follower has skipped.
 #[derive(Serialize)]
-struct Row<'a> {
+pub(super) struct Row<'a> {
     task: &'a str,
+    /// Names need not differ where the rows of many tasks meet.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub task_id: Option<TaskId>,
     start: u64,
     end: u64,
+    #[serde(flatten)]
+    result: Option<Totals<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    skipped: Option<Gap>,
+}
+
+#[derive(Serialize)]
+struct Totals<'a> {
     count: u64,
     totals: &'a [i128],
     #[serde(skip_serializing_if = "Option::is_none")]
     noise_stddev: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unit: Option<&'a str>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    groups: Vec<GroupRow<'a>>,
 }
 
-/// Buckets that a follower has skipped, in JSON.
 #[derive(Serialize)]
-struct Skipped<'a> {
-    task: &'a str,
-    start: u64,
-    end: u64,
-    skipped: Gap,
+struct GroupRow<'a> {
+    #[serde(flatten)]
+    group: Group<'a>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    quantiles: Vec<Quantile>,
 }
 
-/// Writes one line of a follower's record.
-pub(super) fn entry(out: &mut impl Write, task: &Task, entry: &Entry) -> io::Result<()> {
-    let [start, end] = [entry.interval.start, entry.interval.end].map(|edge| task.start_of(edge).0);
-    match entry.result {
-        Ok(ref result) => batch(out, Format::Json, task, entry.interval, result),
-        Err(skipped) => {
-            writeln!(out, "{}", serde_json::to_string(&Skipped { task: &task.name, start, end, skipped })?)
-        }
+impl Row<'_> {
+    pub(super) fn line(&self) -> io::Result<String> {
+        Ok(serde_json::to_string(self)? + "\n")
     }
 }
 
 /// How a message names an interval.
 pub(super) fn name(task: &Task, interval: Interval) -> String {
-    let [start, end] = [interval.start, interval.end].map(|edge| print::time(task.start_of(edge)));
+    let [start, end] = edges(task, interval);
     format!("the interval from {start} to {end}")
 }
 
-/// Writes the result that the request for `query` got.
-pub(crate) fn batch(
-    out: &mut impl Write,
-    format: Format,
-    task: &Task,
-    query: Interval,
-    batch: &Batch,
-) -> io::Result<()> {
-    let Batch { count, totals, .. } = batch;
-    let edges = [query.start, query.end].map(|edge| task.start_of(edge));
-    let [start, end] = edges.map(print::time);
-    let noise_stddev = task.noise_scale().map(NoiseScale::stddev);
-    match format {
-        Format::Json => {
-            let row = Row {
-                task: &task.name,
-                start: edges[0].0,
-                end: edges[1].0,
-                count: *count,
-                totals,
-                noise_stddev,
-            };
-            writeln!(out, "{}", serde_json::to_string(&row)?)?;
-        }
-        Format::Csv => {
-            for (index, total) in totals.iter().enumerate() {
-                writeln!(out, "{start},{end},{count},{index},{total}")?;
-            }
-        }
-        Format::Table => {
-            writeln!(out, "{}, {start} to {end}: {} reports", task.name.escape_debug(), HumanCount(*count))?;
-            if let Some(stddev) = noise_stddev {
-                writeln!(out, "Each total has noise, with a standard deviation of {stddev:.1}.")?;
-            }
-            for (index, cell) in cells(totals, 48).iter().enumerate() {
-                writeln!(out, "{index:>5}  {}", cell.trim_end())?;
-            }
+fn edges(task: &Task, interval: Interval) -> [String; 2] {
+    [interval.start, interval.end].map(|edge| print::time(task.start_of(edge)))
+}
+
+impl<'a> Printer<'a> {
+    /// One line of a follower's record.
+    pub(super) fn entry(&self, entry: &'a Entry) -> Row<'a> {
+        self.row(entry.interval, entry.result.as_ref())
+    }
+
+    fn row(&self, interval: Interval, result: Result<&'a Batch, &Gap>) -> Row<'a> {
+        let [start, end] = [interval.start, interval.end].map(|edge| self.task.start_of(edge).0);
+        let with_quantiles = |group: Group<'a>| GroupRow {
+            quantiles: self.quantiles.iter().filter_map(|&percent| group.quantile(percent)).collect(),
+            group,
+        };
+        let totals = result.ok().map(|batch| Totals {
+            count: batch.count,
+            totals: &batch.totals,
+            noise_stddev: self.task.noise_scale().map(NoiseScale::stddev),
+            unit: self.unit(),
+            groups: self.groups(batch).into_iter().map(with_quantiles).collect(),
+        });
+        let skipped = result.err().copied();
+        Row { task: &self.task.name, task_id: None, start, end, result: totals, skipped }
+    }
+
+    fn groups(&self, batch: &Batch) -> Vec<Group<'a>> {
+        Metric::of(self.task).map(|metric| metric.groups(batch)).unwrap_or_default()
+    }
+
+    fn unit(&self) -> Option<&'a str> {
+        self.task.options.meaning.as_ref()?.unit.as_deref()
+    }
+
+    /// What comes before the first batch.
+    pub(super) fn header(&self) -> String {
+        let meaning = match (self.format, &self.task.options.meaning) {
+            (Format::Csv, Some(meaning)) => meaning,
+            (Format::Csv, None) => return "start,end,count,index,total\n".into(),
+            _ => return String::new(),
+        };
+        let by = String::from_iter(meaning.by.keys().map(|name| format!("by_{name},")));
+        match self.quantiles {
+            [] => format!("start,end,count,index,total,task,{by}reports,label,low,high,unit,mean\n"),
+            _ => format!("start,end,count,task,{by}reports,percent,low,high,unit\n"),
         }
     }
-    out.flush()
+
+    /// The result that the request for `query` got.
+    pub(super) fn batch(&self, query: Interval, batch: &'a Batch) -> io::Result<Vec<u8>> {
+        let mut out = Vec::new();
+        match self.format {
+            Format::Json => out = self.row(query, Ok(batch)).line()?.into(),
+            Format::Csv => self.csv(&mut out, query, batch)?,
+            Format::Table => self.table(&mut out, query, batch)?,
+        }
+        Ok(out)
+    }
+
+    fn csv(&self, out: &mut impl Write, query: Interval, batch: &Batch) -> io::Result<()> {
+        let head = format!("{},{}", edges(self.task, query).join(","), batch.count);
+        if self.task.options.meaning.is_none() {
+            return (0..)
+                .zip(&batch.totals)
+                .try_for_each(|(index, total)| writeln!(out, "{head},{index},{total}"));
+        }
+        let unit = csv_text(self.unit().unwrap_or_default());
+        let ends = |range: Option<Range>| {
+            let Range { low, high } = range.unwrap_or_default();
+            format!("{},{},{unit}", or_empty(low), or_empty(high))
+        };
+        for group in self.groups(batch) {
+            let labels = [&*self.task.name].into_iter().chain(group.by.values().copied());
+            let whose = format!("{},{}", Vec::from_iter(labels.map(csv_text)).join(","), group.count);
+            for &percent in self.quantiles {
+                writeln!(
+                    out,
+                    "{head},{whose},{percent},{}",
+                    ends(group.quantile(percent).map(|it| it.range))
+                )?;
+            }
+            if self.quantiles.is_empty() {
+                for Cell { index, label, range, total, mean } in group.cells {
+                    let (label, mean) = (csv_text(&label), or_empty(mean));
+                    writeln!(out, "{head},{index},{total},{whose},{label},{},{mean}", ends(range))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn table(&self, out: &mut impl Write, query: Interval, batch: &Batch) -> io::Result<()> {
+        let (task, [start, end]) = (self.task, edges(self.task, query));
+        writeln!(out, "{}, {start} to {end}: {} reports", task.name.escape_debug(), HumanCount(batch.count))?;
+        if let Some(stddev) = task.noise_scale().map(NoiseScale::stddev) {
+            writeln!(out, "Each total has noise, with a standard deviation of {stddev:.1}.")?;
+        }
+        if task.options.meaning.is_none() {
+            let mut bars = (0..).zip(cells(&batch.totals, 48));
+            return bars.try_for_each(|(index, bar)| writeln!(out, "{index:>5}  {}", bar.trim_end()));
+        }
+        let unit = self.unit().map(|unit| format!(" {unit}")).unwrap_or_default();
+        let counts_reports =
+            matches!(task.vdaf, Vdaf::Count | Vdaf::Histogram { .. } | Vdaf::Multihot { .. });
+        let mean = |cell: &Cell<'_>| match cell.mean {
+            None => String::new(),
+            Some(share) if counts_reports => format!("{:.2}%", 100.0 * share),
+            Some(mean) => format!("{mean:.3}{unit}"),
+        };
+        for group in self.groups(batch) {
+            if !group.by.is_empty() {
+                let labels = Vec::from_iter(group.by.iter().map(|(name, label)| format!("{name}={label}")));
+                writeln!(out, "\n{}: {} reports", labels.join(", "), group.count)?;
+            }
+            let totals = Vec::from_iter(group.cells.iter().map(|cell| cell.total));
+            let columns =
+                labels(&group, self.unit()).into_iter().zip(flush_right(group.cells.iter().map(mean)));
+            for ((label, mean), bar) in columns.zip(cells(&totals, if totals.len() > 1 { 40 } else { 0 })) {
+                writeln!(out, "  {label}  {mean}  {}", bar.trim_end())?;
+            }
+            for &percent in self.quantiles {
+                match group.quantile(percent) {
+                    Some(Quantile { range, .. }) => writeln!(out, "  p{percent}: {range}{unit}")?,
+                    None => writeln!(out, "  p{percent}: too few reports")?,
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A user's text as a cell of CSV. An apostrophe keeps a spreadsheet from taking it for a formula.
+fn csv_text(text: &str) -> String {
+    let guard = if text.starts_with(['=', '+', '-', '@', '\'']) { "'" } else { "" };
+    match text.contains([',', ';', '"']) {
+        true => format!("\"{guard}{}\"", text.replace('"', "\"\"")),
+        false => format!("{guard}{text}"),
+    }
+}
+
+fn or_empty(value: Option<impl Display>) -> String {
+    value.map(|value| value.to_string()).unwrap_or_default()
+}
+
+/// The labels of a group's totals, all of one width.
+pub(crate) fn labels(group: &Group<'_>, unit: Option<&str>) -> Vec<String> {
+    flush_right(group.cells.iter().map(|cell| match cell.range.and(unit) {
+        Some(unit) => format!("{} {unit}", cell.label),
+        None => cell.label.to_string(),
+    }))
+}
+
+fn flush_right(texts: impl Iterator<Item = String> + Clone) -> Vec<String> {
+    let width = texts.clone().map(|text| text.chars().count()).max().unwrap_or(0);
+    texts.map(|text| format!("{text:>width$}")).collect()
 }
 
 /// Each total with its bar, all of one width. The largest bar is `columns` long.

@@ -13,11 +13,14 @@ use std::{
 
 use admin::files::{self, Access};
 use anyhow::{Context, Result, bail, ensure};
-use client::follow::{Entry, Position};
-use dap::{Task, TaskId};
+use client::{
+    follow::{Entry, Position},
+    metric::Percent,
+};
+use dap::TaskId;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
-use super::output::{self, Format};
+use super::output::{self, Printer};
 use crate::print::say;
 
 /// The version of the file's layout. The first had no [`Contents::unwritten`], and is read too.
@@ -36,6 +39,9 @@ struct Contents {
     /// The entry before the position, until both outputs surely have it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unwritten: Option<Entry>,
+    /// The quantiles that it is written with. With the next run's, a line that is there already would look new.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    quantiles: Vec<Percent>,
     /// The record's length before that entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     recording_at: Option<u64>,
@@ -47,8 +53,7 @@ struct Contents {
 /// A follower's position file.
 pub(super) struct PositionFile<'a> {
     path: &'a Path,
-    task: &'a Task,
-    format: Format,
+    printer: Printer<'a>,
     saved: Contents,
     /// Keeps a second follower away. It is a file of its own, since the position's is replaced at every step.
     _lock: File,
@@ -57,30 +62,24 @@ pub(super) struct PositionFile<'a> {
 impl<'a> PositionFile<'a> {
     /// Takes the position at `path` until this process ends, and finishes what the last follower was writing. A new file
     /// starts at `first`.
-    pub(super) async fn open(
-        path: &'a Path,
-        task: &'a Task,
-        format: Format,
-        first: Position,
-    ) -> Result<Self> {
+    pub(super) async fn open(path: &'a Path, printer: Printer<'a>, first: Position) -> Result<Self> {
         let _lock = lock(path).await?;
         let saved = if path.try_exists()? {
-            read(path, task.id)?
+            read(path, printer.task.id)?
         } else {
-            if format == Format::Csv {
-                Output::standard()?.append_unless_last(format!("{}\n", output::CSV_HEADER).as_bytes())?;
-            }
-            let (unwritten, recording_at, printing_at) = Default::default();
+            Output::standard()?.append_unless_last(printer.header().as_bytes())?;
+            let (unwritten, quantiles, recording_at, printing_at) = Default::default();
             Contents {
                 version: VERSION,
-                task: task.id,
+                task: printer.task.id,
                 position: first,
                 unwritten,
+                quantiles,
                 recording_at,
                 printing_at,
             }
         };
-        let mut file = Self { path, task, format, saved, _lock };
+        let mut file = Self { path, printer, saved, _lock };
         // A record that cannot be written shows now, and not after a batch has been closed.
         file.open_record()?;
         file.finish_entry()?;
@@ -106,19 +105,21 @@ impl<'a> PositionFile<'a> {
         // A file of the first layout may say where this very batch was being printed.
         self.saved.printing_at = self.saved.printing_at.or(Output::standard()?.len()?);
         (self.saved.position, self.saved.unwritten) = (next.clone(), Some(entry));
+        self.saved.quantiles = self.printer.quantiles.into();
         self.write()?;
         self.finish_entry()
     }
 
     fn finish_entry(&mut self) -> Result<()> {
         if let Some(entry) = self.saved.unwritten.take() {
-            let (mut line, mut text) = (Vec::new(), Vec::new());
-            output::entry(&mut line, self.task, &entry)?;
-            let recorded = self.open_record()?.append_once(&line, self.saved.recording_at.take());
+            let quantiles = &std::mem::take(&mut self.saved.quantiles);
+            let printer = Printer { quantiles, ..self.printer };
+            let (line, mut text) = (printer.entry(&entry).line()?, Vec::new());
+            let recorded = self.open_record()?.append_once(line.as_bytes(), self.saved.recording_at.take());
             recorded.with_context(|| format!("cannot write the record beside {}", self.path.display()))?;
             match &entry.result {
-                Ok(batch) => output::batch(&mut text, self.format, self.task, entry.interval, batch)?,
-                Err(gap) => say!("skipped: {} {gap}", output::name(self.task, entry.interval)),
+                Ok(batch) => text = printer.batch(entry.interval, batch)?,
+                Err(gap) => say!("skipped: {} {gap}", output::name(self.printer.task, entry.interval)),
             }
             Output::standard()?.append_once(&text, self.saved.printing_at.take())?;
         }
@@ -143,7 +144,7 @@ impl<'a> PositionFile<'a> {
     }
 }
 
-async fn lock(path: &Path) -> Result<File> {
+pub(super) async fn lock(path: &Path) -> Result<File> {
     ensure!(
         !path.is_symlink(),
         "{} is a link, and the lock and the record must lie beside the position: name the file itself, or link its folder",

@@ -15,7 +15,7 @@ use dap::Vdaf;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::{Deserialize, Serialize};
 
-use super::{lines::Lines, measurement, steady::SteadyFile};
+use super::{lines::Lines, measurement, steady::SteadyFile, value::Values};
 
 /// The longest line. It leaves 100 bytes for each entry of the longest vector.
 const MAX_LINE_BYTES: usize = 1 << 20;
@@ -26,6 +26,8 @@ pub(super) struct Input {
     place: String,
     text: Text,
     pub supply: Supply,
+    /// How the lines are read, unless they are bare measurements.
+    values: Option<Values>,
 }
 
 /// What a later run of the same command would read again.
@@ -56,7 +58,7 @@ enum Text {
 impl Input {
     pub(super) fn of_arguments(arguments: &[String]) -> Self {
         let text = Text::Held(arguments.join("\n").into_bytes().into());
-        Self { place: "measurement".into(), text, supply: Supply::Arguments(arguments.into()) }
+        Self { place: "measurement".into(), text, supply: Supply::Arguments(arguments.into()), values: None }
     }
 
     /// Opens a file, or standard input for `-`.
@@ -75,7 +77,11 @@ impl Input {
         let text = text.with_context(|| format!("cannot read {}", path.display()))?;
         let is_file = path != "-" && path.is_file();
         let supply = if is_file { Supply::File(std::path::absolute(path)?.into()) } else { Supply::Stream };
-        Ok(Self { place: format!("{}, line", path.display()), text, supply })
+        Ok(Self { place: format!("{}, line", path.display()), text, supply, values: None })
+    }
+
+    pub(super) fn with_values(self, values: Option<Values>) -> Self {
+        Self { values, ..self }
     }
 
     /// Checks the first measurements on the `selected` lines, up to `most`, and hashes them.
@@ -120,7 +126,11 @@ impl Input {
         let mut is_first = !matches!(self.supply, Supply::Arguments(_));
         (1..).zip(lines).filter(is_wanted).filter_map(move |(number, line)| {
             let has_words = is_first && line.as_deref().is_ok_and(may_be_heading);
-            let mut parsed = line.and_then(|line| parser.parse(&line)).transpose()?;
+            let parse = |line: String| match &self.values {
+                Some(values) => values.parse(&mut parser, &line),
+                None => parser.parse(&line),
+            };
+            let mut parsed = line.and_then(parse).transpose()?;
             is_first = false;
             if has_words {
                 let advice = format!("if this is a heading, leave it out with `--lines {}-`", number + 1);
@@ -131,10 +141,10 @@ impl Input {
     }
 }
 
-/// Whether a line has words, and no cell that is a number.
+/// Whether a line has words, and no cell that starts like a number.
 fn may_be_heading(line: &str) -> bool {
     line.contains(char::is_alphabetic)
-        && line.split([',', ';', '\t']).all(|cell| cell.trim().parse::<u64>().is_err())
+        && line.split([',', ';', '\t']).all(|cell| !cell.trim().starts_with(|c: char| c.is_ascii_digit()))
 }
 
 /// Whether this is a regular file that holds as much as it states. Those in /proc and /sys take up no blocks, and state

@@ -44,7 +44,14 @@ impl Parser {
         Ok(Some(measurement))
     }
 
-    fn values(&mut self, line: &str) -> Result<Vec<u64>> {
+    /// The cells of a line that may hold any text. Its separator is the first kind that stands outside quotes.
+    pub(super) fn texts(&mut self, line: &str) -> Vec<String> {
+        let is_used = |mark: char| line.split('"').step_by(2).any(|unquoted| unquoted.contains(mark));
+        let kind = self.readers.iter().position(|&(mark, _)| is_used(mark));
+        cells(&mut self.readers[kind.unwrap_or(0)].1, line)
+    }
+
+    pub(super) fn values(&mut self, line: &str) -> Result<Vec<u64>> {
         // A line that is one quoted cell holds the whole measurement.
         let line = line.trim();
         let cell = line.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
@@ -98,7 +105,7 @@ fn cells(reader: &mut Reader, line: &str) -> Vec<String> {
 
 /// How a message names a part of a line. Only what is short and like a number is quoted, since a file of keys or
 /// tokens may have been given by mistake.
-fn shown(text: &str) -> String {
+pub(super) fn shown(text: &str) -> String {
     let is_numeric =
         text.len() < 16 && !text.contains(|c: char| c.is_alphabetic() && !matches!(c, 'e' | 'E'));
     if is_numeric { format!("{text:?}") } else { "its text".into() }
@@ -109,8 +116,16 @@ fn is_thousands(word: &str) -> bool {
     word.len() == 3 && word.bytes().all(|byte| byte.is_ascii_digit())
 }
 
+/// Whether `number` is like `1.200`.
+pub(super) fn may_have_thousands_point(number: &str) -> bool {
+    let parts = number.split_once('.');
+    parts.is_some_and(|(whole, fraction)| {
+        is_thousands(fraction) && (1..=3).contains(&whole.len()) && whole != "0"
+    })
+}
+
 /// A whole number, which may be written as `1200`, `1_200`, `1200.0` or `1.200e+03`, or a truth value.
-fn number(cell: &str) -> Result<u64> {
+pub(super) fn number(cell: &str) -> Result<u64> {
     if let Ok(value) = cell.parse() {
         return Ok(value);
     }
@@ -129,7 +144,7 @@ fn number(cell: &str) -> Result<u64> {
         .split_at_checked(exponent)
         .with_context(|| format!("{} may have been rounded: write all of its digits", shown(word)))?;
     ensure!(
-        !(is_thousands(fraction) && mantissa == text && whole.len() <= 3 && whole != "0"),
+        !may_have_thousands_point(&text),
         "the point in {word:?} may separate thousands: write the number without it"
     );
     ensure!(rest.bytes().all(|byte| byte == b'0'), not_whole());

@@ -182,7 +182,17 @@ impl Upgrade {
     async fn from_release() -> Self {
         let released = RELEASED.clone();
         let folder = tempfile::tempdir().unwrap();
-        let tasks = lab::local::DEFAULT_TASKS.replace("min_batch_size = 10000", "min_batch_size = 1");
+        // The stock tasks as the release has them.
+        let tasks = [
+            ("page-load", 18, "'histogram', length = 32, chunk_length = 6"),
+            ("errors", 18, "'sumvec', length = 8, max = 255, chunk_length = 10"),
+            ("page-load-09", 9, "'histogram', length = 32"),
+            ("errors-09", 9, "'sumvec', length = 8, max = 255"),
+        ];
+        let rest = "time_precision = '1h'\nmin_batch_size = 1\n";
+        let tasks = String::from_iter(tasks.map(|(name, dap, vdaf)| {
+            format!("[[task]]\nname = '{name}'\ndap = {dap}\nvdaf = {{ type = {vdaf} }}\n{rest}")
+        }));
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, tasks).unwrap();
         let mut up = Command::new(&released);

@@ -14,7 +14,7 @@ pub fn is_same(name: &str, word: &str) -> bool {
 }
 
 /// The name in Unicode's composed form (NFC), as new tasks store it.
-pub(super) fn composed(name: &str) -> String {
+pub fn composed(name: &str) -> String {
     name.nfc().collect()
 }
 

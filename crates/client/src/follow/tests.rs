@@ -48,6 +48,28 @@ fn skipped(start: u64, end: u64, gap: Gap) -> Step {
 }
 
 #[test]
+fn aligned_to_days_only_hours_that_are_called_short_are_given_up_at_midnight() {
+    let aligned = |start, end| {
+        let mut follower = asking(start, end);
+        follower.settings.align = Some(Duration::from_secs(24 * HOUR));
+        follower
+    };
+    for short in [waiting(Some(Stage::Short)), refusal(InvalidBatchSize), told(Obstacle::Short)] {
+        let mut follower = aligned(22, 23);
+        assert!(matches!(follower.hear(short.clone(), NOW), Step::Reshaped(_)));
+        assert_eq!(follower.hear(short.clone(), NOW), skipped(22, 24, Gap::ShortAtEdge));
+        follower.hear(short, NOW);
+        assert_eq!(follower.query(), hours(24, 26));
+    }
+    // Late reports get as long as they would before a join, and a Leader that gives no cause is waited for.
+    let mut follower = aligned(22, 24);
+    for (answer, now) in [(Some(Stage::Short), Time(25 * HOUR - 1)), (None, NOW), (None, NOW.plus(HOUR))] {
+        assert!(matches!(follower.hear(waiting(answer), now), Step::Wait { .. }));
+    }
+    assert_eq!(follower.query(), hours(22, 24));
+}
+
+#[test]
 fn no_series_of_answers_without_proof_skips_a_bucket() {
     let mut answers = Vec::from([BatchInvalid, BatchOverlap, BatchMismatch, InvalidBatchSize].map(refusal));
     answers.extend([waiting(None), waiting(Some(Stage::Short)), Answer::Denied, outage()]);

@@ -1,0 +1,186 @@
+//! A task's [meaning](Meaning) at work: from a value such as 850 ms to a measurement, and from totals to labelled results.
+//! There is no I/O here.
+
+mod quantile;
+mod results;
+#[cfg(test)]
+mod tests;
+
+use dap::{Edge, Mean, Meaning, Measurement, MeasurementError, Task, Vdaf};
+
+pub use self::{
+    quantile::{Percent, Quantile},
+    results::{Cell, Group, Range},
+};
+
+/// One thing that was measured. It has no `Debug`, since it is private.
+#[derive(Clone, Copy)]
+pub enum Value<'a> {
+    /// For `buckets`, or a whole one for a `mean`.
+    Number(f64),
+    /// For `labels`. The case of ASCII letters does not matter.
+    Label(&'a str),
+    /// For a `rate`.
+    Flag(bool),
+    /// For a vector, one for each of its `labels`.
+    Numbers(&'a [u64]),
+}
+
+macro_rules! value_from {
+    ($($from:ty => $variant:ident),*) => {$(
+        impl<'a> From<$from> for Value<'a> {
+            fn from(value: $from) -> Self {
+                Self::$variant(value.into())
+            }
+        }
+    )*};
+}
+value_from!(f64 => Number, i32 => Number, u32 => Number, &'a str => Label, bool => Flag, &'a [u64] => Numbers);
+
+/// A value that does not fit its task. The message holds neither the value nor the labels that were given with it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct ValueError(String);
+
+impl From<MeasurementError> for ValueError {
+    fn from(error: MeasurementError) -> Self {
+        Self(error.to_string())
+    }
+}
+
+fn refuse<T>(cause: impl Into<String>) -> Result<T, ValueError> {
+    Err(ValueError(cause.into()))
+}
+
+/// A task that has a meaning.
+#[derive(Clone, Copy, Debug)]
+pub struct Metric<'a> {
+    task: &'a Task,
+    meaning: &'a Meaning,
+}
+
+impl<'a> Metric<'a> {
+    /// Fails if the task's totals are only numbered. The task must have passed [`Task::check`].
+    pub fn of(task: &'a Task) -> Result<Self, ValueError> {
+        match &task.options.meaning {
+            Some(meaning) => Ok(Self { task, meaning }),
+            None => refuse("the task has no buckets, labels, mean or rate"),
+        }
+    }
+
+    /// What the task measures.
+    pub fn meaning(&self) -> &'a Meaning {
+        self.meaning
+    }
+
+    /// The measurement that stands for `value`, in the group that has these labels of the task's dimensions.
+    pub fn measurement<'v>(
+        &self,
+        value: impl Into<Value<'v>>,
+        by: &[(&str, &str)],
+    ) -> Result<Measurement, ValueError> {
+        let first = self.group(by)? * self.meaning.totals_per_group();
+        let measurement = match self.task.vdaf {
+            Vdaf::Histogram { .. } => Measurement::Histogram(first + self.bucket(value.into())?),
+            Vdaf::Count => Measurement::Count(flag(self.entries(value.into(), first)?[0])?),
+            Vdaf::Sum { .. } => Measurement::Sum(self.entries(value.into(), first)?[0]),
+            Vdaf::Multihot { .. } => Measurement::Multihot(
+                self.entries(value.into(), first)?.into_iter().map(flag).collect::<Result<_, _>>()?,
+            ),
+            _ => Measurement::SumVec(self.entries(value.into(), first)?),
+        };
+        measurement.check(&self.task.vdaf)?;
+        Ok(measurement)
+    }
+
+    /// Checks the labels of some of the dimensions.
+    pub fn check_labels(&self, by: &[(&str, &str)]) -> Result<(), ValueError> {
+        let dimensions = &self.meaning.by;
+        for (place, &(name, label)) in by.iter().enumerate() {
+            match dimensions.get(name) {
+                None if dimensions.is_empty() => refuse("the task has no dimensions")?,
+                None => refuse(format!("unknown dimension: the task has {}", list(dimensions.keys())))?,
+                Some(_) if by[..place].iter().any(|other| other.0 == name) => {
+                    refuse(format!("{name} is given twice"))?
+                }
+                Some(labels) => _ = find(labels, label, name)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn group(&self, by: &[(&str, &str)]) -> Result<usize, ValueError> {
+        self.check_labels(by)?;
+        self.meaning.by.iter().try_fold(0, |group, (name, labels)| match by.iter().find(|it| it.0 == name) {
+            Some((_, label)) => Ok(group * labels.len() + find(labels, label, name)?),
+            None => refuse(format!("no {name} is given: the task has {}", list(labels))),
+        })
+    }
+
+    /// The place of `value` among its group's buckets.
+    fn bucket(&self, value: Value<'_>) -> Result<usize, ValueError> {
+        let Meaning { buckets, labels, rate, .. } = self.meaning;
+        match value {
+            Value::Flag(flag) if *rate => Ok(flag.into()),
+            _ if *rate => refuse("the task takes true or false"),
+            Value::Label(label) if buckets.is_empty() => find(labels, label, "label"),
+            _ if buckets.is_empty() => refuse(format!("the task takes a label: it has {}", list(labels))),
+            Value::Number(number) if !number.is_finite() => refuse("the value is not a finite number"),
+            Value::Number(number) if self.floor().is_some_and(|floor| number < floor.get()) => {
+                refuse("the value is below 0, where the task's first bucket starts")
+            }
+            Value::Number(number) => Ok(buckets.partition_point(|edge| edge.get() < number)),
+            _ => refuse("the task takes one number"),
+        }
+    }
+
+    /// Where the first bucket starts. If no edge suggests that values may be negative, one that is must be a fault.
+    fn floor(&self) -> Option<Edge> {
+        (*self.meaning.buckets.first()? > Edge::ZERO).then_some(Edge::ZERO)
+    }
+
+    /// The whole vector, with `value` from the entry `first` on.
+    fn entries(&self, value: Value<'_>, first: usize) -> Result<Vec<u64>, ValueError> {
+        let Meaning { labels, mean, by, .. } = self.meaning;
+        let numbers = match value {
+            Value::Numbers(numbers) => numbers,
+            Value::Flag(flag) => &[flag.into()],
+            Value::Number(number) if number >= 0.0 && number.fract() == 0.0 => &[number as u64],
+            _ => return refuse("the task takes whole numbers from 0 up"),
+        };
+        let expected = labels.len().max(1);
+        if numbers.len() != expected {
+            Err(MeasurementError::WrongLength { found: numbers.len(), expected: expected as u32 })?;
+        }
+        let mut entries = vec![0; self.meaning.groups() * self.meaning.totals_per_group()];
+        entries[first..][..expected].copy_from_slice(numbers);
+        if let Some(Mean { max }) = *mean {
+            if numbers.iter().any(|&number| number > max) {
+                Err(MeasurementError::AboveMax(max))?;
+            } else if !by.is_empty() {
+                entries[first + expected] = max;
+            }
+        }
+        Ok(entries)
+    }
+}
+
+fn flag(number: u64) -> Result<bool, ValueError> {
+    if number <= 1 { Ok(number == 1) } else { refuse("the task takes true or false") }
+}
+
+/// The place of `label`, which a message calls `what`.
+fn find(labels: &[String], label: &str, what: &str) -> Result<usize, ValueError> {
+    let place = labels.iter().position(|known| known.eq_ignore_ascii_case(label));
+    place.ok_or_else(|| ValueError(format!("unknown {what}: the task has {}", list(labels))))
+}
+
+/// The first few of `texts`, for a message.
+fn list<'a>(texts: impl IntoIterator<Item = &'a String>) -> String {
+    let mut texts = texts.into_iter();
+    let shown = Vec::from_iter(texts.by_ref().take(12).map(|text| format!("{text:?}"))).join(", ");
+    match texts.count() {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
+    }
+}

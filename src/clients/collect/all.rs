@@ -1,0 +1,207 @@
+//! `collect --all`: one process that follows every task of a folder, into one series of files.
+//!
+//! Each task has a [`Worker`] of its own, so none waits for another. They share their Leader's connections, and the [`Store`].
+
+mod store;
+mod worker;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use admin::files;
+use anyhow::{Context, Result, ensure};
+use client::{
+    Aggregator, LeaderTraits,
+    follow::{Follower, Position},
+    http::Http,
+};
+use dap::{Bucket, Task, TaskId, Time};
+use tokio::task::JoinHandle;
+
+use self::{
+    store::{Standing, Store},
+    worker::{Leader, Shared, Worker},
+};
+use super::{Args, position};
+use crate::{
+    clients::trusting,
+    print::{self, say},
+    signals::interruptible_despite_output,
+};
+
+/// How the name of a task's public file ends.
+const SUFFIX: &str = ".task.json";
+/// How often the folder is read again.
+const SCAN_EVERY: Duration = Duration::from_secs(5);
+/// The least pause between two commits of the store.
+const COMMIT_EVERY: Duration = Duration::from_millis(20);
+/// A commit writes every task's position, so the pause is also this many times as long as the last one took.
+const COMMIT_PAUSES: u32 = 5;
+
+/// What changes when a file is written or replaced.
+type Stamp = (u64, u64, i64, i64);
+
+struct Pipeline<'a> {
+    args: &'a Args,
+    http: Http,
+    store: Store,
+    shared: Arc<Shared>,
+    leaders: HashMap<String, Arc<Leader>>,
+    /// The task files as they were last read, with the ID of each that could be.
+    files: BTreeMap<PathBuf, (Stamp, Option<TaskId>)>,
+    /// Each task's file and worker. A task that has two files has one worker.
+    workers: HashMap<TaskId, (PathBuf, JoinHandle<bool>)>,
+}
+
+pub(super) async fn run(args: &Args) -> Result<()> {
+    let (tasks, folder) = (Path::new(&args.source.task), args.state.folder(&args.source)?);
+    ensure!(!list(tasks)?.is_empty() || !args.once, "{} has no file named *{SUFFIX}", tasks.display());
+    ensure!(
+        args.skip_to.is_none() || tasks.is_file(),
+        "--skip-to is for one task: name its file in place of the folder"
+    );
+    let http = trusting(args.source.ca.as_deref())?;
+    let _lock = position::lock(&store::positions_path(&folder)).await?;
+    let store = Store::open(&folder)?;
+    let shared = Arc::new(Shared {
+        journal: store.journal(),
+        quantiles: args.quantiles.clone(),
+        horizon: args.once.then(client::now),
+        patience: args.settings(LeaderTraits::default()).patience,
+    });
+    let (leaders, files, workers) = Default::default();
+    let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers };
+    let outcome = interruptible_despite_output(pipeline.follow(tasks)).await;
+    // After a failed write, only the next start can tell what is on the disk.
+    if pipeline.store.is_sound() {
+        pipeline.store.commit()?;
+        pipeline.publish()?;
+    }
+    outcome
+}
+
+impl Pipeline<'_> {
+    async fn follow(&mut self, tasks: &Path) -> Result<()> {
+        self.scan(tasks).await?;
+        let mut scanned = Instant::now();
+        while !(self.args.once && self.workers.values().all(|(_, worker)| worker.is_finished())) {
+            if !self.args.once && scanned.elapsed() >= SCAN_EVERY {
+                // The folder may be missing for a moment, while it is replaced.
+                _ = self.scan(tasks).await.inspect_err(|error| say!("{error:#}"));
+                scanned = Instant::now();
+            }
+            let began = Instant::now();
+            self.store.commit()?;
+            if self.store.is_ripe() {
+                self.publish()?;
+            }
+            tokio::time::sleep(COMMIT_EVERY.max(COMMIT_PAUSES * began.elapsed()).min(SCAN_EVERY)).await;
+        }
+        let mut behind = self.files.values().filter(|(_, id)| id.is_none()).count();
+        for (_, worker) in self.workers.values_mut() {
+            behind += usize::from(!worker.await?);
+        }
+        ensure!(behind == 0, "{behind} of {} tasks are not up to date", self.files.len());
+        Ok(())
+    }
+
+    fn publish(&mut self) -> Result<()> {
+        self.store.publish()?.map_or(Ok(()), |file| print::text(file.display().to_string()))
+    }
+
+    /// Stops the workers of files that have changed or gone, and starts those of files that are new.
+    async fn scan(&mut self, tasks: &Path) -> Result<()> {
+        let now = client::now();
+        let found = list(tasks)?;
+        self.files.retain(|path, (stamp, _)| found.get(path) == Some(stamp));
+        for (_, (_, worker)) in self.workers.extract_if(|_, (path, _)| !self.files.contains_key(path)) {
+            worker.abort();
+            // Its successor must start from its last position.
+            _ = worker.await;
+        }
+        for (path, stamp) in found {
+            let known = self.files.get(&path).map(|&(_, id)| id);
+            if known.flatten().is_none_or(|id| !self.workers.contains_key(&id) && !self.has_ended(id)) {
+                let started = self.start(&path, now).inspect_err(|error| {
+                    if known != Some(None) {
+                        say!("{} is not followed: {error:#}", path.display());
+                    }
+                });
+                self.files.insert(path, (stamp, started.ok()));
+            }
+        }
+        if tasks.is_dir() && self.files.values().all(|(_, id)| id.is_some()) {
+            self.shared.journal.note_scan(now, self.args.once);
+        }
+        Ok(())
+    }
+
+    fn has_ended(&self, id: TaskId) -> bool {
+        self.shared.journal.standing(id) == Some(Standing::Ended)
+    }
+
+    fn start(&mut self, path: &Path, now: Time) -> Result<TaskId> {
+        let task: Task = files::read_json(path)?;
+        task.check().map_err(anyhow::Error::msg)?;
+        let id = task.id;
+        let position = match self.shared.journal.standing(id) {
+            _ if self.workers.contains_key(&id) => return Ok(id),
+            Some(Standing::Ended) => return Ok(id),
+            Some(Standing::At(position)) => position,
+            None => Position::at(self.first_bucket(&task, now)),
+        };
+        let aggregator = Aggregator::new(self.http.clone(), [&task.leader_url])?;
+        let leader =
+            self.leaders.entry(task.leader_url.clone()).or_insert_with(|| Leader::new(aggregator).into());
+        let skip_to = self.args.skip_edge(&task)?;
+        let follower = Follower::new(task, self.args.settings(files::read_json(path)?), position);
+        let files = [path.into(), credential_of(path, self.args.credential.as_deref())];
+        let worker = Worker::new(self.shared.clone(), leader.clone(), follower, files);
+        self.workers.insert(id, (path.into(), tokio::spawn(worker.run(skip_to))));
+        Ok(id)
+    }
+
+    /// Where a task starts that has no position. Its file may have come just after the folder was last read.
+    fn first_bucket(&self, task: &Task, now: Time) -> Bucket {
+        let since = self.shared.journal.scanned_at().map_or(now, |scanned| scanned.min(now));
+        let span = self.args.last.map_or(task.time_precision_secs, |span| span.as_secs());
+        task.bucket_of(self.args.from.or(self.args.at).unwrap_or(since.minus(span)))
+    }
+}
+
+/// The task files in the folder `tasks`, or else that one file.
+fn list(tasks: &Path) -> Result<BTreeMap<PathBuf, Stamp>> {
+    let stamped = |path: PathBuf| {
+        let stamp = path.metadata().map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
+        (path, stamp.unwrap_or_default())
+    };
+    if tasks.is_file() {
+        return Ok([stamped(tasks.into())].into());
+    }
+    let entries = fs::read_dir(tasks).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
+    let entries = entries.with_context(|| format!("cannot read the folder {}", tasks.display()))?;
+    let is_task = |name: &str| name.ends_with(SUFFIX) && !name.starts_with('.');
+    let files = entries.iter().filter(|entry| is_task(&entry.file_name().to_string_lossy()));
+    Ok(files.map(|entry| stamped(entry.path())).collect())
+}
+
+/// The file that is `given`, or else the task's own in that folder, or else the one beside the task's file.
+fn credential_of(task_file: &Path, given: Option<&Path>) -> PathBuf {
+    let name = task_file.file_name().unwrap_or_default().to_string_lossy();
+    let stem = name.strip_suffix(SUFFIX).unwrap_or(&name);
+    let own = format!("{stem}.collector.json");
+    match given {
+        None => task_file.with_file_name(own),
+        Some(file) if !file.is_dir() => file.into(),
+        // `local up` has the shorter name.
+        Some(folder) => {
+            Some(folder.join(format!("{stem}.json"))).filter(|it| it.exists()).unwrap_or(folder.join(own))
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! The polls and waits of one task among many. Its [`Follower`] makes the decisions, and none of its faults stops another task.
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use admin::files;
+use anyhow::Result;
+use client::{
+    Aggregator, Collector, Stage,
+    follow::{Answer, Entry, Follower, Step},
+    metric::Percent,
+};
+use dap::{Bucket, ProblemType, Time};
+use tokio::sync::Semaphore;
+
+use super::store::{Journal, Standing};
+use crate::{
+    clients::collect::output::{self, Format, Printer},
+    print::{self, say},
+};
+
+/// How many polls are under way at one Leader, and so how many connections it gets.
+const POLLS_AT_ONCE: usize = 64;
+/// The pause between two polls of a request. It grows by half each time, so that thousands of quiet tasks make few polls.
+const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(60)];
+
+/// What all workers have in common.
+pub(super) struct Shared {
+    pub journal: Arc<Journal>,
+    pub quantiles: Vec<Percent>,
+    /// With `--once`, the run's start. No batch is asked for that is due later.
+    pub horizon: Option<Time>,
+    /// How long such a run waits for a batch, or for a Leader.
+    pub patience: Duration,
+}
+
+/// The Leader of some of the tasks.
+pub(super) struct Leader {
+    aggregator: Aggregator,
+    polls: Semaphore,
+    /// Since when every poll has failed.
+    failing_since: Mutex<Option<Time>>,
+}
+
+impl Leader {
+    pub(super) fn new(aggregator: Aggregator) -> Self {
+        Self { aggregator, polls: Semaphore::new(POLLS_AT_ONCE), failing_since: Mutex::default() }
+    }
+
+    fn failing_since(&self) -> std::sync::MutexGuard<'_, Option<Time>> {
+        self.failing_since.lock().expect("no holder panics")
+    }
+}
+
+pub(super) struct Worker {
+    shared: Arc<Shared>,
+    leader: Arc<Leader>,
+    follower: Follower,
+    task_file: PathBuf,
+    credential: PathBuf,
+    /// With a hash of the credential's file. It is made for the first poll, since checking a task's ID takes a millisecond.
+    collector: Option<(blake3::Hash, Collector)>,
+    /// What was last said of the current batch.
+    said: String,
+}
+
+impl Worker {
+    pub(super) fn new(
+        shared: Arc<Shared>,
+        leader: Arc<Leader>,
+        follower: Follower,
+        [task_file, credential]: [PathBuf; 2],
+    ) -> Box<Self> {
+        Self { shared, leader, follower, task_file, credential, collector: None, said: String::new() }.into()
+    }
+
+    /// Follows the task until its end, or until the horizon. Returns whether it has every batch that can be had by then.
+    pub(super) async fn run(mut self: Box<Self>, skip_to: Option<Bucket>) -> bool {
+        let (id, horizon) = (self.follower.task().id, self.shared.horizon);
+        // A position is in buckets, so none is stored for a file whose time precision may have been changed.
+        if (skip_to.is_some() || self.shared.journal.standing(id).is_none())
+            && let Err(cause) = self.follower.task().check_id()
+        {
+            self.say(cause.into());
+            return false;
+        }
+        if let Some(entry) = skip_to.and_then(|edge| self.follower.skip_to(edge)) {
+            self.save(Some(entry)).await;
+        }
+        let (mut pause, mut waiting_since) = (PAUSES[0], None);
+        loop {
+            self.save(None).await;
+            let due = self.follower.due_at();
+            if horizon.is_some_and(|horizon| due > horizon) {
+                return true;
+            }
+            // The wall clock is read again and again, since the machine may be suspended meanwhile.
+            while let left @ 1.. = due.minus(client::now().0).0 {
+                tokio::time::sleep(Duration::from_secs(left).min(PAUSES[1])).await;
+            }
+            // Boxed, so that a worker is small while it waits.
+            let answer = Box::pin(self.poll()).await;
+            let now = client::now();
+            let is_short = answer.as_ref().is_ok_and(is_short);
+            let asked = match answer.map(|answer| self.follower.hear(answer, now)) {
+                Ok(Step::Record(entry)) => {
+                    self.save(Some(entry)).await;
+                    (pause, waiting_since, self.said) = (PAUSES[0], None, String::new());
+                    continue;
+                }
+                Ok(Step::Reshaped(_)) => {
+                    // A blocked follower may go round the same few requests.
+                    if self.said.is_empty() {
+                        pause = PAUSES[0];
+                    }
+                    waiting_since = None;
+                    continue;
+                }
+                Ok(Step::Ended) => {
+                    self.say("the task has ended".into());
+                    self.shared.journal.put(id, Standing::Ended, "").await;
+                    return true;
+                }
+                Ok(Step::Wait { .. }) if horizon.is_some() && is_short => return true,
+                Ok(Step::Wait { reason, after }) => {
+                    if !is_short
+                        && self.is_long(*waiting_since.get_or_insert(now), now)
+                        && self.gives_up(&reason)
+                    {
+                        return false;
+                    }
+                    after
+                }
+                Ok(Step::Blocked { reason, way_out }) => {
+                    let edge = print::time(self.follower.task().start_of(way_out));
+                    let file = self.task_file.display();
+                    let way_out = format!("`--all {file} --once --skip-to {edge}`");
+                    if self.gives_up(&format!("{reason}; to go on without it, run once with {way_out}")) {
+                        return false;
+                    }
+                    None
+                }
+                Err(error) if self.gives_up(&format!("{error:#}")) => return false,
+                Err(_) => None,
+            };
+            tokio::time::sleep(asked.unwrap_or_default() + pause.mul_f64(rand::random_range(0.5..1.0))).await;
+            pause = (pause * 3 / 2).min(PAUSES[1]);
+        }
+    }
+
+    fn is_long(&self, since: Time, now: Time) -> bool {
+        now > since.plus(self.shared.patience.as_secs())
+    }
+
+    /// Tells the user what holds the task up. A run with a horizon leaves it to the next.
+    fn gives_up(&mut self, cause: &str) -> bool {
+        let start = print::time(self.follower.task().start_of(self.follower.query().start));
+        self.say(format!("no result yet from {start} on: {cause}"));
+        self.shared.horizon.is_some()
+    }
+
+    fn say(&mut self, text: String) {
+        if text != self.said {
+            say!("{}: {text}", self.follower.task().name.escape_debug());
+            self.said = text;
+        }
+    }
+
+    /// Stores the position if it has changed, together with any entry that led there.
+    async fn save(&self, entry: Option<Entry>) {
+        let (task, journal) = (self.follower.task(), &self.shared.journal);
+        let standing = Standing::At(self.follower.position().clone());
+        let stored = |standing: &Standing| serde_json::to_vec(standing).expect("a position is plain data");
+        let line = match entry {
+            None if journal.standing(task.id).is_some_and(|old| stored(&old) == stored(&standing)) => return,
+            None => String::new(),
+            Some(entry) => {
+                if let Err(gap) = entry.result {
+                    say!(
+                        "{}: skipped: {} {gap}",
+                        task.name.escape_debug(),
+                        output::name(task, entry.interval)
+                    );
+                }
+                let mut row =
+                    Printer { task, format: Format::Json, quantiles: &self.shared.quantiles }.entry(&entry);
+                row.task_id = Some(task.id);
+                row.line().expect("a row is plain data")
+            }
+        };
+        journal.put(task.id, standing, &line).await;
+    }
+
+    async fn poll(&mut self) -> Result<Answer> {
+        let leader = self.leader.clone();
+        let _turn = leader.polls.acquire().await?;
+        // Thousands of polls that each time out would hold the run for hours.
+        let is_down = leader.failing_since().is_some_and(|since| self.is_long(since, client::now()));
+        anyhow::ensure!(self.shared.horizon.is_none() || !is_down, "its Leader is failing");
+        let outcome = Box::pin(self.collector()?.poll(self.follower.job())).await;
+        let answer = Answer::of(outcome, self.follower.job());
+        match (&answer, &mut *leader.failing_since()) {
+            (Ok(Answer::Outage(_)), Some(_)) => {}
+            (Ok(Answer::Outage(error)), since) => {
+                say!("the Leader at {} is failing: {error}", self.follower.task().leader_url);
+                *since = Some(client::now());
+            }
+            (_, since) => *since = None,
+        }
+        Ok(answer?)
+    }
+
+    /// A collector with the credential that its file holds now.
+    fn collector(&mut self) -> Result<Collector> {
+        let hash = blake3::hash(files::read_text(&self.credential)?.as_bytes());
+        if let Some((_, collector)) = self.collector.as_ref().filter(|(known, _)| *known == hash) {
+            return Ok(collector.clone());
+        }
+        let credential = files::read_json(&self.credential)?;
+        admin::setup::check_collector(&self.task_file, &credential)?;
+        let collector =
+            Collector::via(self.follower.task().clone(), self.leader.aggregator.clone(), credential)?;
+        Ok(self.collector.insert((hash, collector)).1.clone())
+    }
+}
+
+/// Whether the batch lacks reports, so that only time can help.
+fn is_short(answer: &Answer) -> bool {
+    match answer {
+        Answer::Waiting { stage, .. } => *stage == Some(Stage::Short),
+        Answer::Refused(problem, _) => problem.is(ProblemType::InvalidBatchSize),
+        _ => false,
+    }
+}

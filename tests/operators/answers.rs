@@ -1,0 +1,141 @@
+//! From values in a task's own terms to labelled results, and to the files of `collect --all`.
+
+use std::{collections::BTreeMap, fs, path::Path, process::Stdio, time::Duration};
+
+use client::metric::Metric;
+use dap::Time;
+use serde_json::{Value, json};
+
+use crate::{Clusters, common::command, eventually, fails, serving, succeeds};
+
+const HOUR: u64 = 3600;
+
+fn task(name: &str, draft: u8, keys: &str) -> String {
+    format!("[[task]]\nname = '{name}'\ndap = {draft}\ntime_precision = '1h'\nmin_batch_size = 3\n{keys}\n")
+}
+
+#[tokio::test]
+async fn values_come_back_with_their_labels_and_one_that_does_not_fit_sends_nothing() {
+    let tasks = [
+        task("load", 18, "buckets = [0.5, 100]\nunit = 'ms'\nby = { arm = ['a', '=b, \"c\"'] }"),
+        task("size", 9, "mean = { max = 1000 }\nby = { arm = ['a', 'b'] }"),
+    ];
+    let clusters = Clusters::up_with(serving(&tasks.concat())).await;
+    let (dir, at) = (clusters.dir(), format!("--dir . --at {}", clusters.time.0));
+    fs::write(dir.join("values.csv"), "0.5,a\n850 ms,\"=b, \"\"c\"\"\"\n").unwrap();
+    for (values, cause) in [
+        ("load 7 -1 --by arm=a", "measurement 2: the value is below 0"),
+        ("load 7,a 7,z", "measurement 2: unknown arm"),
+        ("load 7", "no arm is given"),
+        ("size 7 1001 --by arm=a", "max, 1000"),
+    ] {
+        fails(dir, &format!("upload {at} {values}"), &[cause]).await;
+    }
+    for values in ["load --input values.csv", "load 100 --by arm=a", "load 1 --raw", "size 1000,a 1,a 4,b"] {
+        succeeds(dir, &format!("upload {at} {values}")).await;
+    }
+
+    let csv = async |options| {
+        let text = succeeds(dir, &format!("collect {at} {options} --format csv --timeout 90s")).await;
+        Vec::from_iter(text.lines().map(|line| line.splitn(3, ',').last().unwrap().to_owned()))
+    };
+    assert_eq!(
+        csv("load --quantiles 30,95").await,
+        [
+            "count,task,by_arm,reports,percent,low,high,unit",
+            "4,load,a,3,30,0,0.5,ms",
+            "4,load,a,3,95,0.5,100,ms",
+            r#"4,load,"'=b, ""c""",1,30,100,,ms"#,
+            r#"4,load,"'=b, ""c""",1,95,100,,ms"#,
+        ]
+    );
+    assert_eq!(
+        csv("size").await,
+        [
+            "count,index,total,task,by_arm,reports,label,low,high,unit,mean",
+            "3,0,1001,size,a,2,mean,,,,500.5",
+            "3,2,4,size,b,1,mean,,,,4",
+        ]
+    );
+    let row: Value = succeeds(dir, &format!("collect {at} load --json")).await.parse().unwrap();
+    assert_eq!(row["totals"], json!([1, 2, 0, 0, 0, 1]));
+    let last = json!({"index": 5, "label": "over 100", "low": 100, "high": null, "total": 1, "mean": 1.0});
+    assert_eq!(row["groups"][1]["cells"][2], last);
+
+    let public = fs::read_to_string(&clusters.local.tasks[0].task_file).unwrap();
+    fs::write(dir.join("other.json"), public.replace("0.5,", "0.6,")).unwrap();
+    fails(dir, "upload other.json 7,a", &["hash of other parameters"]).await;
+
+    let client = clusters.local.client("size").unwrap();
+    let upload = async move { client.upload_value(7, &[("arm", "a")]).await };
+    tokio::spawn(upload).await.unwrap().unwrap();
+}
+
+/// Each task's rows in the files of results: the hours after `first` that each starts and ends at, and its count or gap.
+fn published(folder: &Path, first: u64) -> Value {
+    let mut files = Vec::from_iter(fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()));
+    files.retain(|path| path.is_file());
+    files.sort();
+    let mut tasks = BTreeMap::<_, Vec<_>>::new();
+    for line in String::from_iter(files.iter().map(|path| fs::read_to_string(path).unwrap())).lines() {
+        let row: Value = line.parse().unwrap();
+        let [start, end] = ["start", "end"].map(|edge| (row[edge].as_u64().unwrap() - first) / HOUR);
+        let rows = tasks.entry(row["task"].as_str().unwrap().to_owned()).or_default();
+        // Later hours are empty.
+        if start < 6 {
+            rows.push(json!([start, end, row.get("count").unwrap_or(&row["skipped"])]));
+        }
+    }
+    json!(tasks)
+}
+
+#[tokio::test]
+async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_killed() {
+    let names = [("old", 9), ("new", 18), ("late", 18)];
+    let tasks = names.map(|(name, draft)| task(name, draft, "rate = true"));
+    let clusters = Clusters::up_with(serving(&tasks.concat())).await;
+    let (dir, results) = (clusters.dir(), clusters.dir().join("results"));
+    // Four hours before the midnight that began yesterday.
+    let first = (client::now().0 / (24 * HOUR) - 1) * 24 * HOUR - 4 * HOUR;
+    for (name, _) in names {
+        let client = clusters.local.client(name).unwrap();
+        let yes = Metric::of(client.task()).unwrap().measurement(true, &[]).unwrap();
+        for (hour, count) in (0..).zip([3, 1, 4, 2, 6, 7]) {
+            let outcomes = client.upload_all(&vec![yes.clone(); count], Time(first + hour * HOUR)).await;
+            assert!(outcomes.unwrap().iter().all(Result::is_ok));
+        }
+    }
+    fs::create_dir(dir.join("followed")).unwrap();
+    let add = |number: usize| {
+        let task = &clusters.local.tasks[number];
+        fs::copy(&task.task_file, dir.join(format!("followed/{}.task.json", task.name))).unwrap();
+    };
+    (0..2).for_each(add);
+    let line = format!(
+        "collect --all followed --state results --credential collector --ca leader/ca.pem --align 1d --from {first}"
+    );
+    let start = || {
+        let mut command = tokio::process::Command::from(command(dir, &line));
+        command.stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+    };
+    for round in 0..20 {
+        let mut follower = start();
+        tokio::time::sleep(Duration::from_millis(40 + 10 * round)).await;
+        follower.kill().await.unwrap();
+    }
+    succeeds(dir, &format!("{line} --once")).await;
+    let rows = json!([[0, 1, 3], [1, 3, 5], [3, 4, "short_at_edge"], [4, 5, 6], [5, 6, 7]]);
+    assert_eq!(published(&results, first), json!({"old": rows, "new": rows}));
+
+    // A file that cannot be read holds up no other.
+    fs::write(dir.join("followed/cut.task.json"), "{").unwrap();
+    let positions = || results.join(".state/positions").metadata().unwrap().modified().unwrap();
+    let (before, mut follower) = (positions(), start());
+    eventually("the follower has started", async || positions() != before).await;
+    add(2);
+    let all = json!({"old": rows, "new": rows, "late": rows});
+    eventually("the new task is followed", async || published(&results, first) == all).await;
+    follower.kill().await.unwrap();
+    fails(dir, &format!("{line} --once"), &["cut.task.json is not followed", "1 of 4 tasks"]).await;
+    assert_eq!(published(&results, first), all);
+}
