@@ -6,6 +6,7 @@
 pub(crate) mod key;
 pub(crate) mod ledger;
 pub(crate) mod member;
+pub(crate) mod partner;
 pub(crate) mod status;
 pub(crate) mod task;
 

@@ -1,6 +1,7 @@
 //! `splitsum task`: agreeing on new tasks with the other operator. The commands for running tasks are in
 //! [`manage`].
 
+mod apply;
 mod manage;
 mod public_url;
 
@@ -28,6 +29,8 @@ pub(crate) type Args = CommandGroup<Command>;
 pub(crate) enum Command {
     /// List the tasks. This is the default.
     List,
+    /// As the Leader, launch the tasks in a task file under an agreement, with no step at the Helper.
+    Apply(apply::Args),
     /// As the Leader, add the tasks in a task file, and write an offer of each for the Helper.
     Propose(Propose),
     /// Show what offers hold, and change nothing.
@@ -120,6 +123,7 @@ pub(crate) struct Propose {
 pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     match command.unwrap_or(Command::List) {
         Command::List => list(&operator).await,
+        Command::Apply(args) => apply::run(&operator, args).await,
         Command::Propose(args) => propose(&operator, args).await,
         Command::Review { offers } => review(&operator, &read_offers(&offers)?),
         Command::Accept { offers, floor, allow_unbound, never_ran_elsewhere } => {
@@ -139,10 +143,9 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     }
 }
 
-/// The task whose ID is `word`, or else whose name is.
-fn find<'a>(tasks: &'a [api::TaskInfo], word: &str) -> Option<&'a api::TaskInfo> {
-    let by_name = || tasks.iter().find(|held| setup::task_name::is_same(&held.task.name, word));
-    tasks.iter().find(|held| held.task.id.to_string() == word).or_else(by_name)
+/// The task that `word` means.
+pub(super) fn find<'a>(tasks: &'a [api::TaskInfo], word: &str) -> Result<Option<&'a api::TaskInfo>> {
+    setup::task_name::find(word, tasks, |info| (&info.task, info.partner.as_deref()))
 }
 
 async fn list(operator: &Operator) -> Result<()> {
@@ -151,15 +154,14 @@ async fn list(operator: &Operator) -> Result<()> {
 
 /// Shows the task with this name or ID.
 async fn show(operator: &Operator, word: &str) -> Result<()> {
-    list_where(operator, |task| word.parse() == Ok(task.id) || setup::task_name::is_same(&task.name, word))
-        .await
+    list_where(operator, |info| matches!(find(std::slice::from_ref(info), word), Ok(Some(_)))).await
 }
 
 /// As JSON it always gives every task, which scripts rely on.
-async fn list_where(operator: &Operator, is_shown: impl Fn(&Task) -> bool) -> Result<()> {
+async fn list_where(operator: &Operator, is_shown: impl Fn(&api::TaskInfo) -> bool) -> Result<()> {
     let tasks = super::describe(&operator.admin()?).await?.tasks;
     operator.report(&tasks, |tasks| {
-        let rows = tasks.iter().filter(|info| is_shown(&info.task)).map(
+        let rows = tasks.iter().filter(|info| is_shown(info)).map(
             |api::TaskInfo {
                  task,
                  fingerprint,
@@ -168,15 +170,18 @@ async fn list_where(operator: &Operator, is_shown: impl Fn(&Task) -> bool) -> Re
                  paused,
                  unconfirmed,
                  end_pending,
+                 partner,
                  ..
              }| {
+                let name =
+                    partner.as_ref().map_or(task.name.clone(), |partner| format!("{partner}/{}", task.name));
                 [
                     if *paused {
-                        format!("{} (paused)", task.name)
+                        format!("{name} (paused)")
                     } else if *unconfirmed {
-                        format!("{} (unconfirmed)", task.name)
+                        format!("{name} (unconfirmed)")
                     } else {
-                        task.name.clone()
+                        name
                     },
                     u8::from(task.draft).to_string(),
                     match task.options.privacy {
@@ -253,7 +258,7 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
 
 /// Reads a PEM file of certificates, and refuses one that also holds a private key, which would be sent to
 /// the cluster.
-fn read_authority(path: &Path) -> Result<String> {
+pub(super) fn read_authority(path: &Path) -> Result<String> {
     let pem = files::read_text(path)?;
     ensure!(
         !pem.contains("PRIVATE KEY"),
@@ -425,7 +430,7 @@ pub(crate) struct PolicyArgs {
     max_epsilon: Option<DemandNoise>,
 }
 
-fn parse_demand(text: &str) -> Result<DemandNoise> {
+pub(super) fn parse_demand(text: &str) -> Result<DemandNoise> {
     let epsilon = || {
         Epsilon::try_from(text.parse::<f64>().context("give a number, or none")?).map_err(anyhow::Error::msg)
     };

@@ -15,6 +15,7 @@ mod local;
 mod members;
 mod moving;
 mod options;
+mod partners;
 mod peer;
 mod races;
 mod restarts;

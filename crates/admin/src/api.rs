@@ -61,6 +61,10 @@ macro_rules! calls {
     )*};
 }
 
+mod partners;
+
+pub use self::partners::*;
+
 calls! {
     "health": ReadHealth => Health;
     "backlog": ReadBacklog => Vec<LaneBacklog>;
@@ -246,6 +250,9 @@ pub struct TaskInfo {
     pub ends_at: Option<Time>,
     /// Whether an operator has [paused](PauseTask) it.
     pub paused: bool,
+    /// The name of its partner, if that has an agreement.
+    #[serde(default)]
+    pub partner: Option<String>,
     /// What the other operator is declared to run.
     #[serde(default)]
     pub partner_software: Software,

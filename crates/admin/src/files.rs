@@ -15,8 +15,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_path_to_error::Segment;
 use transport::{shown_name, without_secrets};
 
-/// The largest file that is read, so that a wrong path cannot fill memory.
-const MAX_BYTES: u64 = 4 << 20;
+/// The largest file that is read by default, so that a wrong path cannot fill memory.
+const MAX_MB: u64 = 4;
 /// How long a command waits for another that is at work in the same folder. It outlasts a few admin calls that time out.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(120);
 /// How often a waiting command tries the lock.
@@ -136,11 +136,20 @@ pub enum Access {
 
 /// Reads UTF-8 text, or UTF-16 that starts with a byte-order mark.
 pub fn read_text(path: &Path) -> Result<String> {
+    read_text_up_to(path, MAX_MB)
+}
+
+/// The same, for a kind of file that may be larger.
+pub fn read_text_up_to(path: &Path, megabytes: u64) -> Result<String> {
     let mut bytes = Vec::new();
     fs::File::open(path)
-        .and_then(|file| file.take(MAX_BYTES + 1).read_to_end(&mut bytes))
+        .and_then(|file| file.take((megabytes << 20) + 1).read_to_end(&mut bytes))
         .with_context(|| format!("cannot read {}", path.display()))?;
-    ensure!(bytes.len() as u64 <= MAX_BYTES, "{}: the file is larger than 4 MB", path.display());
+    ensure!(
+        bytes.len() as u64 <= megabytes << 20,
+        "{}: the file is larger than {megabytes} MB",
+        path.display()
+    );
     let (text, _, damaged) = encoding_rs::UTF_8.decode(&bytes);
     ensure!(!damaged, "{}: the file is not UTF-8 text", path.display());
     Ok(text.into_owned())
@@ -181,17 +190,40 @@ fn key_of(path: &serde_path_to_error::Path) -> Option<String> {
 
 /// Replaces a file atomically and durably.
 pub fn write(path: &Path, contents: impl AsRef<[u8]>, access: Access) -> Result<()> {
+    replace(path, contents.as_ref(), access, fs::File::sync_all)
+}
+
+/// Replaces one of many files atomically, unless it has these contents. It is durable once [`sync_folder`] has returned.
+pub fn write_one_of_many(path: &Path, contents: &[u8], access: Access) -> Result<()> {
+    if fs::read(path).is_ok_and(|old| old == contents) {
+        return Ok(());
+    }
+    replace(path, contents, access, |_| Ok(()))
+}
+
+/// Makes all files in a folder durable.
+pub fn sync_folder(path: &Path) -> Result<()> {
+    let synced = fs::File::open(path).and_then(|folder| Ok(rustix::fs::syncfs(folder)?));
+    synced.with_context(|| format!("cannot sync {}", path.display()))
+}
+
+fn replace(
+    path: &Path,
+    contents: &[u8],
+    access: Access,
+    sync: fn(&fs::File) -> std::io::Result<()>,
+) -> Result<()> {
     check_expanded(path.parent().unwrap_or(path))?;
     let attempt = || -> std::io::Result<()> {
         let folder = &folder_of(path)?;
         fs::create_dir_all(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.as_file().set_permissions(fs::Permissions::from_mode(access as u32))?;
-        file.write_all(contents.as_ref())?;
+        file.write_all(contents)?;
         keep_owner(file.path(), path)?;
-        file.as_file().sync_all()?;
+        sync(file.as_file())?;
         file.persist(path)?;
-        fs::File::open(folder)?.sync_all()
+        sync(&fs::File::open(folder)?)
     };
     attempt().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -2,11 +2,8 @@
 //!
 //! The node that receives a task applies them. The command does so first, to name the offer that fails them.
 
-use std::time::Duration;
-
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use dap::Task;
-use humantime::format_duration;
 use serde::{Deserialize, Serialize};
 use state::control::{Policy, TaskSettings};
 
@@ -40,48 +37,13 @@ impl Terms {
         if self.waive_all || known.into_iter().any(|other| other == task) {
             return Ok(());
         }
-        let least = task.min_batch_size;
-        let floor = self.floor.max(policy.min_batch_size);
-        let floor = floor.unwrap_or(Policy::DEFAULT_FLOOR);
-        ensure!(
-            least >= floor,
-            "min_batch_size: {least} is below the floor of {floor}; see `splitsum task policy`"
-        );
-        if let Some(most) = policy.max_epsilon {
-            ensure!(
-                task.options.privacy.is_some_and(|privacy| privacy.epsilon <= most),
-                "privacy: this Helper's policy demands noise, with an epsilon of at most {most}; see `splitsum task policy`"
-            );
-        }
-        let precisions = policy.min_time_precision_secs..=policy.max_time_precision_secs;
-        let spans = [
-            ("expire_after", settings.expire_after_secs, 0..=policy.max_expire_after_secs),
-            ("max_report_age", settings.max_report_age_secs, 0..=policy.max_report_age_secs),
-            ("time_precision", task.time_precision_secs, precisions),
-        ];
-        for (key, secs, allowed) in spans {
-            let limit = secs.clamp(*allowed.start(), *allowed.end());
-            ensure!(
-                secs == limit,
-                "{key}: {} is beyond the limit of {} in this Helper's policy; see `splitsum task policy`",
-                span(secs),
-                span(limit)
-            );
-        }
+        let policy = Policy { min_batch_size: self.floor.max(policy.min_batch_size), ..*policy };
+        policy.check(settings).map_err(|cause| anyhow!("{cause}; see `splitsum task policy`"))?;
         ensure!(
             task.binds_parameters() || self.allow_unbound,
             "it has a random ID, so under DAP-09 nothing shows that its clients are told these parameters: ask the \
              Leader to propose it with a newer splitsum, or compare them yourself and give --allow-unbound"
         );
         Ok(())
-    }
-}
-
-/// Formats a duration for a message. Whole days stay days, as task files write them.
-fn span(secs: u64) -> String {
-    const DAY_SECS: u64 = 86_400;
-    match secs.is_multiple_of(DAY_SECS) {
-        true => format!("{}d", secs / DAY_SECS),
-        false => format_duration(Duration::from_secs(secs)).to_string(),
     }
 }

@@ -163,11 +163,13 @@ fn span(task: &TaskRecord, leader: Option<LeaderId>) -> [Option<Time>; 2] {
     [task.starts_at, ends.into_iter().flatten().min()]
 }
 
-/// A value that changes whenever a task's start or end does, or the cluster is upgraded.
+/// A value that changes with the start or end of any task that has no agreement, and when the cluster is upgraded.
 /// Anybody can read it, so it is keyed, and shows no more.
 pub fn digest_spans(metadata: &ClusterMetadata) -> HeaderValue {
-    let spans =
-        metadata.tasks.iter().map(|(key, task)| (key, span(task, task.handshake.successor.map(|it| it.id))));
+    let spans = metadata
+        .tasks
+        .without_agreement()
+        .map(|(key, task)| (key, span(task, task.handshake.successor.map(|it| it.id))));
     let spans = Vec::from_iter(spans.filter(|(_, span)| *span != [None; 2]));
     digest(SPANS_HEADER, &(&metadata.identity.secret, metadata.format, spans))
         .try_into()

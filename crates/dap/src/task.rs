@@ -86,6 +86,27 @@ impl Task {
         }
     }
 
+    /// Refuses a name with control characters, including those that change the direction of text.
+    pub fn check_name(name: &str) -> Result<(), &'static str> {
+        let reorders = |c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        match name.contains(|c: char| c.is_control() || reorders(c)) {
+            true => Err("name: it must have no control characters"),
+            false => Ok(()),
+        }
+    }
+
+    /// One of the task's URLs, without the draft's path and the last slash.
+    pub fn cluster_of<'a>(&self, url: &'a str) -> &'a str {
+        let url = url.strip_suffix('/').unwrap_or(url);
+        let base = url.strip_suffix(self.draft.path().trim_end_matches('/'));
+        base.and_then(|base| base.strip_suffix('/')).unwrap_or(url)
+    }
+
+    /// Whether both name the same Leader.
+    pub fn has_same_leader(&self, other: &Self) -> bool {
+        self.cluster_of(&self.leader_url) == other.cluster_of(&other.leader_url)
+    }
+
     /// The rules that this task's messages follow.
     #[inline]
     pub fn rules(&self) -> &'static Rules {

@@ -228,8 +228,7 @@ async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
 async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInfo> {
     let api::Cluster { role: own_role, mut tasks, .. } = admin.call(&api::Describe {}).await?;
     ensure!(own_role == role, "this command takes the {role}'s profile");
-    let by_id = tasks.iter().position(|info| word.parse() == Ok(info.task.id));
-    let at = by_id.or_else(|| tasks.iter().position(|info| task_name::is_same(&info.task.name, word)));
+    let at = task_name::find(word, 0..tasks.len(), |&at| (&tasks[at].task, tasks[at].partner.as_deref()))?;
     Ok(tasks.swap_remove(at.with_context(|| format!("no task has the name or ID {word:?}"))?))
 }
 

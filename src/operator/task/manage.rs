@@ -21,6 +21,14 @@ pub(crate) enum Command {
         #[command(flatten)]
         changes: LinkChanges,
     },
+    /// Give a task to a partner that has an agreement. Both operators run this, and its reports wait in between.
+    Move {
+        #[command(flatten)]
+        named: Named,
+        /// The partner's name
+        #[arg(long, value_name = "PARTNER")]
+        to: String,
+    },
     /// Say from when a task takes reports. Both operators' starts apply.
     ///
     /// If another server has released a bucket since that time, a collector could learn single measurements.
@@ -196,6 +204,13 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             print::say!("The link has been changed. Checking it:");
             check(operator, task, false).await
         }
+        Command::Move { named: Named { task }, to } => {
+            // Its name may be another once it has moved, so a call that is repeated needs the ID.
+            let tasks = admin.call(&api::Describe {}).await?.tasks;
+            let task = super::find(&tasks, &task)?.map_or(task, |held| held.task.id.to_string());
+            admin.call(&api::MoveTask { task: task.clone(), to }).await?;
+            show(operator, &task).await
+        }
         Command::Start { named: Named { task }, start, expire_earlier } => {
             let at = start.at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE);
             admin.call(&api::StartTask { task: task.clone(), at, may_expire: expire_earlier }).await?;
@@ -216,10 +231,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         Command::Withdraw { named: Named { task }, drop_reports } => {
             // The name passes to a new task, which a call that is held up on its way must not hit.
             let tasks = admin.call(&api::Describe {}).await?.tasks;
-            let is_id = tasks.iter().any(|held| held.task.id.to_string() == task);
-            let named =
-                tasks.iter().find(|held| !is_id && admin::setup::task_name::is_same(&held.task.name, &task));
-            let task = named.map_or(task, |held| held.task.id.to_string());
+            let task = super::find(&tasks, &task)?.map_or(task, |held| held.task.id.to_string());
             admin.call(&api::WithdrawTask { task, drop_reports }).await?;
             operator.report(&admin.call(&api::Describe {}).await?.tasks, |_| {
                 "The task has been withdrawn.".into()
@@ -297,7 +309,7 @@ async fn requests(operator: &Operator, task: String) -> Result<()> {
 async fn check(operator: &Operator, task: String, with_uploads: bool) -> Result<()> {
     let admin = operator.admin()?;
     let mut findings = admin.call(&api::CheckTask { task: task.clone() }).await?;
-    if with_uploads && let Some(held) = super::find(&admin.call(&api::Describe {}).await?.tasks, &task) {
+    if with_uploads && let Some(held) = super::find(&admin.call(&api::Describe {}).await?.tasks, &task)? {
         match super::public_url::check(&held.task, &admin.profile().ca).await {
             Ok(finding) => findings.push(finding),
             Err(error) => print::say!("warning: {} was not checked: {error}", held.task.leader_url),

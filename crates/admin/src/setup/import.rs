@@ -61,6 +61,7 @@ async fn prepare(
     folder: &Path,
     floor: Option<u64>,
 ) -> Result<(Offer, api::AddTask)> {
+    spec.check_has_no_end()?;
     let agreed = spec
         .agreed
         .clone()

@@ -4,17 +4,23 @@
 //! Leader's operator describes a task in a [`TaskSpec`] and [`propose`]s it, which writes an [`Offer`], and
 //! the Helper's operator [`accept`]s that. If the other operator runs another implementation, the two agree
 //! on the parameters by hand, and each [`import()`]s them.
+//!
+//! Two operators with many tasks make one agreement instead, by [`propose_partner`] and [`accept_partner`]. The Leader's then
+//! launches tasks alone, with [`apply()`].
 
+mod apply;
 mod collector;
 mod import;
 mod invitation;
 mod key_file;
 mod offer;
+mod partner;
 mod secrets;
 mod task_file;
 pub mod task_name;
 
 pub use self::{
+    apply::{Applied, ApplyPlan, apply},
     collector::{
         CollectorKey, CollectorPlan, check_collector, collector_fingerprint, credential_with_token,
         encode_collector, make_collector,
@@ -23,6 +29,7 @@ pub use self::{
     invitation::{Invitation, invite},
     key_file::read_keys,
     offer::{HelperPlan, Offer, Proposal, accept, fingerprint, propose, write_task_file},
+    partner::{PartnerOffer, accept_partner, agreement_fingerprint, propose_partner},
     secrets::new_token,
     task_file::{TaskSpec, VdafSpec, check_sum_fits, check_task},
 };

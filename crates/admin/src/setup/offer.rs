@@ -187,6 +187,7 @@ pub async fn propose(
         "task {:?} has [task.agreed], so add it with `splitsum task import`",
         spec.name
     );
+    spec.check_has_no_end()?;
     // The lock is the task's, so that proposals of other tasks go on in the same folder.
     let _lock = LockedDir::new(&out.join(format!(".{}.lock", spec.file_stem().to_lowercase()))).await?;
     let cluster = admin.call(&api::Describe {}).await?;
@@ -202,7 +203,8 @@ pub async fn propose(
         helper.url
     );
 
-    task_name::check_distinct(&spec.name, cluster.tasks.iter().map(|info| &info.task))
+    let offered = || cluster.tasks.iter().filter(|info| info.partner.is_none());
+    task_name::check_distinct(&spec.name, offered().map(|info| &info.task))
         .with_context(|| format!("task {:?}", spec.name))?;
 
     check_files_are_free(out, spec, &cluster)?;
@@ -212,7 +214,7 @@ pub async fn propose(
     let read = |path: &Path| path.exists().then(|| Offer::read(path)).transpose();
     let mut published = read(&offer_file)?;
     let mut staged = read(&staged_file)?;
-    let existing = cluster.tasks.iter().find(|other| other.task.name == spec.name);
+    let existing = offered().find(|other| other.task.name == spec.name);
     // Such an offer may have been another cluster's, or withdrawn. Its ID may have had reports, and its secrets readers.
     let is_not_held = |offer: &mut Offer| existing.is_none_or(|existing| existing.task.id != offer.task.id);
     let outdated = published.take_if(is_not_held);
@@ -271,14 +273,16 @@ pub async fn propose(
 /// Refuses a task whose files in `out` are those of another of the cluster's tasks, as `a>1` and `a<1` have one name as
 /// files. They would replace the other's offer, and share its collector's key.
 pub(super) fn check_files_are_free(out: &Path, spec: &TaskSpec, cluster: &api::Cluster) -> Result<()> {
-    for api::TaskInfo { task: Task { name, .. }, .. } in &cluster.tasks {
+    for api::TaskInfo { task: Task { name, .. }, partner, .. } in &cluster.tasks {
         let stem = file_stem(name);
         let has_files = || {
             let kinds = ["task.json", "offer.json", "offer.json.new", "collector.json"];
             kinds.iter().any(|kind| out.join(format!("{stem}.{kind}")).exists())
         };
         ensure!(
-            *name == spec.name || !stem.eq_ignore_ascii_case(&spec.file_stem()) || !has_files(),
+            (*name == spec.name && (partner.is_none() || spec.agreed.is_some()))
+                || !stem.eq_ignore_ascii_case(&spec.file_stem())
+                || !has_files(),
             "task {:?} would take the files {stem}.* of the task {name:?}: give another --out",
             spec.name
         );
@@ -295,6 +299,29 @@ pub fn write_task_file(
     collector: &HpkeConfig,
     role: Role,
 ) -> Result<PathBuf> {
+    let (file, text) = prepare_task_file(out, spec, task, collector, role)?;
+    files::write(&file, text, Access::Public).map(|()| file)
+}
+
+/// The same for one of a Leader's many tasks.
+pub(super) fn refresh_task_file(
+    out: &Path,
+    spec: &TaskSpec,
+    task: &Task,
+    collector: &HpkeConfig,
+) -> Result<()> {
+    let (file, text) = prepare_task_file(out, spec, task, collector, Role::Leader)?;
+    files::write_one_of_many(&file, text.as_bytes(), Access::Public)
+}
+
+/// Makes way for a task's public file, and returns its path and its text.
+fn prepare_task_file(
+    out: &Path,
+    spec: &TaskSpec,
+    task: &Task,
+    collector: &HpkeConfig,
+    role: Role,
+) -> Result<(PathBuf, String)> {
     #[derive(Serialize)]
     struct Public<'a> {
         #[serde(flatten)]
@@ -311,12 +338,8 @@ pub fn write_task_file(
     {
         files::rename(&file, &file.with_added_extension(id.to_string()))?;
     }
-    files::write_json(
-        &file,
-        &Public { task, collector_key: super::collector_fingerprint(collector), leader_software },
-        Access::Public,
-    )?;
-    Ok(file)
+    let public = Public { task, collector_key: super::collector_fingerprint(collector), leader_software };
+    Ok((file, serde_json::to_string_pretty(&public)? + "\n"))
 }
 
 /// Adds an offered task to the Helper, if it meets the `terms` and the Helper's policy.
@@ -332,7 +355,10 @@ pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> R
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
     check_knows_options(&cluster, &offer.task)?;
     let settings = offer.for_helper();
-    let known = cluster.tasks.iter().map(|info| &info.task);
+    let is_near = |info: &&api::TaskInfo| {
+        info.task.id == offer.task.id || (info.partner.is_none() && info.task.has_same_leader(&offer.task))
+    };
+    let known = cluster.tasks.iter().filter(is_near).map(|info| &info.task);
     task_name::check_distinct(name, known.clone())
         .and_then(|()| offer.task.check_id().map_err(anyhow::Error::msg))
         .and_then(|()| terms.check(&cluster.policy, &settings, known))

@@ -1,7 +1,7 @@
 //! Task files: the TOML in which a person describes tasks.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -17,6 +17,9 @@ use state::control::{Software, TaskSettings};
 use super::task_name;
 use crate::files;
 
+/// The largest task file. It has room for some hundreds of thousands of tasks.
+const MAX_FILE_MB: u64 = 64;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct TaskFile {
@@ -28,7 +31,7 @@ struct TaskFile {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a [[task]] table")]
 pub struct TaskSpec {
-    /// What commands and files call the task. No two tasks of a cluster may have names that look alike.
+    /// What commands and files call the task. No two tasks of a partner may have names that look alike.
     pub name: String,
     /// The draft of DAP that its clients speak.
     #[serde(deserialize_with = "read_draft")]
@@ -61,6 +64,9 @@ pub struct TaskSpec {
     /// Turn it on for demonstrations and tests, which cannot wait for an hour to end (`journal/holding-a-seal.md`).
     #[serde(default)]
     pub collect_early: bool,
+    /// How long after `task apply` has first seen this the task ends.
+    #[serde(default, deserialize_with = "read_some_duration")]
+    pub ends_after: Option<Duration>,
     privacy: Option<Privacy>,
     task_info: Option<Opaque>,
     task_interval: Option<IntervalTable>,
@@ -107,6 +113,10 @@ fn secs<const SECS: u64>() -> Duration {
     Duration::from_secs(SECS)
 }
 
+fn read_some_duration<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Duration>, D::Error> {
+    files::duration::deserialize(from).map(Some)
+}
+
 /// Reads a draft's number, taking `18`, `"09"` and `"DAP-18"` alike.
 fn read_draft<'de, D: Deserializer<'de>>(from: D) -> Result<Draft, D::Error> {
     let number = match toml::Value::deserialize(from)? {
@@ -138,7 +148,7 @@ fn read_time<'de, D: Deserializer<'de>, T: From<Time>>(from: D) -> Result<T, D::
 impl TaskSpec {
     /// Reads and checks every task of a task file.
     pub fn read(path: &Path) -> Result<Vec<Self>> {
-        Self::parse(&files::read_text(path)?, &path.display().to_string())
+        Self::parse(&files::read_text_up_to(path, MAX_FILE_MB)?, &path.display().to_string())
     }
 
     /// Reads and checks the text of a task file. Messages name `origin`.
@@ -150,16 +160,17 @@ impl TaskSpec {
             let name = spec.name.trim();
             spec.name = if spec.agreed.is_some() { name.into() } else { task_name::composed(name) };
         }
-        for (at, spec) in specs.iter().enumerate() {
-            spec.check(&specs[..at]).with_context(|| format!("{origin}: task {:?}", spec.name))?;
+        let mut stems = HashMap::new();
+        for spec in &specs {
+            let alike = stems.insert(spec.file_stem().to_ascii_lowercase(), spec);
+            spec.check(alike).with_context(|| format!("{origin}: task {:?}", spec.name))?;
         }
         Ok(specs)
     }
 
-    fn check(&self, earlier: &[Self]) -> Result<()> {
-        if let Some(other) =
-            earlier.iter().find(|other| other.file_stem().eq_ignore_ascii_case(&self.file_stem()))
-        {
+    /// `alike` is an earlier task whose files would have the same names.
+    fn check(&self, alike: Option<&Self>) -> Result<()> {
+        if let Some(other) = alike {
             bail!("name: it is too like that of the earlier task {:?}", other.name);
         }
         let durations = [
@@ -167,7 +178,7 @@ impl TaskSpec {
             ("max_report_age", self.max_report_age),
             ("expire_after", self.expire_after),
         ];
-        for (key, duration) in durations {
+        for (key, duration) in durations.into_iter().chain(self.ends_after.map(|span| ("ends_after", span))) {
             ensure!(
                 duration.subsec_nanos() == 0 && !duration.is_zero(),
                 "{key}: it must be one or more whole seconds"
@@ -210,6 +221,13 @@ impl TaskSpec {
     fn vdaf(&self) -> Vdaf {
         let implied = || self.meaning().unwrap_or_default().vdaf(self.dap, crypto::default_chunk_length);
         self.vdaf.map_or_else(implied, |VdafSpec(vdaf)| vdaf)
+    }
+
+    /// Refuses `ends_after`, for a command that would ignore it.
+    pub(super) fn check_has_no_end(&self) -> Result<()> {
+        let cause = "only `task apply` takes ends_after: leave it out, and use `task end --after`";
+        ensure!(self.ends_after.is_none(), "task {:?}: {cause}", self.name);
+        Ok(())
     }
 
     /// The task's public parameters, once its ID and its operators are known.
@@ -263,7 +281,7 @@ pub fn check_sum_fits(draft: Draft, vdaf: Vdaf) -> Result<()> {
 /// Checks that this version can run `task`.
 pub fn check_task(task: &Task) -> Result<()> {
     task.check().map_err(anyhow::Error::msg)?;
-    task_name::check(&task.name)?;
+    Task::check_name(&task.name).map_err(anyhow::Error::msg)?;
     super::base_url(&task.leader_url).context("leader_url")?;
     super::base_url(&task.helper_url).context("helper_url")?;
     Ok(crypto::check(task.draft, &task.vdaf)?)

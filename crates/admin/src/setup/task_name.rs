@@ -3,10 +3,15 @@
 //! A task keeps its name for good. A second task whose name looked the same would take part of the first
 //! one's reports unnoticed.
 
-use anyhow::{Result, bail, ensure};
+use std::collections::HashMap;
+
+use anyhow::{Result, bail};
 use dap::Task;
 use unicode_normalization::UnicodeNormalization;
 use unicode_security::skeleton;
+
+/// How many of the tasks that a word fits are named.
+const MAX_SHOWN: usize = 10;
 
 /// Whether `word` is this name, however a keyboard composed its accents.
 pub fn is_same(name: &str, word: &str) -> bool {
@@ -18,28 +23,60 @@ pub fn composed(name: &str) -> String {
     name.nfc().collect()
 }
 
-/// Refuses control characters, including those that change the direction of text.
-pub(super) fn check(name: &str) -> Result<()> {
-    let reorders = |c| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    ensure!(
-        !name.contains(|c: char| c.is_control() || reorders(c)),
-        "name: it must have no control characters"
-    );
-    Ok(())
+/// Finds the task that a command's `word` means: an ID, a name, or `PARTNER/NAME`. `parts` gives a task's parameters and its
+/// partner's name. It fails if several fit.
+pub fn find<'a, T>(
+    word: &str,
+    tasks: impl IntoIterator<Item = T>,
+    parts: impl Fn(&T) -> (&'a Task, Option<&'a str>),
+) -> Result<Option<T>> {
+    let (id, qualified) = (word.parse().ok(), word.split_once('/'));
+    let mut fitting = Vec::new();
+    for item in tasks {
+        let (task, partner) = parts(&item);
+        if id == Some(task.id) {
+            return Ok(Some(item));
+        }
+        let is_qualified =
+            qualified.is_some_and(|(owner, name)| partner == Some(owner) && is_same(&task.name, name));
+        fitting.extend((is_qualified || is_same(&task.name, word)).then_some(item));
+    }
+    if fitting.len() > 1 {
+        let words = fitting.iter().take(MAX_SHOWN).map(|item| match parts(item) {
+            (task, Some(partner)) if format!("{partner}/{}", task.name) != word => {
+                format!("{partner}/{}", task.name)
+            }
+            (task, _) => task.id.to_string(),
+        });
+        bail!("{word:?} could be any of {} tasks: say one of {:?}", fitting.len(), Vec::from_iter(words));
+    }
+    Ok(fitting.pop())
 }
 
-/// Refuses a name that differs from another task's only in case, spaces, invisible characters, or letters that
-/// Unicode lists as confusable (UTS 39).
-pub fn check_distinct<'a>(name: &str, tasks: impl IntoIterator<Item = &'a Task>) -> Result<()> {
-    let looks = |name: &str| {
-        let plain: String = name.nfkc().filter(|c| !c.is_whitespace()).collect();
-        [skeleton(&plain).collect::<String>(), skeleton(&plain.to_lowercase()).collect()]
-    };
-    let own = looks(name);
-    for Task { name: other, .. } in tasks {
-        if other != name && looks(other).iter().zip(&own).any(|(theirs, ours)| theirs == ours) {
-            bail!("name: it looks like that of the task {other:?}, so choose another");
+/// A set of names, by how they look.
+#[derive(Default)]
+pub(super) struct Names<'a>(HashMap<(usize, String), &'a str>);
+
+impl<'a> Names<'a> {
+    /// Refuses a name that differs from one of the set only in case, spaces, invisible characters, or letters that Unicode
+    /// lists as confusable (UTS 39).
+    pub(super) fn add(&mut self, name: &'a str) -> Result<()> {
+        let alike = looks(name).into_iter().enumerate().map(|look| *self.0.entry(look).or_insert(name));
+        match alike.filter(|other| *other != name).last() {
+            Some(other) => bail!("name: it looks like that of the task {other:?}, so choose another"),
+            None => Ok(()),
         }
     }
-    Ok(())
+}
+
+fn looks(name: &str) -> [String; 2] {
+    let plain: String = name.nfkc().filter(|c| !c.is_whitespace()).collect();
+    [skeleton(&plain).collect(), skeleton(&plain.to_lowercase()).collect()]
+}
+
+/// Refuses a name that only looks like that of one of the `tasks`.
+pub fn check_distinct<'a>(name: &str, tasks: impl IntoIterator<Item = &'a Task>) -> Result<()> {
+    let mut names = Names::default();
+    tasks.into_iter().filter(|task| task.name != name).for_each(|task| _ = names.add(&task.name));
+    names.add(name)
 }

@@ -5,7 +5,7 @@ use state::control::{HelperKey, Key, KeyName, KeyState};
 
 use crate::{
     background,
-    core::Core,
+    core::{Core, metadata::MetadataCache},
     error::TransientError,
     lost_keys::{self, AllOwnKeys, Answer},
 };
@@ -14,15 +14,14 @@ use crate::{
 const MAX_KEYS_FOR_LEADERS: usize = 64;
 
 /// Says which of the keys that a Leader has `seen` this cluster has lost. If it advertises a key under one of their IDs, it
-/// begins a rotation. The Leader asks again until that is over.
-pub(super) async fn answer_inquiry(
+/// begins a rotation. The Leader asks again until that is over. The `cache` must be fresh, or it would call a new key lost.
+pub(super) async fn answer(
     core: &Core,
+    cache: &MetadataCache,
     seen: &[KeyName],
     AllOwnKeys(all_own): AllOwnKeys,
 ) -> Result<Answer, TransientError> {
     let seen = &seen[..seen.len().min(HelperKey::MOST)];
-    // A stale cache would call a new key lost.
-    let cache = core.refresh().await?;
     let name = |key: &Key| {
         let private = PrivateKey::new(key.kind, &key.secret).map_err(TransientError::local)?;
         Ok(lost_keys::name_of(&private.config(key.id)))

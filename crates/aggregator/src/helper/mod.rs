@@ -9,6 +9,7 @@
 //! 4. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
 //! 5. `keys` tells the Leader which keys were an earlier Helper's.
 //! 6. `status` tells it how the task stands here, and hears how it stands there.
+//! 7. `partner` admits tasks under an agreement, and answers for many of them at once.
 
 mod abandoned;
 mod aggregate_share;
@@ -16,6 +17,7 @@ mod aggregation;
 mod gate;
 mod job_body;
 mod keys;
+mod partner;
 mod release;
 mod status;
 
@@ -44,19 +46,27 @@ pub use self::{
     aggregate_share::AggregateShare,
     aggregation::{AggregationJobs, JobResponse},
     job_body::{JobBody, JobReader},
+    partner::Partners,
 };
 
 /// The state that only a Helper node has.
 pub struct Helper {
     /// Verifies and adds up the reports that the Leader sends.
     pub aggregation_jobs: AggregationJobs,
+    /// Answers the Leaders that have an agreement.
+    pub partners: Partners,
     core: Arc<Core>,
     probes: Mutex<ShardProbes>,
 }
 
 impl Helper {
     pub(crate) fn new(core: &Arc<Core>) -> Self {
-        Self { aggregation_jobs: AggregationJobs::new(core), core: core.clone(), probes: Mutex::default() }
+        Self {
+            aggregation_jobs: AggregationJobs::new(core),
+            partners: Partners::new(core),
+            core: core.clone(),
+            probes: Mutex::default(),
+        }
     }
 
     /// Answers the Leader's request for this operator's share of a batch, and seals the batch. The request may
@@ -119,7 +129,8 @@ impl Helper {
             }
             Inquiry::Keys(seen) => {
                 let all_own = Inquiry::rider(settings, body).unwrap_or_default();
-                seal(settings, name, &keys::answer_inquiry(&self.core, &seen, all_own).await?)
+                let fresh = self.core.refresh().await?;
+                seal(settings, name, &keys::answer(&self.core, &fresh, &seen, all_own).await?)
             }
         })
     }

@@ -27,10 +27,9 @@ struct Consequences {
 
 impl Consequences {
     /// A Leader that holds the task otherwise sends no report, so it must neither bar a repair nor displace another.
-    fn of(ask: &StatusAsk, handshake: Handshake, is_same_task: bool) -> Self {
+    fn of(ask: &StatusAsk, handshake: Handshake, awaits_end: bool, is_same_task: bool) -> Self {
         let is_current = handshake.successor.is_none_or(|it| it.id == ask.leader);
         let sets_start = if ask.is_new { is_same_task } else { is_current && handshake.successor.is_some() };
-        let awaits_end = handshake.asked_end.is_some() && !handshake.is_end_agreed;
         Self {
             freezes: ask.freezes && is_same_task,
             successor: match sets_start {
@@ -54,6 +53,15 @@ pub(super) async fn answer(
         cache = core.refresh().await?;
     }
     let record = record_of(&cache, task)?;
+    let (description, status) = describe(core, record, &ask);
+    let hearing = Hearing::begin(core, record.partner).await?;
+    let testimony = hearing.testimony();
+    hearing.end(core, ask.testimony).await?;
+    Ok((description, status, testimony))
+}
+
+/// What the Helper says of a task, to the Leader that asks.
+pub(super) fn describe(core: &Core, record: &TaskRecord, ask: &StatusAsk) -> (Description, Status) {
     let Handshake { successor, asked_end, is_end_agreed, .. } = record.handshake;
     let description = Description::of(record, Some(ask.leader));
     let status = Status {
@@ -61,10 +69,7 @@ pub(super) async fn answer(
         asks_for_end: asked_end.is_some() && asked_end == description.span[1] && !is_end_agreed,
         names_leader: successor.is_some_and(|it| it.id == ask.leader),
     };
-    let hearing = Hearing::begin(core, record.partner).await?;
-    let testimony = hearing.testimony();
-    hearing.end(core, ask.testimony).await?;
-    Ok((description, status, testimony))
+    (description, status)
 }
 
 pub(super) fn record_of(cache: &MetadataCache, task: TaskKey) -> Result<&TaskRecord, TransientError> {
@@ -74,7 +79,7 @@ pub(super) fn record_of(cache: &MetadataCache, task: TaskKey) -> Result<&TaskRec
 const JUST_REPAIRED: TransientError = TransientError::Busy("the task has just been repaired");
 
 /// Tells control the [`Consequences`], and returns whether they change the answer.
-async fn heed(
+pub(super) async fn heed(
     core: &Core,
     cache: &MetadataCache,
     task: TaskKey,
@@ -83,7 +88,8 @@ async fn heed(
     let record = record_of(cache, task)?;
     let comparison = test_job::compare_description(&record.settings, &ask.parameters);
     let is_same_task = comparison.is_some_and(|it| it.harm() == Harm::None);
-    let Consequences { freezes, successor, ends_at } = Consequences::of(ask, record.handshake, is_same_task);
+    let Consequences { freezes, successor, ends_at } =
+        Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
     let is_raised = cache.metadata.format.has(Capability::Partners);
 
     let freezes = freezes && record.standing.is_open_to_repair();
@@ -132,7 +138,7 @@ mod tests {
 
     #[test]
     fn only_a_new_leader_displaces_another_and_only_that_one_moves_its_start() {
-        let after = |ask| Consequences::of(&ask, led_by(1, 100), true).successor;
+        let after = |ask| Consequences::of(&ask, led_by(1, 100), false, true).successor;
         assert_eq!(after(ask(2, 200)), led_by(1, 100).successor);
         assert_eq!(after(StatusAsk { is_new: true, ..ask(2, 200) }), led_by(2, 200).successor);
         assert_eq!(after(ask(1, 50)), led_by(1, 50).successor);
@@ -142,13 +148,13 @@ mod tests {
     /// Its jobs that are under way do not name it, and would be rejected.
     #[test]
     fn a_leader_that_is_already_at_work_does_not_become_a_successor() {
-        assert_eq!(Consequences::of(&ask(1, 100), Handshake::default(), true).successor, None);
+        assert_eq!(Consequences::of(&ask(1, 100), Handshake::default(), false, true).successor, None);
     }
 
     #[test]
     fn a_leader_with_other_parameters_changes_nothing() {
         let consequences =
-            Consequences::of(&StatusAsk { is_new: true, ..ask(2, 200) }, led_by(1, 100), false);
+            Consequences::of(&StatusAsk { is_new: true, ..ask(2, 200) }, led_by(1, 100), false, false);
         assert_eq!(
             consequences,
             Consequences { freezes: false, successor: led_by(1, 100).successor, ends_at: None }
@@ -159,9 +165,9 @@ mod tests {
     fn a_task_ends_only_if_the_helper_has_asked_and_its_present_leader_has_answered() {
         let ended = |leader| StatusAsk { no_reports_from: Some(Time(900)), ..ask(leader, 100) };
         let asked = Handshake { asked_end: Some(Time(500)), ..led_by(1, 100) };
-        assert_eq!(Consequences::of(&ask(1, 100), asked, true).ends_at, None);
-        assert_eq!(Consequences::of(&ended(1), led_by(1, 100), true).ends_at, None);
-        assert_eq!(Consequences::of(&ended(2), asked, true).ends_at, None);
-        assert_eq!(Consequences::of(&ended(1), asked, true).ends_at, Some(Time(900)));
+        assert_eq!(Consequences::of(&ask(1, 100), asked, true, true).ends_at, None);
+        assert_eq!(Consequences::of(&ended(1), led_by(1, 100), false, true).ends_at, None);
+        assert_eq!(Consequences::of(&ended(2), asked, true, true).ends_at, None);
+        assert_eq!(Consequences::of(&ended(1), asked, true, true).ends_at, Some(Time(900)));
     }
 }

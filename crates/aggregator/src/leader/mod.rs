@@ -40,6 +40,7 @@ pub use self::{
     peer::{
         client::{Call, CallResult, HelperClient, PeerError, Purpose, addresses_of},
         finding::{Agreement, Difference, Finding},
+        launch::{Launcher, Offered, Verdict},
         prober::{Prober, usable_key},
     },
     upload::{
@@ -55,6 +56,8 @@ pub struct Leader {
     pub uploads: Uploads,
     /// Takes requests from collectors.
     pub collection_jobs: CollectionJobs,
+    /// Offers tasks to the Helpers that have an agreement.
+    pub launcher: Launcher,
     jobs: Arc<JobContext>,
     batches: Arc<BatchContext>,
 }
@@ -69,6 +72,7 @@ impl Leader {
         Self {
             uploads: Uploads::new(core, &throttle),
             collection_jobs: CollectionJobs::new(core, &censuses),
+            launcher: Launcher::new(&helper),
             jobs: Arc::new(JobContext::new(core, &helper, &throttle)),
             batches: Arc::new(BatchContext { core: core.clone(), censuses, helper }),
         }

@@ -3,11 +3,18 @@
 //! An operator's clocks share a time server, so they can all be wrong together for any length of time. The other
 //! operator's are independent of them. While the time is in no doubt, nothing is asked and nothing waits.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use dap::Time;
 use futures::future::join_all;
-use state::control::Phase;
+use state::{
+    TaskKey,
+    control::{Phase, TaskRecord, Tasks},
+};
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -30,18 +37,54 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const DOUBLINGS: u32 = 6;
 /// An answer that nobody has fetched for this long is dropped.
 const ANSWER_LASTS: Duration = Duration::from_secs(60);
+/// How many of a partner's tasks take turns to ask it.
+const SPEAKERS: usize = 8;
+
+fn is_in_use(task: &TaskRecord) -> bool {
+    task.standing.phase != Phase::Withdrawn
+}
+
+/// The tasks' ends, in order.
+#[derive(Default)]
+struct Ends {
+    followed: Tasks,
+    ends: BTreeSet<(Time, TaskKey)>,
+}
+
+impl Ends {
+    fn follow(&mut self, tasks: &Tasks) {
+        for key in tasks.differences(&self.followed) {
+            let end_in =
+                |tasks: &Tasks| Some((tasks.get(&key).filter(|it| is_in_use(it))?.first_end()?, key));
+            end_in(&self.followed).map(|old| self.ends.remove(&old));
+            self.ends.extend(end_in(tasks));
+        }
+        self.followed = tasks.clone();
+    }
+
+    fn first_after(&self, time: Time) -> Option<Time> {
+        self.ends.range((time.plus(1), TaskKey(0))..).next().map(|&(end, _)| end)
+    }
+}
 
 /// Gives the node's clock the latest of the Helpers' times, whenever it wants one.
 pub(crate) async fn ask_while_in_doubt(client: Arc<HelperClient>) {
     let core = &client.core;
     let mut questions = BTreeMap::<Vec<String>, TimeQuestion>::new();
+    let mut ends = Ends::default();
     loop {
         if let Some(cache) = core.cache() {
-            let tasks = || cache.tasks().filter(|task| task.standing.phase != Phase::Withdrawn);
-            core.clock.expect_witness(tasks().next().is_some());
-            let may_have_ended = |TimeBounds { earliest, now, .. }| {
-                tasks().filter_map(|task| task.ends_at).any(|end| earliest < end && end <= now)
+            let all = &cache.metadata.tasks;
+            let tasks = || {
+                let speakers = cache.metadata.partners.keys().flat_map(|&partner| {
+                    all.of_partner(partner).filter(|(_, task)| is_in_use(task)).take(SPEAKERS)
+                });
+                speakers.filter_map(|(key, _)| cache.task_by_key(key))
             };
+            core.clock.expect_witness(all.values().any(is_in_use));
+            ends.follow(all);
+            let may_have_ended =
+                |TimeBounds { earliest, now, .. }| ends.first_after(earliest).is_some_and(|end| end <= now);
             let is_wanted = core.clock.wants_witness() || core.clock.bounds().is_some_and(may_have_ended);
             if let Some(now) = core.now().filter(|_| is_wanted) {
                 // One task speaks for each Helper. They take turns, in case the Helper does not know one of them.

@@ -105,7 +105,7 @@ fn a_node_that_has_not_heard_of_a_withdrawal_stores_no_upload() {
     each_draft(async |sim, task| {
         let news = sim.leader.hold_from::<ReadMetadata>(Leg::Request, NodeId(2));
         sim.leader.order(&WithdrawTask { task: task.key, now: sim.leader.time() }).await.unwrap();
-        sim.leader.nodes()[0].close_lanes(task.key).await.unwrap();
+        sim.leader.nodes()[0].close_lanes(&[task.key]).await.unwrap();
         sim.leader
             .serve(NodeId(2), task.upload_request(&sim.reports(task, sim.past(task).0, 1)))
             .await

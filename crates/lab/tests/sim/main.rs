@@ -4,6 +4,7 @@
 //! checks apply to them too: `finish` heals, demands progress, and accounts for every report.
 
 mod abandoned;
+mod agreements;
 mod collection;
 mod collector_key;
 mod edges;

@@ -61,6 +61,7 @@ impl Session<'_> {
                     && record.ends_at.is_none_or(|own| asked < own && Some(own) > self.node.now())
             }),
             paused: record.standing.is_paused,
+            partner: metadata.partners[&record.partner].name.clone(),
             partner_software: metadata.partners[&record.partner].software,
         });
         Ok(api::Cluster {

@@ -10,6 +10,7 @@ mod jobs;
 mod keys;
 mod members;
 mod needs;
+mod partners;
 mod refetch;
 mod requests;
 mod restores;
@@ -189,6 +190,8 @@ impl AdminEndpoint {
             api::CheckTask::NAME => answer(body, |call| session.check(call)).await,
             api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,
             api::ListRequests::NAME => answer(body, |call| session.requests(call)).await,
+            api::ListPartners::NAME => answer(body, |call| session.partners(call)).await,
+            api::ListPartnerTasks::NAME => answer(body, |call| session.partner_tasks(call)).await,
             api::FindToken::NAME => answer(body, |call| session.find_token(call)).await,
             _ if head.extensions.get::<HungUp>().is_some() => Err(ApiError::unavailable(HungUp::REFUSAL)),
             _ => session.in_turn(Box::pin(session.change(name, body))).await,
@@ -210,6 +213,12 @@ impl<'a> Session<'a> {
         tracing::info!(call = name, "admin call");
         match name {
             api::Invite::NAME => answer(body, |call| self.invite(call)).await,
+            api::AddPartner::NAME => answer(body, |call| self.add_partner(call)).await,
+            api::ChangePartner::NAME => answer(body, |call| self.change_partner(call)).await,
+            api::LinkPartner::NAME => answer(body, |call| self.link_partner(call)).await,
+            api::LaunchTasks::NAME => answer(body, |call| self.launch_tasks(call)).await,
+            api::RetireTasks::NAME => answer(body, |call| self.retire_tasks(call)).await,
+            api::MoveTask::NAME => answer(body, |call| self.move_task(call)).await,
             api::ImportTask::NAME => answer(body, |call| self.import_task(call)).await,
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
             api::StartTask::NAME => answer(body, |call| self.start_task(call)).await,

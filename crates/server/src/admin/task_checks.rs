@@ -7,13 +7,14 @@ use admin::{
 use anyhow::{Context, Result, ensure};
 use dap::{Role, Task};
 use http::StatusCode;
-use state::control::{ClusterMetadata, HelperLink, Phase, Software, TaskSettings};
+use state::control::{ClusterMetadata, HelperLink, Software, TaskSettings};
 
 use super::{ApiError, Outcome};
 
-/// The tasks that have a name, which are all but the withdrawn ones.
-pub(super) fn named(metadata: &ClusterMetadata) -> impl Iterator<Item = &Task> {
-    let records = metadata.tasks.values().filter(|record| record.standing.phase != Phase::Withdrawn);
+/// The tasks whose names must differ from that of `task`, and any that has its ID.
+pub(super) fn named<'a>(metadata: &'a ClusterMetadata, task: &Task) -> impl Iterator<Item = &'a Task> {
+    let partner = metadata.tasks.with_id(&task.id).map(|(_, record)| record.partner);
+    let records = metadata.tasks.values().filter(move |other| metadata.shares_names(partner, task, other));
     records.map(|record| &record.settings.task)
 }
 
@@ -35,7 +36,7 @@ pub(super) fn check_addition(
     metadata: &ClusterMetadata,
     api::AddTask { settings, terms }: &api::AddTask,
 ) -> Outcome<()> {
-    check_among_others(metadata, settings, *terms, named(metadata))?;
+    check_among_others(metadata, settings, *terms, named(metadata, &settings.task))?;
     if metadata.watermark.is_none() {
         let joined = metadata.members.len();
         return Err(ApiError::unavailable(format!(

@@ -38,21 +38,25 @@ impl Session<'_> {
         all.filter(|(_, record)| record.standing.phase != Phase::Withdrawn)
     }
 
-    /// Finds a task by its ID or, failing that, its name.
+    /// Finds a task by its ID or, failing that, its name, which may follow its partner's and a slash.
     pub(super) fn task(&self, word: &str) -> Outcome<(TaskKey, &TaskRecord)> {
         let known = word.parse().ok().and_then(|id| self.cache.task(&id));
         let by_id = known.map(|task| (task.key, &self.cache.metadata.tasks[&task.key]));
-        by_id
-            .or_else(|| self.tasks().find(|(_, record)| task_name::is_same(&record.settings.task.name, word)))
-            .ok_or_else(|| {
-                let names: Vec<_> =
-                    self.tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
-                let unknown = ApiError(
-                    StatusCode::NOT_FOUND,
-                    format!("no task has the name or ID {word:?}; the tasks are {names:?}"),
-                );
-                self.require_fresh().err().unwrap_or(unknown)
-            })
+        let partners = &self.cache.metadata.partners;
+        let found = match by_id {
+            None => task_name::find(word, self.tasks(), |(_, it)| {
+                (&it.settings.task, partners[&it.partner].name.as_deref())
+            }),
+            found => Ok(found),
+        };
+        found.map_err(|ambiguous| ApiError(StatusCode::CONFLICT, ambiguous.to_string()))?.ok_or_else(|| {
+            let names: Vec<_> = self.tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
+            let unknown = ApiError(
+                StatusCode::NOT_FOUND,
+                format!("no task has the name or ID {word:?}; the tasks are {names:?}"),
+            );
+            self.require_fresh().err().unwrap_or(unknown)
+        })
     }
 
     /// Finds a task for a call that only a Leader serves.
@@ -72,15 +76,10 @@ impl Session<'_> {
         let relink = |metadata: &ClusterMetadata| {
             let settings = metadata.settings_of(&metadata.tasks[&task]);
             let old = settings.helper.as_ref().expect("a Leader's tasks keep their keys and have links");
-            let urls =
-                call.addresses.iter().map(|address| helper_address(address, &settings.task.helper_url));
-            let urls = urls.collect::<Result<Vec<_>>>().map_err(ApiError::invalid)?;
-            let link = HelperLink {
-                token: call.token.as_ref().unwrap_or(&old.token).clone(),
-                urls: if urls.is_empty() { old.urls.clone() } else { urls },
-                ca_pem: call.ca_pem.as_ref().or(old.ca_pem.as_ref()).filter(|_| !call.system_ca).cloned(),
-            };
-            check_link(&link).map_err(ApiError::invalid)?;
+            // An agreement's link serves tasks of every draft.
+            let agreement = metadata.partner_of(task).and_then(|partner| partner.agreement.as_ref());
+            let link =
+                changed_link(old, agreement.map_or(&settings.task.helper_url, |it| &it.helper_url), &call)?;
             Ok(control::SetHelperLink { task, link })
         };
         let partner = self.cache.metadata.tasks[&task].partner;
@@ -142,7 +141,10 @@ impl Session<'_> {
     /// it when it is back.
     async fn tell_lanes(&self, task: TaskKey) -> bool {
         self.cache.role() == Role::Helper
-            || matches!(tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(task)).await, Ok(Ok(())))
+            || matches!(
+                tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(&[task])).await,
+                Ok(Ok(()))
+            )
     }
 
     pub(super) async fn pause_task(&self, call: api::PauseTask) -> Outcome<()> {
@@ -174,7 +176,7 @@ impl Session<'_> {
         self.hold_uploads(task, Some(at)).await?;
         self.check_withdrawal(task, false).await?;
         self.propose_as_admin(&control::EndTaskNow(end)).await??;
-        Ok(self.node.close_lanes(task).await?)
+        Ok(self.node.close_lanes(&[task]).await?)
     }
 
     async fn hold_uploads(&self, task: TaskKey, since: Option<Time>) -> Outcome<()> {
@@ -242,7 +244,7 @@ impl Session<'_> {
 
     /// The time that a start or an end is counted from. If that were behind, the start would open buckets that may have
     /// been released, and the end would reject acknowledged reports.
-    async fn undisputed_time(&self) -> Outcome<Time> {
+    pub(super) async fn undisputed_time(&self) -> Outcome<Time> {
         let cause =
             "one of control's voters is missing, and the other two clocks disagree: put that right first";
         self.node.undisputed_time().await?.ok_or_else(|| ApiError(StatusCode::CONFLICT, cause.into()))
@@ -388,7 +390,7 @@ impl Session<'_> {
                 metadata,
                 &settings,
                 terms,
-                named(metadata).filter(|other| other.id != old.task.id),
+                named(metadata, &settings.task).filter(|other| other.id != old.task.id),
             )?;
             let software = metadata.partners[&record.partner].software;
             check_risk(metadata, &settings.task, software, terms.accept_risk)?;
@@ -400,6 +402,19 @@ impl Session<'_> {
         self.node.check_repair(&repair(&self.cache.metadata)?.settings).await??;
         Ok(self.decide(repair).await?.map(drop)?)
     }
+}
+
+/// The link to the Helper at `helper_url`, once `call` has changed it.
+pub(super) fn changed_link(old: &HelperLink, helper_url: &str, call: &api::LinkTask) -> Outcome<HelperLink> {
+    let urls = call.addresses.iter().map(|address| helper_address(address, helper_url));
+    let urls = urls.collect::<Result<Vec<_>>>().map_err(ApiError::invalid)?;
+    let link = HelperLink {
+        token: call.token.as_ref().unwrap_or(&old.token).clone(),
+        urls: if urls.is_empty() { old.urls.clone() } else { urls },
+        ca_pem: call.ca_pem.as_ref().or(old.ca_pem.as_ref()).filter(|_| !call.system_ca).cloned(),
+    };
+    check_link(&link).map_err(ApiError::invalid)?;
+    Ok(link)
 }
 
 /// The Helper link of a repaired task. It stays as it is, unless its only address was the Helper's URL: then

@@ -6,12 +6,12 @@
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, EndTask, Founded, Phase};
+use super::{Declined, EndTask, Founded, Phase, TaskRecord};
 use crate::{TaskKey, message::requests};
 
 requests! {
     since V6;
-    Command ConfirmTask => ();
+    Command ConfirmTasks => ();
     Command NoteDifference => ();
     Command NoteNamed => ();
     Command NoteSuccessor => ();
@@ -20,7 +20,7 @@ requests! {
 }
 
 handlers! {
-    confirm_task,
+    confirm_tasks,
     note_difference,
     note_named,
     note_successor,
@@ -52,6 +52,13 @@ impl Handshake {
     }
 }
 
+impl TaskRecord {
+    /// Whether the Helper takes its Leader's word for the task's end: once it has asked for one, and always under an agreement.
+    pub fn awaits_end(&self) -> bool {
+        (self.handshake.asked_end.is_some() || self.partner.has_agreement()) && !self.handshake.is_end_agreed
+    }
+}
+
 /// Tells a Leader's cluster from any other that has the same task and token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaderId(pub [u8; 8]);
@@ -65,14 +72,10 @@ pub struct Successor {
     pub from: Time,
 }
 
-/// Lets a Leader's task take uploads, unless it has been repaired since the Helper confirmed it.
+/// Lets a Leader's tasks take uploads. Each comes with the [`super::Standing::repairs`] of the settings that the Helper has
+/// confirmed, and is skipped if it has been repaired since.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ConfirmTask {
-    /// The task.
-    pub task: TaskKey,
-    /// The [`super::Standing::repairs`] of the settings that the Helper confirmed.
-    pub repairs: u32,
-}
+pub struct ConfirmTasks(pub Vec<(TaskKey, u32)>);
 
 /// Sets [`Handshake::helper_differs`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,7 +93,7 @@ pub struct NoteSuccessor(pub TaskKey, pub Option<Successor>);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AskForEnd(pub EndTask);
 
-/// Ends a Helper's task at the time from which its Leader has no report, if its operator has asked for an end.
+/// Ends a Helper's task at the time from which its Leader has no report, if it [awaits](TaskRecord::awaits_end) that.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AgreeToEnd(pub EndTask);
 
@@ -115,9 +118,11 @@ impl Founded {
         }
     }
 
-    fn confirm_task(&mut self, ConfirmTask { task, repairs }: ConfirmTask) {
-        if self.metadata.tasks.get(&task).is_some_and(|record| record.standing.repairs == repairs) {
-            self.change_handshake(task, |it| it.awaits_helper = false);
+    fn confirm_tasks(&mut self, ConfirmTasks(tasks): ConfirmTasks) {
+        for (task, repairs) in tasks {
+            if self.metadata.tasks.get(&task).is_some_and(|record| record.standing.repairs == repairs) {
+                self.change_handshake(task, |it| it.awaits_helper = false);
+            }
         }
     }
 
@@ -144,7 +149,7 @@ impl Founded {
     }
 
     fn agree_to_end(&mut self, AgreeToEnd(end): AgreeToEnd) {
-        if self.metadata.tasks.get(&end.task).is_some_and(|record| record.handshake.asked_end.is_some()) {
+        if self.metadata.tasks.get(&end.task).is_some_and(TaskRecord::awaits_end) {
             self.change_handshake(end.task, |it| it.is_end_agreed = true);
             _ = self.end_task(end);
         }

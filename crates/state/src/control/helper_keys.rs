@@ -61,7 +61,7 @@ impl Partner {
         self.lost_keys().filter(|name| !self.abandoned_keys.contains(name)).map(|name| name.id).collect()
     }
 
-    fn lost_keys(&self) -> impl Iterator<Item = KeyName> {
+    pub(super) fn lost_keys(&self) -> impl Iterator<Item = KeyName> {
         self.helper_keys.iter().filter(|key| key.lost_at.is_some()).map(|key| key.name)
     }
 }

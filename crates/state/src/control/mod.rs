@@ -11,6 +11,7 @@ macro_rules! handlers {
     };
 }
 
+mod agreements;
 mod batches;
 mod collection_jobs;
 mod condition;
@@ -21,6 +22,7 @@ mod guard;
 mod handshake;
 mod helper_keys;
 mod keys;
+mod launches;
 mod members;
 mod overlap;
 mod partners;
@@ -51,6 +53,9 @@ use serde_with::As;
 
 pub(crate) use self::batches::Batches;
 pub use self::{
+    agreements::{
+        AddPartner, Agreement, AgreementId, ChangePartner, Collector, Limits, MoveTask, PartnerChange,
+    },
     batches::{
         AskHelper, Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished,
         GiveUp, IsJobAging, KeepShare, NoteSpoiled, PendingCollections, Progress, ReadBatch,
@@ -62,7 +67,7 @@ pub use self::{
     era::{BeginEra, split_version},
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
     handshake::{
-        AgreeToEnd, AskForEnd, ConfirmTask, Handshake, LeaderId, NoteDifference, NoteNamed, NoteSuccessor,
+        AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, LeaderId, NoteDifference, NoteNamed, NoteSuccessor,
         Successor,
     },
     helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
@@ -70,6 +75,7 @@ pub use self::{
         CloseKey, HoldKey, ImportKey, ImportXWingKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt,
         NumberFirstKey, ReopenKey, RotateKey, RotateKeyAvoiding, RotateKeyPair, ScheduleKeys,
     },
+    launches::{Launch, LaunchTasks, RetireTasks, Room},
     members::{
         Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeepMembers, KeyPin, Member, Remove,
         RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
@@ -112,12 +118,14 @@ requests! {
 type Handler = fn(&mut Founded, &Message<'_>) -> Option<io::Result<Vec<u8>>>;
 
 const HANDLERS: &[Handler] = &[
+    agreements::HANDLER,
     batches::HANDLER,
     demands::HANDLER,
     era::HANDLER,
     handshake::HANDLER,
     helper_keys::HANDLER,
     keys::HANDLER,
+    launches::HANDLER,
     members::HANDLER,
     partners::HANDLER,
     placement::HANDLER,
@@ -141,6 +149,13 @@ pub struct TokenHash(pub [u8; 32]);
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{0}")]
 pub struct Declined(pub String);
+
+impl Declined {
+    /// Declines for this `cause`, unless the condition `holds`.
+    pub fn unless(holds: bool, cause: impl std::fmt::Display) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(Self(cause.to_string())) }
+    }
+}
 
 /// Founds the cluster. It is control's first command. The reply is false if the cluster was already founded.
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,14 +1,17 @@
 //! Partners: the other operators that this cluster runs tasks with.
 //!
 //! Every task belongs to one partner, whose record holds what is true of that operator and not of any one task. A Leader can
-//! write any URL in an offer, so nothing groups tasks by itself: each new task gets a partner of its own.
+//! write any URL in an offer, so nothing groups tasks by itself: a task that is offered or imported gets a partner of its
+//! own. Only a partner with an [agreement](super::agreements) has a name, and many tasks.
 //!
 //! Format 5 keeps the same facts in each task's record, and `format::v5` converts between the two.
 
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMetadata, Declined, Founded, HelperKey, HelperLink, TaskRecord, TaskSettings, TokenHash};
+use super::{
+    Agreement, ClusterMetadata, Declined, Founded, HelperKey, HelperLink, TaskRecord, TaskSettings, TokenHash,
+};
 use crate::{Capability, TaskKey, message::requests};
 
 requests! {
@@ -36,6 +39,14 @@ handlers! {
 pub struct PartnerKey(pub u32);
 
 impl PartnerKey {
+    /// The partners that have an agreement are numbered from here on, beyond every task's key.
+    pub const FIRST_AGREED: Self = Self(u32::MAX - (1 << 20));
+
+    /// Whether the partner has an agreement.
+    pub fn has_agreement(self) -> bool {
+        self >= Self::FIRST_AGREED
+    }
+
     /// The key of the partner that is made together with this task.
     pub(crate) fn made_for(task: TaskKey) -> Self {
         Self(task.0)
@@ -68,8 +79,12 @@ impl std::str::FromStr for Software {
 }
 
 /// What this cluster knows of another operator.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Partner {
+    /// What this cluster's operator calls it, if it has an agreement.
+    pub name: Option<String>,
+    /// What the two have settled for all their tasks.
+    pub agreement: Option<Agreement>,
     /// What it runs.
     pub software: Software,
     /// On a Leader, how to reach this Helper.
@@ -118,14 +133,7 @@ impl Partner {
             Role::Leader => Vec::new(),
             Role::Helper => std::mem::take(&mut settings.tokens),
         };
-        Self {
-            software: Software::Other,
-            link: settings.helper.take(),
-            helper_keys: Vec::new(),
-            abandoned_keys: Vec::new(),
-            leader_tokens,
-            showed_restore_at: None,
-        }
+        Self { link: settings.helper.take(), leader_tokens, ..Self::default() }
     }
 
     /// Undoes [`Self::take_from`].
@@ -186,6 +194,8 @@ impl Founded {
         &mut self,
         DeclareSoftware { partner, software }: DeclareSoftware,
     ) -> Result<(), Declined> {
+        let is_lowered = partner.has_agreement() && software == Software::Other;
+        Declined::unless(!is_lowered, "only splitsum makes agreements, and this partner has one")?;
         let partner = self.change_metadata().partners.get_mut(&partner);
         partner.ok_or_else(|| Declined("there is no such partner".into()))?.software = software;
         Ok(())

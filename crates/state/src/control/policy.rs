@@ -1,12 +1,12 @@
 //! The Helper's policy: the limits within which it takes a task that the other operator has written.
 //!
-//! Control only stores it. It is applied when a task is offered, and never to a task that the cluster already has.
+//! It is applied when a task is offered or launched, and never to a task that the cluster already has.
 
 use dap::Epsilon;
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use super::{Declined, Founded};
+use super::{Declined, Founded, TaskSettings};
 use crate::{format::StoredLayout, message::requests};
 
 const DAY_SECS: u64 = 86_400;
@@ -47,6 +47,48 @@ pub struct Policy {
 impl Policy {
     /// The least `min_batch_size` if neither the policy nor the command names one.
     pub const DEFAULT_FLOOR: u64 = 100;
+
+    /// Refuses a task that is outside these limits.
+    pub fn check(&self, settings: &TaskSettings) -> Result<(), Declined> {
+        let task = &settings.task;
+        let (least, floor) = (task.min_batch_size, self.min_batch_size.unwrap_or(Self::DEFAULT_FLOOR));
+        Declined::unless(
+            least >= floor,
+            format_args!("min_batch_size: {least} is below the floor of {floor}"),
+        )?;
+        if let Some(most) = self.max_epsilon {
+            Declined::unless(
+                task.options.privacy.is_some_and(|privacy| privacy.epsilon <= most),
+                format_args!(
+                    "privacy: this Helper's policy demands noise, with an epsilon of at most {most}"
+                ),
+            )?;
+        }
+        let precisions = self.min_time_precision_secs..=self.max_time_precision_secs;
+        let spans = [
+            ("expire_after", settings.expire_after_secs, 0..=self.max_expire_after_secs),
+            ("max_report_age", settings.max_report_age_secs, 0..=self.max_report_age_secs),
+            ("time_precision", task.time_precision_secs, precisions),
+        ];
+        for (key, secs, allowed) in spans {
+            let limit = secs.clamp(*allowed.start(), *allowed.end());
+            if secs != limit {
+                let (secs, limit) = (span(secs), span(limit));
+                return Err(Declined(format!(
+                    "{key}: {secs} is beyond the limit of {limit} in this Helper's policy"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Formats a duration for a message. Whole days stay days, as task files write them.
+fn span(secs: u64) -> String {
+    match secs.is_multiple_of(DAY_SECS) {
+        true => format!("{}d", secs / DAY_SECS),
+        false => humantime::format_duration(std::time::Duration::from_secs(secs)).to_string(),
+    }
 }
 
 impl Default for Policy {

@@ -33,6 +33,12 @@ pub(crate) struct Timelines {
     partners: BTreeMap<PartnerKey, Recollection>,
 }
 
+impl Timelines {
+    pub(super) fn forget(&mut self, partner: PartnerKey) {
+        self.partners.remove(&partner);
+    }
+}
+
 /// Begins an epoch. Each leader of control does so before it moves the watermark.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BeginEpoch {

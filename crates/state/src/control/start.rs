@@ -238,7 +238,7 @@ impl Founded {
     }
 
     /// The watermark stands in for a time that has been set back.
-    fn no_earlier_than_watermark(&self, now: Time) -> Time {
+    pub(super) fn no_earlier_than_watermark(&self, now: Time) -> Time {
         now.max(self.metadata.watermark.unwrap_or_default())
     }
 

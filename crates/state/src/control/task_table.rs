@@ -68,6 +68,12 @@ impl Tasks {
         keys.map(|&(_, key)| (key, &self[&key]))
     }
 
+    /// The tasks whose partner has no agreement, the oldest first.
+    pub fn without_agreement(&self) -> impl Iterator<Item = (TaskKey, &TaskRecord)> {
+        let keys = self.indexes().by_partner.range(..(PartnerKey::FIRST_AGREED, 0));
+        keys.map(|(_, &key)| (key, &self[&key]))
+    }
+
     /// A partner's tasks, the one that changed longest ago first.
     pub fn of_partner(&self, partner: PartnerKey) -> impl DoubleEndedIterator<Item = (TaskKey, &TaskRecord)> {
         self.of_partner_since(partner, 0).map(|(_, key, record)| (key, record))

@@ -4,7 +4,9 @@ use dap::{Bucket, HpkeConfig, Interval, Role, Secret, Task, Time, Vdaf};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use super::{Bearer, Declined, Founded, Handshake, Partner, PartnerKey, Phase, Standing, TokenHash};
+use super::{
+    Bearer, ClusterMetadata, Declined, Founded, Handshake, Partner, PartnerKey, Phase, Standing, TokenHash,
+};
 use crate::{
     Closed, TaskKey,
     format::{AsSettingsV5, Capability, StoredLayout},
@@ -148,15 +150,19 @@ impl TaskSettings {
         self.task.bucket_of(watermark.minus(self.expire_after_secs))
     }
 
-    fn check(&self, role: Role) -> Result<(), &'static str> {
+    pub(super) fn check_parameters(&self) -> Result<(), &'static str> {
         self.task.check()?;
         if self.expire_after_secs < self.max_report_age_secs.saturating_add(Self::ID_GRACE_SECS) {
-            Err("expire_after must be at least a day longer than max_report_age")
-        } else if self.helper.is_some() != (role == Role::Leader) {
-            Err("this task was made for the other operator")
-        } else {
-            Ok(())
+            return Err("expire_after must be at least a day longer than max_report_age");
         }
+        Ok(())
+    }
+
+    fn check(&self, role: Role) -> Result<(), &'static str> {
+        self.check_parameters()?;
+        (self.helper.is_some() == (role == Role::Leader))
+            .then_some(())
+            .ok_or("this task was made for the other operator")
     }
 
     /// Whether both would decrypt, verify, bucket and release reports alike.
@@ -234,10 +240,26 @@ impl TaskRecord {
     pub fn first_end(&self) -> Option<Time> {
         self.ends_at.into_iter().chain(self.helper_ends_at).min()
     }
+}
 
-    /// Whether it answers to `name`. A withdrawn task has given its name up.
-    fn holds_name(&self, name: &str) -> bool {
-        self.settings.task.name == name && self.standing.phase != Phase::Withdrawn
+impl ClusterMetadata {
+    /// Whether the names of `task` and of an `other` must differ. `partner` is that of `task`, if it has one yet.
+    ///
+    /// Names are unique within an agreement, and among the other tasks that name one Leader. A withdrawn task has given its up.
+    pub fn shares_names(&self, partner: Option<PartnerKey>, task: &Task, other: &TaskRecord) -> bool {
+        let is_near = match partner.filter(|it| it.has_agreement()) {
+            Some(partner) => other.partner == partner,
+            None if self.identity.role == Role::Helper && self.format.has(Capability::Partners) => {
+                !other.partner.has_agreement() && task.has_same_leader(&other.settings.task)
+            }
+            None => !other.partner.has_agreement(),
+        };
+        is_near && other.standing.phase != Phase::Withdrawn
+    }
+
+    /// The task that holds the name of `task`, among those that [share names](Self::shares_names) with it.
+    pub(super) fn namesake(&self, partner: Option<PartnerKey>, task: &Task) -> Option<TaskKey> {
+        self.tasks.named(&task.name).find(|(_, other)| self.shares_names(partner, task, other)).map(|it| it.0)
     }
 }
 
@@ -256,17 +278,29 @@ impl Founded {
     /// The key of the task that has these settings, and whether this call has added it.
     pub(super) fn find_or_insert_task(
         &mut self,
-        mut settings: TaskSettings,
+        settings: TaskSettings,
     ) -> Result<(TaskKey, bool), Declined> {
         settings.check(self.metadata.identity.role).map_err(|cause| Declined(cause.into()))?;
+        self.find_or_insert_task_of(None, settings)
+    }
+
+    /// The same for checked settings. Every task enters control here. Without a `partner`, a new task gets its own.
+    pub(super) fn find_or_insert_task_of(
+        &mut self,
+        partner: Option<PartnerKey>,
+        mut settings: TaskSettings,
+    ) -> Result<(TaskKey, bool), Declined> {
         let Some(watermark) = self.metadata.watermark else {
             return Err(Declined(
                 "the cluster takes tasks once three nodes have joined and caught up".into(),
             ));
         };
-        let (tasks, Task { id, name, .. }) = (&self.metadata.tasks, &settings.task);
-        let clashing = tasks.named(name).filter(|(_, other)| other.holds_name(name)).chain(tasks.with_id(id));
-        if let Some((key, other)) = clashing.min_by_key(|&(key, _)| key) {
+        let tasks = &self.metadata.tasks;
+        let known = tasks.key_of(&settings.task.id);
+        let namesake =
+            self.metadata.namesake(partner.or(known.map(|key| tasks[&key].partner)), &settings.task);
+        if let Some(key) = namesake.into_iter().chain(known).min() {
+            let other = &tasks[&key];
             if other.standing.phase == Phase::Withdrawn {
                 return Err(Declined(
                     "a task with that ID has been withdrawn, and an ID is never used twice".into(),
@@ -284,10 +318,11 @@ impl Founded {
         let phase =
             if self.metadata.format.has(Capability::TaskStanding) { Phase::Unused } else { Phase::Inherited };
         let standing = Standing { phase, ..Standing::default() };
-        let partner = PartnerKey::made_for(key);
-        self.metadata
-            .partners
-            .insert(partner, Partner::take_from(&mut settings, self.metadata.identity.role));
+        let partner = partner.unwrap_or_else(|| {
+            let own = Partner::take_from(&mut settings, self.metadata.identity.role);
+            self.metadata.partners.insert(PartnerKey::made_for(key), own);
+            PartnerKey::made_for(key)
+        });
         self.change_metadata().tasks.insert(
             key,
             TaskRecord {
@@ -340,10 +375,7 @@ impl Founded {
             Err("dap, max_report_age and expire_after cannot be repaired")
         };
         checked.map_err(|cause| Declined(cause.into()))?;
-        if tasks
-            .named(&new.task.name)
-            .any(|(other, record)| other != key && record.holds_name(&new.task.name))
-        {
+        if self.metadata.namesake(Some(old.partner), &new.task).is_some_and(|other| other != key) {
             return Err(Declined("another task has that name".into()));
         }
         let mut settings = TaskSettings { tokens: old.settings.tokens.clone(), ..new };

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMetadata, Declined, Founded, TokenHash};
+use super::{ClusterMetadata, Declined, Founded, PartnerKey, TokenHash};
 use crate::{Capability, Format, TaskKey, message::requests};
 
 /// The most tokens of one bearer that may overlap.
@@ -42,6 +42,8 @@ pub enum Bearer {
     Admin,
     /// On the Leader a task's collector, and on the Helper its Leader.
     Task(TaskKey),
+    /// On the Helper, a Leader that has an agreement.
+    Partner(PartnerKey),
 }
 
 /// Adds a token, and lets the older ones lapse. Adding it again can shorten their overlap, and never
@@ -69,10 +71,20 @@ pub struct AsAdmin {
 }
 
 impl ClusterMetadata {
+    /// The one name of a bearer that has several. All the tasks of an agreement take one Leader's tokens.
+    fn bearer_behind(&self, bearer: Bearer) -> Bearer {
+        let Bearer::Task(task) = bearer else { return bearer };
+        let partner = self.tasks.get(&task).map(|record| record.partner);
+        partner
+            .filter(|it| it.has_agreement() && self.identity.role == Role::Helper)
+            .map_or(bearer, Bearer::Partner)
+    }
+
     /// The tokens that `bearer` may show, the newest last. Some may have [lapsed](Self::lapses_at) already.
     pub fn tokens(&self, bearer: Bearer) -> &[TokenHash] {
         match bearer {
             Bearer::Admin => &self.admin_tokens,
+            Bearer::Partner(key) => self.partners.get(&key).map_or(&[], |partner| &partner.leader_tokens),
             Bearer::Task(key) if self.identity.role == Role::Helper => {
                 self.partner_of(key).map_or(&[], |partner| &partner.leader_tokens)
             }
@@ -82,7 +94,7 @@ impl ClusterMetadata {
 
     /// When a token stops working, if it has been replaced. Control deletes it only later, once that time is proven.
     pub fn lapses_at(&self, bearer: Bearer, token: TokenHash) -> Option<Time> {
-        self.lapsing.get(&(bearer, token)).copied()
+        self.lapsing.get(&(self.bearer_behind(bearer), token)).copied()
     }
 }
 
@@ -99,7 +111,8 @@ impl Founded {
     }
 
     pub(super) fn rotate_token(&mut self, command: RotateToken) -> Result<(), Declined> {
-        let RotateToken { bearer, token, now, overlap_secs } = command;
+        let RotateToken { bearer: named, token, now, overlap_secs } = command;
+        let bearer = self.metadata.bearer_behind(named);
         let nodes_judge = self.metadata.format.has(Capability::TokenLapses);
         let tokens = self.tokens_of(bearer).ok_or_else(|| Declined("there is no such task".into()))?;
         let is_known = tokens.contains(&token);
@@ -114,7 +127,7 @@ impl Founded {
         tokens.retain(|other| *other != token);
         let older = tokens.clone();
         tokens.push(token);
-        if let (Bearer::Task(task), false) = (bearer, is_known) {
+        if let (Bearer::Task(task), false) = (named, is_known) {
             // Whoever is given the new token leads the task.
             self.change_handshake(task, |it| it.successor = None);
         }
@@ -172,6 +185,7 @@ impl Founded {
         let metadata = self.change_metadata();
         match bearer {
             Bearer::Admin => Some(&mut metadata.admin_tokens),
+            Bearer::Partner(key) => Some(&mut metadata.partners.get_mut(&key)?.leader_tokens),
             Bearer::Task(key) if metadata.identity.role == Role::Helper => {
                 Some(&mut metadata.partner_of_mut(key)?.leader_tokens)
             }

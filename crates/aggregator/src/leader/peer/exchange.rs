@@ -2,8 +2,11 @@
 
 use dap::Time;
 use state::{
-    Capability, GroupId,
-    control::{NoteDifference, NoteHelperEnd, NoteHelperVouches, NoteNamed, NoteTest, Phase, StartTask},
+    Capability, GroupId, TaskKey,
+    control::{
+        Handshake, LeaderId, NoteDifference, NoteHelperEnd, NoteHelperVouches, NoteNamed, NoteTest, Phase,
+        Standing, StartTask, TaskRecord, TaskSettings,
+    },
     format,
 };
 
@@ -13,11 +16,12 @@ use super::{
     prober::Prober,
 };
 use crate::{
-    core::metadata::KnownTask,
+    core::{Core, metadata::KnownTask},
     error::TransientError,
     restores::{self, Hearing},
-    status::StatusAsk,
-    test_job, v5,
+    status::{Status, StatusAsk},
+    test_job::{self, Description},
+    v5,
     vouching::Inquiry,
 };
 
@@ -31,6 +35,13 @@ pub(super) enum News {
     NoReportsFrom(Time),
 }
 
+impl News {
+    /// That of a task with this `end`, which every lane had closed by `time`.
+    pub(super) fn closed_at(time: Time, end: Option<Time>) -> Self {
+        Self::NoReportsFrom(time.max(end.unwrap_or_default()).plus(TaskSettings::MAX_LEAD_SECS + 1))
+    }
+}
+
 impl Prober<'_> {
     /// Makes the exchange at any of a splitsum Helper's addresses.
     pub(super) async fn exchange(self, news: News) -> Result<Finding, PeerError> {
@@ -42,21 +53,12 @@ impl Prober<'_> {
     }
 
     pub(super) async fn exchange_at(self, base: &str, news: News) -> Result<Finding, PeerError> {
-        let KnownTask { settings, starts_at, closed, handshake, standing, leader_id, .. } = self.task;
+        let settings = &self.task.settings;
         let core = &self.client.core;
         // A node that cannot reach control still learns what the Helper says of the task.
         let hearing = Hearing::begin(core, self.task.partner_key).await.ok();
-        let ask = StatusAsk {
-            testimony: hearing.as_ref().and_then(Hearing::testimony),
-            leader: *leader_id,
-            time: self.client.core.now(),
-            parameters: test_job::describe(settings).as_bytes().into(),
-            leads_from: starts_at
-                .filter(|&start| start != StartTask::NEVER_RAN_ELSEWHERE && !closed.has_ended()),
-            is_new: handshake.awaits_helper && !closed.has_ended(),
-            freezes: news == News::FirstJob || standing.phase == Phase::Fixed,
-            no_reports_from: if let News::NoReportsFrom(time) = news { Some(time) } else { None },
-        };
+        let testimony = hearing.as_ref().and_then(Hearing::testimony);
+        let ask = StatusAsk { testimony, ..status_ask(core, self.task.leader_id, self.task.into(), news) };
         let body = Inquiry::Task.encode_with_rider(settings, core.env.platform.random(), &ask);
         let answer = match self.client.send_inquiry(self.task, base, body.into(), self.timeout).await {
             // This has no MAC, but it only makes the task wait.
@@ -65,19 +67,13 @@ impl Prober<'_> {
             }
             answer => answer?,
         };
-        let unreadable = || PeerError::unavailable("its status cannot be read");
         let (description, status, testimony) =
             format::decode(&answer).ok().or_else(|| v5::read_status(&answer)).ok_or_else(unreadable)?;
         if let Some(hearing) = hearing {
             // If control cannot be told, the next exchange tries again.
             _ = hearing.end(core, testimony).await;
         }
-        Ok(Finding {
-            helper_time: status.time,
-            span: Some(description.span),
-            status: Some(status),
-            ..Finding::of(Agreement::of(description.compare(settings).ok_or_else(unreadable)?))
-        })
+        finding_of(settings, &description, status)
     }
 
     /// Fails unless the task's batches may be released. After a restore every process is new, so each hears a splitsum
@@ -94,41 +90,109 @@ impl Prober<'_> {
 
     /// Tells control what the Helper has shown, unless it knows.
     pub async fn record(self, finding: &Finding) -> Result<(), TransientError> {
-        let &KnownTask { key: task, standing, handshake, .. } = self.task;
-        let core = &self.client.core;
-        if finding.span.is_some() && finding.helper_end() != self.task.helper_ends_at {
-            core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: finding.helper_end() })
-                .await?;
-        }
+        let (core, task) = (&self.client.core, self.task.key);
         if finding.status.is_some() && !self.task.partner.is_splitsum() {
             let note = NoteHelperVouches { task, urls: link_of(self.task).urls.clone() };
             core.propose_idempotent(GroupId::CONTROL, &note).await?;
         }
-        let differs = finding.agreement.differs();
-        if core.format().has(Capability::Partners) {
-            if let Some(differs) = differs.filter(|&differs| differs != handshake.helper_differs) {
-                core.propose_idempotent(GroupId::CONTROL, &NoteDifference(task, differs)).await?;
-            }
-            if let Some(status) = finding.status.filter(|status| status.names_leader != handshake.is_named) {
-                core.propose_idempotent(GroupId::CONTROL, &NoteNamed(task, status.names_leader)).await?;
-            }
-        }
-        // What the Helper has not said under its MAC stays as it is known.
-        let described = finding.status.and(finding.agreement.description());
-        let age = described.map_or(standing.helper_max_report_age_secs, |it| it.max_report_age_secs);
-        let note = NoteTest {
-            task,
-            differs: differs == Some(true),
-            helper_max_report_age_secs: age.filter(|&age| age < self.task.settings.max_report_age_secs),
-            helper_starts_at: if finding.status.is_some() {
-                finding.helper_start()
-            } else {
-                standing.helper_starts_at
-            },
-        };
-        if standing.after(&note) != standing {
-            core.propose_idempotent(GroupId::CONTROL, &note).await?;
-        }
-        Ok(())
+        record(core, task, self.task.into(), finding).await
     }
+}
+
+/// The parts of a task's record that the exchange is about. They can be had without making the task ready for use.
+#[derive(Clone, Copy)]
+pub(super) struct Held<'a> {
+    settings: &'a TaskSettings,
+    standing: Standing,
+    handshake: Handshake,
+    starts_at: Option<Time>,
+    helper_ends_at: Option<Time>,
+    has_ended: bool,
+}
+
+impl<'a> From<&'a KnownTask> for Held<'a> {
+    fn from(task: &'a KnownTask) -> Self {
+        let &KnownTask { ref settings, standing, handshake, starts_at, helper_ends_at, .. } = task;
+        Self { settings, standing, handshake, starts_at, helper_ends_at, has_ended: task.closed.has_ended() }
+    }
+}
+
+impl<'a> From<&'a TaskRecord> for Held<'a> {
+    fn from(task: &'a TaskRecord) -> Self {
+        let &TaskRecord { ref settings, standing, handshake, starts_at, helper_ends_at, .. } = task;
+        Self { settings, standing, handshake, starts_at, helper_ends_at, has_ended: task.closed.has_ended() }
+    }
+}
+
+/// What the Leader says of a task. It has no testimony yet.
+pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: News) -> StatusAsk {
+    StatusAsk {
+        testimony: None,
+        leader,
+        time: core.now(),
+        parameters: test_job::describe(task.settings).as_bytes().into(),
+        leads_from: task
+            .starts_at
+            .filter(|&start| start != StartTask::NEVER_RAN_ELSEWHERE && !task.has_ended),
+        is_new: task.handshake.awaits_helper && !task.has_ended,
+        freezes: news == News::FirstJob || task.standing.phase == Phase::Fixed,
+        no_reports_from: if let News::NoReportsFrom(time) = news { Some(time) } else { None },
+    }
+}
+
+fn unreadable() -> PeerError {
+    PeerError::unavailable("its status cannot be read")
+}
+
+/// What the Helper's answer shows of a task that has these settings here.
+pub(super) fn finding_of(
+    settings: &TaskSettings,
+    description: &Description,
+    status: Status,
+) -> Result<Finding, PeerError> {
+    Ok(Finding {
+        helper_time: status.time,
+        span: Some(description.span),
+        status: Some(status),
+        ..Finding::of(Agreement::of(description.compare(settings).ok_or_else(unreadable)?))
+    })
+}
+
+/// Tells control what the Helper has shown of a task, unless it knows.
+pub(super) async fn record(
+    core: &Core,
+    task: TaskKey,
+    held: Held<'_>,
+    finding: &Finding,
+) -> Result<(), TransientError> {
+    let Held { settings, standing, handshake, helper_ends_at, .. } = held;
+    if finding.span.is_some() && finding.helper_end() != helper_ends_at {
+        core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: finding.helper_end() }).await?;
+    }
+    let differs = finding.agreement.differs();
+    if core.format().has(Capability::Partners) {
+        if let Some(differs) = differs.filter(|&differs| differs != handshake.helper_differs) {
+            core.propose_idempotent(GroupId::CONTROL, &NoteDifference(task, differs)).await?;
+        }
+        if let Some(status) = finding.status.filter(|status| status.names_leader != handshake.is_named) {
+            core.propose_idempotent(GroupId::CONTROL, &NoteNamed(task, status.names_leader)).await?;
+        }
+    }
+    // What the Helper has not said under its MAC stays as it is known.
+    let described = finding.status.and(finding.agreement.description());
+    let age = described.map_or(standing.helper_max_report_age_secs, |it| it.max_report_age_secs);
+    let note = NoteTest {
+        task,
+        differs: differs == Some(true),
+        helper_max_report_age_secs: age.filter(|&age| age < settings.max_report_age_secs),
+        helper_starts_at: if finding.status.is_some() {
+            finding.helper_start()
+        } else {
+            standing.helper_starts_at
+        },
+    };
+    if standing.after(&note) != standing {
+        core.propose_idempotent(GroupId::CONTROL, &note).await?;
+    }
+    Ok(())
 }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use dap::{HpkeConfig, Time};
+use dap::{HpkeConfig, Task, Time};
 use futures::future::join_all;
 use state::{
     GroupId,
-    control::{HelperKey, KeyName, NoteHelperKeys},
+    control::{ClusterMetadata, HelperKey, KeyName, NoteHelperKeys, Partner},
 };
 
 use super::{
@@ -63,14 +63,27 @@ fn names_in(reply: &[u8]) -> Vec<KeyName> {
     HpkeConfig::decode_list(reply).unwrap_or_default().iter().map(lost_keys::name_of).collect()
 }
 
-/// The keys that the newest task with the same `helper_url` has known. One key serves all of a Helper's tasks, so a cache may
-/// give them to a new task's clients, even if the cluster that had them is gone.
-fn known_for_other_tasks(client: &HelperClient, task: &KnownTask) -> Vec<HelperKey> {
-    let Some(cache) = client.core.cache() else { return Vec::new() };
-    let url = &task.dap().helper_url;
-    let others =
-        cache.tasks().filter(|other| !other.helper_keys.is_empty() && other.dap().helper_url == *url);
-    others.last().map_or(Vec::new(), |other| other.helper_keys.clone())
+/// The keys that are known of the `partner` of `task`. At first they are those of the newest partner at the same URL. One key
+/// serves all of a Helper's tasks, so a cache may give them to a new task's clients, even if the cluster that had them is gone.
+pub(super) fn known_of(metadata: &ClusterMetadata, partner: &Partner, task: &Task) -> Vec<HelperKey> {
+    let is_at_same_url = |key| {
+        let other = metadata.tasks.of_partner(key).next().map(|(_, record)| &record.settings.task);
+        other.is_some_and(|other| other.cluster_of(&other.helper_url) == task.cluster_of(&task.helper_url))
+    };
+    let others = metadata.partners.iter().rev().filter(|(key, _)| is_at_same_url(**key)).map(|it| it.1);
+    let found = std::iter::once(partner).chain(others).find(|it| !it.helper_keys.is_empty());
+    found.map_or(Vec::new(), |it| it.helper_keys.clone())
+}
+
+/// The keys to remember after an `answer`, and whether the Helper has yet to leave the ID of one that is lost.
+pub(super) fn revise(
+    known: &[HelperKey],
+    Answer { lost, advertised }: &Answer,
+    now: Time,
+) -> (Vec<HelperKey>, bool) {
+    let new = lost_keys::revise(known, advertised, |key| lost.contains(&key.name), now);
+    let is_blocked = new.iter().any(|key| advertised.iter().any(|name| key.may_spoil(name.id)));
+    (new, is_blocked)
 }
 
 /// Reviews the keys of other software before jobs go to it, if it advertises one that is new. Its rejections are final, so a
@@ -121,8 +134,12 @@ impl Review {
         timeout: Duration,
     ) -> Option<Self> {
         let is_first = self.known.is_empty() && !self.is_other_under_09;
-        let known = &if is_first { known_for_other_tasks(client, task) } else { self.known.clone() };
-        let Answer { lost, advertised } = if self.vouches {
+        let known = &if is_first {
+            known_of(&client.core.cache()?.metadata, &task.partner, task.dap())
+        } else {
+            self.known.clone()
+        };
+        let answer = if self.vouches {
             let seen = Inquiry::Keys(known.iter().map(|key| key.name).collect());
             client.inquire_anywhere(task, &seen, timeout).await.ok()?
         } else if let Some(answer) = self.without_inquiry(client, task, timeout).await.ok()? {
@@ -131,8 +148,7 @@ impl Review {
             return Some(self);
         };
         let now = client.core.now()?;
-        let new = lost_keys::revise(known, &advertised, |key| lost.contains(&key.name), now);
-        let is_blocked = new.iter().any(|key| advertised.iter().any(|name| key.may_spoil(name.id)));
+        let (new, is_blocked) = revise(known, &answer, now);
         if new != self.known {
             let note = NoteHelperKeys { task: task.key, old: self.known.clone(), new };
             client.core.propose(GroupId::CONTROL, &note).await.ok().filter(|&is_noted| is_noted)?;

@@ -7,8 +7,10 @@
 //! a difference.
 //! On control's leader, [`watch`] confirms and ends tasks as [`dealings`] decides, and has [`keys`] find those that the Helper
 //! has lost.
+//! For a Helper with an agreement, [`partner_watch`] does all that in one exchange, by an [`agenda`], and [`launch`] offers it tasks.
 
 mod addresses;
+mod agenda;
 pub(crate) mod body_limit;
 pub(crate) mod client;
 pub(crate) mod contact;
@@ -18,6 +20,8 @@ pub(crate) mod detour;
 mod exchange;
 pub(crate) mod finding;
 mod keys;
+pub(crate) mod launch;
+mod partner_watch;
 pub(crate) mod prober;
 mod remedy;
 pub(crate) mod watch;

@@ -3,6 +3,8 @@
 //! It confirms new tasks, learns when each starts and ends at its Helper, and agrees to the ends that Helpers ask for.
 //! [`Dealings`] makes the decisions. Each Helper's `hpke_config` is polled too, which is one small request however many tasks
 //! there are. That shows its keys, and prompts a question when its [digest](crate::test_job::digest_spans) changes.
+//!
+//! The tasks of a partner with an agreement are left to its [`PartnerWatcher`].
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +16,7 @@ use futures::{StreamExt, stream};
 use http::HeaderValue;
 use state::{
     GroupId, TaskKey,
-    control::{ConfirmTask, EndTask, EndTaskNow, Phase, TaskSettings},
+    control::{ConfirmTasks, EndTask, EndTaskNow, PartnerKey, Phase},
 };
 use tokio::{
     sync::Semaphore,
@@ -29,6 +31,7 @@ use super::{
     exchange::News,
     finding::Finding,
     keys::{Polled, Review},
+    partner_watch::PartnerWatcher,
     prober::Prober,
 };
 use crate::{
@@ -37,8 +40,9 @@ use crate::{
         alarms::AlarmKind,
         metadata::{KnownTask, MetadataCache},
     },
+    error::TransientError,
     limits::patience::Patience,
-    share::spread_seals,
+    share::close_lanes,
     test_job::SPANS_HEADER,
 };
 
@@ -55,9 +59,10 @@ pub(crate) const QUESTIONS_AT_ONCE: usize = 32;
 /// Tells a task's alarms here from those that its jobs raise.
 const ALARM_SOURCE: &str = "watch";
 
-/// The tasks that may still take an upload, or send a report.
+/// The tasks without an agreement that may still take an upload, or send a report.
 pub(crate) fn watched_tasks(cache: &MetadataCache) -> impl Iterator<Item = &Arc<KnownTask>> {
-    cache.tasks().filter(|task| {
+    let keys = cache.metadata.tasks.without_agreement().map(|(key, _)| key);
+    keys.filter_map(|key| cache.task_by_key(key)).filter(|task| {
         let last_expiry = |end| Some(task.settings.remembers_until(task.dap().bucket_of(end)));
         let own_end = cache.metadata.tasks[&task.key].ends_at;
         task.standing.phase != Phase::Withdrawn
@@ -80,9 +85,15 @@ pub(crate) fn route_of(task: &KnownTask) -> Route {
 /// Keeps one [`Watcher`] running for each Helper, so that a slow one delays no other.
 pub(crate) async fn watch_helpers(client: Arc<HelperClient>) {
     let mut watchers = BTreeMap::<Route, AbortOnDropHandle<()>>::new();
+    let mut of_partners = BTreeMap::<PartnerKey, AbortOnDropHandle<()>>::new();
     loop {
         client.core.rest(POLL_EVERY).await;
         let Some(cache) = client.core.cache() else { continue };
+        of_partners.retain(|partner, _| cache.metadata.partners.contains_key(partner));
+        for (partner, _) in cache.metadata.named_partners() {
+            let start = || AbortOnDropHandle::new(tokio::spawn(PartnerWatcher::new(&client, partner).run()));
+            of_partners.entry(partner).or_insert_with(start);
+        }
         let routes = BTreeSet::from_iter(watched_tasks(&cache).map(|task| route_of(task)));
         watchers.retain(|route, _| routes.contains(route));
         for route in routes {
@@ -135,6 +146,12 @@ impl Drop for RaisedAlarm {
     }
 }
 
+/// A time by which every lane had heard that these tasks have ended.
+pub(super) async fn closing_time(core: &Core, tasks: &[TaskKey]) -> Result<dap::Time, TransientError> {
+    close_lanes(core, tasks).await?;
+    Ok(core.time_bounds()?.latest)
+}
+
 /// Asks the task's Helper, and tells control the answer.
 async fn ask(
     client: &HelperClient,
@@ -145,10 +162,7 @@ async fn ask(
     let core = &client.core;
     let mut news = News::None;
     if tells_end {
-        let lanes = Vec::from_iter(core.refresh().await?.metadata.placement.lanes());
-        spread_seals(core, &lanes, task.key).await?;
-        let latest = core.time_bounds()?.latest.max(task.ends_at.unwrap_or_default());
-        news = News::NoReportsFrom(latest.plus(TaskSettings::MAX_LEAD_SECS + 1));
+        news = News::closed_at(closing_time(core, &[task.key]).await?, task.ends_at);
     }
     let prober = Prober { client, task, now: core.time_bounds()?.now, timeout, is_patient: true };
     let finding = match task.partner.is_splitsum() {
@@ -240,9 +254,7 @@ impl Watcher {
         let awaits_helper = task.handshake.awaits_helper;
         // Until its keys have been reviewed, the task would take uploads for one that the Helper has lost.
         if awaits_helper && dealings.agrees() && reviewed.is_some() {
-            _ = core
-                .propose(GroupId::CONTROL, &ConfirmTask { task: task.key, repairs: task.standing.repairs })
-                .await;
+            _ = core.propose(GroupId::CONTROL, &ConfirmTasks(vec![(task.key, task.standing.repairs)])).await;
             _ = core.refresh().await;
         }
         if let Some(bounds) = core.time_bounds().ok().filter(|bounds| dealings.must_end(bounds.earliest)) {

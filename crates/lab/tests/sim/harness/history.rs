@@ -77,6 +77,8 @@ struct Job {
 
 #[derive(Default)]
 pub struct Record {
+    /// The story gives the Leader a token that the Helper does not take.
+    pub tokens_may_differ: bool,
     pub tasks: Vec<Arc<TaskInfo>>,
     pub fates: BTreeMap<ReportKey, Fate>,
     jobs: BTreeMap<JobKey, Job>,
@@ -269,7 +271,8 @@ impl History {
             record.fences.contains(sent.request.uri().path())
                 && (is_fence(&sent.request) || !record.jobs[&job_key(&sent.request)].is_decided)
         };
-        if reply.status() == 409 && is_shut_out() {
+        let is_locked_out = reply.status() == 401 && self.record.lock().tokens_may_differ;
+        if is_locked_out || (reply.status() == 409 && is_shut_out()) {
             return self.helper_refused(sent);
         }
         if is_fence(&sent.request) && reply.status().is_success() {

@@ -4,6 +4,7 @@
 //! and [`wire`] for the path between the operators. [`users`] upload and collect, [`history`] checks
 //! what is said, and [`audit`] checks results and ledgers. A check fails by panicking, in any task.
 
+mod agreement;
 mod audit;
 mod cluster;
 mod disputes;
@@ -41,6 +42,7 @@ use tokio_util::sync::CancellationToken;
 use tracing_subscriber::{EnvFilter, util::SubscriberInitExt};
 
 pub use self::{
+    agreement::{LIMITS, Partnership},
     cluster::Cluster,
     env::{Env, Weather},
     foreign::{ForeignLeader, Verdicts},

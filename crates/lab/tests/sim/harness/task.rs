@@ -98,7 +98,7 @@ impl TaskInfo {
         };
         let collector = hpke::PrivateKey::generate();
         let settings = TaskSettings {
-            task: dap.clone(),
+            task: dap,
             verify_key: Secret::new(&env.bytes::<32>()[..crypto::verify_key_len(spec.draft)]),
             collector: collector.config(7),
             max_report_age_secs: spec.max_age_secs,
@@ -107,6 +107,17 @@ impl TaskInfo {
             tokens: vec![token_hash(LEADER_TOKEN.as_bytes())],
             helper: None,
         };
+        Self::with(key, settings, collector, leader, helper)
+    }
+
+    pub fn with(
+        key: TaskKey,
+        settings: TaskSettings,
+        collector: hpke::PrivateKey,
+        leader: &Cluster,
+        helper: &Cluster,
+    ) -> Self {
+        let dap = settings.task.clone();
         let sharder = Sharder::new(&dap, leader.key.config(1), helper.key.config(1)).unwrap().into();
         Self { key, dap, settings, collector, sharder, made: AtomicUsize::new(0) }
     }

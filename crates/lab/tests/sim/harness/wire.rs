@@ -125,6 +125,8 @@ pub struct Wire {
     pub strips_from_requests: Mutex<Option<&'static str>>,
     /// A proxy knows only DAP's resources.
     pub hides_inquiries: AtomicBool,
+    /// How many requests the Leader has sent, and how many bytes their bodies had.
+    pub traffic: [std::sync::atomic::AtomicUsize; 2],
     /// It answers for its own task, in place of the Helper.
     pub(super) liar: Mutex<Option<Arc<Liar>>>,
     /// Deferred answers by their path, once they are ready.
@@ -156,6 +158,7 @@ impl Wire {
             refusing: Default::default(),
             strips_from_requests,
             hides_inquiries,
+            traffic: Default::default(),
             liar,
             deferred,
         })
@@ -194,6 +197,8 @@ impl Wire {
         now: Time,
         mut request: Request<Bytes>,
     ) -> Reply {
+        self.traffic[0].fetch_add(1, Relaxed);
+        self.traffic[1].fetch_add(request.body().len(), Relaxed);
         let is_spared = request.body().is_empty() && self.passes_empty_requests.load(Relaxed);
         if *self.cut_off.lock() == Some(from) && !is_spared {
             return std::future::pending().await;
@@ -248,6 +253,10 @@ impl Wire {
                 reply.headers_mut().remove(aggregator::test_job::SPANS_HEADER);
             }
             return Ok(reply);
+        }
+        if aggregator::agreement::named_by(request.uri().path()).is_some() {
+            let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };
+            return if env.transit().await { reply.ok_or_else(broken) } else { Err(broken()) };
         }
         // A node is looking for a way to the Helper.
         if request.body().is_empty() {

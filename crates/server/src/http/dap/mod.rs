@@ -8,6 +8,7 @@ mod body;
 mod collection;
 mod gateway;
 pub(crate) mod min_rate;
+mod partner;
 mod reply;
 mod route;
 mod upload;
@@ -114,6 +115,14 @@ impl DapEndpoint {
 
     async fn handle_dap<B: Content>(&self, request: Request<B>) -> Reply {
         let (head, body) = request.into_parts();
+        if let Some(agreement) = aggregator::agreement::named_by(head.uri.path()) {
+            return conclude(
+                &self.node,
+                Box::pin(self.serve_partner(agreement, &head, body)).await,
+                None,
+                false,
+            );
+        }
         let route = match self.route(&head.uri).await {
             Ok(route) => route,
             Err(later @ Refusal::Later(_)) => return conclude(&self.node, Err(later), None, true),

@@ -1,0 +1,137 @@
+//! The calls about partners, and about the tasks that are launched under their agreements.
+
+use dap::{HpkeConfig, TaskId, Time};
+use serde::{Deserialize, Serialize};
+use state::control::{Launch, Limits, Room};
+
+pub use aggregator::leader::Verdict;
+pub use state::control::{AddPartner, ChangePartner};
+
+use super::{Call, LinkTask};
+
+calls! {
+    "add-partner": AddPartner => ();
+    "change-partner": ChangePartner => ();
+    "link-partner": LinkPartner => ();
+    "list-partners": ListPartners => Partners;
+    "list-partner-tasks": ListPartnerTasks => Vec<PartnerTask>;
+    "launch-tasks": LaunchTasks => Launched;
+    "retire-tasks": RetireTasks => ();
+    "move-task": MoveTask => ();
+}
+
+/// Asks for the partners that have an agreement.
+#[derive(Serialize, Deserialize)]
+pub struct ListPartners {
+    /// Only the one with this name, which must exist.
+    pub name: Option<String>,
+}
+
+/// A cluster's side of its agreements.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Partners {
+    /// Whether the cluster is a Leader or a Helper.
+    pub role: dap::Role,
+    /// The base URL that its tasks name.
+    pub url: String,
+    /// The oldest first.
+    pub partners: Vec<PartnerInfo>,
+}
+
+/// One partner, without its secrets.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PartnerInfo {
+    /// What this cluster's operator calls it.
+    pub name: String,
+    /// The hash that the two operators compare to know that they hold the same agreement.
+    pub fingerprint: String,
+    /// The URL of the Leader's cluster.
+    pub leader_url: String,
+    /// That of the Helper's.
+    pub helper_url: String,
+    /// The keys to which a new task's results may be encrypted.
+    pub collectors: Vec<HpkeConfig>,
+    /// On the Helper, the limits on its new tasks.
+    pub limits: Option<Limits>,
+    /// How many tasks it has.
+    pub tasks: usize,
+    /// How many of them have not ended.
+    pub running: usize,
+    /// On the Leader, how many of those the Helper has yet to confirm.
+    pub unconfirmed: usize,
+    /// On the Leader, how many have ended without the Helper's having heard so.
+    pub untold_ends: usize,
+}
+
+/// Changes how a Leader reaches a partner.
+#[derive(Serialize, Deserialize)]
+pub struct LinkPartner {
+    /// The partner's name.
+    pub partner: String,
+    /// What to change. Its task and software are ignored.
+    pub link: LinkTask,
+}
+
+/// Asks for the next page of a partner's tasks. The last page is empty.
+#[derive(Serialize, Deserialize)]
+pub struct ListPartnerTasks {
+    /// The partner's name.
+    pub partner: String,
+    /// The last [`PartnerTask::number`] of the page before, or zero.
+    pub after: u32,
+}
+
+/// What `task apply` needs to know of a task that the cluster has.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PartnerTask {
+    /// Later tasks have higher ones.
+    pub number: u32,
+    /// Its ID.
+    pub id: TaskId,
+    /// Its name.
+    pub name: String,
+    /// Whether either operator's end has come.
+    pub has_ended: bool,
+    /// The earlier of those ends.
+    pub ends_at: Option<Time>,
+    /// The later of their starts, if that is still to come.
+    pub starts_at: Option<Time>,
+}
+
+/// Has a Leader launch tasks at its Helper, and then add them itself.
+#[derive(Serialize, Deserialize)]
+pub struct LaunchTasks {
+    /// The partner's name.
+    pub partner: String,
+    /// At most [`aggregator::agreement::MAX_TASKS`]. Their IDs are ignored.
+    pub tasks: Vec<Launch>,
+    /// Only say what would happen if the Helper had room.
+    pub is_trial: bool,
+}
+
+/// What has become of a [`LaunchTasks`].
+#[derive(Serialize, Deserialize)]
+pub struct Launched {
+    /// One for each task.
+    pub verdicts: Vec<Verdict>,
+    /// How many more the Helper takes.
+    pub room: Room,
+}
+
+/// Ends some of a Leader's tasks at once.
+#[derive(Serialize, Deserialize)]
+pub struct RetireTasks {
+    /// Those that this partner no longer has are skipped.
+    pub partner: String,
+    /// The tasks to end.
+    pub tasks: Vec<TaskId>,
+}
+
+/// Gives a task to another partner.
+#[derive(Serialize, Deserialize)]
+pub struct MoveTask {
+    /// The task's name or ID.
+    pub task: String,
+    /// The partner's name.
+    pub to: String,
+}

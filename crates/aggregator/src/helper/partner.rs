@@ -1,0 +1,159 @@
+//! The Helper's answers under an [agreement](crate::agreement). Each is about that partner's tasks alone.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use dap::{Problem, TaskId};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use state::{
+    GroupId,
+    control::{Agreement, AgreementId, ClusterMetadata, Declined, Launch, LaunchTasks, PartnerKey},
+};
+
+use super::{keys, status};
+use crate::{
+    agreement::{
+        self, Admissions, Changes, ChangesAsk, Cursor, Deriver, MAX_TASKS, Question, Request, steady_time,
+    },
+    background::era,
+    core::{Core, metadata::MetadataCache},
+    error::{RequestError, TransientError},
+    restores::Hearing,
+    status::leader_id,
+    vouching::Digest,
+};
+
+/// Answers the requests of partners that have an agreement.
+pub struct Partners {
+    core: Arc<Core>,
+    deriver: Deriver,
+    /// Held during a partner's launch, so that it gets no larger a share of the node by sending many at once.
+    launching: Mutex<BTreeMap<PartnerKey, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+impl Partners {
+    pub(super) fn new(core: &Arc<Core>) -> Self {
+        Self { core: core.clone(), deriver: Deriver::new(core), launching: Mutex::default() }
+    }
+
+    /// The body of the reply to a request that has come with this `partner`'s token.
+    pub async fn answer(
+        &self,
+        partner: PartnerKey,
+        agreement: &Agreement,
+        body: &[u8],
+    ) -> Result<Vec<u8>, RequestError> {
+        let Request { question, .. } = agreement::open(agreement, None, body)
+            .ok_or_else(|| Problem::plain(400, "this is no sound request under the agreement"))?;
+        let digest = Some(Digest::of(body));
+        Ok(match question {
+            Question::Launch { tasks, is_trial } if tasks.len() <= MAX_TASKS => {
+                let turn = self.launching.lock().entry(partner).or_default().clone();
+                let _turn =
+                    turn.try_lock().map_err(|_| TransientError::Busy("another launch is under way"))?;
+                agreement::seal(agreement, digest, &self.launch(agreement, &tasks, is_trial).await?)
+            }
+            Question::Changes(ask) if ask.tasks.len() <= MAX_TASKS => {
+                agreement::seal(agreement, digest, &self.changes(partner, ask).await?)
+            }
+            _ => {
+                return Err(
+                    Problem::plain(413, format!("a request is about at most {MAX_TASKS} tasks")).into()
+                );
+            }
+        })
+    }
+
+    async fn launch(
+        &self,
+        agreement: &Agreement,
+        tasks: &[String],
+        is_trial: bool,
+    ) -> Result<Admissions, TransientError> {
+        let (core, id) = (&*self.core, agreement.id);
+        let mut cache = core.refresh().await?;
+        let mut room = cache.metadata.room_for_tasks(id);
+        let (mut verdicts, mut places, mut new) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, text) in tasks.iter().enumerate() {
+            verdicts.push(judge(&cache.metadata, id, text).and_then(|(launch, held)| {
+                if held.is_none() && !is_trial {
+                    room.take()?;
+                    places.push(place);
+                    new.push(launch);
+                }
+                Ok(held)
+            }));
+        }
+        if !new.is_empty() {
+            era::check(core).await?;
+            let tasks = self.deriver.complete(core, agreement, new).await;
+            let command = LaunchTasks { agreement: id, tasks, now: steady_time(core).await };
+            let outcomes = core.propose_idempotent(GroupId::CONTROL, &command).await?;
+            for ((place, outcome), (launch, _)) in places.into_iter().zip(outcomes).zip(&command.tasks) {
+                verdicts[place] = outcome.map(|()| Some(launch.task.id));
+            }
+            cache = core.refresh().await?;
+            room = cache.metadata.room_for_tasks(id);
+        }
+        Ok(Admissions {
+            tasks: verdicts.into_iter().map(|it| it.map_err(|Declined(why)| why)).collect(),
+            room,
+        })
+    }
+
+    /// The Leader acts on this for all its nodes, so it never comes from a stale cache.
+    async fn changes(&self, partner: PartnerKey, ask: ChangesAsk) -> Result<Changes, TransientError> {
+        let core = &*self.core;
+        let own = |cache: &MetadataCache, id| {
+            let tasks = &cache.metadata.tasks;
+            tasks.key_of(id).filter(|key| tasks[key].partner == partner)
+        };
+        let mut cache = core.refresh().await?;
+        let asked =
+            ask.tasks.iter().filter_map(|(id, ask)| Some(status::heed(core, &cache, own(&cache, id)?, ask)));
+        if try_join_all(Vec::from_iter(asked)).await?.contains(&true) {
+            cache = core.refresh().await?;
+        }
+        let tasks =
+            Vec::from_iter(ask.tasks.iter().map(|(id, ask)| {
+                Some(status::describe(core, &cache.metadata.tasks[&own(&cache, id)?], ask))
+            }));
+        let (cursor, changed) = changed_since(&cache.metadata, partner, ask.since);
+        let keys = keys::answer(core, &cache, &ask.keys, Default::default()).await?;
+        let hearing = Hearing::begin(core, partner).await?;
+        let testimony = hearing.testimony();
+        hearing.end(core, ask.testimony).await?;
+        Ok(Changes { cursor, changed, tasks, keys, testimony })
+    }
+}
+
+/// Reads a launch that this Helper would take, and finds its task's ID if it has that already.
+fn judge(
+    metadata: &ClusterMetadata,
+    agreement: AgreementId,
+    text: &str,
+) -> Result<(Launch, Option<TaskId>), Declined> {
+    let launch = serde_json::from_str(text)
+        .map_err(|error| Declined(format!("the Helper's release of splitsum cannot read it: {error}")))?;
+    let held = metadata.judge_launch(agreement, &launch)?;
+    Ok((launch, held.map(|key| metadata.tasks[&key].settings.task.id)))
+}
+
+/// A cursor is the revision of one of the partner's own tasks, so it stands still while only others' change.
+fn changed_since(
+    metadata: &ClusterMetadata,
+    partner: PartnerKey,
+    since: Option<Cursor>,
+) -> (Cursor, Option<Vec<TaskId>>) {
+    let origin = (leader_id(&metadata.identity), metadata.era());
+    let latest = metadata.tasks.of_partner_since(partner, 0).next_back().map_or(0, |(revision, ..)| revision);
+    let Some(mut cursor) = since.filter(|it| it.origin == origin && it.revision <= latest) else {
+        return (Cursor { origin, revision: latest }, None);
+    };
+    let mut changed = Vec::new();
+    for (revision, _, record) in metadata.tasks.of_partner_since(partner, cursor.revision).take(MAX_TASKS) {
+        cursor.revision = revision;
+        changed.push(record.settings.task.id);
+    }
+    (cursor, Some(changed))
+}

@@ -1,0 +1,275 @@
+//! Tasks that a Leader launches and retires alone, and the one exchange that keeps track of them.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use aggregator::{AlarmKind, agreement, leader::Verdict, token_hash};
+use bytes::Bytes;
+use dap::{Draft, Secret};
+use http::{Method, Request};
+use state::{
+    GroupId, TaskKey,
+    control::{
+        AskForEnd, Bearer, ChangePartner, EndTask, Launch, Limits, MoveTask, PartnerChange, RetireTasks,
+        RotateToken, TaskRecord,
+    },
+};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+fn launch(sim: &Sim, partner: &Partnership, name: &str) -> Launch {
+    sim.launch_of(partner, name, &TaskSpec::new(Draft::V09))
+}
+
+fn with_a_task(story: impl AsyncFnOnce(&Arc<Sim>, &Partnership, &Arc<TaskInfo>)) {
+    scenario(Setup::new([]), async |sim| {
+        let partner = sim.agree("a", LIMITS).await;
+        let task = sim.launch(&partner, launch(sim, &partner, "page-load")).await;
+        all_at(&sim.leader, "confirmed", |it| !it.handshake.awaits_helper).await;
+        story(sim, &partner, &task).await;
+    });
+}
+
+async fn all_at(cluster: &Cluster, what: &str, holds: impl Fn(&TaskRecord) -> bool) {
+    until(what, async || cluster.metadata().tasks.values().all(&holds)).await;
+}
+
+async fn assert_that_it_counts(sim: &Sim, task: &Arc<TaskInfo>, count: usize) {
+    let (time, batch) = sim.past(task);
+    sim.store(task, time, count).await;
+    assert_eq!(sim.collect(task, batch).await.unwrap().count, count as u64);
+}
+
+/// The status with which the Helper answers a POST of junk.
+async fn status_of(sim: &Sim, path: &str, token: &str) -> u16 {
+    let request = Request::builder().method(Method::POST).uri(format!("/{path}"));
+    let request = request.header("authorization", format!("Bearer {token}")).body(Bytes::from(vec![0; 99]));
+    sim.helper.serve(sim.helper.any_id(), request.unwrap()).await.unwrap().status().as_u16()
+}
+
+fn resource_of(partner: &Partnership) -> String {
+    agreement::RESOURCE.to_owned()
+        + &String::from_iter(partner.agreement.id.0.map(|byte| format!("{byte:02x}")))
+}
+
+fn shares_of(task: &TaskInfo) -> String {
+    format!("tasks/{}/aggregate_shares", task.dap.id)
+}
+
+#[test]
+fn two_partners_tasks_of_one_name_count_apart_and_neither_token_opens_the_others() {
+    with_a_task(async |sim, a, ours| {
+        let b = sim.agree("b", LIMITS).await;
+        let theirs = sim.launch(&b, launch(sim, &b, "page-load")).await;
+        let newer = sim.launch(&b, sim.launch_of(&b, "newer", &TaskSpec::new(Draft::V18))).await;
+        assert_ne!(ours.dap.id, theirs.dap.id);
+        assert_ne!(ours.settings.verify_key.expose(), theirs.settings.verify_key.expose());
+        for (task, count) in [(ours, 3), (&theirs, 5), (&newer, 7)] {
+            assert_that_it_counts(sim, task, count).await;
+        }
+        for (path, own_status) in [(resource_of(a), 400), (shares_of(ours), 415)] {
+            assert_eq!(status_of(sim, &path, &a.token).await, own_status);
+            assert_eq!(status_of(sim, &path, &b.token).await, 401);
+        }
+    });
+}
+
+#[test]
+fn a_partner_that_names_anothers_task_gets_neither_its_id_nor_its_status_nor_its_end() {
+    with_a_task(async |sim, _, task| {
+        let b = sim.agree("b", LIMITS).await;
+        let copy = Launch { task: task.dap.clone(), ..launch(sim, &b, "") };
+        let verdicts = sim.launch_all(&b, &[copy], false).await;
+        assert!(matches!(verdicts[..], [Verdict::New(Some(id))] if id != task.dap.id), "{verdicts:?}");
+
+        sim.agree("c", LIMITS).await;
+        let end = EndTask { task: task.key, at: sim.helper.time().plus(9999) };
+        sim.leader.order(&MoveTask { task: task.key, to: "c".into() }).await.unwrap();
+        until("the Helper denies the task", async || sim.leader.has_alarm(AlarmKind::TaskUnconfirmed)).await;
+        sim.helper.order(&AskForEnd(end)).await.unwrap();
+        sim.leader.order(&RetireTasks { tasks: vec![task.key], now: sim.leader.time() }).await;
+        sleep(secs(30)).await;
+        assert_eq!(sim.leader.metadata().tasks[&task.key].helper_ends_at, None);
+        assert_eq!(sim.helper.metadata().tasks[&task.key].ends_at, None);
+    });
+}
+
+#[test]
+fn a_trial_or_a_refusal_leaves_nothing_and_a_launch_that_was_cut_short_can_be_repeated() {
+    scenario(Setup::new([]), async |sim| {
+        let partner = sim.agree("a", LIMITS).await;
+        let mut launches = ["sound", "small"].map(|name| launch(sim, &partner, name));
+        launches[1].task.min_batch_size = 1;
+        let counts = || [&sim.leader, &sim.helper].map(|cluster| cluster.metadata().tasks.len());
+        let refusal = Verdict::Refused("min_batch_size: 1 is below the floor of 2".into());
+        assert_eq!(sim.launch_all(&partner, &launches, true).await, [Verdict::New(None), refusal.clone()]);
+        assert_eq!(counts(), [0, 0]);
+
+        let (node, metadata) = (sim.leader.any_node().unwrap(), sim.leader.metadata());
+        let (launcher, (_, held)) = (&node.leader().unwrap().launcher, metadata.partner_named("a").unwrap());
+        let first = launcher.offer(&metadata, held, launches.to_vec(), false).await.unwrap().verdicts;
+        assert_eq!(counts(), [0, 1]);
+        assert_eq!(sim.launch_all(&partner, &launches, false).await, first);
+        let id = sim.helper.metadata().tasks[&TaskKey(1)].settings.task.id;
+        assert_eq!(sim.launch_all(&partner, &launches, false).await, [Verdict::Known(id), refusal]);
+        assert_eq!(counts(), [1, 1]);
+    });
+}
+
+#[test]
+fn many_idle_tasks_cost_about_one_request_a_second_and_their_outage_is_one_alarm() {
+    scenario(Setup::new([]), async |sim| {
+        let partner = sim.agree("a", LIMITS).await;
+        // The expiry of a bucket is a change.
+        let hourly = TaskSpec { precision_secs: 3600, ..TaskSpec::new(Draft::V18) };
+        let launches = Vec::from_iter((0..600).map(|at| sim.launch_of(&partner, &at.to_string(), &hourly)));
+        for some in launches.chunks(100) {
+            sim.launch_all(&partner, some, false).await;
+        }
+        all_at(&sim.leader, "confirmed", |it| !it.handshake.awaits_helper).await;
+        sleep(secs(10)).await;
+        let before = sim.wire.traffic.each_ref().map(|count| count.swap(0, Relaxed));
+        sleep(secs(100)).await;
+        let [requests, bytes] = sim.wire.traffic.each_ref().map(|count| count.load(Relaxed));
+        assert!(before[0] < 100 && requests < 120 && bytes < 200 * requests, "{before:?} {requests} {bytes}");
+
+        *sim.wire.link_fails.lock() = Some("down");
+        sleep(secs(60)).await;
+        let alarms = Vec::from_iter(sim.leader.nodes().into_iter().flat_map(|node| node.alarms()));
+        assert_eq!(Vec::from_iter(alarms.iter().map(|it| it.kind)), [AlarmKind::HelperUnavailable]);
+        // More changes than one reply holds.
+        for task in (1..=600).map(TaskKey) {
+            sim.helper.order(&AskForEnd(EndTask { task, at: sim.helper.time() })).await.unwrap();
+        }
+        *sim.wire.link_fails.lock() = None;
+        all_at(&sim.helper, "ended by agreement", |it| it.handshake.is_end_agreed).await;
+        assert!(sim.leader.metadata().tasks.values().all(|it| it.closed.has_ended()));
+    });
+}
+
+#[test]
+fn a_retired_task_keeps_every_stored_report_and_frees_its_place_at_the_helper() {
+    scenario(Setup::new([]), async |sim| {
+        let partner = sim.agree("a", Limits { max_tasks: 1, ..LIMITS }).await;
+        let task = sim.launch(&partner, launch(sim, &partner, "old")).await;
+        let next = [launch(sim, &partner, "new")];
+        let verdicts = sim.launch_all(&partner, &next, false).await;
+        assert!(
+            matches!(&verdicts[0], Verdict::Refused(cause) if cause.contains("--max-tasks")),
+            "{verdicts:?}"
+        );
+
+        sim.wire.script(|_| Act::Unreachable);
+        let ahead = sim.leader.time().plus(240);
+        sim.store(&task, ahead, 4).await;
+        sim.leader.order(&RetireTasks { tasks: vec![task.key], now: sim.leader.time() }).await;
+        all_at(&sim.helper, "ended", |it| it.ends_at.is_some()).await;
+        sim.wire.heal();
+        let batch = dap::Interval::of(task.dap.bucket_of(ahead));
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+        let [next] = next;
+        assert_that_it_counts(sim, &sim.launch(&partner, next).await, 2).await;
+    });
+}
+
+#[test]
+fn ends_after_ends_a_task_at_both_operators_and_no_repeat_puts_that_off() {
+    scenario(Setup::new([]), async |sim| {
+        let partner = sim.agree("a", LIMITS).await;
+        let launch = Launch { ends_after_secs: Some(120), ..launch(sim, &partner, "brief") };
+        let task = sim.launch(&partner, launch.clone()).await;
+        let end = || sim.leader.metadata().tasks[&task.key].ends_at.unwrap();
+        let first = end();
+        assert_that_it_counts(sim, &task, 2).await;
+        sleep(secs(30)).await;
+        sim.launch_all(&partner, &[launch], false).await;
+        assert_eq!((end(), sim.helper.metadata().tasks[&task.key].ends_at), (first, None));
+        sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+        all_at(&sim.helper, "ended", |it| it.ends_at > Some(first)).await;
+        assert!(sim.leader.time() >= first);
+    });
+}
+
+#[test]
+fn a_start_that_the_helper_sets_is_heard_across_a_change_of_controls_leader() {
+    with_a_task(async |sim, _, task| {
+        sim.leader.crash(sim.leader.leader_of(GroupId::CONTROL));
+        let (settings, now) = (task.settings.clone(), sim.helper.time());
+        let start = state::control::StartTask { settings, at: now, may_expire: true, now };
+        sim.helper.order(&start).await.unwrap();
+        let start = sim.helper.metadata().tasks[&task.key].starts_at;
+        assert!(start.is_some());
+        all_at(&sim.leader, "told the start", |it| it.standing.helper_starts_at == start).await;
+    });
+}
+
+#[test]
+fn a_task_loses_no_report_while_one_operator_has_moved_it_and_the_other_has_not() {
+    for leader_goes_first in [true, false] {
+        each_draft(async |sim, task| {
+            sim.agree("a", LIMITS).await;
+            let (time, batch) = sim.past(task);
+            sim.history.record.lock().tokens_may_differ = true;
+            let mut clusters = [&sim.helper, &sim.leader];
+            clusters.rotate_left(leader_goes_first.into());
+            for cluster in clusters {
+                sim.store(task, time, 2).await;
+                cluster.order(&MoveTask { task: task.key, to: "a".into() }).await.unwrap();
+                assert_eq!(cluster.metadata().partners.len(), 1);
+                sim.store(task, time, 2).await;
+                sleep(secs(60)).await;
+            }
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
+            until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::TaskUnconfirmed)).await;
+        });
+    }
+}
+
+#[test]
+fn a_token_that_is_replaced_through_one_task_lapses_on_time_for_the_whole_agreement() {
+    with_a_task(async |sim, partner, task| {
+        let other = sim.launch(partner, launch(sim, partner, "other")).await;
+        let (bearer, token, now) = (Bearer::Task(task.key), token_hash(b"new"), sim.helper.time());
+        sim.helper.order(&RotateToken { bearer, token, now, overlap_secs: 5 }).await.unwrap();
+        let mut link = sim.leader.metadata().partner_named("a").unwrap().1.link.clone().unwrap();
+        link.token = Secret::new("new");
+        let relink = ChangePartner { partner: "a".into(), change: PartnerChange::Link(link) };
+        sim.leader.order(&relink).await.unwrap();
+        sleep(secs(10)).await;
+        assert_eq!(sim.helper.metadata().tokens(bearer).len(), 2, "control has yet to delete the old token");
+        for path in [resource_of(partner), shares_of(&other)] {
+            assert_eq!(status_of(sim, &path, &partner.token).await, 401);
+        }
+        assert_that_it_counts(sim, &other, 2).await;
+    });
+}
+
+/// The simulator's own audit checks each report's fate and each total.
+#[test]
+fn launches_and_retirements_among_crashes_and_lost_messages_cost_no_report() {
+    for seed in 0..8 {
+        let outcome = run(seed, async |env| {
+            let sim = Sim::start(&env, &Setup::new([])).await;
+            let partner = sim.agree("a", LIMITS).await;
+            for round in 0..6 {
+                *env.weather.lock() = Weather { loss: 0.02, lateness: 0.01 };
+                let cluster = env.one_of([&sim.leader, &sim.helper]);
+                let restart = async {
+                    sleep(env.millis(0..2000)).await;
+                    cluster.restart(cluster.any_id());
+                };
+                let work = async {
+                    let task = sim.launch(&partner, launch(&sim, &partner, &round.to_string())).await;
+                    let (time, batch) = sim.past(&task);
+                    sim.store(&task, time, 3).await;
+                    sim.leader.order(&RetireTasks { tasks: vec![task.key], now: sim.leader.time() }).await;
+                    assert_eq!(sim.collect(&task, batch).await.unwrap().count, 3);
+                };
+                futures::join!(restart, work);
+            }
+            sim.finish().await;
+            all_at(&sim.helper, "ended by agreement", |it| it.handshake.is_end_agreed).await;
+        });
+        assert_eq!(outcome.err(), None, "seed {seed}");
+    }
+}

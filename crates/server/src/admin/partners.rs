@@ -1,0 +1,195 @@
+//! The calls about partners, and about the tasks that are launched under their agreements.
+
+use admin::{
+    api,
+    setup::{agreement_fingerprint, base_url, check_sum_fits},
+};
+use aggregator::{agreement, leader::PeerError};
+use dap::{Role, Time};
+use http::StatusCode;
+use state::control::{self, ClusterMetadata, Partner, PartnerChange, PartnerKey, Phase, TaskRecord};
+
+use super::{ApiError, LANES_PATIENCE, Outcome, Session, task_checks::check_link, tasks::changed_link};
+
+/// How many tasks one reply lists.
+const PAGE: usize = 20_000;
+
+fn has_ended(record: &TaskRecord, now: Time) -> bool {
+    record.closed.has_ended()
+        || record.handshake.is_end_agreed
+        || record.first_end().is_some_and(|end| end <= now)
+}
+
+fn check_keys(collectors: &[control::Collector]) -> Result<(), control::Declined> {
+    let are_usable = collectors.iter().all(|collector| collector.key.is_usable());
+    control::Declined::unless(are_usable, "a collector's key is not a usable key of a standard cipher suite")
+}
+
+impl Session<'_> {
+    fn partner(&self, name: &str) -> Outcome<(PartnerKey, &Partner)> {
+        self.require_fresh()?;
+        self.cache.metadata.partner_named(name).map_err(|unknown| ApiError(StatusCode::NOT_FOUND, unknown.0))
+    }
+
+    pub(super) async fn add_partner(&self, call: api::AddPartner) -> Outcome<()> {
+        let new = &call.agreement;
+        for url in [&new.leader_url, &new.helper_url] {
+            let is_normal = base_url(url).map_err(ApiError::invalid)? == *url;
+            control::Declined::unless(is_normal, format_args!("{url:?} must end with a slash"))?;
+        }
+        control::Declined::unless(
+            new.id == agreement::id_of(&new.secret),
+            "the ID is not that of the secret",
+        )?;
+        check_keys(&new.collectors)?;
+        call.link.as_ref().map_or(Ok(()), check_link).map_err(ApiError::invalid)?;
+        self.propose_as_admin(&call).await??;
+        // Control takes a known agreement for a repeat, and keeps what it has.
+        let cache = self.node.refresh().await?;
+        let (_, held) = cache.metadata.partner_named(&call.name)?;
+        let way = |link: &control::HelperLink| (link.urls.clone(), link.ca_pem.clone());
+        control::Declined::unless(
+            held.link.as_ref().map(way) == call.link.as_ref().map(way),
+            "the cluster has this agreement with other addresses or another authority: `partner link` changes those",
+        )?;
+        Ok(control::Declined::unless(
+            held.agreement.as_ref().and_then(|it| it.limits) == new.limits,
+            "the cluster has this agreement with other limits: `partner policy` changes those",
+        )?)
+    }
+
+    pub(super) async fn change_partner(&self, mut call: api::ChangePartner) -> Outcome<()> {
+        match &mut call.change {
+            PartnerChange::Link(link) => check_link(link).map_err(ApiError::invalid)?,
+            PartnerChange::Collectors(all) => {
+                check_keys(all)?;
+                if self.cache.role() == Role::Helper {
+                    all.iter_mut().for_each(|collector| collector.token = None);
+                }
+            }
+            _ => {}
+        }
+        Ok(self.propose_as_admin(&call).await??)
+    }
+
+    pub(super) async fn link_partner(&self, call: api::LinkPartner) -> Outcome<()> {
+        let relink = |metadata: &ClusterMetadata| {
+            let (_, partner) = metadata.partner_named(&call.partner)?;
+            let parts = partner.link.as_ref().zip(partner.agreement.as_ref());
+            let (old, agreement) = parts.ok_or_else(|| ApiError::invalid("only the Leader has a link"))?;
+            let change = PartnerChange::Link(changed_link(old, &agreement.helper_url, &call.link)?);
+            Ok(control::ChangePartner { partner: call.partner.clone(), change })
+        };
+        Ok(self.decide(relink).await??)
+    }
+
+    pub(super) async fn move_task(&self, api::MoveTask { task, to }: api::MoveTask) -> Outcome<()> {
+        Ok(self.propose_as_admin(&control::MoveTask { task: self.task(&task)?.0, to }).await??)
+    }
+
+    pub(super) async fn partners(&self, call: api::ListPartners) -> Outcome<api::Partners> {
+        self.require_fresh()?;
+        let (metadata, now) = (&self.cache.metadata, self.now()?);
+        let wanted = call.name.map(|name| self.partner(&name)).transpose()?;
+        let describe = |(key, partner): (_, &Partner)| {
+            let agreement = partner.agreement.as_ref().filter(|_| wanted.is_none_or(|(it, _)| it == key))?;
+            let mut info = api::PartnerInfo {
+                name: partner.name.clone()?,
+                fingerprint: agreement_fingerprint(agreement),
+                leader_url: agreement.leader_url.clone(),
+                helper_url: agreement.helper_url.clone(),
+                collectors: agreement.collectors.iter().map(|it| it.key.clone()).collect(),
+                limits: agreement.limits,
+                tasks: 0,
+                running: 0,
+                unconfirmed: 0,
+                untold_ends: 0,
+            };
+            for (_, record) in metadata.tasks.of_partner(key) {
+                let is_running = !has_ended(record, now);
+                info.tasks += 1;
+                info.running += usize::from(is_running);
+                info.unconfirmed += usize::from(is_running && record.handshake.awaits_helper);
+                info.untold_ends += usize::from(record.closed.has_ended() && record.helper_ends_at.is_none());
+            }
+            Some(info)
+        };
+        let partners = metadata.named_partners().filter_map(describe).collect();
+        Ok(api::Partners { role: self.cache.role(), url: metadata.identity.url.clone(), partners })
+    }
+
+    pub(super) async fn partner_tasks(&self, call: api::ListPartnerTasks) -> Outcome<Vec<api::PartnerTask>> {
+        let (partner, now) = (self.partner(&call.partner)?.0, self.now()?);
+        let all = self.cache.metadata.tasks.of_partner(partner);
+        let mut later = Vec::from_iter(
+            all.filter(|(key, it)| key.0 > call.after && it.standing.phase != Phase::Withdrawn),
+        );
+        later.sort_unstable_by_key(|(key, _)| key.0);
+        let page = later.into_iter().take(PAGE).map(|(key, record)| api::PartnerTask {
+            number: key.0,
+            id: record.settings.task.id,
+            name: record.settings.task.name.clone(),
+            has_ended: has_ended(record, now),
+            ends_at: record.first_end(),
+            starts_at: record.starts_at.max(record.standing.helper_starts_at).filter(|&start| start > now),
+        });
+        Ok(page.collect())
+    }
+
+    pub(super) async fn launch_tasks(&self, call: api::LaunchTasks) -> Outcome<api::Launched> {
+        let api::LaunchTasks { partner: name, tasks, is_trial } = call;
+        let leader = self.node.leader().ok_or_else(|| ApiError::invalid("only the Leader launches tasks"))?;
+        let (_, partner) = self.partner(&name)?;
+        if tasks.len() > agreement::MAX_TASKS {
+            return Err(ApiError::invalid(format!("a call launches at most {} tasks", agreement::MAX_TASKS)));
+        }
+        tasks
+            .iter()
+            .try_for_each(|it| check_sum_fits(it.task.draft, it.task.vdaf))
+            .map_err(ApiError::invalid)?;
+        if !is_trial {
+            self.node.check_era().await?;
+            // The Helper acts first, and cannot check the call's guard.
+            self.end_earlier_calls().await?;
+        }
+        let offered = leader.launcher.offer(&self.cache.metadata, partner, tasks, is_trial).await;
+        let mut offered = offered.map_err(|error| match error {
+            PeerError::Unavailable { .. } => ApiError::unavailable(format!("the Helper {name}: {error}")),
+            _ => ApiError(
+                StatusCode::CONFLICT,
+                format!(
+                    "the Helper {name} refuses the request: {error}. Its operator must have run `splitsum partner \
+                     accept`, and any proxy must pass /{}",
+                    agreement::RESOURCE
+                ),
+            ),
+        })?;
+        if !offered.command.tasks.is_empty() {
+            let outcomes = self.propose_as_admin(&offered.command).await?;
+            let taken = offered.verdicts.iter_mut().filter(|it| !matches!(it, api::Verdict::Refused(_)));
+            for (verdict, outcome) in taken.zip(outcomes) {
+                if let Err(declined) = outcome {
+                    *verdict = api::Verdict::Refused(declined.0);
+                }
+            }
+        }
+        Ok(api::Launched { verdicts: offered.verdicts, room: offered.room })
+    }
+
+    pub(super) async fn retire_tasks(&self, call: api::RetireTasks) -> Outcome<()> {
+        if self.cache.role() == Role::Helper {
+            return Err(ApiError::invalid("only the Leader retires tasks"));
+        }
+        let (partner, all) = (self.partner(&call.partner)?.0, &self.cache.metadata.tasks);
+        let tasks =
+            call.tasks.iter().filter_map(|id| all.key_of(id)).filter(|key| all[key].partner == partner);
+        let retire = control::RetireTasks { tasks: tasks.collect(), now: self.undisputed_time().await? };
+        self.propose_as_admin(&retire).await?;
+        match tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(&retire.tasks)).await {
+            Ok(Ok(())) => Ok(()),
+            _ => Err(ApiError::unavailable(
+                "the tasks have ended, but a lane has not heard so, and may still take uploads: mend what `status` shows",
+            )),
+        }
+    }
+}

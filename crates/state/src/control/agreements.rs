@@ -1,0 +1,294 @@
+//! Standing agreements, under which a Leader [launches](super::launches) tasks with no step by the Helper's operator.
+//!
+//! Only an operator's own admin calls lead to these commands. Nothing that a partner sends does.
+
+use dap::{Epsilon, HpkeConfig, Role, Secret};
+use serde::{Deserialize, Serialize};
+use serde_with::As;
+
+use super::{
+    Bearer, ClusterMetadata, Declined, Founded, HelperLink, Partner, PartnerKey, Policy, Software, TokenHash,
+};
+use crate::{TaskKey, format::StoredLayout, message::requests};
+
+requests! {
+    since V6;
+    Command AddPartner => Result<PartnerKey, Declined>;
+    Command ChangePartner => Result<(), Declined>;
+    Command MoveTask => Result<(), Declined>;
+}
+
+handlers! {
+    add_partner,
+    change_partner,
+    move_task,
+}
+
+/// Names an agreement between its two operators. It follows from the secret, and shows nothing of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AgreementId(pub [u8; 16]);
+
+/// What two operators have settled once, for all their tasks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Agreement {
+    /// Its name on the wire.
+    pub id: AgreementId,
+    /// Each task's ID and verify key follow from this, and so does the MAC of each message.
+    pub secret: Secret,
+    /// The URL of the Leader's cluster, without a draft's path.
+    pub leader_url: String,
+    /// The Helper's, likewise.
+    pub helper_url: String,
+    /// Those to whom a new task's results may be encrypted.
+    pub collectors: Vec<Collector>,
+    /// On the Helper only.
+    pub limits: Option<Limits>,
+}
+
+/// One of an agreement's collectors.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Collector {
+    /// Its public key.
+    #[serde(with = "As::<StoredLayout>")]
+    pub key: HpkeConfig,
+    /// On the Leader, the token that each new task takes from it.
+    pub token: Option<TokenHash>,
+}
+
+/// The limits within which a Helper takes one partner's tasks. The cluster's own [`Policy`] applies too.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Limits {
+    /// The least `min_batch_size`.
+    pub min_batch_size: u64,
+    /// If this is set, a task must have noise, with no larger an epsilon.
+    #[serde(with = "As::<Option<StoredLayout>>")]
+    pub max_epsilon: Option<Epsilon>,
+    /// The most tasks that have not ended.
+    pub max_tasks: u32,
+    /// The largest upload of one report.
+    pub max_report_bytes: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            min_batch_size: Policy::DEFAULT_FLOOR,
+            max_epsilon: None,
+            max_tasks: 1000,
+            max_report_bytes: 100_000,
+        }
+    }
+}
+
+/// Adds a partner that has an agreement. Asking again changes nothing, whatever has been changed since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AddPartner {
+    /// What this cluster's operator calls it.
+    pub name: String,
+    /// What the two have agreed.
+    pub agreement: Agreement,
+    /// On the Leader, how to reach the Helper.
+    pub link: Option<HelperLink>,
+    /// On the Helper, the token that the Leader shows.
+    pub leader_token: Option<TokenHash>,
+}
+
+/// Changes the partner that has this name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangePartner {
+    /// Its name.
+    pub partner: String,
+    /// What to change.
+    pub change: PartnerChange,
+}
+
+/// What a [`ChangePartner`] does. Limits and collectors apply only to tasks that are launched later.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartnerChange {
+    /// Sets [`Limits::min_batch_size`].
+    MinBatchSize(u64),
+    /// Sets [`Limits::max_epsilon`].
+    MaxEpsilon(#[serde(with = "As::<Option<StoredLayout>>")] Option<Epsilon>),
+    /// Sets [`Limits::max_tasks`].
+    MaxTasks(u32),
+    /// Sets [`Limits::max_report_bytes`].
+    MaxReportBytes(u32),
+    /// Sets [`Agreement::collectors`].
+    Collectors(Vec<Collector>),
+    /// Sets [`Partner::link`].
+    Link(HelperLink),
+    /// Removes a partner that has no task.
+    Remove,
+}
+
+/// Gives a task to the partner that has this name. That partner's link or tokens then apply to it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MoveTask {
+    /// The task.
+    pub task: TaskKey,
+    /// The partner's name.
+    pub to: String,
+}
+
+impl Agreement {
+    /// The most collectors that one may have.
+    pub const MAX_COLLECTORS: usize = 64;
+
+    /// Whether `task` names the operators of this agreement.
+    pub(super) fn has_operators_of(&self, task: &dap::Task) -> bool {
+        let is_at = |url: &str, base: &str| task.cluster_of(url) == base.trim_end_matches('/');
+        is_at(&task.leader_url, &self.leader_url) && is_at(&task.helper_url, &self.helper_url)
+    }
+}
+
+impl Partner {
+    /// Refuses a name that could be mistaken for another, or that would need quotes in a command or a file's name.
+    pub fn check_name(name: &str) -> Result<(), Declined> {
+        let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
+        let fits = name.len() <= 64
+            && name.starts_with(is_plain)
+            && name.chars().all(|c| is_plain(c) || "-_.".contains(c));
+        let cause = "a partner's name has up to 64 of a-z, 0-9, '-', '_' and '.', and begins with a letter or a digit";
+        Declined::unless(fits, cause)
+    }
+}
+
+fn check_collectors(collectors: &[Collector], role: Role) -> Result<(), Declined> {
+    Declined::unless(
+        (1..=Agreement::MAX_COLLECTORS).contains(&collectors.len()),
+        format_args!("an agreement has 1 to {} collectors", Agreement::MAX_COLLECTORS),
+    )?;
+    Declined::unless(
+        role == Role::Helper || collectors.iter().all(|it| it.token.is_some()),
+        "a Leader needs each collector's token",
+    )
+}
+
+impl ClusterMetadata {
+    /// The partners that have a name, and so may have many tasks.
+    pub fn named_partners(&self) -> impl Iterator<Item = (PartnerKey, &Partner)> {
+        self.partners.range(PartnerKey::FIRST_AGREED..).map(|(&key, partner)| (key, partner))
+    }
+
+    /// The partner that has this name.
+    pub fn partner_named(&self, name: &str) -> Result<(PartnerKey, &Partner), Declined> {
+        let found = self.named_partners().find(|(_, partner)| partner.name.as_deref() == Some(name));
+        found.ok_or_else(|| Declined(format!("no partner is named {name:?}: see `splitsum partner list`")))
+    }
+
+    /// The agreement that has this ID, and whose it is.
+    pub fn agreement(&self, id: AgreementId) -> Option<(PartnerKey, &Agreement)> {
+        self.named_partners()
+            .find_map(|(key, partner)| Some((key, partner.agreement.as_ref().filter(|it| it.id == id)?)))
+    }
+}
+
+impl Founded {
+    fn add_partner(&mut self, command: AddPartner) -> Result<PartnerKey, Declined> {
+        let AddPartner { name, agreement, link, leader_token } = command;
+        let identity = &self.metadata.identity;
+        let leads = identity.role == Role::Leader;
+        Partner::check_name(&name)?;
+        Declined::unless(
+            [link.is_some(), leader_token.is_none(), agreement.limits.is_none()] == [leads; 3],
+            "this agreement was made for the other operator",
+        )?;
+        check_collectors(&agreement.collectors, identity.role)?;
+        let url = if leads { &agreement.leader_url } else { &agreement.helper_url };
+        Declined::unless(
+            *url == identity.url,
+            format_args!("the agreement names {url}, but this cluster is {}", identity.url),
+        )?;
+        let namesake = self.metadata.partner_named(&name).ok().map(|(key, _)| key);
+        if let Some((key, _)) = self.metadata.agreement(agreement.id) {
+            let held = self.metadata.partners[&key].name.as_deref().unwrap_or_default();
+            let cause = format!("the cluster already has this agreement, with the partner {held:?}");
+            return Declined::unless(namesake == Some(key), cause).map(|()| key);
+        }
+        Declined::unless(namesake.is_none(), format_args!("another partner is named {name:?}"))?;
+        let next = self.metadata.partners.last_key_used().map_or(Some(0), |last| last.0.checked_add(1));
+        let next = next.ok_or_else(|| Declined("the cluster has had too many agreements".into()))?;
+        let key = PartnerKey(next).max(PartnerKey::FIRST_AGREED);
+        let partner = Partner {
+            name: Some(name),
+            agreement: Some(agreement),
+            software: Software::Splitsum,
+            link,
+            leader_tokens: Vec::from_iter(leader_token),
+            ..Partner::default()
+        };
+        self.change_metadata().partners.insert(key, partner);
+        Ok(key)
+    }
+
+    fn change_partner(&mut self, ChangePartner { partner, change }: ChangePartner) -> Result<(), Declined> {
+        let (key, partner) = self.metadata.partner_named(&partner)?;
+        let mut partner = partner.clone();
+        let agreement = partner.agreement.as_mut().expect("a partner with a name has an agreement");
+        let limits = agreement.limits.as_mut().ok_or_else(|| Declined("only the Helper sets limits".into()));
+        match change {
+            PartnerChange::MinBatchSize(least) => limits?.min_batch_size = least,
+            PartnerChange::MaxEpsilon(most) => limits?.max_epsilon = most,
+            PartnerChange::MaxTasks(most) => limits?.max_tasks = most,
+            PartnerChange::MaxReportBytes(most) => limits?.max_report_bytes = most,
+            PartnerChange::Collectors(collectors) => {
+                check_collectors(&collectors, self.metadata.identity.role)?;
+                agreement.collectors = collectors;
+            }
+            PartnerChange::Link(link) => {
+                *partner.link.as_mut().ok_or_else(|| Declined("only the Leader has a link".into()))? = link;
+            }
+            PartnerChange::Remove => {
+                let is_unused = self.metadata.tasks.of_partner(key).next().is_none();
+                Declined::unless(is_unused, "the partner still has tasks")?;
+                self.remove_partner(key, Bearer::Partner(key));
+                return Ok(());
+            }
+        }
+        self.change_metadata().partners.insert(key, partner);
+        Ok(())
+    }
+
+    /// Removes a partner whose Leader, if it is one, is this `bearer`.
+    fn remove_partner(&mut self, key: PartnerKey, bearer: Bearer) {
+        self.timelines.forget(key);
+        let metadata = self.change_metadata();
+        metadata.partners.remove(&key);
+        if metadata.identity.role == Role::Helper {
+            metadata.lapsing.retain(|(of, _), _| *of != bearer);
+        }
+    }
+
+    fn move_task(&mut self, MoveTask { task, to }: MoveTask) -> Result<(), Declined> {
+        let (key, new) = self.metadata.partner_named(&to)?;
+        let record =
+            self.metadata.tasks.get(&task).ok_or_else(|| Declined("there is no such task".into()))?;
+        let (from, old) = (record.partner, &self.metadata.partners[&record.partner]);
+        if from == key {
+            return Ok(());
+        }
+        Declined::unless(
+            new.agreement.as_ref().is_some_and(|it| it.has_operators_of(&record.settings.task)),
+            "the task names another Leader or Helper than that partner's agreement does",
+        )?;
+        Declined::unless(
+            self.metadata.namesake(Some(key), &record.settings.task).is_none(),
+            "that partner has another task of this name",
+        )?;
+        // These hold the task's reports and results back, and would not follow it.
+        Declined::unless(
+            old.showed_restore_at.is_none(),
+            "the task is stopped because the cluster was restored: see `splitsum task recover --help`",
+        )?;
+        Declined::unless(
+            old.lost_keys().all(|lost| new.lost_keys().any(|known| known == lost)),
+            "the task's Helper has lost a key that its clients may hold, and that partner's record lacks it",
+        )?;
+        if old.name.is_none() {
+            self.remove_partner(from, Bearer::Task(task));
+        }
+        self.change_task(task).partner = key;
+        Ok(())
+    }
+}

@@ -1,0 +1,248 @@
+//! Launching and retiring the tasks of an [agreement](super::agreements), many in one entry.
+//!
+//! A Helper's limits are applied here, in the log, so that no race between two requests gets past them.
+
+use dap::{HpkeConfig, Role, Secret, Shape, Task, Time};
+use serde::{Deserialize, Serialize};
+use serde_with::As;
+
+use super::{
+    AgreementId, ClusterMetadata, Declined, EndTask, EndTaskNow, Founded, Limits, Policy, TaskSettings,
+};
+use crate::{TaskKey, format::StoredLayout, message::requests};
+
+/// A task that has ended still takes room until it is deleted. So a Helper holds at most this many times a partner's
+/// [`Limits::max_tasks`].
+const HELD_PER_RUNNING: usize = 10;
+
+requests! {
+    since V6;
+    Command LaunchTasks => Vec<Result<(), Declined>>;
+    Command RetireTasks => ();
+}
+
+handlers! {
+    launch_tasks,
+    retire_tasks,
+}
+
+/// A task as a Leader asks for it. It has no secret, and no start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Launch {
+    /// The public parameters.
+    #[serde(with = "As::<StoredLayout>")]
+    pub task: Task,
+    /// One of the agreement's collectors.
+    #[serde(with = "As::<StoredLayout>")]
+    pub collector: HpkeConfig,
+    /// See [`TaskSettings::max_report_age_secs`].
+    pub max_report_age_secs: u64,
+    /// See [`TaskSettings::expire_after_secs`].
+    pub expire_after_secs: u64,
+    /// See [`TaskSettings::collect_early`].
+    pub collect_early: bool,
+    /// The Leader ends it this long from now, unless it ends sooner already.
+    pub ends_after_secs: Option<u64>,
+}
+
+/// Adds those of the tasks that the agreement allows, and says of each whether the cluster now has it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct LaunchTasks {
+    /// Whose tasks they are.
+    pub agreement: AgreementId,
+    /// Each with its verify key. The proposer has derived that and the ID from the agreement's secret.
+    pub tasks: Vec<(Launch, Secret)>,
+    /// Cluster time, unless that is in doubt.
+    pub now: Option<Time>,
+}
+
+/// An [`EndTaskNow`] for each of many tasks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RetireTasks {
+    /// The tasks to end.
+    pub tasks: Vec<TaskKey>,
+    /// Cluster time when the request was made.
+    pub now: Time,
+}
+
+impl Launch {
+    fn settings(&self, verify_key: Secret) -> TaskSettings {
+        TaskSettings {
+            task: self.task.clone(),
+            verify_key,
+            collector: self.collector.clone(),
+            max_report_age_secs: self.max_report_age_secs,
+            expire_after_secs: self.expire_after_secs,
+            collect_early: self.collect_early,
+            tokens: Vec::new(),
+            helper: None,
+        }
+    }
+
+    /// Whether it asks for the task that has these settings, whatever ID it names.
+    fn is_for(&self, held: &TaskSettings, role: Role) -> bool {
+        let mut asked = self.settings(held.verify_key.clone());
+        asked.task.id = held.task.id;
+        held.has_same_parameters(&asked)
+            && held.has_same_ages(&asked)
+            && (role == Role::Helper || held.collect_early == asked.collect_early)
+    }
+}
+
+impl Limits {
+    fn check(&self, cluster: Policy, settings: &TaskSettings, report_bytes: usize) -> Result<(), Declined> {
+        let policy = Policy {
+            min_batch_size: cluster.min_batch_size.max(Some(self.min_batch_size)),
+            max_epsilon: cluster.max_epsilon.into_iter().chain(self.max_epsilon).min(),
+            ..cluster
+        };
+        policy.check(settings)?;
+        let most = self.max_report_bytes;
+        Declined::unless(
+            report_bytes <= most as usize,
+            format_args!("vdaf: a report would have {report_bytes} bytes, and the Helper takes up to {most}"),
+        )
+    }
+}
+
+impl ClusterMetadata {
+    /// Finds the partner's task that `launch` asks for, or else refuses one that may not be added. It looks neither at the ID nor
+    /// for [room](Self::room_for_tasks).
+    pub fn judge_launch(&self, id: AgreementId, launch: &Launch) -> Result<Option<TaskKey>, Declined> {
+        let (partner, agreement) =
+            self.agreement(id).ok_or_else(|| Declined("there is no such agreement".into()))?;
+        let task = &launch.task;
+        if let Some(key) = self.namesake(Some(partner), task) {
+            let role = self.identity.role;
+            let cause = format_args!(
+                "the {role} has a task of this name with other parameters, and a task never changes: choose a new name"
+            );
+            return Declined::unless(launch.is_for(&self.tasks[&key].settings, role), cause)
+                .map(|()| Some(key));
+        }
+        let settings = launch.settings(Secret::new([]));
+        settings.check_parameters().and(Task::check_name(&task.name)).map_err(|it| Declined(it.into()))?;
+        let shape = Shape::new(task.draft, &task.vdaf).map_err(|error| Declined(error.to_string()))?;
+        Declined::unless(
+            agreement.has_operators_of(task),
+            "it names another Leader or Helper than the agreement does",
+        )?;
+        Declined::unless(
+            agreement.collectors.iter().any(|it| it.key == launch.collector),
+            format_args!(
+                "the {} has not agreed to its collector's key: see `splitsum partner collectors`",
+                self.identity.role
+            ),
+        )?;
+        agreement
+            .limits
+            .map_or(Ok(()), |limits| limits.check(self.policy, &settings, shape.report_bytes()))?;
+        Ok(None)
+    }
+
+    /// How many more of a partner's tasks this cluster takes.
+    pub fn room_for_tasks(&self, id: AgreementId) -> Room {
+        let Some((partner, limits)) = self.agreement(id).and_then(|(key, it)| Some((key, it.limits?))) else {
+            return Room::UNLIMITED;
+        };
+        let most = i64::from(limits.max_tasks);
+        let all = Room { running: most, held: most * HELD_PER_RUNNING as i64 };
+        self.tasks.of_partner(partner).fold(all, |room, (_, record)| Room {
+            running: room.running - i64::from(record.ends_at.is_none()),
+            held: room.held - 1,
+        })
+    }
+}
+
+/// How many more of a partner's tasks a Helper takes. It is negative if a limit has been lowered below what is in use.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Room {
+    /// By the limit on tasks that have not ended.
+    pub running: i64,
+    /// By that on all tasks.
+    pub held: i64,
+}
+
+impl Room {
+    /// Where no limit applies.
+    pub const UNLIMITED: Self = Self { running: i64::MAX, held: i64::MAX };
+
+    /// Takes the room for one more task.
+    pub fn take(&mut self) -> Result<(), Declined> {
+        Declined::unless(
+            self.running > 0,
+            "the Helper's limit on this partner's tasks has been reached: end some, or ask for a higher --max-tasks",
+        )?;
+        Declined::unless(
+            self.held > 0,
+            "the Helper holds too many of this partner's ended tasks: ask it to delete some, or for a higher --max-tasks",
+        )?;
+        (self.running, self.held) = (self.running - 1, self.held - 1);
+        Ok(())
+    }
+}
+
+impl Founded {
+    fn launch_tasks(
+        &mut self,
+        LaunchTasks { agreement, tasks, now }: LaunchTasks,
+    ) -> Vec<Result<(), Declined>> {
+        let mut room = self.metadata.room_for_tasks(agreement);
+        let now = now.map(|now| self.no_earlier_than_watermark(now));
+        tasks.into_iter().map(|(launch, key)| self.launch(agreement, &launch, key, now, &mut room)).collect()
+    }
+
+    fn launch(
+        &mut self,
+        id: AgreementId,
+        launch: &Launch,
+        verify_key: Secret,
+        now: Option<Time>,
+        room: &mut Room,
+    ) -> Result<(), Declined> {
+        let role = self.metadata.identity.role;
+        let now = || {
+            now.ok_or_else(|| {
+                Declined(format!(
+                    "the {role}'s clocks disagree or have just stepped, so it cannot date the task's start or end: try \
+                     again in ten minutes"
+                ))
+            })
+        };
+        let span = launch.ends_after_secs.filter(|_| role == Role::Leader);
+        let end = span.map(|secs| Ok(now()?.plus(secs))).transpose()?;
+        let task = match self.metadata.judge_launch(id, launch)? {
+            Some(known) => known,
+            None => {
+                let next_edge = || Ok(launch.task.start_of(launch.task.bucket_of(now()?).next()));
+                let start = self.metadata.needs_start(&launch.task).then(next_edge).transpose()?;
+                let (partner, agreement) = self.metadata.agreement(id).expect("the launch was just judged");
+                let collectors = agreement.collectors.iter().filter(|it| it.key == launch.collector);
+                let tokens = collectors.filter_map(|it| it.token).collect();
+                let (settings, mut left) = (TaskSettings { tokens, ..launch.settings(verify_key) }, *room);
+                left.take()?;
+                // The refusal of any other command would name the task, which may be another partner's.
+                Declined::unless(
+                    self.metadata.tasks.key_of(&launch.task.id).is_none(),
+                    "another task has its ID",
+                )?;
+                let (key, _) = self.find_or_insert_task_of(Some(partner), settings)?;
+                *room = left;
+                let record = self.change_task(key);
+                record.starts_at = record.starts_at.max(start);
+                record.handshake.awaits_helper = role == Role::Leader;
+                key
+            }
+        };
+        match end.filter(|&at| self.metadata.tasks[&task].ends_at.is_none_or(|held| at < held)) {
+            Some(at) => self.end_task(EndTask { task, at }),
+            None => Ok(()),
+        }
+    }
+
+    fn retire_tasks(&mut self, RetireTasks { tasks, now }: RetireTasks) {
+        for task in tasks {
+            _ = self.end_task_now(EndTaskNow(EndTask { task, at: now }));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! One agreement, and then tasks with no step at the Helper.
+
+use std::fs;
+
+use admin::{Admin, Profile, api, files::read_json};
+use dap::Secret;
+use serde_json::{Value, json};
+
+use crate::{Clusters, fails, succeeds, sum_task};
+
+const LEADER: &str = "--profile leader/admin.toml";
+const HELPER: &str = "--profile helper/admin.toml";
+
+impl Clusters {
+    /// Makes an agreement that both operators know by `name`. Each command is run twice.
+    async fn agree(&self, name: &str, limits: &str) {
+        let helper = format!("--helper-url {} --helper-ca helper/ca.pem", self.local.helper.url);
+        let lines = [
+            format!("key new-collector {name}.json"),
+            format!("partner propose {name} {helper} --collector-key {name}.pub.json {LEADER}"),
+            format!("partner accept {name}.agreement.json --name {name} {limits} {HELPER}"),
+        ];
+        for line in lines.iter().flat_map(|line| [line; 2]) {
+            succeeds(self.dir(), line).await;
+        }
+    }
+
+    fn uploading(&self, file: &str, value: u8) -> String {
+        let values = format!(" {value}").repeat(10);
+        format!(
+            "upload {file}.task.json --ca leader/ca.pem --helper-ca helper/ca.pem --at {}{values}",
+            self.time.0
+        )
+    }
+
+    async fn total(&self, partner: &str, name: &str) -> Value {
+        let rest = format!("--ca leader/ca.pem --at {} --timeout 90s --json", self.time.0);
+        let line = format!("collect {partner}/{name}.task.json --credential {partner}.json {rest}");
+        serde_json::from_str::<Value>(&succeeds(self.dir(), &line).await).unwrap()["totals"][0].take()
+    }
+}
+
+#[tokio::test]
+async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
+    let clusters = Clusters::up().await;
+    let (dir, leader, helper) = (clusters.dir(), &clusters.local.leader, &clusters.local.helper);
+    let write = |numbers: std::ops::Range<usize>| {
+        let text = String::from_iter(numbers.map(|at| sum_task(&format!("t{at}"), [9, 18][at % 2])));
+        fs::write(dir.join("tasks.toml"), text).unwrap();
+    };
+    let apply = "task apply tasks.toml --partner a --out a";
+    write(0..200);
+    fails(dir, &format!("task apply tasks.toml {LEADER}"), &["partner propose"]).await;
+    clusters.agree("a", "--max-tasks 200").await;
+    fails(dir, &format!("{apply} {LEADER}"), &["t0: min_batch_size", "nothing has changed"]).await;
+    succeeds(dir, &format!("partner policy a --min-batch-size 10 {HELPER}")).await;
+    let count = |report: &Value, kind: &str| report[kind].as_array().unwrap().len();
+    assert_eq!(count(&clusters.json(leader, &format!("{apply} --dry-run")).await, "launched"), 200);
+    assert_eq!(clusters.json(helper, "partner show a").await["tasks"], 0);
+    assert!(!dir.join("a").exists());
+
+    assert_eq!(count(&clusters.json(leader, apply).await, "launched"), 200);
+    succeeds(dir, &clusters.uploading("a/t0", 1)).await;
+    fs::remove_dir_all(dir.join("a")).unwrap();
+    assert_eq!(clusters.json(leader, apply).await["running"], 200);
+
+    write(0..2);
+    clusters.agree("b", "--min-batch-size 10").await;
+    fails(dir, &format!("task apply tasks.toml {LEADER}"), &["--partner"]).await;
+    let for_b = format!("task apply tasks.toml --partner b --out b {LEADER}");
+    succeeds(dir, &format!("partner collectors b a.pub.json b.pub.json {LEADER}")).await;
+    fails(dir, &format!("{for_b} --collector-key a.pub.json"), &["helper has not agreed"]).await;
+    succeeds(dir, &format!("{for_b} --collector-key b.pub.json")).await;
+    succeeds(dir, &clusters.uploading("b/t0", 2)).await;
+    for command in ["task end t0", "task withdraw t0", "ledger t0"] {
+        fails(dir, &format!("{command} {HELPER}"), &["a/t0", "b/t0"]).await;
+    }
+    succeeds(dir, &format!("ledger b/t0 {HELPER}")).await;
+
+    write(200..400);
+    fails(dir, &format!("{apply} {LEADER}"), &["--max-tasks", "nothing has changed"]).await;
+    let report = clusters.json(leader, &format!("{apply} --prune")).await;
+    assert_eq!([count(&report, "launched"), count(&report, "retired")], [200, 200]);
+    assert!(!crate::run(dir, &clusters.uploading("a/t0", 9)).await.status.success());
+    succeeds(dir, &clusters.uploading("a/t399", 3)).await;
+    let totals =
+        tokio::join!(clusters.total("a", "t0"), clusters.total("b", "t0"), clusters.total("a", "t399"));
+    assert_eq!(totals, (json!(10), json!(20), json!(30)));
+    let shown = clusters.json(helper, "partner show a").await;
+    assert_eq!([&shown["running"], &shown["tasks"]], [200, 400]);
+
+    for profile in [LEADER, HELPER] {
+        succeeds(dir, &format!("task move sums --to b {profile}")).await;
+    }
+    clusters.upload(&clusters.local.client("sums").unwrap(), 4).await;
+    assert_eq!(clusters.collect().await, (10, 40));
+
+    // The admin endpoint checks a token before it looks at a call's name, except for a join's and a reset's.
+    let offer: Value = read_json(&dir.join("a.agreement.json")).unwrap();
+    let token = Secret::new(offer["aggregator_token"].as_str().unwrap());
+    let profile = Profile { token, ..helper.admin().unwrap().profile().clone() };
+    assert!(!Admin::new(profile.clone()).unwrap().is_admitted().await.unwrap());
+    for call in ["change-partner", "change-policy", "start-task", "invite", "join", "reset-admin"] {
+        let request =
+            http::Request::post(format!("{}{}{call}", profile.urls[0].trim_end_matches('/'), api::PREFIX));
+        let request = request.header("authorization", [b"Bearer ", profile.token.expose()].concat());
+        let client = crate::common::http(&clusters.local);
+        let reply = client.send(request.body("{}".into()).unwrap(), crate::PATIENCE).await;
+        assert_eq!(reply.unwrap().status(), 401, "{call}");
+    }
+}
