@@ -9,6 +9,7 @@ use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
 use dap::{HpkeConfig, KeyKind, Secret};
 use zeroize::Zeroizing;
 
+use super::memo::Memo;
 use super::x25519::{self, KeyPair, Peer};
 use super::{Error, x_wing};
 use crate::simd::Backend;
@@ -20,6 +21,15 @@ pub struct PrivateKey(Arc<Private>);
 pub(super) enum Private {
     X25519(KeyPair),
     XWing(Seed),
+}
+
+impl Private {
+    pub(super) fn parts(&self) -> (KeyKind, &[u8; 32]) {
+        match self {
+            Self::X25519(pair) => (KeyKind::X25519, pair.secret()),
+            Self::XWing(seed) => (KeyKind::XWing, &seed.0),
+        }
+    }
 }
 
 /// An X-Wing key, which is expanded at its first use. A node reads all of its keys often, and most are seldom used.
@@ -58,10 +68,7 @@ impl PrivateKey {
 
     /// The key's 32 bytes, for storing.
     pub fn to_secret(&self) -> Secret {
-        match &*self.0 {
-            Private::X25519(pair) => Secret::new(pair.secret()),
-            Private::XWing(seed) => Secret::new(&seed.0[..]),
-        }
+        Secret::new(self.0.parts().1)
     }
 
     /// The public half, as it is advertised under `id`.
@@ -84,6 +91,7 @@ impl fmt::Debug for PrivateKey {
 pub struct Keyring {
     keys: BTreeMap<u8, PrivateKey>,
     used: Arc<[AtomicBool; 256]>,
+    pub(super) memo: Arc<Memo>,
 }
 
 impl Default for Keyring {
@@ -99,9 +107,10 @@ impl Keyring {
     }
 
     /// Makes this keyring record the use of keys in the same place as the `earlier` one that it replaces, so that
-    /// decryptions which are still running with that one are not missed.
+    /// decryptions which are still running with that one are not missed. They also share the ciphers of tried messages.
     pub fn succeeding(self, earlier: Option<&Self>) -> Self {
-        Self { used: earlier.map_or(self.used, |earlier| earlier.used.clone()), keys: self.keys }
+        let Self { used, memo, .. } = earlier.unwrap_or(&self);
+        Self { used: used.clone(), memo: memo.clone(), keys: self.keys }
     }
 
     /// The IDs of the keys that have decrypted something since the last call.
@@ -124,7 +133,11 @@ impl Keyring {
 
 impl FromIterator<(u8, PrivateKey)> for Keyring {
     fn from_iter<I: IntoIterator<Item = (u8, PrivateKey)>>(keys: I) -> Self {
-        Self { keys: keys.into_iter().collect(), used: Arc::new([const { AtomicBool::new(false) }; 256]) }
+        Self {
+            keys: keys.into_iter().collect(),
+            used: Arc::new([const { AtomicBool::new(false) }; 256]),
+            memo: Arc::default(),
+        }
     }
 }
 
