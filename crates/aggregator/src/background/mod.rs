@@ -14,6 +14,7 @@
 //! | [`format`](mod@format) | control's leader | raises the cluster's format version |
 
 pub(crate) mod detector;
+mod ends;
 pub(crate) mod era;
 mod follow;
 mod format;

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use state::{GroupId, control::Advance};
 use tokio::time::sleep;
 
+use super::ends::RecentEnds;
 use crate::{core::Core, failure_watch::FailureWatch, restores, settings::STARTUP_POLL};
 
 /// How long a new leader of control waits before its first step. A whole period would stop the watermark for as long as
@@ -16,6 +17,7 @@ pub(super) const FIRST_WAIT_SECS: u64 = 10;
 pub(super) async fn advance_watermark(core: Arc<Core>) {
     let mut watch = FailureWatch::new(&core, "move the watermark");
     let (mut next_wait_secs, mut has_epoch) = (FIRST_WAIT_SECS, false);
+    let mut ends = RecentEnds::default();
     loop {
         // Each step is a beat, and a copy of the cluster must not add any to an epoch that the original went on with.
         if !has_epoch {
@@ -37,6 +39,8 @@ pub(super) async fn advance_watermark(core: Arc<Core>) {
                 now = now.min(watermark.plus(wait_secs * Advance::MAX_STEP_SECS / Advance::EVERY_SECS));
             }
             watch.note(core.propose(GroupId::CONTROL, &Advance { now }).await);
+            // The next step tries again.
+            _ = ends.correct(&core, &cache.metadata).await;
         }
     }
 }

@@ -101,6 +101,23 @@ fn a_task_that_is_ended_or_withdrawn_just_after_an_outage_takes_no_upload() {
 }
 
 #[test]
+fn a_short_batch_fails_soon_after_an_end_that_was_dated_by_clocks_a_month_ahead() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 1).await;
+        let (before, month) = (sim.leader.time(), 30 * 86_400);
+        sim.set_clocks(&sim.leader, month as i64);
+        sim.leader.order(&EndTaskNow(EndTask { task: task.key, at: before.plus(month) })).await.unwrap();
+        sleep(secs(150)).await;
+        sim.set_clocks(&sim.leader, 0);
+        sleep(secs(150)).await;
+        let end = sim.leader.nodes()[0].cache().unwrap().metadata.tasks[&task.key].ends_at.unwrap();
+        assert!((before..=sim.leader.time()).contains(&end), "the end is {} s late", end.0 - before.0);
+        assert!(sim.collect(task, batch).await.unwrap_err().is(dap::ProblemType::InvalidBatchSize));
+    });
+}
+
+#[test]
 fn a_node_that_has_not_heard_of_a_withdrawal_stores_no_upload() {
     each_draft(async |sim, task| {
         let news = sim.leader.hold_from::<ReadMetadata>(Leg::Request, NodeId(2));
