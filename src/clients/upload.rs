@@ -165,7 +165,8 @@ impl KeyCache {
             .map(|ca| ca.map(files::read_text).transpose());
         let hash = aggregator::token_hash(&serde_json::to_vec(&(task, leader_ca?, helper_ca?))?).0;
         let name: String = hash[..16].iter().map(|byte| format!("{byte:02x}")).collect();
-        let path = folder.map(|folder| folder.join(format!("keys-{name}.json")));
+        // 0.5.0 reads `keys-{name}.json`, and would fail on a key of another suite.
+        let path = folder.map(|folder| folder.join(format!("hpke-{name}.json")));
         Ok(Self { found: path.as_deref().and_then(|path| files::read_json(path).ok()), path })
     }
 
