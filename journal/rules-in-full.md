@@ -95,7 +95,7 @@ it afresh. Retries end when the report's ID expires. Every other verdict is fina
 **R7c. A job gives back the IDs that it will never count.** One job can reach two of the Helper's nodes just as a report
 stops being too early. One node claims the report's ID, while the other's verdict of "too early" is the one that is
 committed. The successor job would then find the ID taken, and a report that nobody counted would be rejected as a
-replay. So before each reply, the Helper *releases* every report that the job's committed verdicts call too early. A
+replay. So before each reply, the Helper *releases* every report that the job's committed verdicts call too early, or that may have failed for want of a key. A
 claim cannot be undone, so a job that loses its claim to an owner that has released the report claims a *successor key*
 instead. That key follows from the report's ID, its expiry and that owner, so again only one job can win it. In `aggregator/src/helper/release.rs`.
 
@@ -106,7 +106,7 @@ task would reject reports that the Leader had acknowledged. In `aggregator/src/l
 
 **R7e. A report for a key that the Helper has lost waits.** The Leader refuses uploads for that key, and sends no job whose
 reports are all for it. A splitsum Helper's failure to decrypt under a key that it once advertised is final only if it still
-holds that key, and for an imported key only in a successor that fell due after the node had heard so.
+holds that key, and either advertises it, or made it, or said that it held it before a successor's only send.
 Otherwise the report goes into a successor, and waits until the key is back or abandoned, or its ID expires.
 Without this, a new Helper at a lost one's URL would reject the whole backlog. In `aggregator/src/leader/aggregation/keyless.rs`.
 
