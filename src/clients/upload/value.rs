@@ -92,20 +92,20 @@ impl Values {
         for label in labels {
             by.push(dimension_of(metric, &by[..given], label.trim())?);
         }
-        let (first, numbers) = (value[0].trim(), value.iter().map(|cell| number(cell)));
+        let (first, unit) = (value[0].trim(), meaning.unit.as_deref());
+        let numbers = value.iter().map(|cell| number(without_unit(cell, unit)));
         let value = match () {
             () if is_label => Value::Label(first),
             () if meaning.rate => Value::Flag(flag(first)?),
             () if meaning.buckets.is_empty() => Value::Numbers(&numbers.collect::<Result<Vec<_>>>()?),
-            () => Value::Number(self.real(first, meaning.unit.as_deref())?),
+            () => Value::Number(self.real(first, unit)?),
         };
         Ok(Some(metric.measurement(value, &by)?))
     }
 
     /// A number that may have a sign and a fraction, and the task's own unit.
     fn real(&self, cell: &str, unit: Option<&str>) -> Result<f64> {
-        let unit = unit.filter(|unit| !unit.starts_with(|c: char| c.is_ascii_digit() || c == '.'));
-        let text = unit.and_then(|unit| cell.strip_suffix(unit)).unwrap_or(cell).trim_end();
+        let text = without_unit(cell, unit);
         let value = text.replace('_', "").parse().ok().with_context(|| {
             let unit = unit.map(|unit| format!(" of {unit}")).unwrap_or_default();
             format!("{} is not a number{unit}, with no separator but a decimal point", shown(text))
@@ -116,6 +116,12 @@ impl Values {
         );
         Ok(value)
     }
+}
+
+/// A unit that starts like a number is left on, since it could be part of the value.
+fn without_unit<'a>(cell: &'a str, unit: Option<&str>) -> &'a str {
+    let unit = unit.filter(|unit| !unit.starts_with(|c: char| c.is_ascii_digit() || c == '.'));
+    unit.and_then(|unit| cell.trim_end().strip_suffix(unit)).unwrap_or(cell).trim_end()
 }
 
 /// The dimension and the label in `cell`. It needs no name if just one of those that were not `given` has the label.
@@ -185,6 +191,11 @@ mod tests {
             let read = parse(&json!({"labels": ["ok", "slow, at a café"]}), &[], line).unwrap();
             assert!(read == Some(Measurement::Histogram(1)), "{line}");
         }
+        for line in ["850", "850ms", "850 ms ,"] {
+            let read = parse(&json!({"mean": {"max": 900}, "unit": "ms"}), &[], line).unwrap();
+            assert!(read == Some(Measurement::Sum(850)), "{line}");
+        }
+        assert!(parse(&json!({"mean": {"max": 900}, "unit": "ms"}), &[], "ms").is_err());
         let counters = json!({"labels": ["dns", "tls"], "mean": {"max": 9}, "by": {"arm": ["a", "b"]}});
         for (by, line) in [(&["arm=b"][..], "[1, 2]"), (&[], "1,2,b")] {
             assert!(parse(&counters, by, line).unwrap() == Some(Measurement::SumVec(vec![0, 0, 0, 1, 2, 9])));
