@@ -1,6 +1,6 @@
 //! `splitsum partner`: standing agreements with other operators.
 
-use std::path::PathBuf;
+use std::{num::NonZeroU32, path::PathBuf};
 
 use admin::{
     api, files,
@@ -54,13 +54,17 @@ pub(crate) enum Command {
         #[command(flatten)]
         limits: LimitArgs,
     },
-    /// As the Helper, change the limits on a partner's new tasks. What is not given stays as it is.
+    /// As the Helper, change a partner's limits. What is not given stays as it is.
     Policy {
         #[command(flatten)]
         named: Named,
         #[command(flatten)]
         limits: LimitArgs,
     },
+    /// As the Helper, answer a partner's jobs and requests for shares with 503. Its reports wait at its Leader.
+    Suspend(Named),
+    /// As the Helper, undo `suspend`.
+    Resume(Named),
     /// Replace the collectors that new tasks may have. Both operators run this.
     Collectors {
         #[command(flatten)]
@@ -116,6 +120,17 @@ pub(crate) struct LimitArgs {
     /// The largest report, in bytes [at first: 100000]
     #[arg(long, value_name = "N")]
     max_report_bytes: Option<u32>,
+    /// The most reports a second. Further jobs get 503, and wait at the Leader [at first: none]
+    #[arg(long, value_name = "N", value_parser = parse_rate)]
+    max_rate: Option<Rate>,
+}
+
+#[derive(Clone, Copy)]
+struct Rate(Option<NonZeroU32>);
+
+fn parse_rate(text: &str) -> Result<Rate> {
+    let rate = (!text.eq_ignore_ascii_case("none")).then(|| text.parse()).transpose();
+    rate.map(Rate).context("give a whole number from 1 on, or none")
 }
 
 impl LimitArgs {
@@ -126,6 +141,8 @@ impl LimitArgs {
             max_epsilon: self.max_epsilon.map_or(defaults.max_epsilon, |it| it.max_epsilon),
             max_tasks: self.max_tasks.unwrap_or(defaults.max_tasks),
             max_report_bytes: self.max_report_bytes.unwrap_or(defaults.max_report_bytes),
+            max_rate: self.max_rate.map_or(defaults.max_rate, |Rate(most)| most),
+            ..defaults
         }
     }
 
@@ -134,6 +151,7 @@ impl LimitArgs {
             self.min_batch_size.map(PartnerChange::MinBatchSize),
             self.max_epsilon.map(|it| PartnerChange::MaxEpsilon(it.max_epsilon)),
             self.max_report_bytes.map(PartnerChange::MaxReportBytes),
+            self.max_rate.map(|Rate(most)| PartnerChange::MaxRate(most)),
             self.max_tasks.map(PartnerChange::MaxTasks),
         ];
         changes.into_iter().flatten()
@@ -171,6 +189,12 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             }
             name
         }
+        Command::Suspend(Named { name }) => {
+            change(&name, PartnerChange::Suspended(true)).await.map(|()| name)?
+        }
+        Command::Resume(Named { name }) => {
+            change(&name, PartnerChange::Suspended(false)).await.map(|()| name)?
+        }
         Command::Collectors { named: Named { name }, files } => {
             let collectors = read_collectors(&files)?.iter().map(Into::into).collect();
             change(&name, PartnerChange::Collectors(collectors)).await?;
@@ -200,19 +224,18 @@ fn read_collectors(files: &[PathBuf]) -> Result<Vec<CollectorKey>> {
     files.iter().map(|file| CollectorKey::read(file)).collect()
 }
 
+fn title(partner: &api::PartnerInfo) -> String {
+    let is_suspended = partner.limits.is_some_and(|limits| limits.is_suspended);
+    format!("{}{}", partner.name, if is_suspended { " (suspended)" } else { "" })
+}
+
 async fn list(operator: &Operator) -> Result<()> {
     let api::Partners { role, partners, .. } =
         operator.admin()?.call(&api::ListPartners { name: None }).await?;
     operator.report(&partners, |partners| {
         let rows = partners.iter().map(|it| {
             let url = if role == dap::Role::Leader { &it.helper_url } else { &it.leader_url };
-            [
-                it.name.clone(),
-                url.clone(),
-                it.running.to_string(),
-                it.tasks.to_string(),
-                it.fingerprint.clone(),
-            ]
+            [title(it), url.clone(), it.running.to_string(), it.tasks.to_string(), it.fingerprint.clone()]
         });
         print::table(["name", "url", "running tasks", "all tasks", "fingerprint"], rows)
     })
@@ -222,16 +245,19 @@ async fn show(operator: &Operator, name: String) -> Result<()> {
     let mut partners = operator.admin()?.call(&api::ListPartners { name: Some(name) }).await?.partners;
     operator.report(&partners.pop().context("the cluster lists no such partner")?, |it| {
         let mut lines = shared_lines(&it.fingerprint, [&it.leader_url, &it.helper_url], &it.collectors);
-        if let Some(Limits { min_batch_size, max_epsilon, max_tasks, max_report_bytes }) = it.limits {
+        if let Some(Limits { min_batch_size, max_epsilon, max_tasks, max_report_bytes, max_rate, .. }) =
+            it.limits
+        {
             lines.extend([
                 ("min_batch_size", format!("at least {min_batch_size}")),
                 ("epsilon", max_epsilon.map_or("any, or no noise".into(), |most| format!("at most {most}"))),
                 ("a report's size", format!("at most {max_report_bytes} bytes")),
+                ("reports a second", max_rate.map_or("any".into(), |most| format!("at most {most}"))),
                 ("limit on tasks", max_tasks.to_string()),
             ]);
         }
         lines.push(("tasks", format!("{} running, {} ended", it.running, it.tasks - it.running)));
-        format!("{}\n{}", it.name, paragraph(lines))
+        format!("{}\n{}", title(it), paragraph(lines))
     })
 }
 

@@ -1,7 +1,8 @@
 //! Backpressure: the limits that keep a node within its memory and cores under any load.
 //!
 //! - [`memory`] bounds the bytes that bodies, uploads and jobs hold.
-//! - [`verify`] shares the compute threads fairly among tasks.
+//! - [`verify`] shares the compute threads fairly among partners, and then among their tasks, by [`shares`].
+//! - [`quota`] holds each of a Helper's partners to its rate.
 //! - [`aimd`] adapts the jobs in flight to what a Helper can take.
 //! - [`patience`] adapts the time that a Helper has to answer.
 //! - [`throttle`] slows bulk uploads to the rate of aggregation.
@@ -10,6 +11,8 @@
 pub(crate) mod aimd;
 pub mod memory;
 pub(crate) mod patience;
+pub(crate) mod quota;
+pub(crate) mod shares;
 pub(crate) mod throttle;
 pub(crate) mod turns;
 pub(crate) mod verify;

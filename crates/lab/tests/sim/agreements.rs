@@ -244,6 +244,63 @@ fn a_token_that_is_replaced_through_one_task_lapses_on_time_for_the_whole_agreem
     });
 }
 
+async fn change_at_helper(sim: &Sim, change: PartnerChange) {
+    sim.helper.order(&ChangePartner { partner: "a".into(), change }).await.unwrap();
+    sleep(secs(5)).await;
+}
+
+#[test]
+fn a_suspension_holds_back_jobs_shares_and_launches_of_one_partner_and_rejects_no_report() {
+    with_a_task(async |sim, a, task| {
+        let b = sim.agree("b", LIMITS).await;
+        let others = sim.launch(&b, launch(sim, &b, "page-load")).await;
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 2).await;
+        sim.drain(task).await;
+        change_at_helper(sim, PartnerChange::Suspended(true)).await;
+        sim.store(task, time.plus(60), 3).await;
+        let mut job = sim.collection(task, batch);
+        sim.keeps_waiting(&mut job, secs(300)).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.pending, 3);
+        let verdicts = sim.launch_all(a, &[launch(sim, a, "new")], false).await;
+        assert!(
+            matches!(&verdicts[0], Verdict::Refused(cause) if cause.contains("suspended")),
+            "{verdicts:?}"
+        );
+        assert_that_it_counts(sim, &others, 2).await;
+
+        change_at_helper(sim, PartnerChange::Suspended(false)).await;
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 2);
+        assert_eq!(sim.collect(task, dap::Interval::of(batch.end)).await.unwrap().count, 3);
+    });
+}
+
+#[test]
+fn a_quota_holds_for_the_whole_cluster_whichever_node_is_down_and_rejects_no_report() {
+    for down in [None, Some(0), Some(1), Some(2)] {
+        with_a_task(async |sim, _, task| {
+            change_at_helper(sim, PartnerChange::MaxRate(1.try_into().ok())).await;
+            down.into_iter().for_each(|place| sim.helper.crash(sim.helper.ids()[place]));
+            let ((time, batch), began) = (sim.past(task), tokio::time::Instant::now());
+            let (mut counted, mut largest_step) = (0, 0);
+            for _ in 0..150 {
+                sim.store(task, time, 5).await;
+                sleep(secs(2)).await;
+                let before = std::mem::replace(&mut counted, sim.counts(&sim.helper, task).await.aggregated);
+                largest_step = largest_step.max(counted - before);
+                assert!(
+                    counted <= began.elapsed().as_secs() + largest_step,
+                    "{counted} in {:?}",
+                    began.elapsed()
+                );
+            }
+            assert!(counted > 250, "only {counted} in {:?}", began.elapsed());
+            change_at_helper(sim, PartnerChange::MaxRate(None)).await;
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 750);
+        });
+    }
+}
+
 /// The simulator's own audit checks each report's fate and each total.
 #[test]
 fn launches_and_retirements_among_crashes_and_lost_messages_cost_no_report() {

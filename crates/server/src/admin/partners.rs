@@ -53,7 +53,7 @@ impl Session<'_> {
             "the cluster has this agreement with other addresses or another authority: `partner link` changes those",
         )?;
         Ok(control::Declined::unless(
-            held.agreement.as_ref().and_then(|it| it.limits) == new.limits,
+            held.limits() == new.limits,
             "the cluster has this agreement with other limits: `partner policy` changes those",
         )?)
     }

@@ -2,6 +2,8 @@
 //!
 //! Only an operator's own admin calls lead to these commands. Nothing that a partner sends does.
 
+use std::num::NonZeroU32;
+
 use dap::{Epsilon, HpkeConfig, Role, Secret};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
@@ -55,7 +57,7 @@ pub struct Collector {
     pub token: Option<TokenHash>,
 }
 
-/// The limits within which a Helper takes one partner's tasks. The cluster's own [`Policy`] applies too.
+/// The limits within which a Helper takes one partner's tasks and reports. The cluster's own [`Policy`] applies too.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Limits {
     /// The least `min_batch_size`.
@@ -67,6 +69,10 @@ pub struct Limits {
     pub max_tasks: u32,
     /// The largest upload of one report.
     pub max_report_bytes: u32,
+    /// The most reports a second, over all its tasks.
+    pub max_rate: Option<NonZeroU32>,
+    /// It gets no job verified, no share and no new task.
+    pub is_suspended: bool,
 }
 
 impl Default for Limits {
@@ -76,6 +82,8 @@ impl Default for Limits {
             max_epsilon: None,
             max_tasks: 1000,
             max_report_bytes: 100_000,
+            max_rate: None,
+            is_suspended: false,
         }
     }
 }
@@ -102,7 +110,7 @@ pub struct ChangePartner {
     pub change: PartnerChange,
 }
 
-/// What a [`ChangePartner`] does. Limits and collectors apply only to tasks that are launched later.
+/// What a [`ChangePartner`] does. Collectors, and limits on tasks, apply only to those that are launched later.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PartnerChange {
@@ -114,6 +122,10 @@ pub enum PartnerChange {
     MaxTasks(u32),
     /// Sets [`Limits::max_report_bytes`].
     MaxReportBytes(u32),
+    /// Sets [`Limits::max_rate`].
+    MaxRate(Option<NonZeroU32>),
+    /// Sets [`Limits::is_suspended`].
+    Suspended(bool),
     /// Sets [`Agreement::collectors`].
     Collectors(Vec<Collector>),
     /// Sets [`Partner::link`].
@@ -143,6 +155,11 @@ impl Agreement {
 }
 
 impl Partner {
+    /// Its limits, if it is a Leader with an agreement.
+    pub fn limits(&self) -> Option<Limits> {
+        self.agreement.as_ref()?.limits
+    }
+
     /// Refuses a name that could be mistaken for another, or that would need quotes in a command or a file's name.
     pub fn check_name(name: &str) -> Result<(), Declined> {
         let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
@@ -232,6 +249,8 @@ impl Founded {
             PartnerChange::MaxEpsilon(most) => limits?.max_epsilon = most,
             PartnerChange::MaxTasks(most) => limits?.max_tasks = most,
             PartnerChange::MaxReportBytes(most) => limits?.max_report_bytes = most,
+            PartnerChange::MaxRate(most) => limits?.max_rate = most,
+            PartnerChange::Suspended(is_suspended) => limits?.is_suspended = is_suspended,
             PartnerChange::Collectors(collectors) => {
                 check_collectors(&collectors, self.metadata.identity.role)?;
                 agreement.collectors = collectors;

@@ -91,6 +91,7 @@ impl Launch {
 
 impl Limits {
     fn check(&self, cluster: Policy, settings: &TaskSettings, report_bytes: usize) -> Result<(), Declined> {
+        Declined::unless(!self.is_suspended, "the Helper's operator has suspended this partner")?;
         let policy = Policy {
             min_batch_size: cluster.min_batch_size.max(Some(self.min_batch_size)),
             max_epsilon: cluster.max_epsilon.into_iter().chain(self.max_epsilon).min(),

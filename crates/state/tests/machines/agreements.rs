@@ -5,7 +5,14 @@ use splitsum_state::{Format, control::*};
 
 use crate::fixture::*;
 
-const LIMITS: Limits = Limits { min_batch_size: 10, max_epsilon: None, max_tasks: 2, max_report_bytes: 1000 };
+const LIMITS: Limits = Limits {
+    min_batch_size: 10,
+    max_epsilon: None,
+    max_tasks: 2,
+    max_report_bytes: 1000,
+    max_rate: None,
+    is_suspended: false,
+};
 
 /// A Helper with one offered task, and the partners `0` and `1`.
 fn helper() -> Control {

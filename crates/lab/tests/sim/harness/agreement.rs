@@ -13,8 +13,14 @@ use state::{
 use super::{COLLECTOR_TOKEN, Sim, TaskInfo, TaskSpec, until};
 
 /// Lets in the tasks that the simulator usually has.
-pub const LIMITS: Limits =
-    Limits { min_batch_size: 2, max_epsilon: None, max_tasks: 10_000, max_report_bytes: 100_000 };
+pub const LIMITS: Limits = Limits {
+    min_batch_size: 2,
+    max_epsilon: None,
+    max_tasks: 10_000,
+    max_report_bytes: 100_000,
+    max_rate: None,
+    is_suspended: false,
+};
 
 /// An agreement, with all its secrets.
 pub struct Partnership {

@@ -268,8 +268,9 @@ impl DapEndpoint {
     ) -> Result<Reply, Refusal> {
         let task = request.task;
         let refusal = |error| Refusal::of(task.dap().draft, error);
-        let (body, _memory) =
-            self.read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized).await?;
+        let (body, _memory) = self
+            .read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized(task.partner_key))
+            .await?;
         if let Some(id) = id {
             let state = leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
             return Ok(state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state)));
@@ -379,7 +380,8 @@ impl DapEndpoint {
         limit: usize,
     ) -> Result<(Bytes, Digest, BodyPermit), Refusal> {
         let headers = request.headers;
-        let (body, memory) = self.read(request, media, limit, Sender::Authorized).await?;
+        let sender = Sender::Authorized(request.task.partner_key);
+        let (body, memory) = self.read(request, media, limit, sender).await?;
         let digest = Digest::of(&body);
         check_digest(digest, headers)?;
         Ok((body, digest, memory))
@@ -394,8 +396,14 @@ impl DapEndpoint {
         request.check_type(Media::JobRequest)?;
         let mut reader = JobReader::new(request.task);
         let (limit, trims) = (AggregationJobs::MAX_BODY_BYTES, (!is_test).then_some(&mut reader));
-        let (kept, memory) =
-            body::read_or_trim(&self.bodies, request.body, limit, Sender::Authorized, trims).await?;
+        let (kept, memory) = body::read_or_trim(
+            &self.bodies,
+            request.body,
+            limit,
+            Sender::Authorized(request.task.partner_key),
+            trims,
+        )
+        .await?;
         let body = reader.finish(kept);
         check_digest(body.digest, request.headers)?;
         Ok((body, memory))

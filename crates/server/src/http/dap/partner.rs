@@ -33,7 +33,8 @@ impl DapEndpoint {
         let is_allowed = is_allowed(&cache)?;
         let found = cache.metadata.agreement(id).zip(self.node.helper()).filter(|_| is_allowed);
         let ((partner, agreement), helper) = found.ok_or_else(refusal)?;
-        let (body, _memory) = body::read(&self.bodies, body, MAX_BODY_BYTES, Sender::Authorized).await?;
+        let (body, _memory) =
+            body::read(&self.bodies, body, MAX_BODY_BYTES, Sender::Authorized(partner)).await?;
         let answer = helper.partners.answer(partner, agreement, &body).await;
         let answer = answer.map_err(|error| Refusal::of(Draft::V18, error))?;
         let mut reply = message(StatusCode::OK, Draft::V18, Media::JobResponse, answer);

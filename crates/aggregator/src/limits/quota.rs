@@ -1,0 +1,119 @@
+//! A Helper's quota on each partner's reports, and its suspension of a partner. Either defers whole jobs, and rejects no report.
+//!
+//! A quota holds for the cluster, however a Leader spreads its jobs. So one member keeps each partner's token bucket, and the
+//! others ask it. If that member does not answer, the next keeps a bucket of its own, so a fault never stops a partner.
+
+use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use state::{
+    control::{Partner, PartnerKey},
+    format,
+};
+use tokio::time::Instant;
+
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+};
+
+/// The first byte of a [call](crate::env::Groups::call) to a bucket's keeper.
+pub(crate) const CALL_TAG: u8 = b'Q';
+/// How long a keeper has to answer.
+const ANSWER_WITHIN: Duration = Duration::from_millis(250);
+/// How many members are asked before a node goes by its own bucket.
+const KEEPERS_TRIED: usize = 2;
+/// For how long a partner can save its quota up. A Leader that backs off for less than this loses none of it.
+const BURST_SECS: f64 = 30.0;
+
+/// Fails while the partner is suspended.
+pub(crate) fn check_not_suspended(partner: &Partner) -> Result<(), TransientError> {
+    match partner.limits().is_some_and(|limits| limits.is_suspended) {
+        true => Err(TransientError::Busy("the Helper's operator has suspended this partner")),
+        false => Ok(()),
+    }
+}
+
+/// The buckets that this node keeps.
+#[derive(Default)]
+pub(crate) struct Quotas(Mutex<BTreeMap<PartnerKey, Bucket>>);
+
+impl Quotas {
+    /// Charges a job of this many `reports` to its task's partner, or fails if it must wait.
+    pub(crate) async fn admit(
+        &self,
+        core: &Core,
+        task: &KnownTask,
+        reports: usize,
+    ) -> Result<(), TransientError> {
+        check_not_suspended(&task.partner)?;
+        let Some(rate) = task.partner.limits().and_then(|limits| limits.max_rate) else { return Ok(()) };
+        let charge = (task.partner_key, rate, reports);
+        let cache = core.cache().ok_or(TransientError::Starting)?;
+        let members = &cache.metadata.members;
+        let keepers = members.keys().cycle().skip(task.partner_key.0 as usize % members.len());
+        let mut answer = None;
+        for &keeper in keepers.take(KEEPERS_TRIED) {
+            if keeper == core.id || answer.is_some() {
+                break;
+            }
+            let call = format::append(&charge, vec![CALL_TAG]).into();
+            answer = core
+                .env
+                .groups
+                .call(keeper, call, ANSWER_WITHIN)
+                .await
+                .and_then(|it| format::decode(&it).ok());
+        }
+        match answer.unwrap_or_else(|| self.charge(charge)) {
+            true => Ok(()),
+            false => Err(TransientError::Busy("this partner has used up its quota of reports for now")),
+        }
+    }
+
+    /// Answers another node's call.
+    pub(crate) fn answer(&self, call: &[u8]) -> Option<Bytes> {
+        Some(format::append(&self.charge(format::decode(call).ok()?), Vec::new()).into())
+    }
+
+    fn charge(&self, (partner, rate, reports): (PartnerKey, NonZeroU32, usize)) -> bool {
+        let now = Instant::now();
+        self.0.lock().entry(partner).or_insert(Bucket { balance: 0.0, at: now }).charge(now, rate, reports)
+    }
+}
+
+/// A job cannot be taken in part, so it may overdraw the bucket. None follows until that is made up.
+struct Bucket {
+    balance: f64,
+    at: Instant,
+}
+
+impl Bucket {
+    fn charge(&mut self, now: Instant, rate: NonZeroU32, reports: usize) -> bool {
+        let rate = f64::from(rate.get());
+        let earned = rate * (now - std::mem::replace(&mut self.at, now)).as_secs_f64();
+        self.balance = (self.balance + earned).min(rate * BURST_SECS);
+        let is_admitted = self.balance >= 0.0;
+        if is_admitted {
+            self.balance -= reports as f64;
+        }
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn jobs_of_any_size_get_the_rate_and_no_more_than_the_burst_beyond_it() {
+        let (start, rate) = (Instant::now(), NonZeroU32::new(10).unwrap());
+        for (size, idle_secs, expected) in [(1, 0, 10_000), (1, 9999, 10_300), (5000, 0, 10_000)] {
+            let mut bucket = Bucket { balance: 0.0, at: start };
+            let at = |tick: u64| start + Duration::from_secs(idle_secs) + Duration::from_millis(10 * tick);
+            let admitted = size * (0..100_000).filter(|&tick| bucket.charge(at(tick), rate, size)).count();
+            assert_eq!(admitted, expected);
+        }
+    }
+}
