@@ -77,3 +77,12 @@ pub(crate) fn span(secs: u64) -> String {
         units.into_iter().find(|(size, _)| secs > 0 && secs.is_multiple_of(*size)).unwrap_or((1, "s"));
     format!("{}{unit}", secs / size)
 }
+
+/// A user's text as a cell of CSV. An apostrophe keeps a spreadsheet from taking it for a formula.
+pub(crate) fn csv_text(text: &str) -> String {
+    let guard = if text.starts_with(['=', '+', '-', '@', '\'']) { "'" } else { "" };
+    match text.contains([',', ';', '"']) {
+        true => format!("\"{guard}{}\"", text.replace('"', "\"\"")),
+        false => format!("{guard}{text}"),
+    }
+}

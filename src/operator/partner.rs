@@ -1,5 +1,7 @@
 //! `splitsum partner`: standing agreements with other operators.
 
+mod usage;
+
 use std::{num::NonZeroU32, path::PathBuf};
 
 use admin::{
@@ -86,6 +88,8 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FILE")]
         token_file: Option<PathBuf>,
     },
+    /// Show how many reports, bytes and batches each partner has had in a range of time.
+    Usage(usage::Args),
     /// Remove a partner that has no task.
     Remove(Named),
 }
@@ -164,6 +168,7 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     };
     let name = match command.unwrap_or(Command::List) {
         Command::List => return list(&operator).await,
+        Command::Usage(args) => return usage::run(&operator, args).await,
         Command::Show(Named { name }) => name,
         Command::Propose { name, helper_url, way, collector_key, out } => {
             let helper = HelperPlan {

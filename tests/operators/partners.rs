@@ -89,6 +89,30 @@ async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
     let shown = clusters.json(helper, "partner show a").await;
     assert_eq!([&shown["running"], &shown["tasks"]], [200, 400]);
 
+    let hour = clusters.time.0 / 3600 * 3600;
+    for operator in [leader, helper] {
+        let used = async |from: u64, to: u64| {
+            let rows = clusters.json(operator, &format!("partner usage --from {from} --to {to}")).await;
+            let short = |row: &Value| json!([row["partner"], row["reports"], row["batches"]]);
+            Value::from_iter(rows.as_array().unwrap()[..2].iter().map(short))
+        };
+        assert_eq!(used(hour, hour + 1).await, json!([["a", 20, 2], ["b", 10, 1]]));
+        for (from, to) in [(hour - 3600, hour), (hour + 1, hour + 7200)] {
+            assert_eq!(used(from, to).await, json!([["a", 0, 0], ["b", 0, 0]]));
+        }
+    }
+    let csv = succeeds(dir, &format!("partner usage b --from {hour} --by-task --csv {HELPER}")).await;
+    assert!(csv.starts_with("partner,task,reports,rejected,bytes,batches\nb,t0,10,0,"), "{csv}");
+
+    succeeds(dir, &format!("partner policy b --max-rate 5 {HELPER}")).await;
+    assert!(succeeds(dir, &format!("partner suspend b {HELPER}")).await.contains("(suspended)"));
+    let is_told = async || {
+        let said = crate::run(dir, &format!("task check b/t0 {LEADER}")).await.stdout;
+        String::from_utf8_lossy(&said).contains("suspended")
+    };
+    crate::eventually("the Leader is told of the suspension", is_told).await;
+    succeeds(dir, &format!("partner resume b {HELPER}")).await;
+
     for profile in [LEADER, HELPER] {
         succeeds(dir, &format!("task move sums --to b {profile}")).await;
     }

@@ -17,6 +17,7 @@ use crate::{
     message::requests,
     refusals::{CountRefusals, Refusals},
     shard::Cohorts,
+    usage::ReadUsage,
 };
 
 requests! {
@@ -409,6 +410,17 @@ impl Aggregates {
             self.tasks.get(&task).into_iter().flat_map(|of_task| of_task.accounts.range(from..));
         let page = Outcomes::of(accounts.by_ref().take(ReadOutcomes::BUCKETS).map(|(_, it)| &it.counts));
         Outcomes { next: accounts.next().map(|(&bucket, _)| bucket), ..page }
+    }
+
+    pub(crate) fn usage(&self, ReadUsage(tasks): ReadUsage) -> Vec<Counts> {
+        let sum = |(task, Interval { start, end }): (TaskKey, _)| {
+            let mut sum = Counts::default();
+            let accounts =
+                self.tasks.get(&task).into_iter().flat_map(|it| it.accounts.range(start..end.max(start)));
+            accounts.for_each(|(_, account)| sum.add(&account.counts));
+            sum
+        };
+        tasks.into_iter().map(sum).collect()
     }
 
     pub(crate) fn ledger(&self, ReadLedger { task }: ReadLedger) -> Vec<(Bucket, Counts)> {

@@ -16,6 +16,7 @@ mod purpose;
 pub mod refusals;
 pub mod shard;
 mod tags;
+pub mod usage;
 
 pub use closed::{BucketState, Closed};
 pub use format::{Capability, Format, load, save};

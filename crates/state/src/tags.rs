@@ -37,6 +37,8 @@ pub(crate) enum Tag {
     MoveTask = 43,
     LaunchTasks = 44,
     RetireTasks = 45,
+    ReadUsage = 46,
+    CountResults = 47,
     Found = 50,
     ReadMetadata = 51,
     Invite = 55,

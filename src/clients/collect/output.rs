@@ -15,6 +15,7 @@ use indicatif::HumanCount;
 use serde::Serialize;
 
 use crate::print;
+use crate::print::csv_text;
 
 /// How batches are printed.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -211,15 +212,6 @@ impl<'a> Printer<'a> {
             }
         }
         Ok(())
-    }
-}
-
-/// A user's text as a cell of CSV. An apostrophe keeps a spreadsheet from taking it for a formula.
-fn csv_text(text: &str) -> String {
-    let guard = if text.starts_with(['=', '+', '-', '@', '\'']) { "'" } else { "" };
-    match text.contains([',', ';', '"']) {
-        true => format!("\"{guard}{}\"", text.replace('"', "\"\"")),
-        false => format!("{guard}{text}"),
     }
 }
 

@@ -17,6 +17,7 @@ calls! {
     "list-partner-tasks": ListPartnerTasks => Vec<PartnerTask>;
     "launch-tasks": LaunchTasks => Launched;
     "retire-tasks": RetireTasks => ();
+    "usage": ReadUsage => Vec<TaskUsage>;
     "move-task": MoveTask => ();
 }
 
@@ -134,4 +135,53 @@ pub struct MoveTask {
     pub task: String,
     /// The partner's name.
     pub to: String,
+}
+
+/// Asks what the next page of tasks has used in the buckets that begin in a range of time. The last page is empty.
+#[derive(Serialize, Deserialize)]
+pub struct ReadUsage {
+    /// Only the tasks of the partner with this name.
+    pub partner: Option<String>,
+    /// The range's start.
+    pub from: Time,
+    /// Its end, which is not part of it.
+    pub to: Time,
+    /// The last [`TaskUsage::number`] of the page before, or zero.
+    pub after: u32,
+}
+
+/// What one task has used.
+#[derive(Serialize, Deserialize)]
+pub struct TaskUsage {
+    /// Later tasks have higher ones.
+    pub number: u32,
+    /// Its partner's name, or without an agreement the other operator's URL.
+    pub partner: String,
+    /// Its name.
+    pub task: String,
+    /// What it has used.
+    pub usage: Usage,
+}
+
+/// What some tasks have used.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// The reports that the ledger has as stored.
+    pub reports: u64,
+    /// Those of them that were rejected, or were duplicates.
+    pub rejected: u64,
+    /// What that many well-formed uploads take.
+    pub bytes: u64,
+    /// The batches that have a result.
+    pub batches: u64,
+}
+
+impl Usage {
+    /// Adds another task's.
+    pub fn add(&mut self, other: Self) {
+        self.reports += other.reports;
+        self.rejected += other.rejected;
+        self.bytes += other.bytes;
+        self.batches += other.batches;
+    }
 }

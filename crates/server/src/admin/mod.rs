@@ -18,6 +18,7 @@ mod status_page;
 mod task_checks;
 mod tasks;
 mod traffic;
+mod usage;
 
 use std::{
     sync::{Arc, atomic::AtomicBool},
@@ -192,6 +193,7 @@ impl AdminEndpoint {
             api::ListRequests::NAME => answer(body, |call| session.requests(call)).await,
             api::ListPartners::NAME => answer(body, |call| session.partners(call)).await,
             api::ListPartnerTasks::NAME => answer(body, |call| session.partner_tasks(call)).await,
+            api::ReadUsage::NAME => answer(body, |call| session.usage(call)).await,
             api::FindToken::NAME => answer(body, |call| session.find_token(call)).await,
             _ if head.extensions.get::<HungUp>().is_some() => Err(ApiError::unavailable(HungUp::REFUSAL)),
             _ => session.in_turn(Box::pin(session.change(name, body))).await,

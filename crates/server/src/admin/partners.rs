@@ -26,7 +26,7 @@ fn check_keys(collectors: &[control::Collector]) -> Result<(), control::Declined
 }
 
 impl Session<'_> {
-    fn partner(&self, name: &str) -> Outcome<(PartnerKey, &Partner)> {
+    pub(super) fn partner(&self, name: &str) -> Outcome<(PartnerKey, &Partner)> {
         self.require_fresh()?;
         self.cache.metadata.partner_named(name).map_err(|unknown| ApiError(StatusCode::NOT_FOUND, unknown.0))
     }

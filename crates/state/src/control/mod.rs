@@ -335,6 +335,9 @@ impl Machine for Control {
             IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
             ReadFirstResult::TAG => message.answer(|query| state.and_then(|state| state.first_result(query))),
+            crate::usage::CountResults::TAG => {
+                message.answer(|query| state.map(|state| state.count_results(query)).unwrap_or_default())
+            }
             ReadHolds::TAG => {
                 message.answer(|query| state.map(|state| state.holds(query)).unwrap_or_default())
             }

@@ -43,6 +43,7 @@ use crate::{
     message::{Message, requests},
     refusals::{CountRefusals, ReadRefusals},
     shard::Claimed,
+    usage::ReadUsage,
 };
 
 /// The most bytes of reports in a job of several buckets. Such a job has a sum for each bucket, and no sum is longer
@@ -307,6 +308,7 @@ impl Machine for Lane {
             ReadRefusals::TAG => message.answer(|query| self.aggregates.refusals.read(query)),
             ReadFills::TAG => message.answer(|query| self.aggregates.fills(query)),
             ReadOutcomes::TAG => message.answer(|query| self.aggregates.outcomes(query)),
+            ReadUsage::TAG => message.answer(|query| self.aggregates.usage(query)),
             ReadLedger::TAG => message.answer(|query| self.aggregates.ledger(query)),
             _ => message.unknown(),
         }
