@@ -67,6 +67,7 @@ async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
     write(0..2);
     clusters.agree("b", "--min-batch-size 10").await;
     fails(dir, &format!("task apply tasks.toml {LEADER}"), &["--partner"]).await;
+    fails(dir, &format!("task apply tasks.toml --partner b --out a {LEADER}"), &["another --out"]).await;
     let for_b = format!("task apply tasks.toml --partner b --out b {LEADER}");
     succeeds(dir, &format!("partner collectors b a.pub.json b.pub.json {LEADER}")).await;
     fails(dir, &format!("{for_b} --collector-key a.pub.json"), &["helper has not agreed"]).await;

@@ -5,13 +5,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use aggregator::agreement::{MAX_BODY_BYTES, MAX_TASKS};
 use anyhow::{Context, Result, bail, ensure};
-use dap::{HpkeConfig, Role, TaskId, Time};
+use dap::{HpkeConfig, Role, Task, TaskId, Time};
 use serde::Serialize;
 use state::control::{Launch, Room};
 
@@ -19,7 +19,7 @@ use super::{TaskSpec, offer::refresh_task_file, task_file::file_stem, task_name:
 use crate::{
     Admin,
     api::{self, PartnerInfo, PartnerTask, Verdict},
-    files::LockedDir,
+    files::{self, LockedDir},
 };
 
 /// How long a run waits for a Helper that confirms or ends no further task.
@@ -85,7 +85,7 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         report.unlisted = std::mem::take(&mut dropped).len();
     }
     report.retired = dropped.iter().map(|it| it.name.clone()).collect();
-    let specs = sift(specs, &held, &mut report);
+    let specs = sift(specs, &held, &plan.out, &mut report);
     let launches = Vec::from_iter(specs.iter().map(|spec| launch_of(spec, &partner, collector)));
 
     let (verdicts, mut room) = run.launch(&launches, true).await?;
@@ -125,7 +125,7 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
             Verdict::New(None) => bail!("the cluster has given task {:?} no ID", spec.name),
         }
     }
-    crate::files::sync_folder(&plan.out)?;
+    files::sync_folder(&plan.out)?;
     report.launched.retain(|name| !report.refused.contains_key(name));
     run.wait_for("confirm", |it| it.unconfirmed).await?;
     let tasks = run.tasks().await?.into_values().filter(|it| listed.contains(&it.name));
@@ -144,6 +144,7 @@ async fn find_partner(admin: &Admin, name: Option<String>) -> Result<PartnerInfo
 fn sift<'a>(
     specs: &'a [TaskSpec],
     held: &BTreeMap<String, PartnerTask>,
+    out: &Path,
     report: &mut Applied,
 ) -> Vec<&'a TaskSpec> {
     let mut names = Names::default();
@@ -160,8 +161,15 @@ fn sift<'a>(
     let mut sent = Vec::new();
     for spec in specs {
         let name = || spec.name.clone();
-        match held.get(&spec.name) {
+        let (task, file) = (held.get(&spec.name), out.join(format!("{}.task.json", spec.file_stem())));
+        // It may be another partner's task of this name, whose clients would then upload to this one.
+        let is_anothers = |public: Task| task.is_none_or(|task| task.id != public.id);
+        match task {
             Some(task) if task.has_ended => report.ended.push(name()),
+            _ if file.exists() && files::read_json(&file).is_ok_and(is_anothers) => {
+                let cause = format!("{} is another task's: delete it, or give another --out", file.display());
+                report.refused.insert(name(), cause);
+            }
             Some(task) => {
                 report.ending.extend((spec.ends_after.is_some() && task.ends_at.is_none()).then(name));
                 sent.push(spec);

@@ -244,6 +244,16 @@ fn a_token_that_is_replaced_through_one_task_lapses_on_time_for_the_whole_agreem
     });
 }
 
+#[test]
+fn no_new_task_takes_a_collectors_token_that_has_been_replaced() {
+    with_a_task(async |sim, partner, task| {
+        let (bearer, token, now) = (Bearer::Task(task.key), token_hash(b"new"), sim.leader.time());
+        sim.leader.order(&RotateToken { bearer, token, now, overlap_secs: 0 }).await.unwrap();
+        let later = sim.launch(partner, launch(sim, partner, "later")).await;
+        assert_eq!(sim.leader.metadata().tokens(Bearer::Task(later.key)), [token]);
+    });
+}
+
 async fn change_at_helper(sim: &Sim, change: PartnerChange) {
     sim.helper.order(&ChangePartner { partner: "a".into(), change }).await.unwrap();
     sleep(secs(5)).await;

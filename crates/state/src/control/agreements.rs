@@ -269,6 +269,17 @@ impl Founded {
         Ok(())
     }
 
+    /// Keeps the later tasks of this task's agreement from taking a token that has been replaced.
+    pub(super) fn replace_collector_token(&mut self, task: TaskKey, older: &[TokenHash], token: TokenHash) {
+        let key = self.metadata.tasks[&task].settings.collector.clone();
+        let agreement = self.change_metadata().partner_of_mut(task).and_then(|it| it.agreement.as_mut());
+        for collector in agreement.into_iter().flat_map(|it| &mut it.collectors) {
+            if collector.key == key && collector.token.is_some_and(|held| older.contains(&held)) {
+                collector.token = Some(token);
+            }
+        }
+    }
+
     /// Removes a partner whose Leader, if it is one, is this `bearer`.
     fn remove_partner(&mut self, key: PartnerKey, bearer: Bearer) {
         self.timelines.forget(key);

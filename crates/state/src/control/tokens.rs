@@ -130,6 +130,7 @@ impl Founded {
         if let (Bearer::Task(task), false) = (named, is_known) {
             // Whoever is given the new token leads the task.
             self.change_handshake(task, |it| it.successor = None);
+            self.replace_collector_token(task, &older, token);
         }
         let until = now.plus(overlap_secs);
         let lapsing = &mut self.metadata.lapsing;
