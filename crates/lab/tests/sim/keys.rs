@@ -48,7 +48,10 @@ fn a_client_that_never_fetches_keys_is_counted_long_after_they_retire() {
 fn raising_the_format_lets_a_client_with_a_closed_key_upload_again() {
     scenario(Setup { format: Format::V1, ..Setup::new([short_lived_task()]) }, async |sim| {
         let task = sim.task(0);
-        rotate_both(sim).await;
+        for cluster in [&sim.leader, &sim.helper] {
+            let (secret, now) = (PrivateKey::generate().to_secret(), cluster.time());
+            cluster.order(&state::control::RotateKey { after: 1, secret, now }).await.unwrap();
+        }
         sim.skip(secs(2 * DAY_SECS + 3600)).await;
         for cluster in [&sim.leader, &sim.helper] {
             assert_eq!(cluster.metadata().keys[0].state, KeyState::Closed);
