@@ -15,6 +15,7 @@ mod local;
 mod members;
 mod moving;
 mod options;
+mod outbox;
 mod partners;
 mod peer;
 mod races;

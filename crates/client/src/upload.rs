@@ -174,12 +174,17 @@ impl Client {
         measurements: &[Measurement],
         time: Time,
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
-        let reports = &self.seal(measurements, time).await?;
+        self.upload_items(&self.with_new_ids(measurements, time)).await
+    }
+
+    pub(crate) async fn upload_items(
+        &self,
+        items: &[(ReportId, Time, Measurement)],
+    ) -> Result<Vec<Result<ReportId, Error>>, Error> {
+        let reports = &self.seal_items(items).await?;
         let remake = |places: Vec<usize>| async move {
             // A relay or a proxy may have delivered the first report before its key was closed, and only one of an ID counts.
-            let again =
-                Vec::from_iter(places.into_iter().map(|place| (reports[place].id, &measurements[place])));
-            self.seal_under(again, time).await
+            self.seal_items(&Vec::from_iter(places.into_iter().map(|place| items[place].clone()))).await
         };
         Ok(self.send_or_remake(reports, remake).await)
     }
@@ -227,25 +232,23 @@ impl Client {
     /// Makes reports without sending them, for a program that keeps them until they have an outcome.
     /// `time` is rounded down to the task's precision, so that it tells no more than the bucket.
     pub async fn seal(&self, measurements: &[Measurement], time: Time) -> Result<Vec<SealedReport>, Error> {
-        let named =
-            Vec::from_iter(measurements.iter().map(|measurement| (ReportId(rand::random()), measurement)));
-        self.seal_under(named, time).await
+        self.seal_items(&self.with_new_ids(measurements, time)).await
     }
 
-    async fn seal_under(
-        &self,
-        measurements: Vec<(ReportId, &Measurement)>,
-        time: Time,
-    ) -> Result<Vec<SealedReport>, Error> {
+    fn with_new_ids(&self, measurements: &[Measurement], time: Time) -> Vec<(ReportId, Time, Measurement)> {
         let time = self.task.start_of(self.task.bucket_of(time));
+        measurements.iter().map(|measurement| (ReportId(rand::random()), time, measurement.clone())).collect()
+    }
+
+    async fn seal_items(&self, items: &[(ReportId, Time, Measurement)]) -> Result<Vec<SealedReport>, Error> {
         let sharder = self.sharder().await?;
         // One invalid measurement fails the call, so find it before spending time on the others.
-        measurements
+        items
             .iter()
-            .try_for_each(|(_, measurement)| measurement.check(&self.task.vdaf))
+            .try_for_each(|(.., measurement)| measurement.check(&self.task.vdaf))
             .map_err(Error::input)?;
-        let mut reports = Vec::with_capacity(measurements.len());
-        for (id, measurement) in measurements {
+        let mut reports = Vec::with_capacity(items.len());
+        for &(id, time, ref measurement) in items {
             let bytes = sharder.report(id, time, measurement).map_err(Error::input)?;
             reports.push(SealedReport { id, bytes: bytes.into() });
             // Thousands of reports take seconds, for which the thread's other tasks must not stall.
@@ -288,12 +291,8 @@ impl Client {
     pub async fn sharder(&self) -> Result<Arc<Sharder>, Error> {
         let began = Instant::now();
         let Keys { leader, helper, sharder, .. } = &mut *self.keys.lock().await;
-        let of_leader = match self.route(REQUEST_TIMEOUT) {
-            Some(route) => KeySource::Relayed(route, &self.task),
-            None => KeySource::Operator(&self.leader, &self.task),
-        };
         let configs: [_; 2] = tokio::try_join!(
-            self.key_of("Leader", &self.leader, of_leader, leader, began),
+            self.key_of("Leader", &self.leader, self.leader_key_source(), leader, began),
             self.key_of("Helper", &self.helper, KeySource::Operator(&self.helper, &self.task), helper, began)
         )?
         .into();
@@ -321,6 +320,23 @@ impl Client {
         let mut keys = self.keys.lock().await;
         keys.leader.forget();
         keys.helper.doubt();
+    }
+
+    /// Fails unless the Leader answers now, whatever keys are cached, and reports can be made.
+    pub(crate) async fn reach_operators(&self) -> Result<(), Error> {
+        let mut fresh = KeySlot::default();
+        self.key_of("Leader", &self.leader, self.leader_key_source(), &mut fresh, Instant::now()).await?;
+        let mut keys = self.keys.lock().await;
+        keys.leader.key = keys.leader.key.take().or(fresh.key);
+        drop(keys);
+        self.sharder().await.map(drop)
+    }
+
+    fn leader_key_source(&self) -> KeySource<'_> {
+        match self.route(REQUEST_TIMEOUT) {
+            Some(route) => KeySource::Relayed(route, &self.task),
+            None => KeySource::Operator(&self.leader, &self.task),
+        }
     }
 
     async fn key_of(

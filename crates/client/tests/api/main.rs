@@ -3,6 +3,7 @@
 mod collect;
 mod cryptography;
 mod keys;
+mod outbox;
 mod relay;
 mod stand_in;
 mod transport;

@@ -1,0 +1,84 @@
+//! A [`Queue`] in files, which any number of threads and processes may share.
+
+use std::{
+    fs::{self, File, OpenOptions, TryLockError},
+    io::{self, ErrorKind, Write},
+    path::{Path, PathBuf},
+};
+
+use super::{Item, Queue};
+
+/// One task's folder.
+#[derive(Clone, Debug)]
+pub(super) struct Folder(PathBuf);
+
+impl Folder {
+    pub(super) fn create(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
+        let mut builder = fs::DirBuilder::new();
+        #[cfg(unix)]
+        std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
+        builder.recursive(true).create(&path)?;
+        path.ancestors().skip(1).take(missing.max(1)).try_for_each(sync_folder)?;
+        Ok(Self(path))
+    }
+
+    /// Adds an item durably, unless the queue would then be longer than `max_bytes`.
+    pub(super) fn append(&self, item: &Item, max_bytes: u64) -> io::Result<()> {
+        let _lock = self.lock()?;
+        let (mut file, line) = (self.open("queue")?, item.line());
+        if file.metadata()?.len() + line.len() as u64 > max_bytes {
+            return Err(io::Error::new(
+                ErrorKind::QuotaExceeded,
+                format!("the outbox is full, at {max_bytes} bytes"),
+            ));
+        }
+        file.write_all(&line)?;
+        file.sync_data()?;
+        // The file may be new, or a flusher may have been killed just after replacing it.
+        sync_folder(&self.0)
+    }
+
+    pub(super) fn read(&self) -> io::Result<Queue> {
+        match fs::read(self.0.join("queue")) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Queue::default()),
+            read => Ok(Queue::decode(&read?)),
+        }
+    }
+
+    /// Changes the queue atomically and durably.
+    pub(super) fn change<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
+        let _lock = self.lock()?;
+        let mut queue = self.read()?;
+        let result = change(&mut queue);
+        let path = self.0.join("queue.new");
+        let mut new = File::create(&path)?;
+        new.write_all(&queue.encode())?;
+        new.sync_data()?;
+        fs::rename(path, self.0.join("queue"))?;
+        sync_folder(&self.0).map(|()| result)
+    }
+
+    /// The right to flush, which ends when it is dropped or its process dies. There is none while another has it.
+    pub(super) fn take_turn(&self) -> io::Result<Option<File>> {
+        let file = self.open("flush.lock")?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => Ok(None),
+            locked => Ok(locked.map(|()| Some(file))?),
+        }
+    }
+
+    fn lock(&self) -> io::Result<File> {
+        self.open("queue.lock").and_then(|file| file.lock().map(|()| file))
+    }
+
+    fn open(&self, name: &str) -> io::Result<File> {
+        OpenOptions::new().create(true).read(true).append(true).open(self.0.join(name))
+    }
+}
+
+/// Only Unix can open a folder as a file.
+fn sync_folder(path: &Path) -> io::Result<()> {
+    if cfg!(unix) { File::open(path)?.sync_all() } else { Ok(()) }
+}

@@ -1,0 +1,99 @@
+use std::{io::ErrorKind, path::Path, time::Duration};
+
+use dap::{Draft, ProblemType, Report, ReportId, Task, Time};
+use splitsum_client::{
+    Aggregator, Client, Measurement, Outbox, now,
+    outbox::{Flush, Item, Queue},
+};
+
+use crate::{
+    http, problem,
+    stand_in::{StandIn, dead_url, reply},
+};
+
+const SLOW_PAGE: Measurement = Measurement::Histogram(3);
+
+fn task(server: &StandIn) -> Task {
+    Task { time_precision_secs: 1, ..server.task(Draft::V09) }
+}
+
+/// The outbox of a program that has just started, and reaches the operators at these addresses.
+fn open(folder: &Path, server: &StandIn, urls: [&str; 2]) -> Outbox {
+    let [leader, helper] = urls.map(|url| Aggregator::new(http(), [url]).unwrap());
+    Outbox::open(folder, Client::via(task(server), leader, helper).unwrap().with_patience(Duration::ZERO))
+        .unwrap()
+}
+
+/// Lets any pause pass, and returns the stored items.
+fn end_pause(folder: &Path, server: &StandIn) -> Vec<Item> {
+    let path = folder.join(format!("{}/queue", task(server).id));
+    let items = Queue::decode(&std::fs::read(&path).unwrap()).items().to_vec();
+    std::fs::write(path, Vec::from_iter(items.iter().flat_map(Item::line))).unwrap();
+    items
+}
+
+/// How a flush ends, and whether each report that it settles was accepted.
+async fn flush(outbox: &Outbox) -> (Flush, Vec<(ReportId, bool)>) {
+    let mut settled = Vec::new();
+    (outbox.flush(|id, outcome| settled.push((id, outcome.is_ok()))).await.unwrap(), settled)
+}
+
+#[tokio::test]
+async fn a_report_is_dated_once_the_operators_answer_and_keeps_its_date_and_id_under_new_keys() {
+    let outdated = problem(Draft::V09, ProblemType::OutdatedConfig);
+    let replies = [None, outdated.clone(), outdated.clone(), outdated, reply(201, "")];
+    let server = StandIn::start(move |n, _| replies[n].clone()).await;
+    let (folder, (dead, _socket)) = (tempfile::tempdir().unwrap(), dead_url());
+    let (folder, live) = (folder.path(), &*server.url);
+    let id = open(folder, &server, [&dead, &dead]).record_measurement(SLOW_PAGE, None).unwrap();
+    let mut dates = Vec::new();
+    for urls in [[&*dead, live], [live, &dead], [live, live], [live, live]] {
+        let outbox = open(folder, &server, urls);
+        let (Flush::Paused { until, cause: Some(_) }, settled) = flush(&outbox).await else {
+            panic!("{urls:?}")
+        };
+        assert_eq!((flush(&outbox).await.0, settled), (Flush::Paused { until, cause: None }, vec![]));
+        dates.push(end_pause(folder, &server)[0].time);
+    }
+    let [None, None, Some(date), _] = dates[..] else { panic!("{dates:?}") };
+    while now() == date {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let outbox = open(folder, &server, [live, live]);
+    assert_eq!(flush(&outbox).await, (Flush::Done, vec![(id, true)]));
+    assert_eq!(outbox.queued().unwrap(), []);
+    let mut keys = Vec::new();
+    for body in server.bodies() {
+        let report = Report::decode_all(&task(&server), &body).unwrap()[0];
+        assert_eq!((report.metadata.id, report.metadata.time), (id, date));
+        keys.push(report.leader_share.config_id);
+    }
+    assert!(keys.len() == 5 && keys.is_sorted_by(|earlier, later| earlier < later), "{keys:?}");
+}
+
+#[tokio::test]
+async fn a_final_refusal_goes_to_the_caller_and_frees_room_in_a_full_outbox() {
+    let server = StandIn::start(|_, _| problem(Draft::V09, ProblemType::ReportRejected)).await;
+    let folder = tempfile::tempdir().unwrap();
+    let outbox = open(folder.path(), &server, [&server.url; 2]).with_max_bytes(100);
+    let record =
+        |measurement| outbox.record_measurement(measurement, Some(Time(5))).map_err(|error| error.kind());
+    assert_eq!(record(Measurement::Histogram(4)), Err(ErrorKind::InvalidInput));
+    let id = record(SLOW_PAGE).unwrap();
+    assert_eq!(record(SLOW_PAGE), Err(ErrorKind::QuotaExceeded));
+    assert_eq!(flush(&outbox).await, (Flush::Done, vec![(id, false)]));
+    record(SLOW_PAGE).unwrap();
+}
+
+#[tokio::test]
+async fn during_a_flush_another_is_turned_away_and_what_is_recorded_is_kept() {
+    let server = StandIn::start(|_, _| reply(201, "")).await;
+    let folder = tempfile::tempdir().unwrap();
+    let [first, second] = [(); 2].map(|()| open(folder.path(), &server, [&server.url; 2]));
+    first.record_measurement(SLOW_PAGE, None).unwrap();
+    let mut later = Vec::new();
+    let flushing = first.flush(|_, _| later.push(second.record_measurement(SLOW_PAGE, None).unwrap()));
+    let (one, other) = tokio::join!(biased; flushing, flush(&second));
+    assert_eq!((one.unwrap(), other.0, first.queued().unwrap()), (Flush::Done, Flush::Busy, later));
+    assert_eq!(tokio::spawn(async move { flush(&second).await }).await.unwrap().1.len(), 1);
+}

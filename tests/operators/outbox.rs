@@ -1,0 +1,91 @@
+//! A device with an outbox, which is killed again and again.
+
+use std::{collections::HashMap, env, path::Path, process::Stdio, time::Duration};
+
+use client::{Measurement, Outbox, outbox::Flush};
+use dap::Interval;
+use lab::local::Local;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
+
+use crate::{Clusters, PATIENCE, serving};
+
+const TEST: &str = "outbox::a_device_that_is_killed_at_random_counts_each_confirmed_measurement_once";
+/// Makes the test play the device, in the clusters' folder. It holds the run's number.
+const DEVICE: &str = "SPLITSUM_TEST_DEVICE";
+
+fn open(dir: &Path) -> Outbox {
+    Outbox::open(dir.join("outbox"), Local::load(dir).unwrap().client("t").unwrap()).unwrap()
+}
+
+/// Each measurement has a bucket of its own, so the totals show how often it counted.
+async fn play_device(run: usize) {
+    let outbox = open(".".as_ref());
+    eprintln!("started");
+    for bucket in [2 * run, 2 * run + 1] {
+        let id = outbox.record_measurement(Measurement::Histogram(bucket), None).unwrap();
+        eprintln!("confirmed {id} {bucket} .");
+        outbox.flush(|id, outcome| outcome.map(|()| eprintln!("accepted {id} .")).unwrap()).await.unwrap();
+    }
+    eprintln!("idle");
+    std::future::pending().await
+}
+
+/// `SPLITSUM_KILLS` sets how many times it is killed at work.
+#[tokio::test]
+async fn a_device_that_is_killed_at_random_counts_each_confirmed_measurement_once() {
+    if let Ok(run) = env::var(DEVICE) {
+        return play_device(run.parse().unwrap()).await;
+    }
+    let mut kills = env::var("SPLITSUM_KILLS").map_or(100, |kills| kills.parse().unwrap());
+    let task = format!(
+        "[[task]]\nname = 't'\ndap = 18\nvdaf = {{ type = 'histogram', length = {} }}\ntime_precision = '1s'\nmin_batch_size = 1",
+        4 * kills
+    );
+    let clusters = Clusters::up_with(serving(&task)).await;
+    let (outbox, start) = (open(clusters.dir()), dap::Bucket(client::now().0));
+    let (mut confirmed, mut unsettled) = (Vec::new(), HashMap::new());
+    // It follows the length of a run, so that kills fall on every step of one.
+    let mut longest = Duration::from_millis(50);
+    for run in 0..2 * kills {
+        let mut command = Command::new(env::current_exe().unwrap());
+        command
+            .args([TEST, "--exact", "--nocapture"])
+            .env(DEVICE, format!("{run}"))
+            .current_dir(clusters.dir());
+        let mut device =
+            command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let mut lines = BufReader::new(device.stderr.take().unwrap()).lines();
+        assert_eq!(lines.next_line().await.unwrap().unwrap(), "started");
+        tokio::time::sleep(longest.mul_f64(rand::random())).await;
+        device.kill().await.unwrap();
+        let mut was_idle = false;
+        while let Some(line) = lines.next_line().await.unwrap() {
+            match Vec::from_iter(line.split(' '))[..] {
+                ["confirmed", id, bucket, "."] => {
+                    confirmed.push(bucket.parse::<usize>().unwrap());
+                    unsettled.insert(id.parse().unwrap(), run);
+                }
+                ["accepted", id, "."] => _ = unsettled.remove(&id.parse::<dap::ReportId>().unwrap()),
+                ["idle"] => was_idle = true,
+                _ => assert!(!line.contains("panicked"), "{line}"),
+            }
+        }
+        let queued = outbox.queued().unwrap();
+        assert_eq!(unsettled.iter().find(|(id, _)| !queued.contains(id)), None, "lost in run {run}");
+        longest = longest.mul_f64(if was_idle { 0.8 } else { 1.03 }).min(Duration::from_secs(1));
+        kills -= usize::from(!was_idle);
+        if kills == 0 {
+            break;
+        }
+    }
+    assert_eq!(outbox.flush(|_, outcome| outcome.unwrap()).await.unwrap(), Flush::Done);
+    let query = Interval { start, end: dap::Bucket(client::now().0 + 1) };
+    let totals = clusters.local.collector("t").unwrap().collect(query, PATIENCE).await.unwrap().totals;
+    assert_eq!(totals.iter().max(), Some(&1), "a measurement has counted twice");
+    assert_eq!(confirmed.iter().find(|&&bucket| totals[bucket] == 0), None);
+    assert!(kills == 0 && !confirmed.is_empty());
+    println!("{} measurements were confirmed, and {} counted", confirmed.len(), totals.iter().sum::<i128>());
+}
