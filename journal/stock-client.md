@@ -29,6 +29,21 @@ So one report costs the same, and each further one about 350 µs instead of 20. 
 together were exact. `splitsum fleet` is the tool for load, and still uses the kernels. `Client::seal` now yields to the runtime
 as it goes, since a large call takes seconds.
 
+## Narrowing the gap
+Most of those 350 µs were X25519 in the `hpke` crate. `rustls` has HPKE on AWS-LC, which the library links already, so that now encrypts for
+the suite that every draft requires. These are microseconds a report of Histogram(32), in three alternating runs of the example `calls`, on a development build
+and a machine with a load of 45. Single calls varied too much to compare, except for `seal`.
+
+| Call | Reports | `hpke` | AWS-LC |
+|---|---|---|---|
+| `seal` | 1 | 500 to 640 | 331 to 394 |
+| `seal` | 2,000 | 333 to 448 | 126 to 157 |
+| `upload_all` | 2,000 | 401 to 443 | 164 to 217 |
+| `Outbox::flush` | 2,000 | 362 to 490 | 175 to 214 |
+
+The command takes 15 µs of CPU for each of 100,000 values, and 14 to 15 with `--raw`. So a gap of nine times remains, which is the price of keeping the kernels
+off devices. Turning a value into a measurement takes 0.1 µs. Precomputed tables in `curve25519-dalek` were not tried.
+
 # One table of drafts
 The codecs had some 30 tests of which draft they were given, most with `==`, so a third draft would have compiled and been
 treated as one of the old two. Exhaustive matches in each place would have found them, but left the differences spread

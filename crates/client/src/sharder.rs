@@ -1,7 +1,12 @@
 //! Making reports: each measurement is split into two shares, and each share is encrypted to one aggregator.
 
 use dap::{
-    ConfigError, HpkeConfig, Measurement, MeasurementError, Metadata, ReportId, ReportShare, Role, Task, Time,
+    Ciphertext, ConfigError, HpkeConfig, Measurement, MeasurementError, Metadata, ReportId, ReportShare,
+    Role, Task, Time,
+};
+use rustls::crypto::{
+    aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128,
+    hpke::{Hpke, HpkePublicKey},
 };
 
 use crate::prio3::Prio3;
@@ -48,9 +53,19 @@ impl Sharder {
         for (side, role) in [Role::Leader, Role::Helper].into_iter().enumerate() {
             let mut plaintext = Vec::new();
             dap::encode_input_share(&shares.inputs[side], &mut plaintext);
-            let sealed = self.configs[side].seal(&self.task.draft.input_share_info(role), &aad, &plaintext);
+            let sealed = seal(&self.configs[side], &self.task.draft.input_share_info(role), &aad, &plaintext);
             report.extend(sealed.expect("the key was checked"));
         }
         Ok(report)
     }
+}
+
+/// Most of a report's cost is here. For the suite that every draft requires, AWS-LC is several times as fast as the `hpke` crate.
+fn seal(config: &HpkeConfig, info: &[u8], aad: &[u8], plaintext: &[u8]) -> Option<Vec<u8>> {
+    let Some(key) = config.x25519_key() else { return config.seal(info, aad, plaintext) };
+    let (enc, payload) =
+        DH_KEM_X25519_HKDF_SHA256_AES_128.seal(info, aad, plaintext, &HpkePublicKey(key.into())).ok()?;
+    let mut out = Vec::new();
+    Ciphertext { config_id: config.id, enc: &enc.0, payload: &payload }.encode(&mut out);
+    Some(out)
 }
