@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path, process::Stdio, time::Duration};
 
+use admin::files::read_json;
 use client::metric::Metric;
 use dap::Time;
 use serde_json::{Value, json};
@@ -91,7 +92,7 @@ fn published(folder: &Path, first: u64) -> Value {
 
 #[tokio::test]
 async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_killed() {
-    let names = [("old", 9), ("new", 18), ("late", 18)];
+    let names = [("old", 9), ("new", 18), ("late", 18), ("last", 18)];
     let tasks = names.map(|(name, draft)| task(name, draft, "rate = true"));
     let clusters = Clusters::up_with(serving(&tasks.concat())).await;
     let (dir, results) = (clusters.dir(), clusters.dir().join("results"));
@@ -105,6 +106,7 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
             assert!(outcomes.unwrap().iter().all(Result::is_ok));
         }
     }
+    succeeds(dir, "task end old --profile leader/admin.toml").await;
     fs::create_dir(dir.join("followed")).unwrap();
     let add = |number: usize| {
         let task = &clusters.local.tasks[number];
@@ -138,4 +140,18 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
     follower.kill().await.unwrap();
     fails(dir, &format!("{line} --once"), &["cut.task.json is not followed", "1 of 4 tasks"]).await;
     assert_eq!(published(&results, first), all);
+
+    // With no --from, a task loses none of the hours since a scheduler's last run.
+    let path = results.join(".state/positions");
+    let mut state: Value = read_json(&path).unwrap();
+    state["scanned_at"] = json!(first + HOUR);
+    fs::write(&path, state.to_string()).unwrap();
+    fs::remove_file(dir.join("followed/cut.task.json")).unwrap();
+    add(3);
+    eventually("the task that has ended is given up", async || {
+        succeeds(dir, &line.replace(&format!("--from {first}"), "--once")).await;
+        read_json::<Value>(&path).unwrap()["tasks"][clusters.local.tasks[0].id.to_string()] == "ended"
+    })
+    .await;
+    assert_eq!(published(&results, first), json!({"old": rows, "new": rows, "late": rows, "last": rows}));
 }

@@ -57,6 +57,8 @@ struct Pipeline<'a> {
     files: BTreeMap<PathBuf, (Stamp, Option<TaskId>)>,
     /// Each task's file and worker. A task that has two files has one worker.
     workers: HashMap<TaskId, (PathBuf, JoinHandle<bool>)>,
+    /// When the whole folder was last read.
+    scanned_at: Option<Time>,
 }
 
 pub(super) async fn run(args: &Args) -> Result<()> {
@@ -76,10 +78,11 @@ pub(super) async fn run(args: &Args) -> Result<()> {
         patience: args.settings(LeaderTraits::default()).patience,
     });
     let (leaders, files, workers) = Default::default();
-    let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers };
+    let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers, scanned_at: None };
     let outcome = interruptible_despite_output(pipeline.follow(tasks)).await;
     // After a failed write, only the next start can tell what is on the disk.
     if pipeline.store.is_sound() {
+        pipeline.note_scan();
         pipeline.store.commit()?;
         pipeline.publish()?;
     }
@@ -117,6 +120,7 @@ impl Pipeline<'_> {
 
     /// Stops the workers of files that have changed or gone, and starts those of files that are new.
     async fn scan(&mut self, tasks: &Path) -> Result<()> {
+        self.note_scan();
         let now = client::now();
         let found = list(tasks)?;
         self.files.retain(|path, (stamp, _)| found.get(path) == Some(stamp));
@@ -136,10 +140,18 @@ impl Pipeline<'_> {
                 self.files.insert(path, (stamp, started.ok()));
             }
         }
-        if tasks.is_dir() && self.files.values().all(|(_, id)| id.is_some()) {
-            self.shared.journal.note_scan(now, self.args.once);
-        }
+        self.scanned_at = tasks.is_dir().then_some(now);
         Ok(())
+    }
+
+    /// Lets later tasks start from the last scan, once each task of that has its position. Until then, a kill must not move its start.
+    fn note_scan(&self) {
+        let journal = &self.shared.journal;
+        if let Some(time) = self.scanned_at
+            && self.files.values().all(|(_, id)| id.is_some_and(|id| journal.standing(id).is_some()))
+        {
+            journal.note_scan(time);
+        }
     }
 
     fn has_ended(&self, id: TaskId) -> bool {
@@ -169,7 +181,7 @@ impl Pipeline<'_> {
 
     /// Where a task starts that has no position. Its file may have come just after the folder was last read.
     fn first_bucket(&self, task: &Task, now: Time) -> Bucket {
-        let since = self.shared.journal.scanned_at().map_or(now, |scanned| scanned.min(now));
+        let since = self.shared.journal.scanned_at().min(now);
         let span = self.args.last.map_or(task.time_precision_secs, |span| span.as_secs());
         task.bucket_of(self.args.from.or(self.args.at).unwrap_or(since.minus(span)))
     }

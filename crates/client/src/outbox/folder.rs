@@ -28,16 +28,18 @@ impl Folder {
     pub(super) fn append(&self, item: &Item, max_bytes: u64) -> io::Result<()> {
         let _lock = self.lock()?;
         let (mut file, line) = (self.open("queue")?, item.line());
-        if file.metadata()?.len() + line.len() as u64 > max_bytes {
+        let len = file.metadata()?.len();
+        if len + line.len() as u64 > max_bytes {
             return Err(io::Error::new(
                 ErrorKind::QuotaExceeded,
                 format!("the outbox is full, at {max_bytes} bytes"),
             ));
         }
-        file.write_all(&line)?;
-        file.sync_data()?;
         // The file may be new, or a flusher may have been killed just after replacing it.
-        sync_folder(&self.0)
+        let stored =
+            file.write_all(&line).and_then(|()| file.sync_data()).and_then(|()| sync_folder(&self.0));
+        // After an error the caller may record the measurement again.
+        stored.inspect_err(|_| _ = file.set_len(len))
     }
 
     pub(super) fn read(&self) -> io::Result<Queue> {

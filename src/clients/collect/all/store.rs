@@ -25,6 +25,8 @@ use tokio::sync::watch;
 const VERSION: u32 = 1;
 /// How long a row waits for others, so that an hour makes few files.
 const GATHERING: Duration = Duration::from_secs(10);
+/// How often the positions are written while nothing else changes.
+const SCAN_NOTED_EVERY_SECS: u64 = 60;
 /// The folder, inside that of the results, with everything else.
 const HIDDEN: &str = ".state";
 
@@ -43,8 +45,8 @@ struct Positions {
     published: u64,
     /// The length of the rows that wait to be the next.
     waiting_bytes: u64,
-    /// A time at which every task file had a position.
-    scanned_at: Option<Time>,
+    /// A time at which every task file had a position, or else that of the first run.
+    scanned_at: Time,
     tasks: BTreeMap<TaskId, Standing>,
 }
 
@@ -70,14 +72,17 @@ impl Journal {
         self.draft().positions.tasks.get(&task).cloned()
     }
 
-    pub(super) fn scanned_at(&self) -> Option<Time> {
+    pub(super) fn scanned_at(&self) -> Time {
         self.draft().positions.scanned_at
     }
 
-    /// An earlier time loses nothing, so it is stored with the next change, unless it `is_change` itself.
-    pub(super) fn note_scan(&self, time: Time, is_change: bool) {
+    /// An earlier time loses nothing, so this alone makes a commit only now and then.
+    pub(super) fn note_scan(&self, time: Time) {
         let mut draft = self.draft();
-        draft.changes += u64::from(draft.positions.scanned_at.replace(time).is_none() || is_change);
+        if time >= draft.positions.scanned_at.plus(SCAN_NOTED_EVERY_SECS) {
+            draft.positions.scanned_at = time;
+            draft.changes += 1;
+        }
     }
 
     /// Moves a task on, past the buckets that `rows` tell of. The future ends once both are on the disk.
@@ -116,7 +121,7 @@ impl Store {
         let context = || format!("cannot read {}", path.display());
         let mut positions: Positions = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                Positions { version: VERSION, ..Positions::default() }
+                Positions { version: VERSION, scanned_at: client::now(), ..Positions::default() }
             }
             read => serde_json::from_slice(&read.with_context(context)?).with_context(context)?,
         };
