@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dap::JobId;
 use parking_lot::Mutex;
+use state::TaskKey;
 use tokio::time::{Instant, sleep_until};
 
 use crate::core::{Core, alarms::AlarmKind};
@@ -15,30 +16,30 @@ use crate::core::{Core, alarms::AlarmKind};
 /// How long the alarm outlasts the last such job. Nothing mends its cause, so it only has to be seen.
 const ALARM_LASTS: Duration = Duration::from_secs(3600);
 
-/// When each task's alarm ends, by the task's name.
+/// When each task's alarm ends.
 #[derive(Default)]
-pub(super) struct Abandoned(Arc<Mutex<BTreeMap<String, Instant>>>);
+pub(super) struct Abandoned(Arc<Mutex<BTreeMap<TaskKey, Instant>>>);
 
 impl Abandoned {
-    pub(super) fn note(&self, core: &Arc<Core>, task: &str, job: JobId) {
+    pub(super) fn note(&self, core: &Arc<Core>, task: TaskKey, job: JobId) {
         let mut ends = self.0.lock();
         let detail = format!(
             "the Leader has deleted job {job} after this Helper had counted it, so its buckets will probably be withheld. \
              Ask the Leader's operator to let a job's attempts outlast an outage"
         );
-        core.alarms.raise(AlarmKind::JobAbandoned, Some(task), detail);
+        core.raise_alarm(AlarmKind::JobAbandoned, task, detail);
         let mut end = Instant::now() + ALARM_LASTS;
-        if ends.insert(task.into(), end).is_some() {
+        if ends.insert(task, end).is_some() {
             return;
         }
-        let (ends, task, shared) = (self.0.clone(), task.to_owned(), core.clone());
+        let (ends, shared) = (self.0.clone(), core.clone());
         core.spawn(async move {
             loop {
                 sleep_until(end).await;
                 let mut ends = ends.lock();
                 if ends[&task] == end {
                     ends.remove(&task);
-                    return shared.alarms.clear(AlarmKind::JobAbandoned, Some(&task));
+                    return shared.clear_alarm(AlarmKind::JobAbandoned, task);
                 }
                 end = ends[&task];
             }

@@ -254,6 +254,73 @@ fn no_new_task_takes_a_collectors_token_that_has_been_replaced() {
     });
 }
 
+#[test]
+fn an_alarm_names_its_tasks_partner_and_no_task_of_the_same_name_ends_it() {
+    with_a_task(async |sim, _, task| {
+        let b = sim.agree("b", LIMITS).await;
+        let others = sim.launch(&b, launch(sim, &b, "page-load")).await;
+        change_at_helper(sim, PartnerChange::Suspended(true)).await;
+        let (node, time) = (sim.leader.leader_of(sim.leader.lanes()[0]), sim.past(task).0);
+        sim.upload(node, &sim.reports(task, time, 1)).await;
+        sleep(secs(300)).await;
+        sim.upload(node, &sim.reports(&others, time, 1)).await;
+        for _ in 0..1000 {
+            sleep(secs(1) / 10).await;
+            let alarms = sim.leader.nodes().into_iter().flat_map(|node| node.alarms());
+            assert_eq!(Vec::from_iter(alarms.filter_map(|alarm| alarm.task)), ["a/page-load"]);
+        }
+        assert_eq!(sim.counts(&sim.leader, &others).await.aggregated, 1);
+        change_at_helper(sim, PartnerChange::Suspended(false)).await;
+    });
+}
+
+#[test]
+fn the_exchange_finds_a_lost_key_and_confirms_no_task_while_the_helper_advertises_its_id() {
+    with_a_task(async |sim, partner, task| {
+        let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
+        let mut new = known();
+        new[0].name.digest = [0; 8];
+        let rotation = sim.helper.hold::<state::control::HoldKey>(Leg::Request, None);
+        assert!(
+            sim.leader.order(&state::control::NoteHelperKeys { task: task.key, old: known(), new }).await
+        );
+        let later = sim.launch(partner, launch(sim, partner, "later")).await;
+        sleep(secs(20)).await;
+        assert!(
+            known()[0].lost_at.is_some() && sim.leader.metadata().tasks[&later.key].handshake.awaits_helper
+        );
+        drop(rotation);
+        all_at(&sim.leader, "confirmed", |it| !it.handshake.awaits_helper).await;
+        later.use_newest_keys(&sim.leader, &sim.helper);
+        assert_that_it_counts(sim, &later, 2).await;
+    });
+}
+
+#[test]
+fn the_helper_is_told_of_no_end_until_every_lane_has_heard_of_it() {
+    with_a_task(async |sim, partner, task| {
+        let news = sim.leader.hold::<state::aggregates::Close>(Leg::Request, None);
+        sim.leader.order(&RetireTasks { tasks: vec![task.key], now: sim.leader.time() }).await;
+        sim.launch(partner, launch(sim, partner, "meanwhile")).await;
+        all_at(&sim.leader, "confirmed", |it| !it.handshake.awaits_helper).await;
+        sleep(secs(60)).await;
+        let end = async || sim.helper.metadata().tasks[&task.key].ends_at;
+        assert_eq!(end().await, None);
+        drop(news);
+        until("the Helper has heard", end).await;
+    });
+}
+
+#[test]
+fn each_operator_keeps_the_others_timeline_though_no_task_is_in_use() {
+    with_a_task(async |sim, _, _| {
+        sleep(secs(300)).await;
+        for cluster in [&sim.leader, &sim.helper] {
+            assert!(cluster.sent::<state::control::HearTestimony>() >= 4);
+        }
+    });
+}
+
 async fn change_at_helper(sim: &Sim, change: PartnerChange) {
     sim.helper.order(&ChangePartner { partner: "a".into(), change }).await.unwrap();
     sleep(secs(5)).await;

@@ -194,6 +194,12 @@ impl ClusterMetadata {
         found.ok_or_else(|| Declined(format!("no partner is named {name:?}: see `splitsum partner list`")))
     }
 
+    /// A task's name, after its partner's and a slash if that has one.
+    pub fn title_of(&self, task: TaskKey) -> Option<String> {
+        let name = &self.tasks.get(&task)?.settings.task.name;
+        Some(self.partner_of(task)?.name.as_ref().map_or(name.clone(), |partner| format!("{partner}/{name}")))
+    }
+
     /// The agreement that has this ID, and whose it is.
     pub fn agreement(&self, id: AgreementId) -> Option<(PartnerKey, &Agreement)> {
         self.named_partners()

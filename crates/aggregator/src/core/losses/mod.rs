@@ -14,8 +14,8 @@ use state::{TaskKey, refusals::RefusalReason};
 
 use self::window::{Excess, Rule, Window};
 use super::{
+    Core,
     alarms::{AlarmKind, Alarms},
-    metadata::MetadataCache,
     metrics::Metrics,
 };
 use crate::error::TransientError;
@@ -163,17 +163,11 @@ impl Losses {
         }
     }
 
-    /// Raises or ends each task's alarms. `raised` keeps the task's name for each alarm that is raised, so that it
-    /// can be ended whatever becomes of the task.
-    pub(crate) fn judge_tasks(
-        &self,
-        alarms: &Alarms,
-        cache: &MetadataCache,
-        raised: &mut BTreeMap<(TaskKey, AlarmKind), String>,
-    ) {
+    /// Raises or ends each task's alarms.
+    pub(crate) fn judge_tasks(&self, core: &Core) {
         self.tasks.lock().retain(|&(task, kind), window| {
-            match window.judge(&TASK_RULE).zip(cache.metadata.tasks.get(&task)) {
-                Some((Excess { failed, total, reason }, record)) => {
+            match window.judge(&TASK_RULE) {
+                Some(Excess { failed, total, reason }) => {
                     let what = if kind == AlarmKind::UploadsRefused {
                         "uploads were refused"
                     } else {
@@ -181,12 +175,10 @@ impl Losses {
                     };
                     let why = reason.name();
                     let advice = advice(reason);
-                    let name =
-                        raised.entry((task, kind)).or_insert_with(|| record.settings.task.name.clone());
                     let detail = format!("{failed} of the last {total} {what}, mostly as {why}: {advice}");
-                    alarms.raise(kind, Some(name), detail);
+                    core.raise_alarm(kind, task, detail);
                 }
-                None => raised.remove(&(task, kind)).iter().for_each(|name| alarms.clear(kind, Some(name))),
+                None => core.clear_alarm(kind, task),
             }
             !window.is_empty()
         });

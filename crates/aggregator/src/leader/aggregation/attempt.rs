@@ -144,11 +144,7 @@ impl Attempt {
         } else {
             ""
         };
-        self.core.alarms.raise(
-            kind,
-            Some(&task.dap().name),
-            format!("job {} of {}: {cause}{way_out}", self.id, self.lane),
-        );
+        self.core.raise_alarm(kind, task.key, format!("job {} of {}: {cause}{way_out}", self.id, self.lane));
     }
 
     pub(super) fn timeout(&self) -> Duration {

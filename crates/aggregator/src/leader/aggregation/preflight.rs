@@ -55,7 +55,7 @@ impl<'a> Preflight<'a> {
             {
                 // The Helper answers again, and no job will finish to end these.
                 for kind in [AlarmKind::HelperUnavailable, AlarmKind::JobRefused] {
-                    attempt.core.alarms.clear(kind, Some(&task.dap().name));
+                    attempt.core.clear_alarm(kind, task.key);
                 }
                 Err(Failure::Paused(difference.what))
             }

@@ -105,15 +105,15 @@ pub(super) struct BatchDriver {
     is_asked: bool,
     fetcher: ShareFetcher,
     refusals: Refusals,
-    /// The task's name, once this driver has raised an alarm for it.
-    alarm: Option<String>,
+    /// The task, once this driver has raised an alarm for it.
+    alarm: Option<TaskKey>,
 }
 
 impl Drop for BatchDriver {
     /// The batch has a result or has expired, or control's next leader drives it.
     fn drop(&mut self) {
-        if let Some(name) = &self.alarm {
-            self.context.core.alarms.clear(AlarmKind::BatchRefused, Some(name));
+        if let Some(task) = self.alarm {
+            self.context.core.clear_alarm(AlarmKind::BatchRefused, task);
         }
     }
 }
@@ -243,10 +243,10 @@ impl BatchDriver {
     }
 
     fn raise_alarm(&mut self, task: &KnownTask, cause: impl std::fmt::Display) {
-        let (name, start) = (&task.dap().name, task.dap().start_of(self.interval.start).0);
+        let start = task.dap().start_of(self.interval.start).0;
         let detail = format!("the batch that starts at {start}: {cause}");
-        self.context.core.alarms.raise(AlarmKind::BatchRefused, Some(name), detail);
-        self.alarm = Some(name.clone());
+        self.context.core.raise_alarm(AlarmKind::BatchRefused, task.key, detail);
+        self.alarm = Some(task.key);
     }
 
     /// Fails the batch unasked if the Helper may well hold other reports of some of its buckets, and runs other software. That

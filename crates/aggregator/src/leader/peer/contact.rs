@@ -112,7 +112,7 @@ impl Contacts {
             Some(contact) if contact.holds_for(task) => return contact.clone(),
             Some(outdated) => {
                 for kind in [AlarmKind::TaskPaused, AlarmKind::TaskDiffers, AlarmKind::HelperClock] {
-                    self.client.core.alarms.clear(kind, outdated.task_name());
+                    self.client.core.clear_alarm(kind, outdated.task.key);
                 }
             }
             None => {}
@@ -140,10 +140,6 @@ impl Contact {
             && self.task.settings.has_same_ages(&task.settings)
             && self.task.partner.software == task.partner.software
             && link_of(&self.task).urls == link_of(task).urls
-    }
-
-    fn task_name(&self) -> Option<&str> {
-        Some(&self.task.dap().name)
     }
 
     /// What a test shows of the Helper. It is tested only if no earlier test still stands.
@@ -245,9 +241,9 @@ impl Contact {
         for kind in [AlarmKind::TaskPaused, AlarmKind::TaskDiffers] {
             match &alarm {
                 Some((raised, detail)) if *raised == kind => {
-                    self.client.core.alarms.raise(kind, self.task_name(), detail)
+                    self.client.core.raise_alarm(kind, self.task.key, detail)
                 }
-                _ => self.client.core.alarms.clear(kind, self.task_name()),
+                _ => self.client.core.clear_alarm(kind, self.task.key),
             }
         }
         let helper_time = outcome.as_ref().ok().and_then(|finding| finding.helper_time);
@@ -266,14 +262,14 @@ impl Contact {
         let mut knowledge = self.knowledge.lock();
         match &skew {
             Some(skew) => {
-                self.client.core.alarms.raise(
+                self.client.core.raise_alarm(
                     AlarmKind::HelperClock,
-                    self.task_name(),
+                    self.task.key,
                     format!("the Helper's time is {skew}"),
                 );
             }
             None if knowledge.is_clock_wrong => {
-                self.client.core.alarms.clear(AlarmKind::HelperClock, self.task_name())
+                self.client.core.clear_alarm(AlarmKind::HelperClock, self.task.key)
             }
             None => {}
         }

@@ -1,0 +1,57 @@
+# One agreement, and one exchange for each partner
+
+Each task took a secret file and an operator at both ends. Each was also asked about every ten seconds for ever, and any
+task's start or end made every Leader ask about all of its tasks again. A Helper refused a second customer's `page-load`
+for its name.
+
+## Who adds a task first
+
+| Option | Why or why not |
+|---|---|
+| The Leader adds it, and a background loop offers it | Not built. A refused task would hold its name at the Leader until someone withdrew it. |
+| The command asks the Helper, and then adds it | Built. A refusal leaves nothing at the Leader. A run that dies in between leaves a task at the Helper alone. |
+
+The second needs a repeat to make the same task. Random IDs would have needed a staged file for each task, as
+`task propose` has. Instead the ID's salt is a MAC of the parameters under the agreement's secret, and the verify key a
+MAC of the ID. The Helper derives both itself, so a Leader cannot name another's ID, and every verify key is fixed before
+its task has a report. The price is that a task which has ended can come back only under another name.
+
+The salt has 40 bits. A Leader that chose its secret to match a task that it had seen would also need the Helper's
+operator to accept an agreement with the victim's URL, and the Helper to have forgotten that task.
+
+Control applies the limits as it applies the entry, so two racing requests cannot pass one. Ended tasks do not count
+towards `--max-tasks`, or replacing a set of experiments would need twice the limit. A second limit on all tasks keeps a
+partner from filling the Helper by launching and retiring.
+
+## The exchange
+
+One request a second asks what has changed since a revision of that partner's tasks. The Leader then asks for the status of
+whatever changed at either end, 500 tasks to a request, with the messages and the rules of the older exchange. A new leader
+of control asks about every task once. Sending only the changes that matter would save a few hundred bytes for each sealed
+batch, and was not worth a second list of the fields that do.
+
+In the simulator, 600 idle tasks cost 108 requests of 114 bytes in 100 s. At one question for each task in ten seconds they
+would have cost 6,000. Tasks without an agreement keep the older exchange: they have no key in common, and 0.5.0 knows no
+other.
+
+As a check, the whole simulator suite was run once with every task moved under an agreement. 362 of 421 tests passed. 53 of
+the others declare the Helper to run other software, which an agreement refuses. Five assume the older requests, or a
+partner for each task, and one was failing already. This showed one loss of coverage: under an agreement, no alarm says that
+only the Helper's `hpke_config` is unreachable.
+
+## Sharing a Helper
+
+The compute threads and the memory for bodies are queues. Each partner now has a few places in each, and waits outside for
+one. That gives turns in rotation without a scheduler, and a partner that is alone still fills the node.
+
+A quota could have been split evenly among the nodes. But a Leader with one address then gets a third of it, so one node
+keeps each partner's token bucket. That costs a call for each job, and only for partners with a quota.
+
+Usage is read from the ledger, and not counted a second time. So it survives what the ledger survives, but goes by the
+reports' timestamps, and not by when the work was done.
+
+## Figures
+
+These are from the dev profile on a busy machine, with three nodes on each side.
+
+Launching 200 tasks and retiring 200 took 2.1, 1.8 and 2.2 s.
