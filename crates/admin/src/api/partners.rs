@@ -16,6 +16,7 @@ calls! {
     "list-partners": ListPartners => Partners;
     "list-partner-tasks": ListPartnerTasks => Vec<PartnerTask>;
     "launch-tasks": LaunchTasks => Launched;
+    "judge-tasks": JudgeTasks => Launched;
     "retire-tasks": RetireTasks => ();
     "usage": ReadUsage => Vec<TaskUsage>;
     "move-task": MoveTask => ();
@@ -106,9 +107,11 @@ pub struct LaunchTasks {
     pub partner: String,
     /// At most [`aggregator::agreement::MAX_TASKS`]. Their IDs are ignored.
     pub tasks: Vec<Launch>,
-    /// Only say what would happen if the Helper had room.
-    pub is_trial: bool,
 }
+
+/// Asks what a launch would do if the Helper had room. It changes nothing, so it gets in no other call's way.
+#[derive(Serialize, Deserialize)]
+pub struct JudgeTasks(pub LaunchTasks);
 
 /// What has become of a [`LaunchTasks`].
 #[derive(Serialize, Deserialize)]

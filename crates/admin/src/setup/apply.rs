@@ -227,8 +227,11 @@ impl Run<'_> {
                 before < MAX_BODY_BYTES / 2
             };
             let (tasks, later) = rest.split_at(rest.iter().take(MAX_TASKS).take_while(fits).count());
-            let call = api::LaunchTasks { partner: self.partner.into(), tasks: tasks.into(), is_trial };
-            let launched = self.admin.call(&call).await?;
+            let call = api::LaunchTasks { partner: self.partner.into(), tasks: tasks.into() };
+            let launched = match is_trial {
+                true => self.admin.call(&api::JudgeTasks(call)).await?,
+                false => self.admin.call(&call).await?,
+            };
             verdicts.extend(launched.verdicts);
             (rest, room) = (later, launched.room);
         }

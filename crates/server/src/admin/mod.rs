@@ -193,6 +193,9 @@ impl AdminEndpoint {
             api::ListRequests::NAME => answer(body, |call| session.requests(call)).await,
             api::ListPartners::NAME => answer(body, |call| session.partners(call)).await,
             api::ListPartnerTasks::NAME => answer(body, |call| session.partner_tasks(call)).await,
+            api::JudgeTasks::NAME => {
+                answer(body, |api::JudgeTasks(call)| session.launch_tasks(call, true)).await
+            }
             api::ReadUsage::NAME => answer(body, |call| session.usage(call)).await,
             api::FindToken::NAME => answer(body, |call| session.find_token(call)).await,
             _ if head.extensions.get::<HungUp>().is_some() => Err(ApiError::unavailable(HungUp::REFUSAL)),
@@ -218,7 +221,7 @@ impl<'a> Session<'a> {
             api::AddPartner::NAME => answer(body, |call| self.add_partner(call)).await,
             api::ChangePartner::NAME => answer(body, |call| self.change_partner(call)).await,
             api::LinkPartner::NAME => answer(body, |call| self.link_partner(call)).await,
-            api::LaunchTasks::NAME => answer(body, |call| self.launch_tasks(call)).await,
+            api::LaunchTasks::NAME => answer(body, |call| self.launch_tasks(call, false)).await,
             api::RetireTasks::NAME => answer(body, |call| self.retire_tasks(call)).await,
             api::MoveTask::NAME => answer(body, |call| self.move_task(call)).await,
             api::ImportTask::NAME => answer(body, |call| self.import_task(call)).await,

@@ -136,8 +136,12 @@ impl Session<'_> {
         Ok(page.collect())
     }
 
-    pub(super) async fn launch_tasks(&self, call: api::LaunchTasks) -> Outcome<api::Launched> {
-        let api::LaunchTasks { partner: name, tasks, is_trial } = call;
+    pub(super) async fn launch_tasks(
+        &self,
+        call: api::LaunchTasks,
+        is_trial: bool,
+    ) -> Outcome<api::Launched> {
+        let api::LaunchTasks { partner: name, tasks } = call;
         let leader = self.node.leader().ok_or_else(|| ApiError::invalid("only the Leader launches tasks"))?;
         let (_, partner) = self.partner(&name)?;
         if tasks.len() > agreement::MAX_TASKS {
@@ -149,8 +153,6 @@ impl Session<'_> {
             .map_err(ApiError::invalid)?;
         if !is_trial {
             self.node.check_era().await?;
-            // The Helper acts first, and cannot check the call's guard.
-            self.end_earlier_calls().await?;
         }
         let offered = leader.launcher.offer(&self.cache.metadata, partner, tasks, is_trial).await;
         let mut offered = offered.map_err(|error| match error {
