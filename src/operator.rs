@@ -3,6 +3,7 @@
 //! This module holds what they share: the options `--profile` and `--json`, and the code that keeps the
 //! profile's addresses current.
 
+pub(crate) mod backup;
 pub(crate) mod key;
 pub(crate) mod ledger;
 pub(crate) mod member;

@@ -79,11 +79,12 @@ async fn find_gaps(admin: &Admin) -> Result<Vec<String>> {
     Ok(NodeStatus::ask_all(admin, cluster.members).await.into_iter().filter_map(gap).collect())
 }
 
-fn cells(LedgerRow { start, state, counts: row, refused }: &LedgerRow) -> [String; 9] {
+fn cells(LedgerRow { start, state, counts: row, refused, lost, unknown }: &LedgerRow) -> [String; 9] {
+    let state = if *lost { "lost".into() } else { format!("{state:?}").to_lowercase() };
     [
         print::time(*start),
-        format!("{state:?}").to_lowercase(),
-        row.stored.to_string(),
+        state,
+        format!("{}{}", row.stored, if *unknown { " + unknown" } else { "" }),
         row.aggregated.to_string(),
         row.duplicate.to_string(),
         row.expired.to_string(),

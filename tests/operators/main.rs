@@ -20,6 +20,7 @@ mod partners;
 mod peer;
 mod races;
 mod restarts;
+mod restoring;
 mod rotation;
 mod seeing;
 mod suites;

@@ -213,19 +213,48 @@ fn replace(
     access: Access,
     sync: fn(&fs::File) -> std::io::Result<()>,
 ) -> Result<()> {
-    check_expanded(path.parent().unwrap_or(path))?;
-    let attempt = || -> std::io::Result<()> {
-        let folder = &folder_of(path)?;
-        fs::create_dir_all(folder)?;
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.as_file().set_permissions(fs::Permissions::from_mode(access as u32))?;
-        file.write_all(contents)?;
-        keep_owner(file.path(), path)?;
-        sync(file.as_file())?;
-        file.persist(path)?;
-        sync(&fs::File::open(folder)?)
-    };
-    attempt().with_context(|| format!("cannot write {}", path.display()))
+    let new = Replacement::begin(path, access)?;
+    new.file().write_all(contents).with_context(|| cannot_write(path))?;
+    new.finish(sync)
+}
+
+pub(crate) fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+/// A file that takes the place of another once it is whole. It is deleted if it is dropped before that.
+pub(crate) struct Replacement {
+    new: tempfile::NamedTempFile,
+    path: PathBuf,
+}
+
+impl Replacement {
+    pub(crate) fn begin(path: &Path, access: Access) -> Result<Self> {
+        check_expanded(path.parent().unwrap_or(path))?;
+        let attempt = || -> std::io::Result<Self> {
+            let folder = &folder_of(path)?;
+            fs::create_dir_all(folder)?;
+            let new = tempfile::NamedTempFile::new_in(folder)?;
+            new.as_file().set_permissions(fs::Permissions::from_mode(access as u32))?;
+            Ok(Self { new, path: path.into() })
+        };
+        attempt().with_context(|| cannot_write(path))
+    }
+
+    pub(crate) fn file(&self) -> &fs::File {
+        self.new.as_file()
+    }
+
+    pub(crate) fn finish(self, sync: fn(&fs::File) -> std::io::Result<()>) -> Result<()> {
+        let Self { new, path } = self;
+        let attempt = || -> std::io::Result<()> {
+            keep_owner(new.path(), &path)?;
+            sync(new.as_file())?;
+            new.persist(&path)?;
+            sync(&fs::File::open(folder_of(&path)?)?)
+        };
+        attempt().with_context(|| cannot_write(&path))
+    }
 }
 
 /// When root replaces a user's file, gives the `new` one to that user, who could not read it otherwise. It does not in a folder

@@ -4,6 +4,7 @@
 //! - [`status`] combines every node's answers into one picture of the cluster, and [`forecast`] says where it is heading.
 //! - [`setup`] provisions tasks, collectors and invitations.
 //! - [`authority`] issues the certificates of a cluster's nodes.
+//! - [`backup`] writes and reads backups.
 //! - [`local`] reads the tasks of the clusters that `splitsum local up` starts.
 //! - [`files`] reads and writes the files that all of these use.
 //!
@@ -13,6 +14,7 @@
 
 pub mod api;
 pub mod authority;
+pub mod backup;
 mod client;
 pub mod files;
 pub mod forecast;

@@ -101,7 +101,7 @@ pub(crate) enum Question {
         is_trial: bool,
     },
     /// The reply is [`Changes`].
-    Changes(ChangesAsk),
+    Changes(Box<ChangesAsk>),
 }
 
 /// What a Helper makes of a launch.
@@ -115,8 +115,8 @@ pub(crate) struct Admissions {
 /// How far a Leader has followed the changes to its tasks at the Helper.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
-    /// The Helper's cluster and its era. Revisions of any other mean nothing.
-    pub origin: (LeaderId, u16),
+    /// The Helper's cluster, its latest restore and its era. Revisions of any other mean nothing.
+    pub origin: (LeaderId, Option<Time>, u16),
     pub revision: u64,
 }
 

@@ -16,6 +16,9 @@ use state::{
 
 use crate::{core::Core, error::TransientError};
 
+/// How many buckets since its backup a restored cluster lists although it has no counts for them.
+const MOST_UNKNOWN_ROWS: usize = 10_000;
+
 /// What became of one bucket's reports.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerRow {
@@ -29,6 +32,12 @@ pub struct LedgerRow {
     /// The uploads that the Leader turned away, by reason. They are no part of `stored`.
     #[serde(default)]
     pub refused: BTreeMap<String, u64>,
+    /// It is not age that has expired the bucket, but a restore of either cluster.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost: bool,
+    /// This cluster has been restored, and the counts lack whatever the lost one had stored or refused.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unknown: bool,
 }
 
 /// The task's ledger, in the order of its buckets.
@@ -55,6 +64,14 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         }
     }
     let task = core.task(task).await?;
+    let restored = cache.metadata.losses.restored;
+    let last_unknown = restored.and_then(|it| it.lost_at.or(it.at)).map(|time| task.dap().bucket_of(time));
+    if let Some((restored, last)) =
+        restored.zip(last_unknown).filter(|_| task.handshake.restores.lost.is_some())
+    {
+        let since_backup = task.dap().bucket_of(restored.backed_up_at).0..=last.0;
+        since_backup.rev().take(MOST_UNKNOWN_ROWS).for_each(|at| _ = buckets.entry(Bucket(at)).or_default());
+    }
     let row = |(bucket, mut counts): (Bucket, Counts)| {
         let mut state = before.closed.state(bucket);
         if task.closed.state(bucket) == BucketState::Expired {
@@ -63,7 +80,16 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
             state = BucketState::Expired;
         }
         let refused = refused.remove(&bucket).unwrap_or_default();
-        LedgerRow { start: task.dap().start_of(bucket), state, counts, refused }
+        let lost = state == BucketState::Expired
+            && task.handshake.restores.lost.is_some_and(|it| it.contains(bucket));
+        LedgerRow {
+            start: task.dap().start_of(bucket),
+            state,
+            counts,
+            refused,
+            lost,
+            unknown: Some(bucket) <= last_unknown,
+        }
     };
     Ok(buckets.into_iter().map(row).collect())
 }

@@ -29,6 +29,10 @@ pub(crate) struct Hearing {
 
 impl Hearing {
     pub(crate) async fn begin(core: &Core, partner: PartnerKey) -> Result<Self, TransientError> {
+        // Until then the timeline is the backup's, which lacks what the partner remembers.
+        if core.cache().is_some_and(|cache| cache.metadata.is_restore_undated()) {
+            return Err(TransientError::Starting);
+        }
         let known = match core.can(Capability::Timelines) {
             true => Some(core.read(GroupId::CONTROL, &ReadTimeline(partner)).await?),
             false => None,

@@ -6,9 +6,9 @@
 //!
 //! A Helper of 0.5.0 does not see the rider, and gives its description alone.
 
-use dap::Time;
+use dap::{Bucket, Time};
 use serde::{Deserialize, Serialize};
-use state::control::{Identity, LeaderId, Testimony};
+use state::control::{Generation, Identity, LeaderId, Testimony};
 
 #[cfg(doc)]
 use crate::test_job::Description;
@@ -34,6 +34,8 @@ pub(crate) struct StatusAsk {
     pub no_reports_from: Option<Time>,
     /// What it has to say on [restores](crate::restores). The Helper's follows its [`Status`].
     pub testimony: Option<Testimony>,
+    /// Its generation, if it has been restored from a backup.
+    pub generation: Option<Generation>,
 }
 
 /// What the Helper says besides its description.
@@ -45,6 +47,10 @@ pub(crate) struct Status {
     pub asks_for_end: bool,
     /// It knows this Leader as the task's [successor](state::control::Successor).
     pub names_leader: bool,
+    /// Its generation, if it has been restored from a backup.
+    pub generation: Option<Generation>,
+    /// The first bucket that this has left open.
+    pub lost_before: Option<Bucket>,
 }
 
 /// The ID by which Helpers know this cluster.

@@ -50,7 +50,7 @@ const INQUIRY_MAC_BYTES: usize = 16;
 /// The type of the ping-pong message that a Helper sends.
 const FINISH: u8 = 2;
 /// The parameter of a request's media type that repeats its digest, in hexadecimal.
-const DIGEST_PARAMETER: &str = "sha-256=";
+pub(crate) const DIGEST_PARAMETER: &str = "sha-256=";
 
 /// The SHA-256 of a request's body.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -207,7 +207,7 @@ pub struct Counts {
     pub rejected: BTreeMap<Reason, u64>,
     /// The copies that lost their claim to another with the same ID.
     pub duplicate: u64,
-    /// The reports that were aggregated or pending when their bucket expired.
+    /// The reports that were aggregated or pending when their bucket expired, or aggregated when its sum was reset.
     pub expired: u64,
     /// The reports that are queued or in an open job.
     pub pending: u64,
@@ -356,8 +356,13 @@ impl Aggregates {
                 continue;
             }
             let of_task = Arc::make_mut(of_task);
+            let is_reset = closed.resets() > of_task.closed.resets();
             for (&bucket, account) in of_task.accounts.range_mut(of_task.closed.expired_before()..) {
                 match closed.state(bucket) {
+                    BucketState::Open | BucketState::Sealed if is_reset => {
+                        let counts = &mut Arc::make_mut(account).counts;
+                        counts.expired += std::mem::take(&mut counts.aggregated);
+                    }
                     BucketState::Open | BucketState::Sealed => continue,
                     BucketState::Collected => {}
                     BucketState::Expired => Arc::make_mut(account).counts.expire(),
@@ -376,6 +381,11 @@ impl Aggregates {
     /// The [`Closed::revision`] that the group holds for a task.
     pub(crate) fn revision(&self, task: TaskKey) -> u64 {
         self.tasks.get(&task).map_or(0, |of_task| of_task.closed.revision())
+    }
+
+    /// The [`Closed::resets`] that the group has made for a task.
+    pub(crate) fn resets(&self, task: TaskKey) -> u8 {
+        self.tasks.get(&task).map_or(0, |of_task| of_task.closed.resets())
     }
 
     pub(crate) fn revisions(&self, _: ReadRevisions) -> Revisions {

@@ -21,6 +21,8 @@ pub enum BucketState {
 /// The bit of a revision that says that the task takes no more uploads. It is kept there, from format 5 on, so that
 /// every format's lanes and commands share one layout. Setting it makes the revision grow, like any other change.
 const ENDED: u64 = 1 << 63;
+/// The seven bits below that count the task's [resets](Closed::resets), from format 6 on. No era reaches them.
+const ONE_RESET: u64 = 1 << 56;
 
 /// The buckets of one task that take no more reports.
 ///
@@ -62,6 +64,18 @@ impl Closed {
     /// Whether a copy with this [`Self::revision`] [has ended](Self::has_ended).
     pub fn is_after_end(revision: u64) -> bool {
         revision & ENDED != 0
+    }
+
+    /// How often the task's sums have been dropped, because the other operator has been restored and has lost its own.
+    pub fn resets(&self) -> u8 {
+        (self.revision % ENDED / ONE_RESET) as u8
+    }
+
+    /// Counts one more, and returns whether there was room to.
+    pub(crate) fn reset(&mut self) -> bool {
+        let has_room = self.revision % ENDED + ONE_RESET < ENDED;
+        self.revision += if has_room { ONE_RESET } else { 0 };
+        has_room
     }
 
     pub(crate) fn end(&mut self) {

@@ -15,6 +15,7 @@ mod message;
 mod purpose;
 pub mod refusals;
 pub mod shard;
+mod stamped;
 mod tags;
 pub mod usage;
 
@@ -23,3 +24,4 @@ pub use format::{Capability, Format, load, save};
 pub use id::{GroupId, GroupKind, NodeId, TaskKey};
 pub use message::{Command, Machine, Query, Request, Several, Step, Switch};
 pub use purpose::Purpose;
+pub use stamped::{ReadResets, Stamped};

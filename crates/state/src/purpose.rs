@@ -27,6 +27,7 @@ pub enum Purpose {
 impl Purpose {
     /// The purpose of an encoded command, or `None` if no lane or shard knows it.
     pub fn of(command: &[u8]) -> Option<Self> {
+        let (_, command) = crate::stamped::unstamp(command);
         let is_any = |kinds: &[fn(&[u8]) -> bool]| kinds.iter().any(|is| is(command));
         let job_steps = [
             Several::is,

@@ -54,6 +54,9 @@ pub(crate) enum Tag {
     HearTestimony = 64,
     AcceptRestore = 65,
     ReadTimeline = 66,
+    Restore = 67,
+    DateEra = 68,
+    HearGeneration = 69,
     AddTask = 70,
     SetHelperLink = 71,
     Advance = 72,
@@ -91,7 +94,14 @@ pub(crate) enum Tag {
     RepairTask = 120,
     // 121 to 129: a task's parameters and the policy.
     DemandNoise = 121,
-    // 130 to 139: placement and space.
+    // 130 to 139: backups, placement and space.
+    NoteBackup = 130,
+    RotateKeyOnSchedule = 131,
+    ReadSnapshot = 132,
+    ListResults = 133,
+    IsBackupOutdated = 134,
+    Stamped = 135,
+    ReadResets = 136,
     GiveUp = 140,
     RenewJob = 141,
     IsJobAging = 142,

@@ -4,7 +4,10 @@
 
 use std::time::Duration;
 
-use state::{GroupId, control::ClusterMetadata};
+use state::{
+    GroupId,
+    control::{ClusterMetadata, DateEra},
+};
 
 use crate::{core::Core, error::TransientError};
 
@@ -14,8 +17,19 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// The era that control should be in, if `metadata` is of an earlier one.
 pub(super) async fn due(core: &Core, metadata: &ClusterMetadata) -> Result<Option<u16>, TransientError> {
     let recoveries = core.env.groups.recoveries(GroupId::CONTROL, ANSWER_WITHIN).await;
-    let era = recoveries.ok_or(TransientError::Busy("too few of control's voters answer"))?;
+    let era = recoveries.ok_or(TransientError::Busy("too few of control's voters answer"))?
+        + metadata.losses.first_era;
     Ok((era > metadata.era()).then_some(era))
+}
+
+/// Dates control's era, if it awaits that. Until control has three voters, cluster time is the founder's clock alone.
+pub(super) async fn date(core: &Core, metadata: &ClusterMetadata) -> Result<(), TransientError> {
+    if metadata.is_era_undated() && metadata.placement.serves(GroupId::CONTROL) {
+        let now = core.undisputed_time().await?.ok_or(TransientError::Busy("the clocks disagree"))?;
+        let cluster = crate::status::leader_id(&metadata.identity).0;
+        core.propose(GroupId::CONTROL, &DateEra { era: metadata.era(), now, cluster }).await?;
+    }
+    Ok(())
 }
 
 /// Fails while an era is due.

@@ -4,8 +4,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use dap::Secret;
 use state::{
-    GroupId,
-    control::{Declined, HoldKey, Key, KeyState, NoteKeyUseAt, RotateKey, RotateKeyAvoiding, RotateKeyPair},
+    Capability, GroupId,
+    control::{
+        Declined, HoldKey, Key, KeyState, NoteKeyUseAt, RotateKey, RotateKeyAvoiding, RotateKeyOnSchedule,
+        RotateKeyPair,
+    },
 };
 use tokio::time::Instant;
 
@@ -64,9 +67,15 @@ pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
         if let Some((cache, now)) = core.cache().zip(core.clock.proven())
             && cache.metadata.is_rotation_due(now)
         {
-            let outcome =
-                rotate_key(&core, cache.metadata.newest_key().id, cache.metadata.offers_x_wing(), Vec::new())
-                    .await;
+            let (after, has_x_wing) = (cache.metadata.newest_key().id, cache.metadata.offers_x_wing());
+            let awaiting_backup = async {
+                let (rotation, x_wing) = draw_keys(&core, after, has_x_wing, Vec::new()).await?;
+                core.propose(GroupId::CONTROL, &RotateKeyOnSchedule { rotation, x_wing }).await
+            };
+            let outcome = match core.can(Capability::Backups) {
+                true => awaiting_backup.await,
+                false => rotate_key(&core, after, has_x_wing, Vec::new()).await,
+            };
             tracing::info!(?outcome, "rotating the HPKE key, as scheduled");
             watch.note(
                 outcome.and_then(|answer| answer.map_err(|Declined(cause)| TransientError::Local(cause))),
@@ -85,12 +94,21 @@ pub(crate) async fn rotate_key(
     has_x_wing: bool,
     lost: Vec<u8>,
 ) -> Result<Result<(), Declined>, TransientError> {
+    match draw_keys(core, after, has_x_wing, lost).await? {
+        (rotation, Some(x_wing)) => core.propose(GroupId::CONTROL, &RotateKeyPair { rotation, x_wing }).await,
+        (rotation, None) => core.propose(GroupId::CONTROL, &rotation).await,
+    }
+}
+
+async fn draw_keys(
+    core: &Core,
+    after: u8,
+    has_x_wing: bool,
+    lost: Vec<u8>,
+) -> Result<(RotateKeyAvoiding, Option<Secret>), TransientError> {
     super::era::check(core).await?;
     let draw = || Secret::new([(); 2].map(|()| core.env.platform.random()).as_flattened());
     let now = core.now().ok_or(TransientError::Starting)?;
     let rotation = RotateKeyAvoiding { rotation: RotateKey { after, secret: draw(), now }, lost };
-    match has_x_wing {
-        true => core.propose(GroupId::CONTROL, &RotateKeyPair { rotation, x_wing: draw() }).await,
-        false => core.propose(GroupId::CONTROL, &rotation).await,
-    }
+    Ok((rotation, has_x_wing.then(draw)))
 }

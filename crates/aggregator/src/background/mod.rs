@@ -9,7 +9,7 @@
 //! | [`silences`] | control's voters | remembers for how long members have been silent |
 //! | [`follow`] | each group's leader | brings control's decisions to the group |
 //! | [`placement`] | control's leader | places groups, and replaces lost members |
-//! | [`era`] | any node | holds new numbers back after a recovery of control |
+//! | [`era`] | any node | holds new numbers back after a recovery of control, and dates each era |
 //! | [`watermark`] | control's leader | moves the watermark |
 //! | [`format`](mod@format) | control's leader | raises the cluster's format version |
 
@@ -41,6 +41,7 @@ pub(crate) fn start(core: &Arc<Core>) {
     core.spawn(keys::hold_keys(core.clone()));
     core.spawn(watch::watch_starts(core.clone()));
     core.spawn(crate::restores::watch(core.clone()));
+    core.spawn(crate::backups::watch(core.clone()));
     core.spawn(watch::watch_losses(core.clone()));
 }
 

@@ -39,8 +39,11 @@ async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<boo
     let cache = core.refresh().await?;
     let due = era::due(core, &cache.metadata).await?;
     if let Some(era) = due.filter(|_| cache.metadata.format.has(Capability::Mending)) {
-        return core.propose(GroupId::CONTROL, &BeginEra(era)).await.map(|()| true);
+        core.propose(GroupId::CONTROL, &BeginEra(era)).await?;
+        return era::date(core, &core.refresh().await?.metadata).await.map(|()| true);
     }
+    // Replacing a voter may be what ends a dispute about the time. The next round tries again.
+    _ = era::date(core, &cache.metadata).await;
     let now = core.now().ok_or(TransientError::Starting)?;
     detector.poll(core, &cache.metadata).await;
     let replace_after = Duration::from_secs(core.settings.replace_after_secs.into());

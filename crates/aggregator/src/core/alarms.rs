@@ -55,6 +55,8 @@ pub enum AlarmKind {
     ClocksDisagree,
     /// The other operator has shown that this whole cluster was restored from an old copy.
     ClusterRestored,
+    /// Backups are in use, and a task, a key or a token is newer than the latest.
+    BackupOutdated,
     /// A task has no start although a key is imported, so it could release again what another server has released.
     TaskWithoutStart,
 }
@@ -83,6 +85,7 @@ impl AlarmKind {
         Self::HelperClock,
         Self::ClocksDisagree,
         Self::ClusterRestored,
+        Self::BackupOutdated,
         Self::TaskWithoutStart,
     ];
 

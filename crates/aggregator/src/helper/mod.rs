@@ -37,6 +37,7 @@ use crate::{
         metadata::{KnownTask, MetadataCache},
     },
     error::{RequestError, TransientError},
+    generations::Generations,
     readiness::{Readiness, ShardProbes},
     test_job::Description,
     vouching::{Digest, Inquiry, UNSOUND_INQUIRY, seal},
@@ -78,6 +79,27 @@ impl Helper {
         named_key: Option<&str>,
     ) -> Result<AggregateShare, RequestError> {
         release_share(&self.core, task, body, named_key).await
+    }
+
+    /// Fails unless a request about a job names the generations that `task` has here.
+    pub async fn check_generations(
+        &self,
+        task: &KnownTask,
+        headers: &http::HeaderMap,
+    ) -> Result<(), TransientError> {
+        let cache = self.core.cache_with(|cache| cache.is_ready).await?;
+        let fits =
+            |named: Generations| named.fit(&task.handshake, task.leader_id.0, cache.metadata.restored_at());
+        if !cache.metadata.is_restore_undated()
+            && status::record_of(&cache, task.key)?.handshake.restores == task.handshake.restores
+            && Generations::named_in(headers).is_none_or(fits)
+        {
+            return Ok(());
+        }
+        self.core.refresh().await?;
+        Err(TransientError::Busy(
+            "one of the two clusters has been restored, and the other has not heard of that",
+        ))
     }
 
     /// The task as it is for the `leader` that has sent a job. For all but its successor, it has ended at that one's start.

@@ -54,7 +54,7 @@ impl Partners {
                 agreement::seal(agreement, digest, &self.launch(agreement, &tasks, is_trial).await?)
             }
             Question::Changes(ask) if ask.tasks.len() <= MAX_TASKS => {
-                agreement::seal(agreement, digest, &self.changes(partner, ask).await?)
+                agreement::seal(agreement, digest, &self.changes(partner, *ask).await?)
             }
             _ => {
                 return Err(
@@ -145,7 +145,7 @@ fn changed_since(
     partner: PartnerKey,
     since: Option<Cursor>,
 ) -> (Cursor, Option<Vec<TaskId>>) {
-    let origin = (leader_id(&metadata.identity), metadata.era());
+    let origin = (leader_id(&metadata.identity), metadata.restored_at(), metadata.era());
     let latest = metadata.tasks.of_partner_since(partner, 0).next_back().map_or(0, |(revision, ..)| revision);
     let Some(mut cursor) = since.filter(|it| it.origin == origin && it.revision <= latest) else {
         return (Cursor { origin, revision: latest }, None);

@@ -4,8 +4,8 @@ use dap::Time;
 use state::{
     Capability, GroupId, TaskKey,
     control::{
-        AgreeToEnd, DeclareSoftware, EndTask, FixTask, Handshake, NoteSuccessor, Software, Successor,
-        TaskRecord, Testimony,
+        AgreeToEnd, DeclareSoftware, EndTask, FixTask, Generation, Handshake, HearGeneration, NoteSuccessor,
+        Software, Successor, TaskRecord, Testimony,
     },
 };
 
@@ -23,6 +23,8 @@ struct Consequences {
     freezes: bool,
     successor: Option<Successor>,
     ends_at: Option<Time>,
+    /// What control is to [hear](HearGeneration), if anything.
+    generation: Option<Option<Generation>>,
 }
 
 impl Consequences {
@@ -37,6 +39,11 @@ impl Consequences {
                 false => handshake.successor,
             },
             ends_at: ask.no_reports_from.filter(|_| awaits_end && is_current),
+            generation: match ask.generation {
+                _ if !is_current => None,
+                Some(heard) => handshake.restores.is_news(heard).then_some(Some(heard)),
+                None => handshake.restores.partners.filter(|_| ask.is_new && is_same_task).map(|_| None),
+            },
         }
     }
 }
@@ -62,12 +69,14 @@ pub(super) async fn answer(
 
 /// What the Helper says of a task, to the Leader that asks.
 pub(super) fn describe(core: &Core, record: &TaskRecord, ask: &StatusAsk) -> (Description, Status) {
-    let Handshake { successor, asked_end, is_end_agreed, .. } = record.handshake;
+    let Handshake { successor, asked_end, is_end_agreed, restores, .. } = record.handshake;
     let description = Description::of(record, Some(ask.leader));
     let status = Status {
         time: core.time_for_job(ask.time),
         asks_for_end: asked_end.is_some() && asked_end == description.span[1] && !is_end_agreed,
         names_leader: successor.is_some_and(|it| it.id == ask.leader),
+        generation: restores.own,
+        lost_before: restores.lost.map(|lost| lost.end),
     };
     (description, status)
 }
@@ -88,7 +97,7 @@ pub(super) async fn heed(
     let record = record_of(cache, task)?;
     let comparison = test_job::compare_description(&record.settings, &ask.parameters);
     let is_same_task = comparison.is_some_and(|it| it.harm() == Harm::None);
-    let Consequences { freezes, successor, ends_at } =
+    let Consequences { freezes, successor, ends_at, generation } =
         Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
     let is_raised = cache.metadata.format.has(Capability::Partners);
 
@@ -109,6 +118,10 @@ pub(super) async fn heed(
     if let Some(at) = ends_at {
         core.propose_idempotent(GroupId::CONTROL, &AgreeToEnd(EndTask { task, at })).await?;
     }
+    if let Some(generation) = generation.filter(|_| is_raised) {
+        core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before: None })
+            .await?;
+    }
     Ok(succeeds || ends_at.is_some())
 }
 
@@ -128,6 +141,7 @@ mod tests {
             freezes: true,
             no_reports_from: None,
             testimony: None,
+            generation: None,
         }
     }
 
@@ -157,7 +171,12 @@ mod tests {
             Consequences::of(&StatusAsk { is_new: true, ..ask(2, 200) }, led_by(1, 100), false, false);
         assert_eq!(
             consequences,
-            Consequences { freezes: false, successor: led_by(1, 100).successor, ends_at: None }
+            Consequences {
+                freezes: false,
+                successor: led_by(1, 100).successor,
+                ends_at: None,
+                generation: None
+            }
         );
     }
 

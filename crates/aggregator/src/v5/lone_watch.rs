@@ -46,6 +46,7 @@ const BLANK_ASK: StatusAsk = StatusAsk {
     freezes: false,
     no_reports_from: None,
     testimony: None,
+    generation: None,
 };
 
 /// A task's end at its Helper, which control may not know of. One version of the metadata hands it on to the next.

@@ -28,6 +28,7 @@ mod padding;
 mod partners;
 mod polling;
 mod requests;
+mod restoring;
 mod rounds;
 mod seeds;
 mod shares;

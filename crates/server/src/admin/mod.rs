@@ -3,6 +3,7 @@
 //! A request's bearer token is checked before its body is read. A change is made only under a token that
 //! control confirms. Reading falls back on the cached metadata, so that `status` works in an outage.
 
+mod backups;
 mod change;
 mod check;
 mod inspect;
@@ -25,7 +26,10 @@ use std::{
     time::Duration,
 };
 
-use admin::api::{self, Call};
+use admin::{
+    api::{self, Call},
+    backup,
+};
 use aggregator::{MetadataCache, Node, TransientError, token_hash};
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
@@ -60,6 +64,7 @@ pub(crate) struct AdminEndpoint {
     crashed_before: Option<dap::Time>,
     samples: Arc<traffic::Samples>,
     started: Instant,
+    held_snapshot: backups::HeldSnapshot,
 }
 
 /// The context of one call. Each handler is a method of it.
@@ -102,6 +107,7 @@ impl AdminEndpoint {
             crashed_before,
             samples,
             started: Instant::now(),
+            held_snapshot: Default::default(),
         })
     }
 
@@ -197,6 +203,8 @@ impl AdminEndpoint {
                 answer(body, |api::JudgeTasks(call)| session.launch_tasks(call, true)).await
             }
             api::ReadUsage::NAME => answer(body, |call| session.usage(call)).await,
+            backup::ReadPiece::NAME => answer(body, |call| session.backup_piece(call)).await,
+            backup::ReadResults::NAME => answer(body, |call| session.backup_results(call)).await,
             api::FindToken::NAME => answer(body, |call| session.find_token(call)).await,
             _ if head.extensions.get::<HungUp>().is_some() => Err(ApiError::unavailable(HungUp::REFUSAL)),
             _ => session.in_turn(Box::pin(session.change(name, body))).await,
@@ -239,6 +247,8 @@ impl<'a> Session<'a> {
             api::RefetchShare::NAME => answer(body, |call| self.refetch(call)).await,
             api::CancelRequests::NAME => answer(body, |call| self.cancel_requests(call)).await,
             api::RecoverTasks::NAME => answer(body, |call| self.recover_tasks(call)).await,
+            backup::Begin::NAME => answer(body, |call| self.begin_backup(call)).await,
+            backup::End::NAME => answer(body, |call| self.end_backup(call)).await,
             api::RotateKey::NAME => answer(body, |call| self.rotate_key(call)).await,
             api::CloseKey::NAME => answer(body, |call| self.close_key(call)).await,
             api::ReopenKey::NAME => answer(body, |call| self.reopen_key(call)).await,

@@ -18,8 +18,8 @@ use anyhow::{Context, Result, ensure};
 use dap::{Role, Secret, Time};
 use serde::Serialize;
 use state::{
-    Format, GroupId, NodeId, Request, Step,
-    control::{Found, Identity, KeyPin, NumberFirstKey, Raise, ReadMetadata},
+    Command, Format, GroupId, NodeId, Request, Step,
+    control::{Authority, Declined, Found, Identity, KeyPin, NumberFirstKey, Raise, ReadMetadata},
 };
 
 use super::{
@@ -63,49 +63,95 @@ pub struct Founded {
 
 /// Makes an operator's authority, admin profile and first node in `dir`. A run that was cut short can be repeated.
 pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<Founded> {
-    let dir = std::path::absolute(dir)?;
+    ensure!((1..=4096).contains(&cluster.shards), "a cluster has from 1 to 4,096 shards");
+    let url = base_url(cluster.url.as_ref().unwrap_or(&plan.member.url))?;
+    let secret = Secret::new(rand::random::<[u8; 32]>());
+    let origin = Origin {
+        identity: Identity { role: cluster.role, url, secret, shards: cluster.shards },
+        authority: authority::generate(cluster.role)?,
+        format: Format::LATEST,
+    };
+    found(dir, plan, origin, std::iter::once(Ok(NumberFirstKey(rand::random())))).await
+}
+
+/// What a cluster is founded with.
+pub(super) struct Origin {
+    pub identity: Identity,
+    pub authority: Authority,
+    pub format: Format,
+}
+
+/// Founds a cluster, whose control then takes the commands that are `next`.
+pub(super) async fn found<C: FirstCommand>(
+    dir: &Path,
+    plan: &NodePlan,
+    Origin { identity, authority, format }: Origin,
+    next: impl Iterator<Item = Result<C>>,
+) -> Result<Founded> {
+    let (dir, url) = (std::path::absolute(dir)?, identity.url.clone());
     let ca = dir.join("ca.pem");
     let profile = dir.join("admin.toml");
     let _lock = LockedDir::new(&dir).await?;
     let _profile = Unfinished::begin(Resource::Profile, &dir, &plan.config_path(&dir))?;
-    ensure!((1..=4096).contains(&cluster.shards), "a cluster has from 1 to 4,096 shards");
-    let url = base_url(cluster.url.as_ref().unwrap_or(&plan.member.url))?;
 
     let mut node = PendingNode::new(&dir, plan).await?;
-    let authority = authority::generate(cluster.role)?;
     let now = Time(UNIX_EPOCH.elapsed()?.as_secs());
     let certificates =
         CertificateRequest::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1), now)?;
     let ca_pem = authority.cert_pem.clone();
     let token = new_token();
     let config = node.write_keys(NodeId(1), &ca_pem, &certificates)?;
-    let secret = Secret::new(rand::random::<[u8; 32]>());
     let command = Found {
-        identity: Identity { role: cluster.role, url: url.clone(), secret, shards: cluster.shards },
+        identity,
         admin_token: token_hash(token.expose()),
         authority,
         member: plan.member.clone(),
         hpke_key: crypto::hpke::PrivateKey::generate().to_secret(),
     };
-    found_control(&config, &command).await.context("cannot found the cluster")?;
+    found_control(&config, &command, format, next).await.context("cannot found the cluster")?;
     files::write(&ca, &ca_pem, Access::Public)?;
     Profile { urls: vec![plan.member.admin_url.clone()], token, ca: ca_pem }.write(&profile)?;
     Ok(Founded { url, ca, profile, config: node.write_config()? })
 }
 
+/// A command that a new control takes before its node first runs.
+pub(super) trait FirstCommand: Command {
+    fn outcome(reply: Self::Reply) -> Result<(), Declined>;
+}
+
+impl FirstCommand for NumberFirstKey {
+    fn outcome((): ()) -> Result<(), Declined> {
+        Ok(())
+    }
+}
+
 /// Runs a Raft host just long enough to create the control group and commit its first entries.
-async fn found_control(config: &Config, command: &Found) -> Result<()> {
+async fn found_control<C: FirstCommand>(
+    config: &Config,
+    command: &Found,
+    format: Format,
+    next: impl Iterator<Item = Result<C>>,
+) -> Result<()> {
     let host = multiraft::Host::start(config.cluster()?, Arc::new(env::Machines)).await?;
     let outcome = async {
         let control = multiraft::GroupId(GroupId::CONTROL.0);
         host.found(control).await?;
-        let key = KeyPin(host.mark_format(Format::LATEST.into()).await?);
+        let key = KeyPin(host.mark_format(format.into()).await?);
         let raise = Raise { marked: [(NodeId(1), key)].into() };
-        let raises = Format::ALL.into_iter().filter_map(Format::next).map(|to| raise.encode_for(to));
-        let number = NumberFirstKey(rand::random()).encode();
-        for command in [command.encode()].into_iter().chain(raises).chain([number]) {
+        let raises = Format::ALL
+            .into_iter()
+            .filter_map(Format::next)
+            .filter(|&to| to <= format)
+            .map(|to| raise.encode_for(to));
+        let propose = |command: Vec<u8>| {
             let entry = multiraft::Entry { head: command.into(), ..Default::default() };
-            host.propose(control, entry, FOUNDING_TIMEOUT).await?;
+            host.propose(control, entry, FOUNDING_TIMEOUT)
+        };
+        for command in Vec::from_iter([command.encode()].into_iter().chain(raises)) {
+            propose(command).await?;
+        }
+        for command in next {
+            C::outcome(C::decode_reply(&propose(command?.encode()).await?)?)?;
         }
         let metadata =
             host.read(control, ReadMetadata { known: 0 }.encode().into(), FOUNDING_TIMEOUT).await?;

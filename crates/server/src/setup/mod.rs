@@ -1,12 +1,14 @@
-//! Making a node's folder, by founding a cluster with [`init()`] or by joining one with [`join()`].
+//! Making a node's folder, by founding a cluster with [`init()`] or [`restore()`], or by joining one with [`join()`].
 
 mod folder;
 mod init;
 mod join;
+mod restore;
 mod unfinished;
 
 pub use self::{
     folder::NodePlan,
     init::{ClusterPlan, Founded, init},
     join::join,
+    restore::restore,
 };

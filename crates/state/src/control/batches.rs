@@ -284,8 +284,9 @@ pub enum BatchError {
     /// The Helper has vouched that the first bucket has expired there. It is recorded only from format 5 on.
     #[error("the interval's first bucket has expired at the Helper")]
     ExpiredAtHelper,
-    /// A lane knows it as collected or expired, which a recovered control has forgotten. It is recorded only from format 5 on.
-    #[error("the batch has been collected or has expired, and `recover` has lost any result that it had")]
+    /// A lane knows it as collected or expired, which a recovered control has forgotten, or a restore has closed it. It is
+    /// recorded only from format 5 on.
+    #[error("the batch is closed, and `recover` or `restore` has lost any result that it had")]
     Forgotten,
 }
 
@@ -378,6 +379,7 @@ impl Founded {
                 Ok(Some(Batch::Finished(Finished { request: first.request, body })))
             }
             None if self.is_taken(task, closed, interval) => Err(BatchError::Overlap),
+            _ if self.metadata.tasks[&task].has_lost(interval.start) => Err(BatchError::Forgotten),
             _ if closed.any_final(interval) || self.withholds(task) => Err(BatchError::Expired),
             batch => Ok(batch.cloned()),
         }

@@ -43,6 +43,8 @@ pub struct Handshake {
     pub asked_end: Option<Time>,
     /// On the Helper, the Leader has answered that it takes no more uploads.
     pub is_end_agreed: bool,
+    /// What either has told the other of its restores.
+    pub restores: super::TaskRestores,
 }
 
 impl Handshake {

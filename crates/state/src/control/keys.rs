@@ -319,18 +319,26 @@ impl Founded {
         self.add_pending_keys(rotation, Some(x_wing))
     }
 
-    fn add_pending_keys(
+    pub(super) fn add_pending_keys(
         &mut self,
         command: RotateKeyAvoiding,
         x_wing: Option<Secret>,
     ) -> Result<(), Declined> {
         let RotateKeyAvoiding { rotation: RotateKey { after, secret, now }, lost } = command;
+        // An operator who asks for a new key may need it at once.
+        if self.metadata.backups.key_awaits_backup {
+            self.change_metadata().backups.key_awaits_backup = false;
+        }
         let keys = &self.metadata.keys;
         let newest = self.metadata.newest_key();
         if newest.id != after || newest.state == KeyState::Pending {
             return Ok(());
         }
         self.check_room_for_key()?;
+        // Clients may hold keys that the lost cluster or an earlier restore made, and must find their IDs unknown.
+        let drawn =
+            self.metadata.losses.restored.map(|_| blake3::derive_key("splitsum key ID", secret.expose())[0]);
+        let after = drawn.unwrap_or(after);
         let ids =
             (1..=u8::MAX).map(|step| after.wrapping_add(step.wrapping_mul(self.metadata.key_id_step())));
         let mut free = ids.filter(|id| keys.iter().all(|key| key.id != *id) && !lost.contains(id));
@@ -533,6 +541,9 @@ impl Founded {
     }
 
     fn advertise_newest_key(&mut self, now: Time) {
+        if self.metadata.backups.key_awaits_backup {
+            return;
+        }
         for key in &mut self.change_metadata().keys {
             match key.state {
                 KeyState::Pending => key.enter(KeyState::Advertised, now),

@@ -12,6 +12,7 @@ macro_rules! handlers {
 }
 
 mod agreements;
+mod backups;
 mod batches;
 mod collection_jobs;
 mod condition;
@@ -23,6 +24,7 @@ mod handshake;
 mod helper_keys;
 mod keys;
 mod launches;
+mod losses;
 mod members;
 mod overlap;
 mod partners;
@@ -56,6 +58,9 @@ pub use self::{
     agreements::{
         AddPartner, Agreement, AgreementId, ChangePartner, Collector, Limits, MoveTask, PartnerChange,
     },
+    backups::{
+        Backups, Coverage, IsBackupOutdated, ListResults, NoteBackup, ReadSnapshot, RotateKeyOnSchedule,
+    },
     batches::{
         AskHelper, Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished,
         GiveUp, IsJobAging, KeepShare, NoteSpoiled, PendingCollections, Progress, ReadBatch,
@@ -76,6 +81,7 @@ pub use self::{
         NumberFirstKey, ReopenKey, RotateKey, RotateKeyAvoiding, RotateKeyPair, ScheduleKeys,
     },
     launches::{Launch, LaunchTasks, RetireTasks, Room},
+    losses::{DateEra, Generation, HearGeneration, Loss, Losses, Restore, Restored, TaskRestores},
     members::{
         Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeepMembers, KeyPin, Member, Remove,
         RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
@@ -119,6 +125,7 @@ type Handler = fn(&mut Founded, &Message<'_>) -> Option<io::Result<Vec<u8>>>;
 
 const HANDLERS: &[Handler] = &[
     agreements::HANDLER,
+    backups::HANDLER,
     batches::HANDLER,
     demands::HANDLER,
     era::HANDLER,
@@ -126,6 +133,7 @@ const HANDLERS: &[Handler] = &[
     helper_keys::HANDLER,
     keys::HANDLER,
     launches::HANDLER,
+    losses::HANDLER,
     members::HANDLER,
     partners::HANDLER,
     placement::HANDLER,
@@ -246,6 +254,10 @@ pub struct ClusterMetadata {
     pub keys: Vec<Key>,
     /// When the cluster could first take tasks, if it was founded at format 6 or later.
     pub founded_at: Option<Time>,
+    /// Whether it is backed up, and how far.
+    pub backups: Backups,
+    /// When it was restored, or its control recovered.
+    pub losses: Losses,
     /// How long a key is advertised before the next is made. With `None`, only a command rotates keys.
     pub rotate_keys_every_secs: Option<u64>,
     /// The limits within which a Helper takes new tasks.
@@ -279,6 +291,8 @@ pub(crate) struct Founded {
     /// The admin call that made the latest change, from format 6 on.
     pub latest_call: Option<AdminCall>,
     pub timelines: restores::Timelines,
+    /// The pieces so far of the snapshot that a new cluster is being restored from.
+    pub restoring: Vec<bytes::Bytes>,
     /// The index of the entry being applied.
     pub index: u64,
 }
@@ -352,6 +366,13 @@ impl Machine for Control {
                 message.answer(|ReadAdminRevision| state.map(Founded::admin_revision).unwrap_or_default())
             }
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
+            ReadSnapshot::TAG => message.answer(|query| state.map(|state| state.snapshot(query))),
+            ListResults::TAG => {
+                message.answer(|query| state.map(|state| state.list_results(query)).unwrap_or_default())
+            }
+            IsBackupOutdated::TAG => {
+                message.answer(|IsBackupOutdated| state.is_some_and(Founded::is_backup_outdated))
+            }
             ReadTimeline::TAG => {
                 message.answer(|query| state.map(|state| state.timeline(query)).unwrap_or_default())
             }
@@ -397,6 +418,8 @@ impl Control {
             }],
             policy: Policy::default(),
             founded_at: None,
+            backups: Backups::default(),
+            losses: Losses::default(),
             rotate_keys_every_secs: Some(Key::DEFAULT_ROTATION_SECS),
             watermark: None,
         };
@@ -413,6 +436,7 @@ impl Control {
             demands: BTreeMap::new(),
             latest_call: None,
             timelines: Default::default(),
+            restoring: Vec::new(),
             index,
         });
         true

@@ -37,6 +37,11 @@ impl Timelines {
     pub(super) fn forget(&mut self, partner: PartnerKey) {
         self.partners.remove(&partner);
     }
+
+    /// Whether the partner has given its testimony, which only a splitsum at format 6 or later does.
+    pub(super) fn has_heard(&self, partner: PartnerKey) -> bool {
+        self.partners.contains_key(&partner)
+    }
 }
 
 /// Begins an epoch. Each leader of control does so before it moves the watermark.
@@ -75,7 +80,7 @@ pub struct ReadTimeline(pub PartnerKey);
 impl Founded {
     pub(super) fn timeline(&self, ReadTimeline(partner): ReadTimeline) -> (Timeline, Recollection) {
         let mut own = self.timelines.own.clone();
-        own.era = self.metadata.era();
+        own.era = (self.metadata.restored_at(), self.metadata.era());
         (own, self.timelines.partners.get(&partner).cloned().unwrap_or_default())
     }
 

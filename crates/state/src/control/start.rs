@@ -116,7 +116,8 @@ impl Founded {
             return self.import_task_v3(key, is_new, asked, may_expire, now);
         }
         if is_new {
-            self.change_task(key).starts_at = asked.max(Some(next_edge));
+            let starts_at = &mut self.change_task(key).starts_at;
+            *starts_at = asked.max(Some(next_edge)).max(*starts_at);
             return Ok(());
         }
         let record = &self.metadata.tasks[&key];

@@ -312,6 +312,7 @@ impl Founded {
             };
             return other.has_same_parameters(&settings).then_some((key, false)).ok_or_else(taken);
         }
+        let starts_at = self.metadata.start_after_loss(&settings, partner.is_some())?;
         let key = self.metadata.next_task_key();
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
@@ -330,7 +331,7 @@ impl Founded {
                 partner,
                 handshake: Handshake::default(),
                 closed,
-                starts_at: None,
+                starts_at,
                 ends_at: None,
                 helper_ends_at: None,
                 spoiled: Vec::new(),

@@ -15,11 +15,15 @@ const EPOCHS_KEPT: usize = 32;
 /// How many of one partner's clusters are remembered. While a task moves, it has two.
 const CLUSTERS_KEPT: usize = 2;
 
+/// When the cluster was last restored from a backup, and control's [era](super::ClusterMetadata::era). The operator who began a
+/// later one knows what that may have lost.
+type Era = (Option<dap::Time>, u16);
+
 /// One moment of a cluster's [`Timeline`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Beat {
     cluster: [u8; 8],
-    era: u16,
+    era: Era,
     /// How many epochs came before its own.
     place: u64,
     epoch: Epoch,
@@ -36,8 +40,7 @@ struct Epoch {
 pub struct Timeline {
     /// Tells it from another cluster's that has run the same task.
     cluster: [u8; 8],
-    /// Control's [era](super::ClusterMetadata::era). The operator who recovered control knows what that may have lost.
-    pub(super) era: u16,
+    pub(super) era: Era,
     /// How many epochs came before those that are kept.
     dropped: u64,
     epochs: Vec<Epoch>,
@@ -215,7 +218,7 @@ mod tests {
         assert!(!Side::new(3).asks(&mut partner));
         let mut recovered = Side::new(1);
         assert!(recovered.clone().asks(&mut partner), "the other cluster has displaced this one");
-        recovered.0.era = 1;
+        recovered.0.era.1 = 1;
         assert!(!recovered.asks(&mut partner));
     }
 }

@@ -66,6 +66,8 @@ capabilities! {
     HpkeSuites: V6,
     /// Control keeps a timeline, and remembers its partners'.
     Timelines: V6,
+    /// Control can be backed up and restored, and dates each of its eras.
+    Backups: V6,
     /// A partner's software is declared, and a task is confirmed and ended by agreement with it.
     Partners: V6,
     /// No node takes a send out of doubt because it was refused.

@@ -43,6 +43,7 @@ use crate::{
     message::{Message, requests},
     refusals::{CountRefusals, ReadRefusals},
     shard::Claimed,
+    stamped::{ReadResets, unstamp},
     usage::ReadUsage,
 };
 
@@ -256,6 +257,7 @@ pub struct Lane {
 
 impl Machine for Lane {
     fn apply(&mut self, index: u64, command: &[u8]) -> io::Result<Vec<u8>> {
+        let (resets, command) = unstamp(command);
         let message = Message::parse(command)?;
         self.aggregates.note_format(message.format);
         match message.tag {
@@ -263,7 +265,7 @@ impl Machine for Lane {
             Store::TAG => message.answer(|command| self.store(index, command)),
             HoldUploads::TAG => message.answer(|command| self.hold_uploads(command)),
             CreateJob::TAG => message.try_answer(|command| self.create_job(command)),
-            FinishJob::TAG => message.try_answer(|command| self.finish_job(command)),
+            FinishJob::TAG => message.try_answer(|command| self.finish_job(command, resets)),
             SplitJob::TAG => message.answer(|command| self.split_job(command)),
             SplitJobUnlessRevised::TAG => {
                 message.answer(|SplitJobUnlessRevised { split, task, revision }| {
@@ -304,6 +306,7 @@ impl Machine for Lane {
             ReadBacklog::TAG => message.answer(|query| self.backlog(query)),
             ReadFormat::TAG => message.answer(|ReadFormat| self.aggregates.format),
             ReadRevisions::TAG => message.answer(|query| self.aggregates.revisions(query)),
+            ReadResets::TAG => message.answer(|ReadResets(task)| self.aggregates.resets(task)),
             ReadSums::TAG => message.answer(|query| self.aggregates.sums(query)),
             ReadRefusals::TAG => message.answer(|query| self.aggregates.refusals.read(query)),
             ReadFills::TAG => message.answer(|query| self.aggregates.fills(query)),
@@ -380,7 +383,12 @@ impl Lane {
             && outcome.retry.as_ref().is_none_or(is_sound)
     }
 
-    fn finish_job(&mut self, outcome: FinishJob) -> io::Result<bool> {
+    fn finish_job(&mut self, outcome: FinishJob, resets: u8) -> io::Result<bool> {
+        // The job stays open, and goes to the restored Helper, which has no trace of it.
+        if self.pending.jobs().get(&outcome.id).is_some_and(|job| self.aggregates.resets(job.task) != resets)
+        {
+            return Ok(false);
+        }
         let job = self.is_finished_by(&outcome).then(|| self.pending.remove_job(outcome.id));
         let Some(job) = job.flatten() else { return Ok(false) };
         for (bucket, BucketOutcome { aggregation, rejected }) in outcome.buckets {

@@ -179,6 +179,6 @@ impl Lane {
     ) -> io::Result<bool> {
         let Some(job) = self.pending.jobs().get(&id).and_then(Job::of) else { return Ok(false) };
         let buckets = [(job.queue.bucket, BucketOutcome { aggregation, rejected })].into();
-        self.finish_job(current::FinishJob { id, buckets, retry: None, answered })
+        self.finish_job(current::FinishJob { id, buckets, retry: None, answered }, 0)
     }
 }

@@ -9,5 +9,6 @@ mod guards;
 mod late;
 mod moving;
 mod race;
+mod restoring;
 mod start;
 mod tokens;

@@ -47,7 +47,7 @@ enum Flaw {
 }
 
 #[derive(Clone, Default, Serialize)]
-struct Ids(BTreeMap<u128, u64>);
+pub struct Ids(BTreeMap<u128, u64>);
 
 impl replay::Store for Ids {
     fn insert(&mut self, records: &[Record]) -> io::Result<Vec<Option<u64>>> {

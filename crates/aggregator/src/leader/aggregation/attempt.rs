@@ -94,10 +94,11 @@ impl Attempt {
 
     /// Records the job's outcome in the lane. It is counted first, since this node may never hear of the commit. So the
     /// metrics miss no job, and count one twice only if it is retried.
-    pub(super) async fn finish(&self, outcome: FinishJob) -> Result<(), Failure> {
+    pub(super) async fn finish(&self, task: &KnownTask, outcome: FinishJob) -> Result<(), Failure> {
         self.core.metrics.jobs_finished.inc();
         self.core.losses.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
         let has_verdicts = outcome.aggregated() > 0 || outcome.rejected().next().is_some();
+        let outcome = state::Stamped { resets: task.closed.resets(), command: outcome };
         if self.context.lanes.finish_job(self.lane, &outcome).await? && has_verdicts {
             self.context.resends.renew(self.lane, self.task);
         }

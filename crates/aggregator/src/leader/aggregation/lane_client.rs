@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use dap::JobId;
 use state::{
-    Command, GroupId, Several, TaskKey,
+    Command, GroupId, Several, Stamped, TaskKey,
     lane::{CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldest, ReadWork, Source, TaskWork},
 };
 
@@ -96,7 +96,7 @@ impl LaneClient {
     pub(super) async fn finish_job(
         &self,
         lane: GroupId,
-        outcome: &FinishJob,
+        outcome: &Stamped<FinishJob>,
     ) -> Result<bool, TransientError> {
         self.proposals.propose(lane, outcome).await
     }

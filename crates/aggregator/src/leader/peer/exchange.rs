@@ -4,8 +4,8 @@ use dap::Time;
 use state::{
     Capability, GroupId, TaskKey,
     control::{
-        Handshake, LeaderId, NoteDifference, NoteHelperEnd, NoteHelperVouches, NoteNamed, NoteTest, Phase,
-        Standing, StartTask, TaskRecord, TaskSettings,
+        Handshake, HearGeneration, LeaderId, NoteDifference, NoteHelperEnd, NoteHelperVouches, NoteNamed,
+        NoteTest, Phase, Standing, StartTask, TaskRecord, TaskSettings,
     },
     format,
 };
@@ -128,6 +128,7 @@ impl<'a> From<&'a TaskRecord> for Held<'a> {
 pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: News) -> StatusAsk {
     StatusAsk {
         testimony: None,
+        generation: task.handshake.restores.own,
         leader,
         time: core.now(),
         parameters: test_job::describe(task.settings).as_bytes().into(),
@@ -168,6 +169,11 @@ pub(super) async fn record(
     let Held { settings, standing, handshake, helper_ends_at, .. } = held;
     if finding.span.is_some() && finding.helper_end() != helper_ends_at {
         core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: finding.helper_end() }).await?;
+    }
+    if let Some(Status { generation, lost_before, .. }) = finding.status
+        && generation.is_some_and(|heard| handshake.restores.is_news(heard))
+    {
+        core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before }).await?;
     }
     let differs = finding.agreement.differs();
     if core.format().has(Capability::Partners) {

@@ -108,7 +108,8 @@ impl PartnerWatcher {
         // Timeouts grow only so far that the end of an outage is soon seen.
         let timeout =
             self.patience.timeout(began, TIMEOUT, self.outage.map_or(0, |(_, failures)| failures % 4));
-        let changes: Changes = self.client.ask_partner(partner, Question::Changes(ask), timeout).await?;
+        let changes: Changes =
+            self.client.ask_partner(partner, Question::Changes(ask.into()), timeout).await?;
         self.patience.note_answer(Instant::now(), began.elapsed());
         ensure!(changes.tasks.len() == tasks.len(), "it answers for other tasks than it was asked about");
         hearing.end(core, changes.testimony).await?;

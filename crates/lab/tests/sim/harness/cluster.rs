@@ -107,12 +107,23 @@ impl Cluster {
             host.clock_error_secs = founder_error_secs;
             host.holds_format = Some(format);
         });
-        let control = Group::found(&self.env, GroupId::CONTROL, first);
-        self.machines.lock().groups.insert(GroupId::CONTROL, control);
         tokio::spawn(self.clone().replicate());
         let (url, secret) = (format!("https://{}/", self.role), Secret::new(self.env.bytes::<32>()));
+        self.found_control(Identity { role: self.role, url, secret, shards }, format).await;
+        self.invite().await;
+        for _ in 1..nodes {
+            self.add_node().await;
+        }
+        until("control has three voters", async || self.group(GroupId::CONTROL, |it| it.voters().len() == 3))
+            .await;
+    }
+
+    pub(super) async fn found_control(&self, identity: Identity, format: Format) {
+        let first = NodeId(1);
+        let control = Group::found(&self.env, GroupId::CONTROL, first);
+        self.machines.lock().groups.insert(GroupId::CONTROL, control);
         let found = Found {
-            identity: Identity { role: self.role, url, secret, shards },
+            identity,
             admin_token: token_hash(b"admin"),
             authority: Authority { cert_pem: String::new(), key_pem: Secret::new([]) },
             member: self.member(first),
@@ -120,12 +131,10 @@ impl Cluster {
         };
         assert!(self.order(&found).await);
         until("the cluster has its format version", async || self.metadata().format == format).await;
+    }
+
+    pub(super) async fn invite(&self) {
         self.order(&Invite { token: token_hash(INVITATION), until: Time(u64::MAX) }).await;
-        for _ in 1..nodes {
-            self.add_node().await;
-        }
-        until("control has three voters", async || self.group(GroupId::CONTROL, |it| it.voters().len() == 3))
-            .await;
     }
 
     /// Lets the format version rise, and waits until control has raised it. Other nodes and groups follow.
@@ -135,7 +144,10 @@ impl Cluster {
     }
 
     pub async fn add_node(self: &Arc<Self>) {
-        let id = self.boot();
+        self.join(self.boot()).await;
+    }
+
+    pub(super) async fn join(&self, id: NodeId) {
         // A join that meets the raise is told to try again.
         loop {
             let format = self.metadata().format;

@@ -162,6 +162,11 @@ impl History {
         Arc::new(Self { env: env.clone(), record: Mutex::default(), verifier_shares: Mutex::default() })
     }
 
+    /// A restored Helper judges each job afresh.
+    pub fn forget_answers(&self) {
+        self.record.lock().jobs.values_mut().for_each(|job| (job.reply, job.is_decided) = (None, false));
+    }
+
     pub fn report_made(&self, report: &Arc<Report>) {
         let (report, key) = (report.clone(), (report.task.key, report.id, report.bucket()));
         let fate = Fate {

@@ -15,6 +15,7 @@ mod history;
 mod liar;
 mod marks;
 mod refusals;
+mod restoring;
 mod seams;
 mod settling;
 mod task;

@@ -304,7 +304,7 @@ impl DapEndpoint {
         let (body, _memory) = self.read_job(request, is_test).await?;
         let digest = body.digest;
         if Inquiry::is_genuine(&task.settings, &body.bytes) {
-            return inquiry_reply(helper, task, &body.bytes, digest).await;
+            return inquiry_reply(helper, task, headers, &body.bytes, digest).await;
         }
         if is_test {
             let mut reply = created(AggregationJobs::answer_test(task, &body.bytes).map_err(refusal)?);
@@ -313,6 +313,7 @@ impl DapEndpoint {
             reply.headers_mut().extend(test_job::reply_headers(&cache.metadata.tasks[&key]));
             return Ok(self.with_receipt(task, digest, self.with_cluster_time(reply, leader_time)));
         }
+        helper.check_generations(task, headers).await?;
         let leader_id = token(headers).and_then(split_token).map(|(_, id)| id);
         let task = &helper.task_for(task, leader_id).await?;
         let response = helper.aggregation_jobs.initialize(task, id, body).await.map_err(refusal)?;
@@ -366,10 +367,10 @@ impl DapEndpoint {
         helper: &Helper,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
-        let task = request.task;
+        let (task, headers) = (request.task, request.headers);
         let (body, digest, _memory) =
             self.read_from_leader(request, Media::JobRequest, SMALL_BODY_BYTES).await?;
-        inquiry_reply(helper, task, &body, digest).await
+        inquiry_reply(helper, task, headers, &body, digest).await
     }
 
     /// Reads the body of a Leader's request, and refuses one that was damaged on its way.
@@ -439,9 +440,13 @@ impl DapEndpoint {
 async fn inquiry_reply(
     helper: &Helper,
     task: &Arc<KnownTask>,
+    headers: &HeaderMap,
     body: &[u8],
     digest: Digest,
 ) -> Result<Reply, Refusal> {
+    if let Some(Inquiry::Job(..)) = Inquiry::decode(body) {
+        helper.check_generations(task, headers).await?;
+    }
     let draft = task.dap().draft;
     let answer =
         helper.answer_inquiry(task, body, digest).await.map_err(|error| Refusal::of(draft, error))?;

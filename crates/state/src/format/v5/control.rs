@@ -55,6 +55,7 @@ impl From<ControlV5> for Founded {
             demands: BTreeMap::new(),
             latest_call: None,
             timelines: Default::default(),
+            restoring: Vec::new(),
             index: stored.index,
         }
     }

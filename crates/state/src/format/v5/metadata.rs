@@ -83,6 +83,8 @@ impl From<MetadataV5> for ClusterMetadata {
             partners: partners.into_iter().collect(),
             keys: stored.keys,
             founded_at: None,
+            backups: Default::default(),
+            losses: Default::default(),
             rotate_keys_every_secs: stored.rotate_keys_every_secs,
             policy: stored.policy,
             watermark: stored.watermark,

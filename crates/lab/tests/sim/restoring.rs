@@ -1,0 +1,339 @@
+//! Clusters that are lost whole, and restored from a backup.
+
+use std::sync::Arc;
+
+use aggregator::AlarmKind;
+use dap::{Draft, Interval, Privacy, Problem, Reason, TaskOptions, Time};
+use state::{
+    GroupId, Machine, NodeId, Request,
+    control::{
+        BeginEpoch, BeginEra, HearTestimony, Key, KeyState, Put, PutTask, ReadTimeline, Recollection,
+        ScheduleKeys, Software,
+    },
+};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::*;
+
+const BUCKET_SECS: u64 = 600;
+
+fn long_buckets(task: &mut TaskSpec) {
+    task.precision_secs = BUCKET_SECS;
+}
+
+/// Waits until a bucket has just begun, and returns the time and that bucket.
+async fn next_bucket(sim: &Sim, task: &TaskInfo) -> (Time, Interval) {
+    sim.skip(secs(BUCKET_SECS - sim.leader.time().0 % BUCKET_SECS)).await;
+    (sim.leader.time(), Interval::of(task.dap.bucket_of(sim.leader.time())))
+}
+
+async fn counted(sim: &Sim, task: &Arc<TaskInfo>, time: Time, count: usize) -> Vec<Arc<Report>> {
+    let reports = sim.store(task, time, count).await;
+    sim.drain(task).await;
+    reports
+}
+
+fn assert_lost<T: std::fmt::Debug>(outcome: Result<T, Problem>) {
+    let problem = outcome.unwrap_err();
+    assert!(problem.status == 410 && !problem.is_dap() && problem.detail.contains("has lost"), "{problem}");
+}
+
+#[test]
+fn a_restored_helper_counts_what_waited_at_the_leader_and_that_drops_what_had_counted() {
+    each_draft_with(long_buckets, async |sim, task| {
+        let backup = sim.helper.back_up(&[]).await;
+        let (before, ended) = next_bucket(sim, task).await;
+        counted(sim, task, before, 2).await;
+        let (now, open) = next_bucket(sim, task).await;
+        let dropped = counted(sim, task, now, 3).await;
+        let lost_at = sim.helper.destroy();
+        sim.expect_dropped(&dropped);
+        sim.store(task, now, 4).await;
+        let (later, waiting) = next_bucket(sim, task).await;
+        sim.store(task, later, 5).await;
+        sim.restore(&sim.helper, &backup, Some(lost_at)).await;
+        let ledger = sim.drain(task).await;
+        let rows =
+            ledger.iter().map(|row| (row.lost, row.unknown, row.counts.expired, row.counts.aggregated));
+        assert_eq!(Vec::from_iter(rows), [(true, false, 2, 0), (false, false, 3, 4), (false, false, 0, 5)]);
+        assert_lost(sim.collect(task, ended).await);
+        assert_eq!(sim.collect(task, open).await.unwrap().count, 4);
+        assert_eq!(sim.collect(task, waiting).await.unwrap().count, 5);
+        assert!(!sim.helper.has_alarm(AlarmKind::ClusterRestored));
+    });
+}
+
+#[test]
+fn a_restored_leader_keeps_its_results_and_its_helper_drops_its_sums_but_not_its_ids() {
+    each_draft_with(long_buckets, async |sim, task| {
+        let (time, kept) = sim.past(task);
+        counted(sim, task, time, 2).await;
+        let result = sim.collect(task, kept).await.unwrap();
+        let backup = sim.leader.back_up(&[]).await;
+        let newer = Interval::of(kept.end);
+        counted(sim, task, time.plus(BUCKET_SECS), 2).await;
+        sim.collect(task, newer).await.unwrap();
+        let (now, open) = next_bucket(sim, task).await;
+        let dropped = counted(sim, task, now, 3).await;
+        let replayer = ForeignLeader::new(sim, task);
+        let (job, lost_at) = (replayer.job(&sim.reports(task, now, 1)), sim.leader.destroy());
+        assert_eq!(replayer.verdicts(&job).await, [Ok(())]);
+        sim.expect_dropped(&dropped);
+        sim.restore(&sim.leader, &backup, Some(lost_at)).await;
+        counted(sim, task, now, 5).await;
+
+        assert_eq!(
+            replayer.verdicts(&job).await,
+            [Err(Reason::ReportReplayed)],
+            "its verdicts outlast its sums"
+        );
+        assert_eq!(sim.collect(task, kept).await.unwrap(), result);
+        assert_lost(sim.collect(task, newer).await);
+        assert_eq!(sim.collect(task, open).await.unwrap().count, 5);
+        assert_eq!(sim.counts(&sim.helper, task).await.expired, 4);
+        let rows = sim.ledger(&sim.leader, task).await;
+        assert_eq!(
+            Vec::from_iter(rows.iter().map(|row| (row.lost, row.unknown))),
+            [(true, true), (false, true)]
+        );
+    });
+}
+
+#[test]
+fn one_backup_can_be_restored_twice_and_both_clusters_at_once() {
+    each_draft_with(long_buckets, restore_each_twice);
+}
+
+#[test]
+fn so_they_can_under_an_agreement_and_a_task_that_is_launched_again_starts_after_the_restore() {
+    scenario(Setup::new([]), async |sim| {
+        let (partnership, spec) = (
+            sim.agree("p", LIMITS).await,
+            TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V09) },
+        );
+        restore_each_twice(sim, &sim.launch(&partnership, sim.launch_of(&partnership, "first", &spec)).await)
+            .await;
+        let again = sim.launch(&partnership, sim.launch_of(&partnership, "missed", &spec)).await;
+        for metadata in [sim.leader.metadata(), sim.helper.metadata()] {
+            assert!(metadata.tasks[&again.key].starts_at > metadata.restored_at());
+        }
+    });
+}
+
+async fn restore_each_twice(sim: &Arc<Sim>, task: &Arc<TaskInfo>) {
+    sleep(secs(5)).await;
+    let clusters = [&sim.leader, &sim.helper];
+    let backups = [sim.leader.back_up(&[]).await, sim.helper.back_up(&[]).await];
+    let (now, open) = next_bucket(sim, task).await;
+    for sides in [&[0][..], &[1], &[0], &[1], &[0, 1]] {
+        let dropped = counted(sim, task, now, 2).await;
+        let lost_at = sides.iter().map(|&side| clusters[side].destroy()).max();
+        sim.expect_dropped(&dropped);
+        for &side in sides {
+            sim.restore(clusters[side], &backups[side], lost_at).await;
+        }
+    }
+    counted(sim, task, now, 3).await;
+    assert_eq!(sim.collect(task, open).await.unwrap().count, 3);
+    assert!(!clusters.iter().any(|it| it.has_alarm(AlarmKind::ClusterRestored)));
+}
+
+#[test]
+fn the_helper_takes_no_job_of_a_leader_that_has_since_been_restored() {
+    each_draft_with(long_buckets, async |sim, task| {
+        let (now, _) = next_bucket(sim, task).await;
+        let backup = sim.leader.back_up(&[]).await;
+        let (sender, stray) = std::sync::mpsc::channel();
+        sim.wire.script(move |sent| (sender.send(sent.request.clone()), Act::Lose).1);
+        sim.store(task, now, 1).await;
+        let stray = until("a job is sent", async || stray.try_recv().ok()).await;
+        let lost_at = sim.leader.destroy();
+        sim.wire.heal();
+        sim.restore(&sim.leader, &backup, Some(lost_at)).await;
+        counted(sim, task, now, 2).await;
+        sleep(secs(5)).await;
+        assert_eq!(sim.helper.serve(NodeId(1), stray).await.unwrap().status(), 503);
+        assert_eq!(sim.counts(&sim.helper, task).await.aggregated, 2);
+    });
+}
+
+/// Has a Leader of other software count three reports, and returns them with their totals.
+async fn released(sim: &Arc<Sim>, task: &Arc<TaskInfo>, time: Time) -> (Vec<Arc<Report>>, Vec<i128>) {
+    let (leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, time, 3));
+    let (_, sums) = leader.aggregate(&reports).await;
+    (reports, leader.totals(Interval::of(task.dap.bucket_of(time)), &sums).await.unwrap())
+}
+
+#[test]
+fn a_leader_that_replays_reports_or_offers_a_task_again_gets_no_bucket_twice() {
+    for (tells_time, founder_error_secs) in [(true, 0), (false, 0), (false, -3600)] {
+        each_draft_with(long_buckets, async |sim, task| {
+            let backup = sim.helper.back_up(&[]).await;
+            let missed = sim
+                .add_task(&TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(task.dap.draft) })
+                .await;
+            next_bucket(sim, task).await;
+            let (time, batch) = next_bucket(sim, task).await;
+            next_bucket(sim, task).await;
+            let reports = [released(sim, task, time).await.0, released(sim, &missed, time).await.0];
+            let lost_at = sim.helper.destroy();
+            sim.leader.destroy();
+            sim.helper.host(NodeId(1), |host| host.clock_error_secs = founder_error_secs);
+            sim.restore(&sim.helper, &backup, tells_time.then_some(lost_at)).await;
+            let offer =
+                PutTask { settings: missed.settings.clone(), software: Software::Other, how: Put::Add };
+            sim.helper.order(&offer).await.unwrap();
+            for (task, reports) in [task, &missed].into_iter().zip(reports) {
+                let leader = ForeignLeader::new(sim, task);
+                let (verdicts, sums) = leader.aggregate(&reports[1..]).await;
+                assert!(
+                    verdicts
+                        .iter()
+                        .all(|it| matches!(it, Err(Reason::ReportDropped | Reason::TaskNotStarted)))
+                );
+                assert_eq!(
+                    leader.totals(batch, &sums).await.unwrap_err().status == 410,
+                    task.key != missed.key
+                );
+            }
+            let (later, _) = next_bucket(sim, task).await;
+            let (verdicts, _) =
+                ForeignLeader::new(sim, &missed).aggregate(&sim.reports(&missed, later, 1)).await;
+            assert_eq!(verdicts, [Ok(())]);
+        });
+    }
+}
+
+#[test]
+fn a_task_that_a_recovered_helper_admits_starts_after_the_recovery() {
+    scenario(Setup::new([]), async |sim| {
+        let recovered_at = sim.helper.time();
+        sim.helper.order(&BeginEra(1)).await;
+        let task =
+            TaskInfo::new(&sim.env, state::TaskKey(1), &TaskSpec::new(Draft::V18), &sim.leader, &sim.helper);
+        let offer = PutTask { settings: task.settings, software: Software::Other, how: Put::Add };
+        let key = until("it is admitted", async || sim.helper.order(&offer).await.ok()).await;
+        assert!(sim.helper.metadata().tasks[&key].starts_at > Some(recovered_at.plus(300)));
+    });
+}
+
+#[test]
+fn a_helper_with_backups_releases_early_only_what_a_restore_would_close_for_a_day() {
+    each_draft_with(long_buckets, async |sim, task| {
+        sim.helper.back_up(&[]).await;
+        let (now, batch) = next_bucket(sim, task).await;
+        let (leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, now, 3));
+        let (_, sums) = leader.aggregate(&reports).await;
+        assert!(timeout(secs(30), leader.totals(batch, &sums)).await.is_err());
+        let backup = sim.helper.back_up(&[task.key]).await;
+        assert_eq!(
+            timeout(secs(30), leader.totals(batch, &sums)).await.unwrap().unwrap(),
+            leader.truth(&reports)
+        );
+        let lost_at = sim.helper.destroy();
+        sim.restore(&sim.helper, &backup, Some(lost_at)).await;
+        let is_open = |ahead| {
+            sim.helper.metadata().tasks[&task.key].closed.is_open(task.dap.bucket_of(lost_at.plus(ahead)))
+        };
+        assert_eq!([DAY_SECS + 300, DAY_SECS + 900].map(is_open), [false, true]);
+    });
+}
+
+#[test]
+fn with_a_partner_that_keeps_its_sums_the_bucket_of_the_loss_fails_and_later_ones_count() {
+    scenario(Setup::new([]), async |sim| {
+        sim.leader.destroy();
+        let spec = TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V09) };
+        let task = &Arc::new(TaskInfo::new(&sim.env, state::TaskKey(1), &spec, &sim.leader, &sim.helper));
+        sim.helper.order(&state::control::AddTask(task.settings.clone())).await.unwrap();
+        let (backup, leader) = (sim.helper.back_up(&[]).await, ForeignLeader::new(sim, task));
+        sleep(secs(BUCKET_SECS + 5 - sim.helper.time().0 % BUCKET_SECS)).await;
+        let (_, sums) = leader.aggregate(&sim.reports(task, sim.helper.time(), 2)).await;
+        let lost_at = sim.helper.destroy();
+        sleep(secs(2 * BUCKET_SECS)).await;
+        sim.restore(&sim.helper, &backup, Some(lost_at)).await;
+        assert_lost(leader.totals(Interval::of(task.dap.bucket_of(lost_at)), &sums).await);
+        let (reports, totals) = released(sim, task, lost_at.plus(BUCKET_SECS)).await;
+        assert_eq!(totals, leader.truth(&reports));
+    });
+}
+
+/// Only an operator who gives too early a time lets a bucket be released again. Fresh noise could then be averaged away.
+#[test]
+fn the_same_sum_gets_the_same_noise_after_a_restore() {
+    let options =
+        |_| TaskOptions { privacy: Some(Privacy { epsilon: 0.1.try_into().unwrap() }), ..Default::default() };
+    scenario(Setup::new([TaskSpec { options, ..TaskSpec::new(Draft::V18) }]), async |sim| {
+        let task = &sim.task(0);
+        let (backup, time) = (sim.helper.back_up(&[]).await, sim.helper.time());
+        let (reports, first) = released(sim, task, time).await;
+        sim.helper.destroy();
+        sim.restore(&sim.helper, &backup, Some(time)).await;
+        let leader = ForeignLeader::new(sim, task);
+        let (_, sums) = leader.aggregate(&reports).await;
+        assert_ne!(first, leader.truth(&reports));
+        assert_eq!(leader.totals(Interval::of(task.dap.bucket_of(time)), &sums).await.unwrap(), first);
+    });
+}
+
+#[test]
+fn a_new_task_or_scheduled_key_raises_an_alarm_and_the_key_waits_until_a_backup_holds_it() {
+    scenario(Setup::new([]), async |sim| {
+        let helper = &sim.helper;
+        let is_outdated = async || (sleep(secs(5)).await, helper.has_alarm(AlarmKind::BackupOutdated)).1;
+        let newest = || helper.metadata().newest_key().state;
+        assert!(!is_outdated().await);
+        helper.back_up(&[]).await;
+        assert!(!is_outdated().await);
+        sim.add_task(&TaskSpec::new(Draft::V18)).await;
+        assert!(is_outdated().await);
+        helper.back_up(&[]).await;
+        assert!(!is_outdated().await);
+        helper.order(&ScheduleKeys { every_secs: Some(Key::CACHE_SECS) }).await.unwrap();
+        sim.skip(secs(Key::CACHE_SECS + 3600)).await;
+        assert!(is_outdated().await && newest() == KeyState::Pending);
+        helper.back_up(&[]).await;
+        until("the key is advertised", async || newest() == KeyState::Advertised).await;
+        assert!(!is_outdated().await);
+    });
+}
+
+#[test]
+fn restores_of_one_backup_give_their_next_keys_other_ids() {
+    scenario(Setup::new([]), async |sim| {
+        let (backup, mut ids) = (sim.helper.back_up(&[]).await, std::collections::BTreeSet::new());
+        for _ in 0..4 {
+            sim.helper.destroy();
+            sim.restore(&sim.helper, &backup, None).await;
+            sim.helper.any_node().unwrap().rotate_key(1).await.unwrap().unwrap();
+            ids.insert(sim.helper.metadata().newest_key().id);
+        }
+        assert!(ids.len() > 1 && !ids.contains(&1), "{ids:?}");
+    });
+}
+
+/// `task recover --drop-reports` expires every bucket up to that date.
+#[test]
+fn one_clock_that_is_weeks_ahead_dates_the_discovery_of_old_disks_at_most_a_day_ahead() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let (helper, partner) = (&sim.helper, sim.helper.metadata().tasks[&sim.task(0).key].partner);
+        helper.crash(NodeId(3));
+        helper.host(NodeId(2), |host| host.clock_error_secs = 30 * DAY_SECS as i64);
+        sleep(secs(30)).await;
+        // The Leader remembers an epoch that the Helper's disks lack.
+        let (_, snapshot) = helper
+            .group(GroupId::CONTROL, |it| it.ask(&state::control::ReadSnapshot { now: Time(0) }))
+            .unwrap();
+        let mut original: state::control::Control = state::load(&snapshot).unwrap();
+        let cluster =
+            helper.group(GroupId::CONTROL, |it| it.committed::<BeginEpoch>().next()).unwrap().0.cluster;
+        original.apply(1, &BeginEpoch { cluster, id: [9; 8] }.encode()).unwrap();
+        let (timeline, _) =
+            ReadTimeline::decode_reply(&original.query(&ReadTimeline(partner).encode()).unwrap()).unwrap();
+        let testimony = Recollection::default().testimony(&timeline);
+        sim.leader.order(&HearTestimony { partner, testimony, now: helper.time() }).await;
+        let shown_at =
+            until("it is shown", async || helper.metadata().partners[&partner].showed_restore_at).await;
+        assert!(shown_at > helper.time() && shown_at <= helper.time().plus(DAY_SECS), "{shown_at:?}");
+    });
+}

@@ -1,0 +1,49 @@
+//! Founding a cluster from a backup, with the identity of the one that was lost.
+
+use std::{path::Path, time::UNIX_EPOCH};
+
+use admin::backup::{self, PrivateKey, Reader, Record, Summary};
+use anyhow::{Result, ensure};
+use dap::Time;
+use state::control::{Declined, Restore};
+
+use super::{
+    NodePlan,
+    init::{FirstCommand, Founded, Origin, found},
+};
+
+/// Does what [`init`](super::init()) does, from the backup at `path`. Nothing is written unless all of that can be read.
+pub async fn restore(
+    dir: &Path,
+    plan: &NodePlan,
+    (path, key): (&Path, &PrivateKey),
+    lost_at: Option<Time>,
+) -> Result<(Founded, Summary)> {
+    let (summary, metadata) = backup::check(path, key)?;
+    if let Some(lost_at) = lost_at {
+        ensure!(
+            lost_at >= summary.made_at,
+            "--lost-at: the cluster still ran then, since it made this backup later"
+        );
+        ensure!(lost_at.0 <= UNIX_EPOCH.elapsed()?.as_secs(), "--lost-at: that time has not come yet");
+    }
+    let origin =
+        Origin { identity: metadata.identity, authority: metadata.authority, format: metadata.format };
+    let (mut reader, mut adopt) = (Reader::open(path, key)?, Some(Restore::Adopt { lost_at }));
+    let records = std::iter::from_fn(|| reader.read().transpose());
+    // The snapshot is adopted before the first results, of which there may be none.
+    let steps = records.chain([Ok(Record::Results(Vec::new()))]).flat_map(|record| match record {
+        Ok(Record::Snapshot(piece)) => vec![Ok(Restore::Piece(piece))],
+        Ok(Record::Results(results)) => {
+            adopt.take().into_iter().chain([Restore::Results(results)]).map(Ok).collect()
+        }
+        Err(error) => vec![Err(error)],
+    });
+    Ok((found(dir, plan, origin, steps).await?, summary))
+}
+
+impl FirstCommand for Restore {
+    fn outcome(reply: Result<(), Declined>) -> Result<(), Declined> {
+        reply
+    }
+}

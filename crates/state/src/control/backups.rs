@@ -1,0 +1,179 @@
+//! What a backup holds of control, and what control holds back until a backup has it.
+//!
+//! A backup is a [snapshot](ReadSnapshot) without the results, followed by the results. [`losses`](super::losses) restores it.
+
+use std::ops::Bound::{Excluded, Unbounded};
+
+use bytes::Bytes;
+use dap::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Batch, Bearer, ClusterMetadata, Control, Declined, Founded, KeyState, PartnerKey, ResultKey,
+    RotateKeyAvoiding,
+};
+use crate::{TaskKey, message::requests};
+
+requests! {
+    since V6;
+    Command NoteBackup => ();
+    Command RotateKeyOnSchedule => Result<(), Declined>;
+    Query ReadSnapshot => Option<(Coverage, Bytes)>;
+    Query ListResults => Vec<ResultKey>;
+    Query IsBackupOutdated => bool;
+}
+
+handlers! {
+    note_backup,
+    rotate_key_on_schedule,
+}
+
+/// What the metadata says of backups.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Backups {
+    /// A backup may exist. It is set before the first snapshot is read.
+    pub are_in_use: bool,
+    /// What the latest that was written whole holds.
+    pub latest: Option<Coverage>,
+    /// The pending key is advertised only once a backup holds it.
+    pub(super) key_awaits_backup: bool,
+}
+
+/// How far control had come when a snapshot was read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Coverage {
+    /// Cluster time.
+    pub at: Time,
+    version: u64,
+    next_task: TaskKey,
+    last_partner: Option<PartnerKey>,
+    key_ids: Vec<u8>,
+}
+
+/// Tells control what has become of a backup.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum NoteBackup {
+    /// Its snapshot is about to be read.
+    Begun {
+        /// The tasks whose batches a Helper may release before their end, once this backup is written.
+        allow_early: Vec<TaskKey>,
+    },
+    /// It is on a disk.
+    Written(Coverage),
+    /// The operator has destroyed every backup, and makes no more.
+    Stopped,
+}
+
+/// A rotation that no operator has asked for, and so none would know to follow with a backup.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RotateKeyOnSchedule {
+    /// The rotation.
+    pub rotation: RotateKeyAvoiding,
+    /// The private X-Wing key that comes with it, if any.
+    pub x_wing: Option<dap::Secret>,
+}
+
+/// Asks for a checkpoint of control that lacks the results.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadSnapshot {
+    /// Cluster time when the request was made.
+    pub now: Time,
+}
+
+/// Asks for the next few batches that have results, in order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListResults {
+    /// The last that the asker has.
+    pub after: Option<ResultKey>,
+    /// The most to list.
+    pub limit: usize,
+}
+
+impl ClusterMetadata {
+    /// Whether a Helper may release a batch of this task before its end. A restore opens the buckets that had not ended when
+    /// the cluster was lost, unless its backup says that they may have been released.
+    pub fn may_release_early(&self, task: TaskKey) -> bool {
+        let Some((record, latest)) = self.tasks.get(&task).zip(self.backups.latest.as_ref()) else {
+            return !self.backups.are_in_use;
+        };
+        !self.backups.are_in_use
+            || (record.settings.collect_early && task < latest.next_task)
+            || record.handshake.restores.early_since.is_some_and(|since| since <= latest.version)
+    }
+}
+
+impl Founded {
+    pub(super) fn snapshot(&self, ReadSnapshot { now }: ReadSnapshot) -> (Coverage, Bytes) {
+        let coverage = Coverage {
+            at: now,
+            version: self.metadata.version,
+            next_task: self.metadata.next_task_key(),
+            last_partner: self.metadata.partners.last_key_used(),
+            key_ids: self.metadata.keys.iter().map(|key| key.id).collect(),
+        };
+        let mut copy = self.clone();
+        copy.batches.batches.retain(|_, batch| !matches!(batch, Batch::Finished(_)));
+        copy.metadata.backups.latest = Some(coverage.clone());
+        (coverage, crate::save(&Control(Some(copy))).into())
+    }
+
+    pub(super) fn list_results(&self, ListResults { after, limit }: ListResults) -> Vec<ResultKey> {
+        let later = self.batches.batches.range((after.map_or(Unbounded, Excluded), Unbounded));
+        later
+            .filter(|(_, batch)| matches!(batch, Batch::Finished(_)))
+            .map(|(&key, _)| key)
+            .take(limit)
+            .collect()
+    }
+
+    /// A restore makes a new admin token, so no backup needs the present one.
+    pub(super) fn is_backup_outdated(&self) -> bool {
+        let Backups { are_in_use, latest, .. } = &self.metadata.backups;
+        *are_in_use
+            && latest.as_ref().is_none_or(|latest| {
+                self.metadata.next_task_key() > latest.next_task
+                    || self.metadata.partners.last_key_used() > latest.last_partner
+                    || self.metadata.keys.iter().any(|key| !latest.key_ids.contains(&key.id))
+                    || self.rotated_at.iter().any(|(&who, &at)| who != Bearer::Admin && at > latest.version)
+            })
+    }
+
+    fn note_backup(&mut self, note: NoteBackup) {
+        let newest_key = self.metadata.newest_key().id;
+        let backups = &mut self.change_metadata().backups;
+        match note {
+            NoteBackup::Begun { allow_early } => {
+                backups.are_in_use = true;
+                let version = self.metadata.version;
+                for task in allow_early {
+                    self.change_handshake(task, |it| _ = it.restores.early_since.get_or_insert(version));
+                }
+            }
+            NoteBackup::Written(new)
+                if backups.latest.as_ref().is_none_or(|old| old.version <= new.version) =>
+            {
+                backups.key_awaits_backup &= !new.key_ids.contains(&newest_key);
+                backups.latest = Some(new);
+            }
+            NoteBackup::Written(_) => {}
+            NoteBackup::Stopped => *backups = Backups::default(),
+        }
+    }
+
+    fn rotate_key_on_schedule(
+        &mut self,
+        RotateKeyOnSchedule { rotation, x_wing }: RotateKeyOnSchedule,
+    ) -> Result<(), Declined> {
+        let is_pending = |state: &Self| state.metadata.newest_key().state == KeyState::Pending;
+        if !is_pending(self) {
+            self.add_pending_keys(rotation, x_wing)?;
+            self.change_metadata().backups.key_awaits_backup =
+                self.metadata.backups.are_in_use && is_pending(self);
+        }
+        Ok(())
+    }
+}
+
+/// Asks whether backups are in use, and a task, a key or a token is newer than the latest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IsBackupOutdated;

@@ -1,0 +1,306 @@
+//! How control goes on from a [backup](super::backups), and what it does when a partner has gone on from one.
+//!
+//! The lost cluster may have released any bucket that had ended, and its report IDs are gone. If the same reports but one were
+//! counted and released again, the difference would be a measurement. So the restored cluster closes those buckets, as *lost*.
+//! It takes no work until its voters have [dated](DateEra) the restore, since the founder's clock alone may be wrong.
+//!
+//! Its sums are gone too, so the partner's would match no longer. Each restore therefore is a new [`Generation`]. A splitsum
+//! partner that hears of one [resets](crate::Closed::resets) the task's sums, and keeps its report IDs and results.
+//!
+//! A restore begins an [era](super::era), just as `recover` does. After either, control may lack a task that it has released
+//! buckets of, so a task that is added later starts no earlier than the era.
+
+use std::io;
+
+use bytes::Bytes;
+use dap::{Bucket, Interval, Role, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{Batch, ClusterMetadata, Control, Declined, Finished, Founded, Phase, TaskRecord, TaskSettings};
+use crate::{Capability, TaskKey, format::damaged, message::requests};
+
+/// How far ahead of the true time an accepted timestamp can have been, which is while a cluster's clocks disagree.
+const MOST_AHEAD_SECS: u64 = 86_400 + TaskSettings::MAX_LEAD_SECS;
+
+requests! {
+    since V6;
+    Command Restore => Result<(), Declined>;
+    Command DateEra => ();
+    Command HearGeneration => ();
+}
+
+handlers! {
+    restore,
+    date_era,
+    hear_generation,
+}
+
+/// What the metadata says of the times when control has lost part of its past.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Losses {
+    /// The era in which this control group was founded. Each of its recoveries adds one.
+    pub first_era: u16,
+    /// The latest era that has been dated, and cluster time then.
+    dated: Option<(u16, Time)>,
+    /// The latest restore.
+    pub restored: Option<Restored>,
+}
+
+/// The times of a restore.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Restored {
+    /// When its backup was made.
+    pub backed_up_at: Time,
+    /// By when the lost cluster had stopped, if the operator has said.
+    pub lost_at: Option<Time>,
+    /// When it was [dated](DateEra).
+    pub at: Option<Time>,
+}
+
+/// A cluster since one of its restores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation {
+    /// The ID by which partners know the cluster. A task can move to another.
+    pub cluster: [u8; 8],
+    /// When it was restored. Unlike a count, this tells two restores of one backup apart.
+    pub since: Time,
+}
+
+/// What backups and restores have done to one task.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskRestores {
+    /// The generation that the partner is told of. There is none for a partner that was not known to reset its sums, since it
+    /// might learn to later, when those match again.
+    pub own: Option<Generation>,
+    /// The partner's generation, for which the sums were last reset.
+    pub partners: Option<Generation>,
+    /// The buckets that either cluster's restore has closed, unless they have a result here.
+    pub lost: Option<Interval>,
+    /// The version of the metadata from which the Helper's operator [allows](ClusterMetadata::may_release_early) early batches.
+    pub(super) early_since: Option<u64>,
+}
+
+/// One step of filling a control that has just been founded with the identity that a backup has.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Restore {
+    /// The next piece of the backup's snapshot, which may be too long for one entry.
+    Piece(Bytes),
+    /// Goes on from the snapshot, with this control's members, placement and admin token.
+    Adopt {
+        /// See [`Restored::lost_at`].
+        lost_at: Option<Time>,
+    },
+    /// Some of the backup's results.
+    Results(Vec<(TaskKey, Finished)>),
+}
+
+/// Tells control by when its present era had begun. After a restore, that closes the lost buckets and lets work begin.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DateEra {
+    /// The era, which began before `now` was read.
+    pub era: u16,
+    /// Cluster time by a fresh reading that no voter disputes.
+    pub now: Time,
+    /// See [`Generation::cluster`].
+    pub cluster: [u8; 8],
+}
+
+/// Takes in the generation that a task's partner has named under its MAC, if that [is news](TaskRestores::is_news).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HearGeneration {
+    /// The task.
+    pub task: TaskKey,
+    /// `None` is from a Leader that has been given the task anew. It only forgets the one that was known.
+    pub generation: Option<Generation>,
+    /// The first bucket that a restored Helper has left open.
+    pub lost_before: Option<Bucket>,
+}
+
+impl TaskRestores {
+    /// Whether the partner has been restored again. The lost cluster's generation, and an earlier restore's, are no news.
+    pub fn is_news(&self, heard: Generation) -> bool {
+        self.partners.is_none_or(|known| known.cluster != heard.cluster || known.since < heard.since)
+    }
+}
+
+/// What decides which of a task's buckets stay open after a loss.
+#[derive(Clone, Copy, Debug)]
+pub struct Loss {
+    /// When control went on.
+    pub now: Time,
+    /// See [`Restored::lost_at`].
+    pub lost_at: Option<Time>,
+    /// The task's batches can be released before their end.
+    pub releases_early: bool,
+    /// The partner will reset its sums.
+    pub partner_resets: bool,
+}
+
+impl Loss {
+    /// The first bucket that cannot have been released, and whose sums will match the partner's.
+    pub fn first_open(self, bucket_of: impl Fn(Time) -> Bucket) -> Bucket {
+        let stopped_by = self.lost_at.unwrap_or(self.now);
+        match self.lost_at {
+            _ if self.releases_early => bucket_of(stopped_by.plus(MOST_AHEAD_SECS)).next(),
+            Some(lost_at) if self.partner_resets => bucket_of(lost_at),
+            _ => bucket_of(stopped_by).next(),
+        }
+    }
+}
+
+impl ClusterMetadata {
+    /// Whether control awaits [`DateEra`].
+    pub fn is_era_undated(&self) -> bool {
+        self.format.has(Capability::Backups) && self.era() > self.losses.dated.map_or(0, |(era, _)| era)
+    }
+
+    /// Whether the cluster has been restored, and does not know yet which buckets are lost.
+    pub fn is_restore_undated(&self) -> bool {
+        self.losses.restored.is_some_and(|it| it.at.is_none())
+    }
+
+    /// When the cluster was last restored.
+    pub fn restored_at(&self) -> Option<Time> {
+        self.losses.restored?.at
+    }
+
+    /// The start of a task that is being added, if control may have forgotten it. A recovered Leader's has a new ID or a start,
+    /// unless it `is_agreed` and its ID follows from its parameters.
+    pub(super) fn start_after_loss(
+        &self,
+        settings: &TaskSettings,
+        is_agreed: bool,
+    ) -> Result<Option<Time>, Declined> {
+        if self.identity.role == Role::Leader && self.losses.restored.is_none() && !is_agreed {
+            return Ok(None);
+        }
+        if self.is_era_undated() {
+            return Err(Declined(
+                "control has just been restored or recovered, and takes tasks once its voters agree on the time".into(),
+            ));
+        }
+        Ok(self.losses.dated.map(|(_, dated)| {
+            // Without backups, a Helper releases any batch early that it is asked for.
+            let now = dated.plus(if self.backups.are_in_use { 0 } else { TaskSettings::MAX_LEAD_SECS });
+            let loss =
+                Loss { now, lost_at: None, releases_early: settings.collect_early, partner_resets: false };
+            settings.task.start_of(loss.first_open(|time| settings.task.bucket_of(time)))
+        }))
+    }
+}
+
+impl TaskRecord {
+    /// Whether a restore has closed `bucket` without a result.
+    pub fn has_lost(&self, bucket: Bucket) -> bool {
+        self.handshake.restores.lost.is_some_and(|lost| lost.contains(bucket))
+            && !self.closed.any_collected(Interval::of(bucket))
+    }
+}
+
+impl Control {
+    /// The metadata in a backup's snapshot.
+    pub fn metadata_in(snapshot: &[u8]) -> io::Result<ClusterMetadata> {
+        Ok(Self::state_in(snapshot)?.metadata)
+    }
+
+    fn state_in(snapshot: &[u8]) -> io::Result<Founded> {
+        crate::load::<Self>(snapshot)?.0.ok_or_else(|| damaged("the snapshot is empty"))
+    }
+}
+
+impl Founded {
+    fn restore(&mut self, step: Restore) -> Result<(), Declined> {
+        let is_new = self.metadata.watermark.is_none();
+        match step {
+            Restore::Piece(piece) if is_new => self.restoring.push(piece),
+            Restore::Adopt { lost_at } if is_new => {
+                let snapshot = std::mem::take(&mut self.restoring).concat();
+                self.adopt(
+                    Control::state_in(&snapshot).map_err(|error| Declined(error.to_string()))?,
+                    lost_at,
+                );
+            }
+            Restore::Results(results) if self.metadata.is_restore_undated() => {
+                results.into_iter().for_each(|(task, result)| self.restore_result(task, result));
+            }
+            _ => return Err(Declined("only a new cluster can be restored".into())),
+        }
+        Ok(())
+    }
+
+    fn adopt(&mut self, backed_up: Self, lost_at: Option<Time>) {
+        let Self { metadata: new, index, .. } = std::mem::replace(self, backed_up);
+        self.index = index;
+        self.invitations.clear();
+        self.key_holders.clear();
+        let era = self.metadata.era() + 1;
+        let metadata = &mut self.metadata;
+        (metadata.members, metadata.pins, metadata.last_node) = (new.members, new.pins, new.last_node);
+        (metadata.placement, metadata.admin_tokens) = (new.placement, new.admin_tokens);
+        let backed_up_at = metadata.backups.latest.take().map(|it| it.at).unwrap_or_default();
+        metadata.backups.key_awaits_backup = false;
+        metadata.losses.first_era = era;
+        metadata.losses.restored = Some(Restored { backed_up_at, lost_at, at: None });
+        self.begin_era(super::BeginEra(era));
+    }
+
+    /// Results are read after the snapshot, so one may be of a batch, or even a task, that the snapshot lacks.
+    fn restore_result(&mut self, task: TaskKey, result: Finished) {
+        let interval = result.request.batch;
+        match self.metadata.tasks.get(&task) {
+            Some(record) if record.closed.any_collected(interval) => {
+                self.batches.batches.insert((task, interval), Batch::Finished(result));
+            }
+            _ => _ = self.finish(super::Finish { task, result }),
+        }
+    }
+
+    fn date_era(&mut self, DateEra { era, now, cluster }: DateEra) {
+        if era != self.metadata.era() || !self.metadata.is_era_undated() {
+            return;
+        }
+        let ClusterMetadata { losses, watermark, tasks, .. } = self.change_metadata();
+        let earlier = losses.dated.map(|(_, at)| at.plus(1)).max(losses.restored.map(|it| it.backed_up_at));
+        let now = now.max(earlier.max(*watermark).unwrap_or_default());
+        losses.dated = Some((era, now));
+        let Some(Restored { lost_at, at: at @ None, .. }) = &mut losses.restored else { return };
+        *at = Some(now);
+        let lost_at = *lost_at;
+        for task in Vec::from_iter(tasks.keys().copied()) {
+            let partner_resets = self.timelines.has_heard(self.metadata.tasks[&task].partner);
+            let TaskRecord { settings, handshake, standing, .. } = self.change_task(task);
+            handshake.restores.own = partner_resets.then_some(Generation { cluster, since: now });
+            // The lost cluster may have sent or accepted reports under these settings.
+            if standing.phase == Phase::Unused {
+                standing.phase = Phase::Fixed;
+            }
+            let releases_early = settings.collect_early || handshake.restores.early_since.is_some();
+            let edge = Loss { now, lost_at, releases_early, partner_resets }
+                .first_open(|time| settings.task.bucket_of(time));
+            self.lose_before(task, edge);
+        }
+    }
+
+    fn hear_generation(&mut self, HearGeneration { task, generation, lost_before }: HearGeneration) {
+        let Some(heard) = generation else {
+            return self.change_handshake(task, |it| it.restores.partners = None);
+        };
+        if self.metadata.tasks.get(&task).is_some_and(|record| record.handshake.restores.is_news(heard))
+            && self.change_task(task).closed.reset()
+        {
+            self.change_task(task).handshake.restores.partners = generation;
+            lost_before.into_iter().for_each(|edge| self.lose_before(task, edge));
+        }
+    }
+
+    /// Unlike an expiry, this does not wait for a batch that the Helper has been asked for, since one side's sums are gone.
+    fn lose_before(&mut self, task: TaskKey, edge: Bucket) {
+        let TaskRecord { closed, handshake, .. } = self.change_task(task);
+        if edge > closed.expired_before() {
+            let start = handshake.restores.lost.map_or(closed.expired_before(), |earlier| earlier.start);
+            handshake.restores.lost = Some(Interval { start, end: edge });
+            closed.expire_before(edge);
+            self.batches.dissolve_where(task, |interval| interval.start < edge);
+        }
+    }
+}
