@@ -39,6 +39,20 @@ async fn own_address(name: &str) -> IpAddr {
     }
 }
 
+/// Waits for a new node's `host` to lead to this machine.
+pub async fn await_own_name(host: &str) -> Result<()> {
+    let host = host.trim().trim_matches(['[', ']']);
+    let leads_here = async {
+        while !tokio::net::lookup_host((host, 0)).await.into_iter().flatten().any(|it| !is_gone(it.ip())) {
+            sleep(NAME_POLL).await;
+        }
+    };
+    timeout(NAME_TIMEOUT, leads_here)
+        .await
+        .ok()
+        .with_context(|| format!("the host {host:?} does not lead to this machine"))
+}
+
 impl Config {
     /// If the machine no longer has the address in `listen.cluster`, moves the ports that were on it to the one that
     /// the node's name has now. The admin and metrics ports never follow it from a private address to a public one.

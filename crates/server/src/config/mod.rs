@@ -23,6 +23,7 @@ use dap::Secret;
 use rustls::server::ResolvesServerCert;
 use serde::{Deserialize, Serialize};
 
+pub use self::address::await_own_name;
 pub use crate::tls::CertificateFiles;
 
 /// The name of the witness in `keys_dir`.

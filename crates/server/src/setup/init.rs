@@ -16,7 +16,7 @@ use admin::{
 use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use dap::{Role, Secret, Time};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use state::{
     Command, Format, GroupId, NodeId, Request, Step,
     control::{Authority, Declined, Found, Identity, KeyPin, NumberFirstKey, Raise, ReadMetadata},
@@ -33,7 +33,8 @@ use crate::{config::Config, env};
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What never changes about a cluster.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ClusterPlan {
     /// Whether it is a Leader or a Helper.
     pub role: Role,
@@ -46,6 +47,18 @@ pub struct ClusterPlan {
 impl ClusterPlan {
     /// The number of shards unless the operator chooses another.
     pub const DEFAULT_SHARDS: u16 = 16;
+
+    /// Checks the plan, and draws the cluster's secret.
+    pub(super) fn identity(&self, default_url: &str) -> Result<Identity> {
+        ensure!((1..=4096).contains(&self.shards), "a cluster has from 1 to 4,096 shards");
+        let url = base_url(self.url.as_deref().unwrap_or(default_url))?;
+        Ok(Identity {
+            role: self.role,
+            url,
+            secret: Secret::new(rand::random::<[u8; 32]>()),
+            shards: self.shards,
+        })
+    }
 }
 
 /// A new cluster's URL, and the files that [`init`] wrote for it.
@@ -63,15 +76,14 @@ pub struct Founded {
 
 /// Makes an operator's authority, admin profile and first node in `dir`. A run that was cut short can be repeated.
 pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<Founded> {
-    ensure!((1..=4096).contains(&cluster.shards), "a cluster has from 1 to 4,096 shards");
-    let url = base_url(cluster.url.as_ref().unwrap_or(&plan.member.url))?;
-    let secret = Secret::new(rand::random::<[u8; 32]>());
-    let origin = Origin {
-        identity: Identity { role: cluster.role, url, secret, shards: cluster.shards },
-        authority: authority::generate(cluster.role)?,
-        format: Format::LATEST,
-    };
-    found(dir, plan, origin, std::iter::once(Ok(NumberFirstKey(rand::random())))).await
+    let (identity, authority) = (cluster.identity(&plan.member.url)?, authority::generate(cluster.role)?);
+    found_anew(dir, plan, Origin { identity, authority, format: Format::LATEST, token: new_token() }).await
+}
+
+/// Founds a cluster that has no past.
+pub(super) async fn found_anew(dir: &Path, plan: &NodePlan, origin: Origin) -> Result<Founded> {
+    // Boxed, or its callers' futures nest too deeply for the compiler.
+    Box::pin(found(dir, plan, origin, std::iter::once(Ok(NumberFirstKey(rand::random()))))).await
 }
 
 /// What a cluster is founded with.
@@ -79,13 +91,15 @@ pub(super) struct Origin {
     pub identity: Identity,
     pub authority: Authority,
     pub format: Format,
+    /// The admin token.
+    pub token: Secret,
 }
 
 /// Founds a cluster, whose control then takes the commands that are `next`.
 pub(super) async fn found<C: FirstCommand>(
     dir: &Path,
     plan: &NodePlan,
-    Origin { identity, authority, format }: Origin,
+    Origin { identity, authority, format, token }: Origin,
     next: impl Iterator<Item = Result<C>>,
 ) -> Result<Founded> {
     let (dir, url) = (std::path::absolute(dir)?, identity.url.clone());
@@ -99,7 +113,6 @@ pub(super) async fn found<C: FirstCommand>(
     let certificates =
         CertificateRequest::new(&plan.member, &url, &node.public_keys())?.sign(&authority, NodeId(1), now)?;
     let ca_pem = authority.cert_pem.clone();
-    let token = new_token();
     let config = node.write_keys(NodeId(1), &ca_pem, &certificates)?;
     let command = Found {
         identity,

@@ -27,8 +27,12 @@ pub async fn restore(
         );
         ensure!(lost_at.0 <= UNIX_EPOCH.elapsed()?.as_secs(), "--lost-at: that time has not come yet");
     }
-    let origin =
-        Origin { identity: metadata.identity, authority: metadata.authority, format: metadata.format };
+    let origin = Origin {
+        identity: metadata.identity,
+        authority: metadata.authority,
+        format: metadata.format,
+        token: admin::setup::new_token(),
+    };
     let (mut reader, mut adopt) = (Reader::open(path, key)?, Some(Restore::Adopt { lost_at }));
     let records = std::iter::from_fn(|| reader.read().transpose());
     // The snapshot is adopted before the first results, of which there may be none.

@@ -181,8 +181,8 @@ impl Model for Releases {
             return events.extend([true, false].map(|tells_time| Event::Restore { tells_time }));
         }
         events.extend([true, false].map(|collect_early| Event::Offer { collect_early }));
-        events.extend([Event::Date, Event::AllowEarly]);
-        events.extend((helper.backup.1 < 2).then_some(Event::BackUp));
+        events.push(if helper.restores == 0 { Event::AllowEarly } else { Event::Date });
+        events.extend((helper.backup.1 < 2 && helper.restores < RESTORES).then_some(Event::BackUp));
         events.extend((helper.backup.1 > 0 && helper.restores < RESTORES).then_some(Event::Lose));
     }
 
