@@ -8,7 +8,11 @@ use client::Batch;
 use crypto::Forgery;
 use dap::{Bucket, Interval, Problem, ProblemType, Reason};
 use futures::future::join_all;
-use state::{BucketState, aggregates::Counts, control::TaskSettings};
+use state::{
+    BucketState,
+    aggregates::Counts,
+    control::{Advance, TaskSettings},
+};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -30,10 +34,16 @@ impl Sim {
         join_all(self.tasks().iter().map(|task| self.finish_task(task))).await;
         // A batch that has expired at the Helper alone is refused until it expires here too.
         let lasting = [AlarmKind::JobRefused, AlarmKind::HelperUnavailable, AlarmKind::BatchRefused];
-        until("alarms end with their causes", async || {
-            !lasting.into_iter().any(|kind| self.leader.has_alarm(kind))
-        })
-        .await;
+        let have_ended = |kinds: &[AlarmKind]| !kinds.iter().any(|&kind| self.leader.has_alarm(kind));
+        // After an outage the Leader's watermark trails, and catches up at a limited pace. It must keep on gaining.
+        let lag = || self.helper.watermark().min(self.leader.time()).minus(self.leader.watermark().0).0;
+        while !have_ended(&lasting) {
+            let before = lag();
+            until("alarms end with their causes", async || {
+                have_ended(&lasting) || (have_ended(&lasting[..2]) && lag() + Advance::MAX_STEP_SECS < before)
+            })
+            .await;
+        }
         let results = self.history.record.lock().results.clone();
         for ((key, interval), body) in results {
             self.check_result(&self.task(key.0 as usize - 1), interval, &body);
