@@ -184,10 +184,17 @@ impl Uploads {
         if is_bulk { Box::pin(self.throttle.admit(bytes as u32)).await } else { Ok(UploadCredit::default()) }
     }
 
-    /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here.
-    pub async fn upload(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
+    /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here. For `is_patient`, see
+    /// [`Cadence::is_patient`](crate::Cadence::is_patient).
+    pub async fn upload(
+        &self,
+        task: &KnownTask,
+        body: Bytes,
+        is_patient: bool,
+    ) -> Result<UploadOutcome, Malformed> {
+        let source = if is_patient { Source::PatientRequest } else { Source::Request };
         if body.len() <= BULK_BYTES {
-            self.upload_whole(task, body).await
+            self.upload_whole(task, body, source).await
         } else {
             Box::pin(self.upload_in_parts(task, body)).await
         }
@@ -204,7 +211,7 @@ impl Uploads {
         }
         let mut all_refused = Vec::new();
         for length in lengths {
-            match self.upload_whole(task, body.split_to(length)).await? {
+            match self.upload_whole(task, body.split_to(length), Source::Request).await? {
                 UploadOutcome::Decided(refused) => all_refused.extend(refused),
                 unknown => return Ok(unknown),
             }
@@ -212,7 +219,12 @@ impl Uploads {
         Ok(UploadOutcome::Decided(all_refused))
     }
 
-    async fn upload_whole(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
+    async fn upload_whole(
+        &self,
+        task: &KnownTask,
+        body: Bytes,
+        source: Source,
+    ) -> Result<UploadOutcome, Malformed> {
         let reports = dap::upload::reports(task.dap(), &body)?;
         if task.handshake.awaits_helper {
             Box::pin(self.await_confirmation(task, body.len())).await;
@@ -227,7 +239,7 @@ impl Uploads {
                 return Ok(UploadOutcome::Unknown(error));
             }
         };
-        let write = PendingWrite(self.writer.submit(&body, upload.reports(&body), Source::Request));
+        let write = PendingWrite(self.writer.submit(&body, upload.reports(&body), source));
         self.wait_for(&write).await;
         Ok(self.conclude(&upload, &write))
     }

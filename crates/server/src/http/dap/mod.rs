@@ -39,7 +39,7 @@ use transport::{
     receipt::{PROMISE_HEADER, Receipt},
 };
 
-use super::HungUp;
+use super::{HungUp, Patient};
 
 pub(crate) use self::{
     batch::{UploadBatch, UploadHead},
@@ -78,6 +78,8 @@ struct TaskRequest<'a, B> {
     task: &'a Arc<KnownTask>,
     headers: &'a HeaderMap,
     body: B,
+    /// See [`Patient`].
+    is_patient: bool,
 }
 
 impl<B> TaskRequest<'_, B> {
@@ -138,8 +140,8 @@ impl DapEndpoint {
             {
                 Err(aggregator::TransientError::Busy(HungUp::REFUSAL).into())
             }
-            (method, Some(id)) if route.resource != Resource::HpkeConfig => {
-                self.serve_task(&route, id, method, &head.headers, body).await
+            (_, Some(id)) if route.resource != Resource::HpkeConfig => {
+                self.serve_task(&route, id, &head, body).await
             }
             (&Method::GET | &Method::HEAD, _) => hpke_config(&self.node, &route).await,
             _ => Err(Refusal::Method("GET, HEAD")),
@@ -170,10 +172,10 @@ impl DapEndpoint {
         &self,
         route: &Route,
         id: TaskId,
-        method: &Method,
-        headers: &HeaderMap,
+        head: &http::request::Parts,
         body: B,
     ) -> Result<Reply, Refusal> {
+        let (method, headers) = (&head.method, &head.headers);
         let action = route.action(method)?;
         let is_allowed = |cache: &MetadataCache, task: &KnownTask| match (action, token(headers)) {
             (Action::Upload, _) => Ok(true),
@@ -201,7 +203,8 @@ impl DapEndpoint {
                 Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
             return Err(problem.with_status(401).into());
         }
-        let request = TaskRequest { task, headers, body };
+        let request =
+            TaskRequest { task, headers, body, is_patient: head.extensions.get::<Patient>().is_some() };
         let leader = || self.node.leader().expect("the node has the action's role");
         let helper = || self.node.helper().expect("the node has the action's role");
         let refusal = |error| Refusal::of(route.draft, error);
@@ -240,7 +243,7 @@ impl DapEndpoint {
         uploads: &Uploads,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
-        let task = request.task;
+        let TaskRequest { task, is_patient, .. } = request;
         let declared = request.body.size_hint().exact();
         let credit = uploads.await_credit(task, declared.unwrap_or(0)).await?;
         let reading =
@@ -252,7 +255,7 @@ impl DapEndpoint {
             None => uploads.await_credit(task, body.len() as u64).await?.spend(),
         }
         let receipt = Receipt::of(&body);
-        let outcome = uploads.upload(task, body).await?;
+        let outcome = uploads.upload(task, body, is_patient).await?;
         if let Some(follow_up) = upload::follow_up(uploads, &outcome) {
             follow_up.await;
         }

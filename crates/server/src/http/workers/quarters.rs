@@ -10,7 +10,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mio::{Events, Poll};
+use mio::{Events, Poll, Token, unix::SourceFd};
+use parking_lot::Mutex;
 use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
@@ -30,20 +31,36 @@ pub(super) struct Lodging {
     /// The runtime's own timers are up to two milliseconds late, which would put nodes out of step.
     timer: AsyncFd<OwnedFd>,
     /// The time that it is set to.
-    alarm: Option<Instant>,
+    alarm: Mutex<Option<Instant>>,
+    /// An `epoll` between the runtime's and the worker's, which passes events on only while it is open. Adding the worker's
+    /// to the runtime's for each wait would make the kernel visit every connection.
+    gate: Poll,
+    behind_gate: AsyncFd<OwnedFd>,
 }
 
+/// What the gate watches for while it is shut. No `epoll` is ever writable.
+const SHUT: mio::Interest = mio::Interest::WRITABLE;
+
 impl Lodging {
-    pub(super) fn new() -> io::Result<Self> {
+    pub(super) fn new(sockets: &Poll) -> io::Result<Self> {
         let timer =
             timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        Ok(Self { timer: watch(timer)?, alarm: None })
+        let gate = Poll::new()?;
+        gate.registry().register(&mut SourceFd(&sockets.as_raw_fd()), Token(0), SHUT)?;
+        let behind_gate = watch(gate.registry().as_fd().try_clone_to_owned()?)?;
+        Ok(Self { timer: watch(timer)?, alarm: Mutex::default(), gate, behind_gate })
     }
 
-    async fn sleep_until(&mut self, end: Option<Instant>) {
+    fn set_gate(&self, sockets: &Poll, interest: mio::Interest) {
+        let changed =
+            self.gate.registry().reregister(&mut SourceFd(&sockets.as_raw_fd()), Token(0), interest);
+        changed.expect("it has been registered");
+    }
+
+    async fn sleep_until(&self, end: Option<Instant>) {
         let Some(end) = end else { return std::future::pending().await };
         while let Some(left) = end.checked_duration_since(Instant::now()).filter(|left| !left.is_zero()) {
-            if self.alarm.replace(end) != Some(end) {
+            if self.alarm.lock().replace(end) != Some(end) {
                 let it_value = Timespec::try_from(left).expect("a worker's waits are short");
                 let once = Itimerspec { it_value, it_interval: Timespec::default() };
                 timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once).expect("the time is valid");
@@ -72,14 +89,14 @@ impl Quarters {
         fill(poll, events, Some(Duration::ZERO));
         // The runtime watches the sockets only while they are quiet, or each request would wake it.
         if events.is_empty() {
-            // If that cannot be done, the next cycle comes at once.
-            let Ok(sockets) = watch(poll.registry().as_fd()) else { return };
+            fill(&mut lodging.gate, events, Some(Duration::ZERO));
+            lodging.set_gate(poll, mio::Interest::READABLE);
             tokio::select! {
-                _ = sockets.readable() => {}
+                Ok(mut ready) = lodging.behind_gate.readable() => ready.clear_ready(),
                 () = inbox.message() => {}
                 () = lodging.sleep_until(due) => {}
             }
-            drop(sockets);
+            lodging.set_gate(poll, SHUT);
             fill(poll, events, Some(Duration::ZERO));
         }
     }
@@ -109,8 +126,8 @@ impl Quarters {
 
 /// Has the runtime watch a timer or an `epoll`, until the result is dropped.
 #[allow(unsafe_code)]
-fn watch<F: AsFd + AsRawFd>(file: F) -> io::Result<AsyncFd<F>> {
-    // SAFETY: it is an `OwnedFd` or a `BorrowedFd`, either of which names one open file for as long as it lives.
+fn watch(file: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
+    // SAFETY: an `OwnedFd` names one open file for as long as it lives.
     Ok(unsafe { AsyncFd::register_with_interest(file, Interest::READABLE) }?)
 }
 

@@ -16,7 +16,7 @@ use super::{
     worker::Shared,
 };
 use crate::http::{
-    HungUp,
+    HungUp, Patient,
     admission::Pressure,
     connection::{RequestBody, Service, StreamKey},
     dap::{Refusal, Reply, UploadBatch, UploadHead, allow_any_page, may_be_upload, token},
@@ -62,6 +62,9 @@ impl Service for Intake<'_> {
     fn start(&mut self, stream: StreamKey, mut request: Request<RequestBody>) -> Option<AbortHandle> {
         if self.has_hung_up {
             request.extensions_mut().insert(HungUp);
+        }
+        if self.cadence.is_patient(&self.habit, self.now) {
+            request.extensions_mut().insert(Patient);
         }
         self.cadence.note_arrival(&self.habit, self.now, false);
         self.requests.start((self.key, stream), request)
