@@ -233,3 +233,16 @@ fn the_benchmark_settles_what_it_offers_and_cleans_up() {
     assert!(figures["reports"].as_u64().unwrap() >= 100);
     assert!(figures["cpu_us_per_report"].as_f64().unwrap() > 0.0);
 }
+
+#[test]
+#[ignore = "runs clusters of its own under load"]
+fn the_benchmark_compares_two_builds_and_cleans_up() {
+    let old = env!("CARGO_BIN_EXE_splitsum");
+    let line = format!(
+        "bench --mode http2 --connections 3 --rate 1500 --seconds 3 --json --pairs 1 --against {old}"
+    );
+    let comparison: Value = serde_json::from_str(&run_in_scratch(&line)).unwrap();
+    let [new, old] =
+        ["new", "old"].map(|side| comparison["pairs"][0][side]["cpu_us_per_report"].as_f64().unwrap());
+    assert!((comparison["cpu_ratio"].as_f64().unwrap() - new / old).abs() < 1e-9);
+}

@@ -13,6 +13,7 @@ mod foreign_helper;
 mod forgotten;
 mod format;
 mod founding;
+mod gathering;
 mod handshake;
 mod harness;
 mod helper;
