@@ -68,7 +68,7 @@ fn define(task: &Task) -> Result<Value> {
         Vdaf::Sum { max } => json!({ "vdaf": "sum", "bits": bits(max)? }),
         Vdaf::SumVec { length, max, .. } => json!({ "vdaf": "sumvec", "length": length, "bits": bits(max)? }),
         Vdaf::Histogram { length, .. } => json!({ "vdaf": "histogram", "length": length }),
-        Vdaf::Count | Vdaf::Multihot { .. } => bail!("it has only the types sum, sumvec and histogram"),
+        _ => bail!("it has only the types sum, sumvec and histogram"),
     };
     if let Vdaf::SumVec { chunk_length, .. } | Vdaf::Histogram { chunk_length, .. } = task.vdaf {
         let computed = crypto::default_chunk_length(&task.vdaf);

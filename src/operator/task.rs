@@ -381,7 +381,7 @@ fn describe(
         ("leader", task.leader_url.clone()),
         ("helper", task.helper_url.clone()),
     ];
-    let TaskOptions { privacy, task_info, task_interval, dialect, meaning } = &task.options;
+    let TaskOptions { privacy, task_info, task_interval, dialect, meaning, version_tag } = &task.options;
     let options = [
         meaning.as_ref().map(|meaning| ("meaning", json!(meaning).to_string())),
         privacy.zip(task.noise_scale()).map(|(privacy, scale)| {
@@ -397,6 +397,7 @@ fn describe(
         task_info.as_ref().map(|info| ("task_info", json!(info).to_string())),
         task_interval
             .map(|it| ("task_interval", format!("{} to {}", print::time(it.start), print::time(it.end)))),
+        version_tag.clone().map(|tag| ("version_tag", tag)),
         dialect.map(|dialect| ("dialect", json!(dialect).to_string())),
     ];
     let lines: String = lines

@@ -100,7 +100,7 @@ impl Probe {
         let (cut, huge) = (reports[0].bytes.slice(..100), Bytes::from(vec![0; 200 << 10]));
         let (verb, id) = match task.draft {
             Draft::V09 => ("PUT", format!("/{}", JobId(rand::random()))),
-            Draft::V18 => ("POST", String::new()),
+            Draft::V18 | Draft::V21 => ("POST", String::new()),
         };
         let resources = [
             (&task.leader_url, verb, "reports".into(), Media::Upload),

@@ -77,7 +77,7 @@ async fn a_share_is_released_only_for_a_matching_batch_that_is_large_enough(lead
     assert_eq!(leader.share(leader.hour, &[1, 2, 3]).await.body(), share.body());
     let with_another_checksum = match leader.task.draft {
         Draft::V09 => ProblemType::BatchMismatch,
-        Draft::V18 => ProblemType::BatchOverlap,
+        Draft::V18 | Draft::V21 => ProblemType::BatchOverlap,
     };
     assert_refused(&leader.share(leader.hour, &[1, 2, 4]).await, with_another_checksum);
     let wider = Interval { end: leader.hour.end.next(), ..leader.hour };
@@ -154,7 +154,7 @@ impl Leader {
         let body = dap::job::encode_request(&self.task, &inits);
         let (method, resource) = match self.task.draft {
             Draft::V09 => (Method::PUT, format!("aggregation_jobs/{}", JobId([id; 16]))),
-            Draft::V18 => (Method::POST, "aggregation_jobs".into()),
+            Draft::V18 | Draft::V21 => (Method::POST, "aggregation_jobs".into()),
         };
         self.send(method, &resource, Media::JobRequest, body).await
     }

@@ -64,15 +64,33 @@ fn its_leader_s_result_with_noise_gives_the_totals_that_its_collector_read() {
     let Collection { count, span, leader_share, helper_share } = Collection::decode(&task, &body).unwrap();
     let [leader, helper] =
         [(Role::Leader, leader_share), (Role::Helper, helper_share)].map(|(role, share)| {
-            hpke::open(
-                &private_key(),
-                &task.draft.aggregate_share_info(role),
-                &share_aad(&task, span),
-                &share,
-            )
-            .unwrap()
+            hpke::open(&private_key(), &task.aggregate_share_info(role), &share_aad(&task, span), &share)
+                .unwrap()
         });
     assert_eq!(crypto::unshard(&task, [&leader, &helper], count), Ok(recorded("/leaders_result/totals")));
+}
+
+#[test]
+fn its_x_wing_shares_open_also_for_a_multi_proof_task() {
+    let key = PrivateKey::new(dap::KeyKind::XWing, &recorded("/x_wing/private_key")).unwrap();
+    let (task, request) = (recorded("/x_wing/leaders_job/task"), bytes("/x_wing/leaders_job/request"));
+    // Two copies, so that they go through the SIMD lanes.
+    let inits = job::decode_request(&task, &request).unwrap().repeat(2);
+    let keys = Keyring::from_iter([(inits[0].share.ciphertext.config_id, key.clone())]);
+    let verifier = Verifier::new(&task, &recorded::<Secret>("/x_wing/leaders_job/verify_key")).unwrap();
+    assert_eq!(verifier.help(&keys, &inits).verdict(0), Ok(()));
+
+    let (task, body) = (recorded("/x_wing/leaders_result/task"), bytes("/x_wing/leaders_result/response"));
+    let Collection { count, span, leader_share, helper_share } = Collection::decode(&task, &body).unwrap();
+    let [leader, helper] =
+        [(Role::Leader, leader_share), (Role::Helper, helper_share)].map(|(role, share)| {
+            hpke::open(&key, &task.aggregate_share_info(role), &share_aad(&task, span), &share).unwrap()
+        });
+    // Shares that did not match would add up to random elements, which two reports cannot have.
+    assert_eq!(
+        (count, crypto::unshard(&task, [&leader, &helper], count).map(|totals| totals.len())),
+        (2, Ok(2))
+    );
 }
 
 #[test]

@@ -39,12 +39,12 @@ fn a_task_file_as_people_type_it_reads_like_a_clean_one() {
 #[tokio::test]
 async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_starts() {
     let histogram = "\"histogram\", length = 32, chunk_length = 6";
-    let cases: [(&str, &str, &[&str]); 17] = [
+    let cases: [(&str, &str, &[&str]); 21] = [
         ("min_batch_size", "min_batchsize", &["tasks.toml:6", "min_batchsize", "unknown field"]),
         ("min_batch_size = 10000", "", &["min_batch_size", "missing"]),
         ("10000", "0", &["page-load", "min_batch_size", "at least 1"]),
         ("10000", "10,000", &["tasks.toml:6", "min_batch_size"]),
-        ("dap = 9", "dap = 11", &["tasks.toml:3", "dap", "9 or 18"]),
+        ("dap = 9", "dap = 11", &["tasks.toml:3", "dap", "9, 18 or 21"]),
         ("\"1h\"", "3600", &["time_precision", "with its unit"]),
         ("\"1h\"", "\"60M\"", &["time_precision", "ambiguous"]),
         ("\"1h\"", "\"1500ms\"", &["time_precision", "whole seconds"]),
@@ -52,6 +52,10 @@ async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_start
         ("histogram", "histgram", &["vdaf", "histgram", "none of"]),
         ("length = 32", "length = 0", &["vdaf.length", "from 1"]),
         ("length = 32", "length = 32, max = 3", &["vdaf", "has no `max`"]),
+        ("length = 32, chunk_length = 6", "length = 100_000", &["max_report_age", "32 MB", "time_precision"]),
+        (histogram, "\"Prio3L1BoundSum\", length = 4, max = 7", &["vdaf.type", "DAP-18"]),
+        (histogram, "\"multiproof_sumvec\", length = 4, max = 7, proofs = 1", &["vdaf.proofs", "at least 2"]),
+        (histogram, "\"multiproof-sumvec\", length = 4, max = 8589934591", &["vdaf.max", "overflow"]),
         (histogram, "\"sum\", max = 100", &["vdaf.max"]),
         (
             &format!("9\nvdaf = {{ type = {histogram}"),

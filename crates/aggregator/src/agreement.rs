@@ -59,7 +59,7 @@ pub fn task_id(agreement: &Agreement, task: &Task) -> TaskId {
 /// The verify key of one of the agreement's tasks.
 pub fn verify_key(agreement: &Agreement, task: &Task) -> Secret {
     let key = derive(agreement, "splitsum verify key, format 1", &[&task.id.0]);
-    Secret::new(&key.as_bytes()[..crypto::verify_key_len(task.draft)])
+    Secret::new(&key.as_bytes()[..crypto::verify_key_len(task.draft, &task.vdaf)])
 }
 
 /// A request, or with that request's digest its reply. No request has the digest zero.

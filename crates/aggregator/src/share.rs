@@ -26,7 +26,7 @@ pub(crate) async fn encrypt_share(
     let (dap, aggregation, span) = (task.dap().clone(), sums.aggregation.clone(), sums.span);
     let release = move || aggregation.share_to_release(&dap, span, &secret);
     let share = if task.dap().options.privacy.is_some() { core.compute(release).await } else { release() };
-    let info = task.dap().draft.aggregate_share_info(role);
+    let info = task.dap().aggregate_share_info(role);
     let aad = dap::collect::share_aad(task.dap(), query);
     crypto::hpke::seal(&task.settings.collector, &info, &aad, &share).map_err(TransientError::local)
 }

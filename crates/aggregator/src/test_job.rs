@@ -96,9 +96,9 @@ fn parameters(settings: &TaskSettings) -> [(&'static str, String, Harm); 10] {
 
 /// Each option's name, and its value in the header if it is set. So a release that lacks an option describes it rightly.
 /// The meaning is left out, since neither operator acts on it.
-fn options(
-    TaskOptions { privacy, task_info, task_interval, dialect, meaning: _ }: &TaskOptions,
-) -> [(&'static str, Option<String>); 4] {
+fn options(task: &dap::Task) -> [(&'static str, Option<String>); 5] {
+    let TaskOptions { privacy, task_info, task_interval, dialect, version_tag: _, meaning: _ } =
+        &task.options;
     fn hashed(name: &'static str, value: &Option<impl Serialize>) -> (&'static str, Option<String>) {
         (name, value.as_ref().map(|value| digest(name, value)))
     }
@@ -107,6 +107,8 @@ fn options(
         hashed("task_info", task_info),
         hashed("task_interval", task_interval),
         hashed("dialect", dialect),
+        // A job looks the same under DAP-18 and 21, so at a URL that names no draft only this tells them apart.
+        hashed("dap_or_version_tag", &(task.draft > dap::Draft::V18).then(|| task.version_tag())),
     ]
 }
 
@@ -119,7 +121,7 @@ pub(crate) fn digest(name: &str, value: &impl Serialize) -> String {
 /// The value of the [`TEST_HEADER`]: `name=value` for each parameter.
 pub fn describe(settings: &TaskSettings) -> HeaderValue {
     let required = parameters(settings).map(|(name, value, _)| (name, Some(value)));
-    let all = required.into_iter().chain(options(&settings.task.options));
+    let all = required.into_iter().chain(options(&settings.task));
     let pairs = Vec::from_iter(all.filter_map(|(name, value)| Some(format!("{name}={}", value?))));
     pairs.join(", ").try_into().expect("names and digits fit a header")
 }
@@ -217,7 +219,7 @@ pub(crate) fn compare_description(settings: &TaskSettings, description: &[u8]) -
             Some(_) => {}
         }
     }
-    for (name, ours) in options(&settings.task.options) {
+    for (name, ours) in options(&settings.task) {
         if theirs(name).map(|(_, theirs)| theirs) != ours.as_deref() {
             comparison.differing.push((name, Harm::Total));
         }

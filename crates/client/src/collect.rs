@@ -532,20 +532,18 @@ impl Collector {
         }
         let aad = dap::collect::share_aad(&self.task, query);
         let decrypt = |sender: Role, share| {
-            self.credential.open(&self.task.draft.aggregate_share_info(sender), &aad, share).ok_or_else(
-                || {
-                    // The Leader's is decrypted first, and shows that the credential is right.
-                    let way_out = match sender {
-                        Role::Helper => {
-                            ". If it was damaged, the Leader's operator can run `splitsum task refetch`"
-                        }
-                        _ => "",
-                    };
-                    Error::reply(format!(
-                        "the {sender}'s share does not decrypt with this credential and task{way_out}"
-                    ))
-                },
-            )
+            self.credential.open(&self.task.aggregate_share_info(sender), &aad, share).ok_or_else(|| {
+                // The Leader's is decrypted first, and shows that the credential is right.
+                let way_out = match sender {
+                    Role::Helper => {
+                        ". If it was damaged, the Leader's operator can run `splitsum task refetch`"
+                    }
+                    _ => "",
+                };
+                Error::reply(format!(
+                    "the {sender}'s share does not decrypt with this credential and task{way_out}"
+                ))
+            })
         };
         let shares = [decrypt(Role::Leader, &leader_share)?, decrypt(Role::Helper, &helper_share)?];
         let totals = Prio3::new(&self.task)

@@ -23,12 +23,27 @@ enum Instance {
     Sum08(v08::Prio3Sum),
     SumVec08(v08::Prio3SumVec),
     Histogram08(v08::Prio3Histogram),
+    Multiproof08(Multiproof08),
     Count18(v18::Prio3Count),
     Sum18(v18::Prio3Sum),
     SumVec18(v18::Prio3SumVec),
     Histogram18(v18::Prio3Histogram),
     Multihot18(v18::Prio3MultihotCountVec),
+    L1BoundSum18(v18::Prio3L1BoundSum),
+    Multiproof18(Multiproof18),
 }
+
+/// The multi-proof SumVec, of which `prio` has only the parts.
+type Multiproof08<F = prio16::field::Field64> = v08::Prio3<
+    prio16::flp::types::SumVec<F, prio16::flp::gadgets::ParallelSum<F, prio16::flp::gadgets::Mul<F>>>,
+    prio16::vdaf::xof::XofHmacSha256Aes128,
+    32,
+>;
+type Multiproof18<F = prio::field::Field64> = v18::Prio3<
+    prio::flp::types::SumVec<F, prio::flp::gadgets::ParallelSum<F, prio::flp::gadgets::Mul>>,
+    prio::vdaf::xof::XofHmacSha256Aes128,
+    32,
+>;
 
 /// One measurement after it is split, encoded.
 pub(crate) struct Shares {
@@ -54,7 +69,6 @@ impl Prio3 {
         use {Instance::*, Measurement::*};
         // `prio` would refuse an invalid measurement too, but its errors may quote the value.
         measurement.check(&self.task.vdaf)?;
-        let widen = |values: &[u64]| Vec::from_iter(values.iter().copied().map(u128::from));
         let context = &self.context;
         Ok(match (&self.instance, measurement) {
             (Count08(vdaf), Count(flag)) => shard08(vdaf, flag, id),
@@ -66,6 +80,9 @@ impl Prio3 {
             (SumVec18(vdaf), SumVec(values)) => shard18(vdaf, context, &widen(values), id),
             (Histogram18(vdaf), Histogram(bucket)) => shard18(vdaf, context, bucket, id),
             (Multihot18(vdaf), Multihot(flags)) => shard18(vdaf, context, flags, id),
+            (L1BoundSum18(vdaf), SumVec(values)) => shard18(vdaf, context, &widen(values), id),
+            (Multiproof08(vdaf), SumVec(values)) => shard08(vdaf, values, id),
+            (Multiproof18(vdaf), SumVec(values)) => shard18(vdaf, context, values, id),
             _ => return Err(MeasurementError::WrongType),
         })
     }
@@ -85,10 +102,17 @@ impl Prio3 {
             SumVec18(vdaf) => unshard18(vdaf, shares, reports),
             Histogram18(vdaf) => unshard18(vdaf, shares, reports),
             Multihot18(vdaf) => unshard18(vdaf, shares, reports),
+            L1BoundSum18(vdaf) => unshard18(vdaf, shares, reports),
+            Multiproof08(vdaf) => unshard08(vdaf, shares, reports).as_deref().map(widen),
+            Multiproof18(vdaf) => unshard18(vdaf, shares, reports).as_deref().map(widen),
         };
         let totals = totals.ok_or(ShareError::Malformed)?;
         self.task.read_totals(&totals, count)
     }
+}
+
+fn widen(values: &[u64]) -> Vec<u128> {
+    values.iter().copied().map(u128::from).collect()
 }
 
 impl Instance {
@@ -106,7 +130,15 @@ impl Instance {
                 v08::Prio3::new_histogram(AGGREGATORS, length as usize, chunk_length as usize)
                     .map(Self::Histogram08)
             }
-            Vdaf::Multihot { .. } => unreachable!("the limits refuse a type that VDAF-08 lacks"),
+            Vdaf::MultiproofSumVec { length, max, chunk_length, proofs } => {
+                let circuit =
+                    prio16::flp::types::SumVec::new(bits(max), length as usize, chunk_length as usize)?;
+                v08::Prio3::new(AGGREGATORS, proofs, vdaf.algorithm_id(VdafVersion::V08), circuit)
+                    .map(Self::Multiproof08)
+            }
+            Vdaf::Multihot { .. } | Vdaf::L1BoundSum { .. } => {
+                unreachable!("the limits refuse a type that VDAF-08 lacks")
+            }
         }
     }
 
@@ -129,6 +161,15 @@ impl Instance {
                 chunk_length as usize,
             )
             .map(Self::Multihot18),
+            Vdaf::L1BoundSum { length, max, chunk_length } => {
+                v18::Prio3::new_l1_bound_sum(AGGREGATORS, max.into(), length as usize, chunk_length as usize)
+                    .map(Self::L1BoundSum18)
+            }
+            Vdaf::MultiproofSumVec { length, max, chunk_length, proofs } => {
+                let circuit = prio::flp::types::SumVec::new(max, length as usize, chunk_length as usize)?;
+                v18::Prio3::new(AGGREGATORS, proofs, vdaf.algorithm_id(VdafVersion::V18), circuit)
+                    .map(Self::Multiproof18)
+            }
         }
     }
 }

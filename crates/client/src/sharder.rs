@@ -53,7 +53,7 @@ impl Sharder {
         for (side, role) in [Role::Leader, Role::Helper].into_iter().enumerate() {
             let mut plaintext = Vec::new();
             dap::encode_input_share(&shares.inputs[side], &mut plaintext);
-            let sealed = seal(&self.configs[side], &self.task.draft.input_share_info(role), &aad, &plaintext);
+            let sealed = seal(&self.configs[side], &self.task.input_share_info(role), &aad, &plaintext);
             report.extend(sealed.expect("the key was checked"));
         }
         Ok(report)

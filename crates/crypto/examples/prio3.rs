@@ -23,7 +23,7 @@ fn main() {
     let backends = Backend::available().map(|backend| backend.kind().name());
     let columns: Vec<_> = ["prio"].into_iter().chain(backends).chain(["alone"]).collect();
     println!("| Type | {} |\n|---|{}", columns.join(" | "), "---|".repeat(columns.len()));
-    for draft in Draft::ALL {
+    for draft in [Draft::V09, Draft::V18] {
         for (name, vdaf, measurement) in cases() {
             let name = format!("DAP-{:02} {name}", u8::from(draft));
             if name.contains(&filter) && splitsum_crypto::check(draft, &vdaf).is_ok() {
@@ -41,7 +41,7 @@ fn cases() -> Vec<(String, Vdaf, Measurement)> {
     let mut add = |name, length, of: &dyn Fn(u32) -> Vdaf, measurement| {
         cases.push((format!("{name}({length})"), of(default_chunk_length(&of(1))), measurement));
     };
-    for length in [32, 1_000, 10_000] {
+    for length in [32, 1_000, 10_000, 100_000] {
         add(
             "Histogram",
             length,
@@ -55,6 +55,21 @@ fn cases() -> Vec<(String, Vdaf, Measurement)> {
             "SumVec of bytes",
             length,
             &|chunk_length| Vdaf::SumVec { length, max: 255, chunk_length },
+            values,
+        );
+    }
+    for (length, max) in [(8, 255), (1_000, 255), (100_000, 1)] {
+        let values = Measurement::SumVec((0..length).map(|i| u64::from(i == 3)).collect());
+        add(
+            "L1BoundSum",
+            length,
+            &|chunk_length| Vdaf::L1BoundSum { length, max, chunk_length },
+            values.clone(),
+        );
+        add(
+            "SumVec with 3 proofs",
+            length,
+            &|chunk_length| Vdaf::MultiproofSumVec { length, max, chunk_length, proofs: 3 },
             values,
         );
     }
@@ -73,7 +88,7 @@ fn cases() -> Vec<(String, Vdaf, Measurement)> {
 fn row(draft: Draft, vdaf: Vdaf, measurement: &Measurement) -> Vec<String> {
     let context = if draft == Draft::V18 { &[1; 38][..] } else { &[] };
     let on = |backend| Prio3::new(draft, &vdaf, context, backend).expect("the type was checked");
-    let (best, key) = (on(Backend::best()), vec![2; verify_key_len(draft)]);
+    let (best, key) = (on(Backend::best()), vec![2; verify_key_len(draft, &vdaf)]);
     let digits = &measurement.digits(&vdaf).expect("a valid measurement");
     let count = if digits.len() < 1_000 { 256 } else { 16 };
     let random: Vec<u8> = rand::rng().random_iter().take(count * best.random_len()).collect();

@@ -24,7 +24,7 @@ pub enum Forgery {
     HelperUndecryptable,
     /// The Helper's ciphertext decrypts, but holds no input share.
     Undecodable,
-    /// Passes the proof check although the aggregators' joint randomness differs (promise R9). SumVec only.
+    /// Passes the proof check although the aggregators' joint randomness differs (promise R9). Both SumVecs have it.
     FalseJointRandomness,
 }
 
@@ -97,14 +97,16 @@ impl Sharder {
         let digits = match (forgery, shape.vdaf) {
             (Forgery::OutOfRange, _) => self.invalid_digits(),
             // With every digit set, the gadget gives zero whatever the joint randomness is.
-            (Forgery::FalseJointRandomness, Vdaf::SumVec { .. }) => vec![1; shape.measurement_len],
+            (Forgery::FalseJointRandomness, Vdaf::SumVec { .. } | Vdaf::MultiproofSumVec { .. }) => {
+                vec![1; shape.measurement_len]
+            }
             (Forgery::FalseJointRandomness, _) => return None,
             _ => self.valid_digits(),
         };
         let mut shares = self.shard(&[(id, digits)], forgery == Forgery::FalseJointRandomness).remove(0);
         match forgery {
             Forgery::BrokenProof => {
-                let last = shape.measurement_len + shape.proof_len() - 1;
+                let last = shape.measurement_len + shape.proofs * shape.proof_len() - 1;
                 let element = &mut shares.inputs[0][last * shape.field.bytes()..][..shape.field.bytes()];
                 shape.field.add_encoded(element, &shape.field.encode(&[1]));
             }
@@ -149,7 +151,12 @@ impl Sharder {
                 digits[..=max_weight as usize].fill(1);
                 digits[length as usize..].fill(1);
             }
-            Vdaf::Sum { max } | Vdaf::SumVec { max, .. } => {
+            // Each entry is in range, and they overspend the budget.
+            Vdaf::L1BoundSum { length: 2.., .. } => digits.fill(1),
+            Vdaf::Sum { max }
+            | Vdaf::SumVec { max, .. }
+            | Vdaf::L1BoundSum { max, .. }
+            | Vdaf::MultiproofSumVec { max, .. } => {
                 digits[last + 1 - Digits::up_to(max).len..].fill(1);
                 digits[last] = 2;
             }
@@ -180,7 +187,7 @@ impl Sharder {
         let [leaders, helpers] = [(0, Role::Leader), (1, Role::Helper)].map(|(side, role)| {
             let messages =
                 aads.iter().zip(&plaintexts).map(|(aad, both)| Message { aad, plaintext: &both[side] });
-            let info = self.task.draft.input_share_info(role);
+            let info = self.task.input_share_info(role);
             hpke::seal_batch(&self.recipients[side], &info, &Vec::from_iter(messages))
         });
         // A report begins as the associated data ends: with the metadata and the public share.

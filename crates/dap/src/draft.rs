@@ -23,11 +23,14 @@ pub enum Draft {
     V09,
     /// DAP-18, which adds bulk uploads and binds each report to its task's parameters.
     V18,
+    /// DAP-21, which has fewer report errors. With batches that are time intervals, 19 and 20 differ from it only in their
+    /// [version tags](crate::TaskOptions::version_tag).
+    V21,
 }
 
 impl Draft {
     /// Every supported draft, oldest first.
-    pub const ALL: [Self; 2] = [Self::V09, Self::V18];
+    pub const ALL: [Self; 3] = [Self::V09, Self::V18, Self::V21];
 
     /// This draft's row of the table.
     #[inline]
@@ -35,6 +38,7 @@ impl Draft {
         match self {
             Self::V09 => &DAP_09,
             Self::V18 => &DAP_18,
+            Self::V21 => &DAP_21,
         }
     }
 
@@ -69,6 +73,11 @@ impl Rules {
         find(reason).or_else(|| find(Reason::ReportDropped)).expect("every draft has report_dropped").1
     }
 
+    /// What the other party hears of `reason`.
+    pub fn as_heard(&self, reason: Reason) -> Reason {
+        self.reason_of(self.code_of(reason)).expect("the code is from the table")
+    }
+
     /// The reason that `code` stands for, if the draft registers it.
     pub(crate) fn reason_of(&self, code: u8) -> Option<Reason> {
         self.reason_codes.iter().find(|(_, known)| *known == code).map(|&(reason, _)| reason)
@@ -86,8 +95,8 @@ impl TryFrom<u8> for Draft {
 
     fn try_from(number: u8) -> Result<Self, String> {
         Self::ALL.into_iter().find(|&draft| u8::from(draft) == number).ok_or_else(|| {
-            let numbers = Self::ALL.map(|draft| u8::from(draft).to_string());
-            format!("the DAP draft must be {}", numbers.join(" or "))
+            let [earlier @ .., last] = Self::ALL.map(|draft| u8::from(draft).to_string());
+            format!("the DAP draft must be {} or {last}", earlier.join(", "))
         })
     }
 }
@@ -108,6 +117,8 @@ pub struct Rules {
     pub key_request_names_task: bool,
     /// Why an aggregator rejects a share that is encrypted to a key which it does not have.
     pub unknown_key_reason: Reason,
+    /// The code that each report gets if its job names an unknown verification key. Without one, the job is refused.
+    pub unknown_verify_key_code: Option<u8>,
     /// Whether the Leader may ask again for the share of a collected batch, so that a request with another count or
     /// checksum is a `batchMismatch`. Otherwise any request but the very same bytes is a `batchOverlap`.
     pub allows_repeated_batch: bool,
@@ -116,8 +127,8 @@ pub struct Rules {
     number: u8,
     /// See [`Draft::path`].
     path: &'static str,
-    /// The string that separates this draft's cryptography from that of other drafts.
-    pub(crate) label: &'static [u8],
+    /// The string that separates this draft's cryptography from that of other drafts, unless a task names another.
+    pub(crate) version_tag: &'static [u8],
     /// Whether times are counted in the task's time precision, instead of in seconds.
     pub(crate) counts_time_in_buckets: bool,
     /// Whether a report's metadata ends in a list of public extensions.
@@ -142,7 +153,7 @@ pub struct Rules {
     pub(crate) bad_aggregation_parameter: ProblemType,
     /// The problem types that the draft registers beyond [`ProblemType::COMMON`].
     pub(crate) own_problem_types: &'static [ProblemType],
-    /// The report errors that the draft registers, with their codes.
+    /// The report errors that the draft registers, with their codes. Of two with one reason or one code, the first counts.
     reason_codes: &'static [(Reason, u8)],
     /// The `Content-Type` of each message.
     pub(crate) media_types: MediaTypes,
@@ -155,7 +166,7 @@ pub struct Rules {
 pub enum VdafVersion {
     /// VDAF-08, as in version 0.16 of the `prio` crate.
     V08,
-    /// VDAF-18, as in version 0.18 of the `prio` crate.
+    /// VDAF-18, as in version 0.18 of the `prio` crate. Drafts 19 to 22 are the same on the wire.
     V18,
 }
 
@@ -199,10 +210,11 @@ const DAP_09: Rules = Rules {
     job_naming: JobNaming::ByRequester,
     key_request_names_task: true,
     unknown_key_reason: Reason::HpkeUnknownConfigId,
+    unknown_verify_key_code: None,
     allows_repeated_batch: true,
     number: 9,
     path: "v09/",
-    label: b"dap-09",
+    version_tag: b"dap-09",
     counts_time_in_buckets: false,
     has_public_extensions: false,
     has_job_extensions: false,
@@ -250,10 +262,11 @@ const DAP_18: Rules = Rules {
     job_naming: JobNaming::ByServer,
     key_request_names_task: false,
     unknown_key_reason: Reason::HpkeDecryptError,
+    unknown_verify_key_code: None,
     allows_repeated_batch: false,
     number: 18,
     path: "v18/",
-    label: b"dap-18",
+    version_tag: b"dap-18",
     counts_time_in_buckets: true,
     has_public_extensions: true,
     has_job_extensions: true,
@@ -292,6 +305,28 @@ const DAP_18: Rules = Rules {
         share_request: "application/ppm-dap;message=aggregate-share-req",
         share: "application/ppm-dap;message=aggregate-share",
     },
+};
+
+const DAP_21: Rules = Rules {
+    unknown_key_reason: Reason::HpkeUnknownConfigId,
+    unknown_verify_key_code: Some(9),
+    number: 21,
+    path: "v21/",
+    version_tag: b"dap-21",
+    reason_codes: &[
+        (Reason::BatchCollected, 1),
+        (Reason::ReportReplayed, 2),
+        (Reason::ReportDropped, 3),
+        (Reason::HpkeUnknownConfigId, 4),
+        (Reason::OutdatedConfig, 4),
+        (Reason::HpkeDecryptError, 5),
+        (Reason::VdafVerifyError, 6),
+        (Reason::InvalidMessage, 7),
+        (Reason::ReportTooEarly, 8),
+        // `unsupported_extension`, which another Leader may say of an upload.
+        (Reason::InvalidMessage, 10),
+    ],
+    ..DAP_18
 };
 
 /// It differs only in what this crate reads through [`crate::Task::rules`]. A body cannot show the dialect, since the four

@@ -13,8 +13,10 @@ use std::{
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{ConfigError, Draft, Shape, Vdaf, VdafVersion, codec::Writer, shape::MAX_LENGTH};
+use crate::{ConfigError, Draft, Shape, Vdaf, VdafVersion, codec::Writer};
 
+/// The most totals that a task with a meaning has. Each is a row of its results.
+const MAX_TOTALS: usize = 10_000;
 /// The longest label, unit or name of a dimension.
 const MAX_TEXT_BYTES: usize = 100;
 /// The most that a task's labels may take together. Every node holds them in memory.
@@ -186,9 +188,9 @@ impl Meaning {
             check_texts("by", labels)?;
         }
         let totals = self.groups().saturating_mul(self.totals_per_group());
-        if totals > MAX_LENGTH as usize {
+        if totals > MAX_TOTALS {
             let key = if by.is_empty() { kinds[0].unwrap_or("labels") } else { "by" };
-            fail(key, format!("the task would have {totals} totals, and the limit is {MAX_LENGTH}"))?;
+            fail(key, format!("the task would have {totals} totals, and the limit is {MAX_TOTALS}"))?;
         }
         if by.values().flatten().chain(labels).chain(by.keys()).map(String::len).sum::<usize>()
             > MAX_LABELS_BYTES

@@ -25,6 +25,9 @@ pub struct TaskOptions {
     /// What the totals stand for. Without it they are only numbered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub meaning: Option<Box<Meaning>>,
+    /// What takes the place of `dap-21` in the cryptography, for a draft that differs in nothing else. The RFC is to have `dap`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version_tag: Option<String>,
 }
 
 /// Bytes that mean nothing to splitsum. In text files they are unpadded base64url.
@@ -77,6 +80,10 @@ impl TaskOptions {
             Err("task_interval must start and end at multiples of time_precision")
         } else if self.dialect.is_some_and(|dialect| dialect.draft() != draft) {
             Err("dialect \"janus-0.9\" needs dap = 18")
+        } else if self.version_tag.is_some() && draft != Draft::V21 {
+            Err("version_tag needs dap = 21")
+        } else if self.version_tag.as_deref().is_some_and(|tag| !is_late_version_tag(tag)) {
+            Err("version_tag must be \"dap\", or that of a draft from 19 on, such as \"dap-20\"")
         } else {
             Ok(())
         }
@@ -96,16 +103,25 @@ impl TaskOptions {
 
     /// Appends those that are set and have no place in `TaskConfiguration`, each after its name.
     pub(crate) fn encode_others(&self, out: &mut Vec<u8>) {
-        let Self { privacy, dialect, meaning, task_info: _, task_interval: _ } = self;
+        let Self { privacy, dialect, meaning, version_tag, task_info: _, task_interval: _ } = self;
         if let Some(Privacy { epsilon }) = privacy {
             out.extend(b"epsilon".iter().chain(&epsilon.millionths.get().to_be_bytes()));
         }
         if let Some(dialect) = dialect {
             out.extend(b"dialect".iter().chain(&[*dialect as u8]));
         }
+        if let Some(tag) = version_tag {
+            out.extend(b"version_tag");
+            out.put_opaque16(tag.as_bytes());
+        }
         if let Some(meaning) = meaning {
             out.extend(b"meaning");
             meaning.encode(out);
         }
     }
+}
+
+/// Whether `tag` names a version of DAP that has no row of its own in the table of drafts, or DAP-21 itself.
+fn is_late_version_tag(tag: &str) -> bool {
+    tag == "dap" || (19..100).any(|number| tag == format!("dap-{number}"))
 }

@@ -86,7 +86,8 @@ impl Task {
         match self.vdaf {
             Vdaf::Count => 1,
             Vdaf::Sum { max } => max.into(),
-            Vdaf::SumVec { length, max, .. } => {
+            Vdaf::L1BoundSum { max, .. } => 2 * u128::from(max),
+            Vdaf::SumVec { length, max, .. } | Vdaf::MultiproofSumVec { length, max, .. } => {
                 let max = match self.options.dialect {
                     None => u128::from(max),
                     // Janus rounds it up, and both operators' noise is to have one scale.

@@ -5,7 +5,7 @@
 use crate::{Draft, Field, Role, Task, Vdaf, VdafVersion, input_share_len};
 
 /// The most entries in a vector, or buckets in a histogram.
-pub(crate) const MAX_LENGTH: u32 = 10_000;
+const MAX_LENGTH: u32 = 100_000;
 /// The largest encoded report. An aggregator holds whole reports in memory, and in one entry of its log.
 const MAX_REPORT_BYTES: usize = 4_000_000;
 /// The tag of every AEAD in HPKE.
@@ -29,16 +29,16 @@ impl ConfigError {
 }
 
 /// The bytes in the secret that both aggregators share, from which they derive each proof's challenge.
-pub fn verify_key_len(draft: Draft) -> usize {
-    match draft.rules().vdaf {
-        VdafVersion::V08 => 16,
-        VdafVersion::V18 => 32,
+pub fn verify_key_len(draft: Draft, vdaf: &Vdaf) -> usize {
+    match (draft.rules().vdaf, vdaf) {
+        (VdafVersion::V18, _) | (_, Vdaf::MultiproofSumVec { .. }) => 32,
+        (VdafVersion::V08, _) => 16,
     }
 }
 
 /// A Prio3 type that is within the limits, with the sizes of its shares and proofs.
 ///
-/// Lengths count field elements, unless they say bytes.
+/// Lengths count field elements, unless they say bytes. Those of proofs, verifiers and randomness are for one proof.
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     /// The task's draft of DAP.
@@ -51,6 +51,8 @@ pub struct Shape {
     pub field: Field,
     /// The size of a seed of the XOF, and so of the verify key.
     pub seed_bytes: usize,
+    /// How many proofs a report has.
+    pub proofs: usize,
     /// The length of an encoded measurement.
     pub measurement_len: usize,
     /// The length of an output share, and so the number of totals.
@@ -70,7 +72,7 @@ impl Shape {
     pub fn new(draft: Draft, vdaf: &Vdaf) -> Result<Self, ConfigError> {
         check_parameters(draft, vdaf)?;
         let measurement_len = vdaf.measurement_len();
-        let (output_len, wires, calls) = match (vector(vdaf), vdaf) {
+        let (output_len, wires, calls) = match (vdaf.vector(), vdaf) {
             (Some((length, chunk)), _) => {
                 (length as usize, 2 * chunk as usize, measurement_len.div_ceil(chunk as usize))
             }
@@ -89,7 +91,8 @@ impl Shape {
             version,
             vdaf: *vdaf,
             field: Field::of(draft, vdaf),
-            seed_bytes: verify_key_len(draft),
+            seed_bytes: verify_key_len(draft, vdaf),
+            proofs: if let Vdaf::MultiproofSumVec { proofs, .. } = *vdaf { proofs.into() } else { 1 },
             measurement_len,
             output_len,
             wires,
@@ -128,7 +131,7 @@ impl Shape {
     pub fn query_rand_len(&self) -> usize {
         1 + match (self.version, self.vdaf) {
             (VdafVersion::V18, Vdaf::Sum { max: 2.. }) => self.calls,
-            (VdafVersion::V18, Vdaf::Histogram { .. } | Vdaf::Multihot { .. }) => 2,
+            (VdafVersion::V18, Vdaf::Histogram { .. } | Vdaf::Multihot { .. } | Vdaf::L1BoundSum { .. }) => 2,
             (VdafVersion::V08 | VdafVersion::V18, _) => 0,
         }
     }
@@ -150,7 +153,9 @@ impl Shape {
     pub fn input_share_bytes(&self, role: Role) -> usize {
         self.part_bytes()
             + match (role, self.version) {
-                (Role::Leader, _) => (self.measurement_len + self.proof_len()) * self.field.bytes(),
+                (Role::Leader, _) => {
+                    (self.measurement_len + self.proofs * self.proof_len()) * self.field.bytes()
+                }
                 (Role::Helper, VdafVersion::V08) => 2 * self.seed_bytes,
                 (Role::Helper, VdafVersion::V18) => self.seed_bytes,
             }
@@ -165,7 +170,7 @@ impl Shape {
     /// What an aggregator derives from its input share for the other to check: a verifier and its own part.
     #[inline]
     pub fn verifier_share_bytes(&self) -> usize {
-        self.verifier_len() * self.field.bytes() + self.part_bytes()
+        self.proofs * self.verifier_len() * self.field.bytes() + self.part_bytes()
     }
 
     /// The size of an output share, and of an aggregate share.
@@ -196,25 +201,17 @@ impl Shape {
     }
 }
 
-/// The length and chunk length of a vector type.
-fn vector(vdaf: &Vdaf) -> Option<(u32, u32)> {
-    match *vdaf {
-        Vdaf::Count | Vdaf::Sum { .. } => None,
-        Vdaf::SumVec { length, chunk_length, .. }
-        | Vdaf::Histogram { length, chunk_length }
-        | Vdaf::Multihot { length, chunk_length, .. } => Some((length, chunk_length)),
-    }
-}
-
 fn check_parameters(draft: Draft, vdaf: &Vdaf) -> Result<(), ConfigError> {
     let version = draft.rules().vdaf;
     let require = ConfigError::unless;
-    if let Some((length, chunk_length)) = vector(vdaf) {
+    if let Some((length, chunk_length)) = vdaf.vector() {
         let cause = format!("must be from 1 to {MAX_LENGTH}, not {length}");
         require((1..=MAX_LENGTH).contains(&length), "vdaf.length", cause)?;
         require(chunk_length > 0, "vdaf.chunk_length", "must be at least 1".into())?;
     }
-    if let Vdaf::Sum { max } | Vdaf::SumVec { max, .. } = *vdaf {
+    if let Some(max) = vdaf.max() {
+        let modulus = Field::of(draft, vdaf).modulus();
+        require(u128::from(max) < modulus, "vdaf.max", format!("must be below {modulus}"))?;
         require(max > 0, "vdaf.max", "must be at least 1".into())?;
         match version {
             // VDAF-08 takes a number of bits, where VDAF-18 takes any maximum.
@@ -228,9 +225,12 @@ fn check_parameters(draft: Draft, vdaf: &Vdaf) -> Result<(), ConfigError> {
         }
     }
     match (*vdaf, version) {
-        (Vdaf::Sum { max }, VdafVersion::V18) => {
-            let modulus = Field::F64.modulus();
-            require(u128::from(max) < modulus, "vdaf.max", format!("must be below {modulus}"))
+        // With one proof in so small a field, a client could search for an invalid report that passes.
+        (Vdaf::MultiproofSumVec { proofs, .. }, _) => {
+            require(proofs >= 2, "vdaf.proofs", "must be at least 2".into())
+        }
+        (Vdaf::L1BoundSum { .. }, VdafVersion::V08) => {
+            require(false, "vdaf.type", "DAP-09 has no l1-bound-sum type; use DAP-18".into())
         }
         (Vdaf::Multihot { .. }, VdafVersion::V08) => {
             require(false, "vdaf.type", "DAP-09 has no multihot type; use DAP-18".into())

@@ -7,18 +7,6 @@ use crate::{Bucket, Dialect, Draft, Rules, TaskId, TaskOptions, Time, Vdaf, Vdaf
 /// The only batch mode (DAP-09: query type) that is supported.
 pub(crate) const TIME_INTERVAL: u8 = 1;
 
-impl Draft {
-    /// The HPKE `info` of an input share for `receiver`.
-    pub fn input_share_info(self, receiver: Role) -> Vec<u8> {
-        [self.rules().label, b" input share", &[CLIENT, receiver as u8]].concat()
-    }
-
-    /// The HPKE `info` of an aggregate share from `sender`.
-    pub fn aggregate_share_info(self, sender: Role) -> Vec<u8> {
-        [self.rules().label, b" aggregate share", &[sender as u8, COLLECTOR]].concat()
-    }
-}
-
 /// The collector's value on the wire, beside those of [`Role`].
 const COLLECTOR: u8 = 0;
 /// The client's value on the wire.
@@ -128,12 +116,26 @@ impl Task {
         if self.draft.rules().counts_time_in_buckets { self.time_precision_secs } else { 1 }
     }
 
+    /// The string that sets this task's cryptography apart from that of other drafts.
+    pub fn version_tag(&self) -> &[u8] {
+        self.options.version_tag.as_ref().map_or(self.draft.rules().version_tag, String::as_bytes)
+    }
+
+    /// The HPKE `info` of an input share for `receiver`.
+    pub fn input_share_info(&self, receiver: Role) -> Vec<u8> {
+        [self.version_tag(), b" input share", &[CLIENT, receiver as u8]].concat()
+    }
+
+    /// The HPKE `info` of an aggregate share from `sender`.
+    pub fn aggregate_share_info(&self, sender: Role) -> Vec<u8> {
+        [self.version_tag(), b" aggregate share", &[sender as u8, COLLECTOR]].concat()
+    }
+
     /// The application context of every VDAF call. VDAF-08 has none.
     pub fn vdaf_context(&self) -> Vec<u8> {
-        let rules = self.draft.rules();
-        match rules.vdaf {
+        match self.draft.rules().vdaf {
             VdafVersion::V08 => Vec::new(),
-            VdafVersion::V18 => [rules.label, &self.id.0].concat(),
+            VdafVersion::V18 => [self.version_tag(), &self.id.0].concat(),
         }
     }
 
@@ -157,7 +159,6 @@ impl Task {
 
     /// Appends DAP-18's `TaskConfiguration`.
     pub(crate) fn encode_configuration(&self, out: &mut Vec<u8>) {
-        let (vdaf_type, vdaf_config) = self.vdaf.encode();
         let info = self.options.task_info.as_ref().map_or(self.name.as_bytes(), |info| &info.0);
         out.push(u8::try_from(info.len()).expect("a checked task has a short task_info"));
         out.extend_from_slice(info);
@@ -167,8 +168,8 @@ impl Task {
         out.put_u64(self.min_batch_size);
         out.push(TIME_INTERVAL);
         out.put_opaque16(&[]);
-        out.extend_from_slice(&vdaf_type.to_be_bytes());
-        out.put_opaque16(&vdaf_config);
+        out.extend_from_slice(&self.vdaf.algorithm_id(VdafVersion::V18).to_be_bytes());
+        out.put_opaque16(&self.vdaf.encode());
         out.put_opaque16(&self.options.encode_extensions(self.time_precision_secs));
     }
 }

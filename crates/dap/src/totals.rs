@@ -27,10 +27,7 @@ impl Task {
     /// fails unless each has exactly one possible value.
     pub fn read_totals(&self, elements: &[u128], count: u64) -> Result<Vec<i128>, ShareError> {
         let modulus = Field::of(self.draft, &self.vdaf).modulus();
-        let ceiling = match self.vdaf {
-            Vdaf::Sum { max } | Vdaf::SumVec { max, .. } => u128::from(count) * u128::from(max),
-            Vdaf::Count | Vdaf::Histogram { .. } | Vdaf::Multihot { .. } => count.into(),
-        };
+        let ceiling = u128::from(count) * u128::from(self.vdaf.max().unwrap_or(1));
         let reach = self.noise_scale().map_or(0, NoiseScale::reach);
         let wraps_at = modulus.checked_sub(reach).ok_or(ShareError::Wrapped(count))?;
         let read = |&element: &u128| {
@@ -43,11 +40,14 @@ impl Task {
             }
         };
         let totals = elements.iter().map(read).collect::<Result<Vec<_>, _>>()?;
-        if let Vdaf::Histogram { length, .. } = self.vdaf
-            && totals.iter().sum::<i128>().abs_diff(count.into()) > reach * u128::from(length)
-        {
-            return Err(ShareError::Impossible(count));
-        }
-        Ok(totals)
+        // It saturates, since a false count lets each total be huge.
+        let sum = totals.iter().copied().fold(0, i128::saturating_add);
+        let sums_reach = reach * totals.len() as u128;
+        let is_possible = match self.vdaf {
+            Vdaf::Histogram { .. } => sum.abs_diff(count.into()) <= sums_reach,
+            Vdaf::L1BoundSum { .. } => sum.max(0).unsigned_abs() <= ceiling.saturating_add(sums_reach),
+            _ => true,
+        };
+        if is_possible { Ok(totals) } else { Err(ShareError::Impossible(count)) }
     }
 }

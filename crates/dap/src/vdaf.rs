@@ -45,15 +45,79 @@ pub enum Vdaf {
         /// How many elements one call of the proof's gadget checks. It changes only the size of the proof.
         chunk_length: u32,
     },
+    /// Adds up vectors of integers whose entries share one budget. VDAF-08 lacks it.
+    L1BoundSum {
+        /// The number of entries.
+        length: u32,
+        /// The most that one client's entries may add up to.
+        max: u64,
+        /// How many elements one call of the proof's gadget checks. It changes only the size of the proof.
+        chunk_length: u32,
+    },
+    /// [`Vdaf::SumVec`] in half the bytes. Its field is smaller, and several proofs make up for that. This is the private type
+    /// that Janus and Daphne call `Prio3SumVecField64MultiproofHmacSha256Aes128`.
+    MultiproofSumVec {
+        /// The number of entries.
+        length: u32,
+        /// The largest value of an entry.
+        max: u64,
+        /// How many elements one call of the proof's gadget checks. It changes only the size of the proof.
+        chunk_length: u32,
+        /// How many independent proofs a report has.
+        proofs: u8,
+    },
 }
 
 impl Vdaf {
+    /// The length and chunk length of a vector type.
+    pub fn vector(&self) -> Option<(u32, u32)> {
+        match *self {
+            Self::Count | Self::Sum { .. } => None,
+            Self::SumVec { length, chunk_length, .. }
+            | Self::Histogram { length, chunk_length }
+            | Self::Multihot { length, chunk_length, .. }
+            | Self::L1BoundSum { length, chunk_length, .. }
+            | Self::MultiproofSumVec { length, chunk_length, .. } => Some((length, chunk_length)),
+        }
+    }
+
+    /// The largest value of an entry, if the entries are integers and not flags.
+    pub fn max(&self) -> Option<u64> {
+        match *self {
+            Self::Count | Self::Histogram { .. } | Self::Multihot { .. } => None,
+            Self::Sum { max }
+            | Self::SumVec { max, .. }
+            | Self::L1BoundSum { max, .. }
+            | Self::MultiproofSumVec { max, .. } => Some(max),
+        }
+    }
+
+    /// The number of the type's algorithm.
+    pub fn algorithm_id(&self, version: VdafVersion) -> u32 {
+        let first = match version {
+            VdafVersion::V08 => 0,
+            VdafVersion::V18 => 1,
+        };
+        match self {
+            Self::Count => first,
+            Self::Sum { .. } => first + 1,
+            Self::SumVec { .. } => first + 2,
+            Self::Histogram { .. } => first + 3,
+            Self::Multihot { .. } => 5,
+            Self::L1BoundSum { .. } => 7,
+            Self::MultiproofSumVec { .. } => 0xffff_1003,
+        }
+    }
+
     /// The number of field elements in an encoded measurement.
     pub fn measurement_len(&self) -> usize {
         match *self {
             Self::Count => 1,
             Self::Sum { max } => Digits::up_to(max).len,
-            Self::SumVec { length, max, .. } => length as usize * Digits::up_to(max).len,
+            Self::SumVec { length, max, .. } | Self::MultiproofSumVec { length, max, .. } => {
+                length as usize * Digits::up_to(max).len
+            }
+            Self::L1BoundSum { length, max, .. } => (length as usize + 1) * Digits::up_to(max).len,
             Self::Histogram { length, .. } => length as usize,
             Self::Multihot { length, max_weight, .. } => length as usize + Digits::up_to(max_weight).len,
         }
@@ -64,27 +128,29 @@ impl Vdaf {
     pub fn is_open_to_false_joint_randomness(&self) -> bool {
         match *self {
             Self::Count | Self::Sum { .. } => false,
-            Self::SumVec { .. } => true,
-            Self::Histogram { length, .. } => length == 1,
+            Self::SumVec { .. } | Self::MultiproofSumVec { .. } => true,
+            Self::Histogram { length, .. } | Self::L1BoundSum { length, .. } => length == 1,
             Self::Multihot { length, max_weight, .. } => max_weight == u64::from(length),
         }
     }
 
-    /// The algorithm's identifier in VDAF-18, and its configuration as DAP-18 encodes it.
-    pub(crate) fn encode(&self) -> (u32, Vec<u8>) {
+    /// The type's configuration, as DAP-18 encodes it.
+    pub(crate) fn encode(&self) -> Vec<u8> {
         match *self {
-            Self::Count => (1, Vec::new()),
-            Self::Sum { max } => (2, max.to_be_bytes().into()),
-            Self::SumVec { length, max, chunk_length } => {
-                (3, [&length.to_be_bytes()[..], &max.to_be_bytes(), &chunk_length.to_be_bytes()].concat())
+            Self::Count => Vec::new(),
+            Self::Sum { max } => max.to_be_bytes().into(),
+            Self::SumVec { length, max, chunk_length } | Self::L1BoundSum { length, max, chunk_length } => {
+                [&length.to_be_bytes()[..], &max.to_be_bytes(), &chunk_length.to_be_bytes()].concat()
             }
             Self::Histogram { length, chunk_length } => {
-                (4, [length.to_be_bytes(), chunk_length.to_be_bytes()].concat())
+                [length.to_be_bytes(), chunk_length.to_be_bytes()].concat()
             }
-            Self::Multihot { length, max_weight, chunk_length } => (
-                5,
-                [&length.to_be_bytes()[..], &chunk_length.to_be_bytes(), &max_weight.to_be_bytes()].concat(),
-            ),
+            Self::Multihot { length, max_weight, chunk_length } => {
+                [&length.to_be_bytes()[..], &chunk_length.to_be_bytes(), &max_weight.to_be_bytes()].concat()
+            }
+            Self::MultiproofSumVec { length, max, chunk_length, proofs } => {
+                [Self::SumVec { length, max, chunk_length }.encode(), vec![proofs]].concat()
+            }
         }
     }
 }
@@ -105,7 +171,9 @@ impl Field {
     /// The field in which `draft` computes this type.
     pub fn of(draft: Draft, vdaf: &Vdaf) -> Self {
         match (vdaf, draft.rules().vdaf) {
-            (Vdaf::Count, _) | (Vdaf::Sum { .. }, VdafVersion::V18) => Self::F64,
+            (Vdaf::Count | Vdaf::MultiproofSumVec { .. }, _) | (Vdaf::Sum { .. }, VdafVersion::V18) => {
+                Self::F64
+            }
             (_, VdafVersion::V08 | VdafVersion::V18) => Self::F128,
         }
     }
@@ -166,7 +234,7 @@ pub enum Measurement {
     Count(bool),
     /// An integer from 0 to the task's `max`.
     Sum(u64),
-    /// As many integers as the task's `length`, each from 0 to its `max`.
+    /// As many integers as the task's `length`, each from 0 to its `max`. All three vector sums take this.
     SumVec(Vec<u64>),
     /// The index of a bucket, from 0.
     Histogram(usize),
@@ -191,6 +259,9 @@ pub enum MeasurementError {
     /// An integer is above this maximum.
     #[error("a value is above the task's max, {0}")]
     AboveMax(u64),
+    /// A vector's entries add up to more than this maximum.
+    #[error("the values add up to more than the task's max, {0}")]
+    SumAboveMax(u64),
     /// The index is above this one, the last bucket's.
     #[error("the task's buckets are numbered from 0 to {0}")]
     NoSuchBucket(u32),
@@ -208,7 +279,17 @@ impl Measurement {
         match (self, *vdaf) {
             (Self::Count(_), Vdaf::Count) => Ok(()),
             (Self::Sum(value), Vdaf::Sum { max }) => require(*value <= max, AboveMax(max)),
-            (Self::SumVec(values), Vdaf::SumVec { length, max, .. }) => {
+            (Self::SumVec(values), Vdaf::L1BoundSum { length, max, .. }) => {
+                sized(values.len(), length)?;
+                require(
+                    values.iter().map(|&value| u128::from(value)).sum::<u128>() <= max.into(),
+                    SumAboveMax(max),
+                )
+            }
+            (
+                Self::SumVec(values),
+                Vdaf::SumVec { length, max, .. } | Vdaf::MultiproofSumVec { length, max, .. },
+            ) => {
                 sized(values.len(), length)?;
                 require(values.iter().all(|&value| value <= max), AboveMax(max))
             }
@@ -229,7 +310,11 @@ impl Measurement {
         Ok(match (self, *vdaf) {
             (Self::Count(flag), _) => vec![u8::from(*flag)],
             (Self::Sum(value), Vdaf::Sum { max }) => Digits::up_to(max).encode(*value).collect(),
-            (Self::SumVec(values), Vdaf::SumVec { max, .. }) => {
+            (Self::SumVec(values), Vdaf::L1BoundSum { max, .. }) => {
+                let with_sum = values.iter().copied().chain([values.iter().sum()]);
+                with_sum.flat_map(|value| Digits::up_to(max).encode(value)).collect()
+            }
+            (Self::SumVec(values), Vdaf::SumVec { max, .. } | Vdaf::MultiproofSumVec { max, .. }) => {
                 values.iter().flat_map(|&value| Digits::up_to(max).encode(value)).collect()
             }
             (Self::Histogram(bucket), Vdaf::Histogram { length, .. }) => {

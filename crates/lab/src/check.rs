@@ -4,6 +4,8 @@
 //! its tries got a final answer, or if its batch closed after such a try. Only one check compares the clocks
 //! of two machines: that no batch closes before its end.
 //!
+//! With [noise](crate::noise), each total must be within its reach, and all of a task's must have its spread.
+//!
 //! `truth` folds the histories into what each bucket must hold, `promises` compares that with the results and
 //! ledgers, and `service` sums up availability and latency.
 

@@ -8,7 +8,6 @@
 mod record;
 
 use std::{
-    convert::Infallible,
     fs::File,
     io::{BufReader, ErrorKind, Read},
     path::{Path, PathBuf},
@@ -25,7 +24,7 @@ pub use self::record::{FleetRecorder, Recorder};
 pub use crate::fleet::{Answer, Sent, TryKind, Value};
 
 const MAGIC: &[u8; 16] = b"splitsum history";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// A longer event is taken for damage, instead of being allocated.
 const MAX_EVENT_BYTES: usize = 256 << 20;
 
@@ -44,30 +43,12 @@ pub struct Header {
     pub tasks: Vec<Task>,
 }
 
-// A drill's tasks have no options, so a history has no place for them.
+// Postcard cannot leave out a task's unset options, so each task is a JSON text.
 serde_conv!(
     RecordedTask,
     Task,
-    |task: &Task| {
-        let Task {
-            id, name, draft, vdaf, leader_url, helper_url, time_precision_secs, min_batch_size, ..
-        } = task.clone();
-        (id, name, draft, vdaf, leader_url, helper_url, time_precision_secs, min_batch_size)
-    },
-    |(id, name, draft, vdaf, leader_url, helper_url, time_precision_secs, min_batch_size)| {
-        let options = Default::default();
-        Ok::<_, Infallible>(Task {
-            id,
-            name,
-            draft,
-            vdaf,
-            leader_url,
-            helper_url,
-            time_precision_secs,
-            min_batch_size,
-            options,
-        })
-    }
+    |task: &Task| serde_json::to_string(task).expect("a task is plain data"),
+    |text: String| serde_json::from_str::<Task>(&text)
 );
 
 /// One thing that happened in a drill.
@@ -187,7 +168,7 @@ pub struct Released {
     /// The smallest interval that holds those reports, as the Leader gave it.
     pub span: Interval,
     /// The sum of their measurements, by position.
-    pub totals: Vec<u128>,
+    pub totals: Vec<i128>,
 }
 
 impl Event {

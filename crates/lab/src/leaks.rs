@@ -105,7 +105,7 @@ impl Secrets {
         dap::ReportShare::encode_aad_suffix(report.metadata.bytes, report.public_share, &mut aad);
         let mut is_open_to_other = false;
         for (side, role) in ROLES.into_iter().enumerate() {
-            let info = task.draft.input_share_info(role);
+            let info = task.input_share_info(role);
             let sealed = [hpke::Sealed { aad: &aad, ciphertext: report.share(role).ciphertext }];
             is_open_to_other |= hpke::open_batch(&self.keyrings[1 - side], &info, &sealed).get(0).is_ok();
             if let Ok(plaintext) = hpke::open_batch(&self.keyrings[side], &info, &sealed).get(0) {

@@ -19,6 +19,7 @@ pub mod fleet;
 pub mod history;
 pub mod leaks;
 pub mod local;
+pub mod noise;
 pub mod run;
 pub mod scenario;
 mod system;

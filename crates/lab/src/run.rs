@@ -66,6 +66,10 @@ impl Drill<'_> {
                 (rig.local.clone(), Some(rig))
             }
         };
+        if self.scenario.clusters.x_wing {
+            let offered = tokio::time::timeout(self.scenario.patience, offer_x_wing(&local)).await;
+            offered.context("the clusters advertise no X-Wing keys")??;
+        }
         let recorder = recorder(&local, self.history)?;
         let outcome = self.exercise(&local, rig.as_ref(), &recorder, &schedule).await;
         rig.iter().for_each(|rig| rig.report(&recorder));
@@ -217,4 +221,19 @@ pub async fn settle(local: &Local, histories: &[PathBuf], out: &Path, patience: 
 fn recorder(local: &Local, path: &Path) -> Result<Arc<Recorder>> {
     let tasks = local.tasks.iter().map(|task| local.task(&task.name)).collect::<Result<_>>()?;
     Recorder::create(path, local.leader.nodes.iter().map(|node| node.name.clone()).collect(), tasks)
+}
+
+/// Rotates both operators' keys to X-Wing, and waits until a client gets those.
+async fn offer_x_wing(local: &Local) -> Result<()> {
+    for operator in [&local.leader, &local.helper] {
+        let admin = operator.admin()?;
+        let after =
+            admin.call(&admin::api::Describe {}).await?.keys.last().context("a cluster has a key")?.id;
+        admin.call(&admin::api::ChooseKeys { after, x_wing: true }).await?;
+    }
+    let task = &local.tasks.first().context("the clusters have no task")?.name;
+    while local.client(task)?.sharder().await?.keys().iter().any(|key| key.kem_id != dap::Kem::XWing as u16) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
 }

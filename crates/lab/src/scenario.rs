@@ -57,6 +57,8 @@ pub struct Clusters {
     pub helpers: Option<usize>,
     /// How many groups share each cluster's report IDs.
     pub shards: Option<u16>,
+    /// Whether both operators offer X-Wing, which the fleets then use.
+    pub x_wing: bool,
     /// The `[settings]` of every node.
     pub settings: toml::Table,
     /// Nodes whose data lies on a file system of its own, which can be filled.

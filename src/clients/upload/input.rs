@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{lines::Lines, measurement, steady::SteadyFile, value::Values};
 
-/// The longest line. It leaves 100 bytes for each entry of the longest vector.
+/// The longest line. It leaves 10 bytes for each entry of the longest vector.
 const MAX_LINE_BYTES: usize = 1 << 20;
 
 /// Measurements, one a line.

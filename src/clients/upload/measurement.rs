@@ -29,7 +29,9 @@ impl Parser {
             (Vdaf::Count, &[value]) => Measurement::Count(flag(value)?),
             (Vdaf::Sum { .. }, &[value]) => Measurement::Sum(value),
             (Vdaf::Histogram { .. }, &[bucket]) => Measurement::Histogram(bucket.try_into()?),
-            (Vdaf::SumVec { .. }, _) => Measurement::SumVec(values),
+            (Vdaf::SumVec { .. } | Vdaf::L1BoundSum { .. } | Vdaf::MultiproofSumVec { .. }, _) => {
+                Measurement::SumVec(values)
+            }
             (Vdaf::Multihot { .. }, _) => {
                 Measurement::Multihot(values.into_iter().map(flag).collect::<Result<_, _>>()?)
             }

@@ -12,6 +12,8 @@ pub fn tasks() -> Vec<Task> {
         Vdaf::SumVec { length: 2, max: 3, chunk_length: 3 },
         Vdaf::Histogram { length: 3, chunk_length: 2 },
         Vdaf::Multihot { length: 3, max_weight: 2, chunk_length: 2 },
+        Vdaf::L1BoundSum { length: 2, max: 2, chunk_length: 3 },
+        Vdaf::MultiproofSumVec { length: 2, max: 3, chunk_length: 3, proofs: 2 },
     ];
     let pairs = Draft::ALL.into_iter().flat_map(|draft| vdafs.map(|vdaf| (draft, vdaf)));
     let task = |(draft, vdaf)| Task {

@@ -11,7 +11,7 @@ use dap::{Ciphertext, Metadata, ReportId, ReportShare, Role, Secret, Task, Time,
 
 static KEY: LazyLock<PrivateKey> = LazyLock::new(PrivateKey::generate);
 static TASKS: LazyLock<Vec<(Verifier, Task)>> = LazyLock::new(|| {
-    let key = |task: &Task| Secret::new(vec![7; crypto::verify_key_len(task.draft)]);
+    let key = |task: &Task| Secret::new(vec![7; crypto::verify_key_len(task.draft, &task.vdaf)]);
     splitsum_fuzz::tasks()
         .into_iter()
         .map(|task| (Verifier::new(&task, &key(&task)).unwrap(), task))
@@ -25,9 +25,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8], &[u8], &[u8])| {
     Metadata::encode(task, ReportId([2; 16]), Time(600), &mut metadata);
     ReportShare::encode_aad_suffix(&metadata, public_share, &mut aad);
     dap::encode_input_share(payload, &mut plaintext);
-    let sealed = [Role::Leader, Role::Helper].map(|role| {
-        hpke::seal(&KEY.config(1), &task.draft.input_share_info(role), &aad, &plaintext).unwrap()
-    });
+    let sealed = [Role::Leader, Role::Helper]
+        .map(|role| hpke::seal(&KEY.config(1), &task.input_share_info(role), &aad, &plaintext).unwrap());
     let [leader, helper] = sealed.each_ref().map(|sealed| ReportShare {
         metadata: Metadata::decode(task, &metadata).unwrap(),
         public_share,

@@ -244,7 +244,10 @@ pub async fn propose(
     task.id = earlier_id.unwrap_or_else(|| task.salted_id(rand::random()));
     let (verify_key, token) = match earlier.filter(|offer| offer.task.draft == spec.dap) {
         Some(offer) => (offer.verify_key.clone(), offer.aggregator_token.clone()),
-        None => (Secret::new(&rand::random::<[u8; 32]>()[..crypto::verify_key_len(spec.dap)]), new_token()),
+        None => (
+            Secret::new(&rand::random::<[u8; 32]>()[..crypto::verify_key_len(task.draft, &task.vdaf)]),
+            new_token(),
+        ),
     };
     let offer = Offer::new(spec, task, verify_key, collector.hpke_config.clone(), token);
     let fingerprint = offer.fingerprint();

@@ -71,6 +71,7 @@ pub struct TaskSpec {
     task_info: Option<Opaque>,
     task_interval: Option<IntervalTable>,
     dialect: Option<Dialect>,
+    version_tag: Option<String>,
     /// The parameters that were agreed by hand, if the other operator runs another implementation.
     pub(super) agreed: Option<Agreed>,
 }
@@ -200,7 +201,9 @@ impl TaskSpec {
         if self.agreed.is_none() {
             check_sum_fits(self.dap, self.vdaf())?;
         }
-        check_task(&self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into()))
+        let task = self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into());
+        check_task(&task)?;
+        TaskSettings::check_open_sums(&task, self.max_report_age.as_secs()).map_err(anyhow::Error::msg)
     }
 
     fn meaning(&self) -> Option<Meaning> {
@@ -248,6 +251,7 @@ impl TaskSpec {
                     .task_interval
                     .map(|IntervalTable { start, end }| TaskInterval { start, end }),
                 dialect: self.dialect,
+                version_tag: self.version_tag.as_ref().map(|tag| tag.trim().to_lowercase()),
                 meaning: self.meaning().map(Box::new),
             },
         }
@@ -274,6 +278,10 @@ pub fn check_sum_fits(draft: Draft, vdaf: Vdaf) -> Result<()> {
         !(sums_in_64_bits && matches!(vdaf, Vdaf::Sum { max } if max > 1 << 32)),
         "vdaf.max: above 4294967296, a DAP-18 sum can overflow its 64 bits and lose its batch; \
          use type \"sumvec\" with length = 1, which cannot"
+    );
+    ensure!(
+        !matches!(vdaf, Vdaf::MultiproofSumVec { max, .. } if max > 1 << 32),
+        "vdaf.max: above 4294967296, this type can overflow its 64 bits and lose its batch; use type \"sumvec\""
     );
     Ok(())
 }
@@ -305,13 +313,19 @@ struct VdafTable {
     max_weight: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     chunk_length: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proofs: Option<u8>,
 }
+
+/// The fewest proofs that the VDAF draft allows in the smaller field.
+const DEFAULT_PROOFS: u8 = 3;
 
 impl TryFrom<VdafTable> for VdafSpec {
     type Error = String;
 
     fn try_from(table: VdafTable) -> Result<Self, String> {
-        let VdafTable { r#type: kind, mut length, mut max, mut max_weight, mut chunk_length } = table;
+        let VdafTable { r#type: kind, mut length, mut max, mut max_weight, mut chunk_length, mut proofs } =
+            table;
         fn take<T>(value: &mut Option<T>, kind: &str, key: &str) -> Result<T, String> {
             value.take().ok_or_else(|| format!("type {kind:?} needs `{key}`"))
         }
@@ -330,11 +344,27 @@ impl TryFrom<VdafTable> for VdafSpec {
                 max_weight: take(&mut max_weight, &kind, "max_weight")?,
                 chunk_length: 0,
             },
-            _ => return Err(format!("type {kind:?} is none of count, sum, sumvec, histogram and multihot")),
+            "l1boundsum" => Vdaf::L1BoundSum {
+                length: take(&mut length, &kind, "length")?,
+                max: take(&mut max, &kind, "max")?,
+                chunk_length: 0,
+            },
+            "multiproofsumvec" | "sumvecfield64multiproofhmacsha256aes128" => Vdaf::MultiproofSumVec {
+                length: take(&mut length, &kind, "length")?,
+                max: take(&mut max, &kind, "max")?,
+                chunk_length: 0,
+                proofs: proofs.take().unwrap_or(DEFAULT_PROOFS),
+            },
+            _ => {
+                let known = "count, sum, sumvec, histogram, multihot, l1-bound-sum and multiproof-sumvec";
+                return Err(format!("type {kind:?} is none of {known}"));
+            }
         };
         let unchunked = vdaf;
         if let Vdaf::SumVec { chunk_length: slot, .. }
         | Vdaf::Histogram { chunk_length: slot, .. }
+        | Vdaf::L1BoundSum { chunk_length: slot, .. }
+        | Vdaf::MultiproofSumVec { chunk_length: slot, .. }
         | Vdaf::Multihot { chunk_length: slot, .. } = &mut vdaf
         {
             *slot = chunk_length.take().unwrap_or_else(|| crypto::default_chunk_length(&unchunked));
@@ -344,6 +374,7 @@ impl TryFrom<VdafTable> for VdafSpec {
             max.map(|_| "max"),
             max_weight.map(|_| "max_weight"),
             chunk_length.map(|_| "chunk_length"),
+            proofs.map(|_| "proofs"),
         ];
         match unused.into_iter().flatten().next() {
             Some(key) => Err(format!("type {kind:?} has no `{key}`")),
@@ -363,6 +394,14 @@ impl From<VdafSpec> for VdafTable {
             Vdaf::SumVec { length, max, chunk_length } => {
                 Self { max: Some(max), ..vector("sumvec", length, chunk_length) }
             }
+            Vdaf::L1BoundSum { length, max, chunk_length } => {
+                Self { max: Some(max), ..vector("l1-bound-sum", length, chunk_length) }
+            }
+            Vdaf::MultiproofSumVec { length, max, chunk_length, proofs } => Self {
+                max: Some(max),
+                proofs: Some(proofs),
+                ..vector("multiproof-sumvec", length, chunk_length)
+            },
             Vdaf::Histogram { length, chunk_length } => vector("histogram", length, chunk_length),
             Vdaf::Multihot { length, max_weight, chunk_length } => {
                 Self { max_weight: Some(max_weight), ..vector("multihot", length, chunk_length) }
@@ -377,6 +416,10 @@ impl std::fmt::Display for VdafSpec {
             Vdaf::Count => write!(f, "count"),
             Vdaf::Sum { max } => write!(f, "sum of 0..={max}"),
             Vdaf::SumVec { length, max, .. } => write!(f, "{length} sums of 0..={max}"),
+            Vdaf::L1BoundSum { length, max, .. } => write!(f, "{length} sums of together 0..={max}"),
+            Vdaf::MultiproofSumVec { length, max, proofs, .. } => {
+                write!(f, "{length} sums of 0..={max}, {proofs} proofs")
+            }
             Vdaf::Histogram { length, .. } => write!(f, "histogram of {length}"),
             Vdaf::Multihot { length, max_weight, .. } => write!(f, "up to {max_weight} of {length} flags"),
         }

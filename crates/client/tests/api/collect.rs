@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 fn result(task: &Task, credential: &CollectorCredential, count: u64) -> Scripted {
     let [leader, helper] = [(Role::Leader, [1, 0, 2, u128::from(count) - 6]), (Role::Helper, [0, 2, 1, 0])]
         .map(|(role, share)| {
-            let (info, aad) = (task.draft.aggregate_share_info(role), dap::collect::share_aad(task, HOUR));
+            let (info, aad) = (task.aggregate_share_info(role), dap::collect::share_aad(task, HOUR));
             let share = share.map(u128::to_le_bytes);
             crypto::hpke::seal(&credential.hpke_config(), &info, &aad, share.as_flattened()).unwrap()
         });

@@ -42,7 +42,8 @@ fn aggregate(task: &Task, measurements: &[Measurement]) -> [Vec<u8>; 2] {
     let bytes = sharder.reports(&Vec::from_iter(items)).unwrap().concat();
     let reports = Report::decode_all(task, &bytes).unwrap();
 
-    let verifier = Verifier::new(task, &Secret::new(vec![9; dap::verify_key_len(task.draft)])).unwrap();
+    let verifier =
+        Verifier::new(task, &Secret::new(vec![9; dap::verify_key_len(task.draft, &task.vdaf)])).unwrap();
     assert_eq!(bytes.len(), verifier.report_len() * measurements.len());
     let all = Vec::from_iter(0..reports.len());
     let leading =
@@ -73,7 +74,7 @@ async fn collect(
     let shares = shares(&task);
     let [leader, helper] = [(Role::Leader, &shares[0]), (Role::Helper, &shares[1])].map(|(role, share)| {
         let aad = dap::collect::share_aad(&task, HOUR);
-        crypto::hpke::seal(&credential.hpke_config(), &draft.aggregate_share_info(role), &aad, share).unwrap()
+        crypto::hpke::seal(&credential.hpke_config(), &task.aggregate_share_info(role), &aad, share).unwrap()
     });
     let [leader_share, helper_share] = [&leader, &helper].map(|share| Ciphertext::decode(share).unwrap());
     result.set(Collection { count, span: HOUR, leader_share, helper_share }.encode(&task)).unwrap();
@@ -89,6 +90,8 @@ async fn reports_of_every_type_verify_and_their_totals_decode() {
     let sum_vec = |length, max, chunk_length| Vdaf::SumVec { length, max, chunk_length };
     let histogram = |length, chunk_length| Vdaf::Histogram { length, chunk_length };
     let multihot = |length, max_weight, chunk_length| Vdaf::Multihot { length, max_weight, chunk_length };
+    let multiproof = |max| Vdaf::MultiproofSumVec { length: 3, max, chunk_length: 4, proofs: 3 };
+    let budget = Vdaf::L1BoundSum { length: 3, max: 10, chunk_length: 4 };
     let both = &Draft::ALL[..];
     let older = &[Draft::V09][..];
     let newer = &[Draft::V18][..];
@@ -103,6 +106,14 @@ async fn reports_of_every_type_verify_and_their_totals_decode() {
         (both, sum_vec(1, 1, 5), vec![SumVec(vec![1])], vec![1]),
         (both, sum_vec(2, widest, 16), vec![SumVec(vec![widest, 1]); 2], vec![2 * i128::from(widest), 2]),
         (newer, sum_vec(3, 1000, 1), vec![SumVec(vec![1000, 511, 512])], vec![1000, 511, 512]),
+        (both, multiproof(255), vec![SumVec(vec![255, 0, 7]); 2], vec![510, 0, 14]),
+        (newer, multiproof(1000), vec![SumVec(vec![1000, 511, 512])], vec![1000, 511, 512]),
+        (
+            newer,
+            budget,
+            vec![SumVec(vec![3, 0, 7]), SumVec(vec![0; 3]), SumVec(vec![10, 0, 0])],
+            vec![13, 0, 7],
+        ),
         (both, histogram(5, 2), vec![Histogram(0), Histogram(4), Histogram(4)], vec![1, 0, 0, 0, 2]),
         (both, histogram(1, 3), vec![Histogram(0)], vec![1]),
         (both, histogram(10_000, 100), vec![Histogram(9_999)], [vec![0; 9_999], vec![1]].concat()),
@@ -159,7 +170,7 @@ async fn nothing_is_sent_for_a_task_or_a_measurement_outside_the_limits() {
         ),
         (
             Draft::V18,
-            Vdaf::Histogram { length: 10_001, chunk_length: 100 },
+            Vdaf::Histogram { length: 100_001, chunk_length: 100 },
             Measurement::Histogram(0),
             "vdaf.length",
         ),

@@ -7,7 +7,7 @@
 //! `R` is at least 2^25 times the modulus `p`, and that room replaces most reductions. Sums are left
 //! unreduced, and a sum of products is reduced once, to below `2p`. That holds while the products add up
 //! to less than `2^25 p²`. The limit on a report's size keeps a sum under 2^18 terms, and each term of
-//! a long sum is under `2^7 p²`.
+//! a long sum is under `2^7 p²`. Field64 may have twice the terms, and has 2^13 times the room.
 
 use dap::Field;
 
@@ -71,6 +71,12 @@ impl<L: Lanes, const K: usize> Element<L, K> {
             out.0[2] = words[1] >> (2 * Self::WIDTH - 64);
         }
         out
+    }
+
+    /// Part `number` of an encoded vector whose parts have `len` elements each.
+    #[inline(always)]
+    pub(super) fn part(words: &[L], number: usize, len: usize) -> &[L] {
+        &words[number * len * Self::WORDS..][..len * Self::WORDS]
     }
 
     /// Appends the encoding of an element below `2p`.

@@ -4,23 +4,22 @@ use dap::Role;
 
 use super::{
     element::Element,
-    plan::{Plan, Usage},
+    hmac_aes::{Streams, Words},
+    plan::{Plan, Usage, Xof},
     sponge::{Absorbing, Squeezing},
 };
 use crate::simd::{Lanes, MAX_LANES, outline};
 
-/// Prio3 can repeat its proof, and binds the count into its randomness. DAP's types have one.
-const PROOFS: u8 = 1;
-
-/// The Helper's share of the measurement, then of the proof, from the seeds in its input share.
+/// The Helper's share of the measurement, then of the proofs, from the seeds in its input share.
 #[inline(always)]
 pub(super) fn helper_share<L: Lanes, const K: usize>(plan: &Plan, input_share: &[L], out: &mut Vec<L>) {
     let (shape, id) = (&plan.shape, aggregator_id(Role::Helper));
     // VDAF-08 has a seed for each, and VDAF-18 one for both.
     let seeds = &input_share[..input_share.len() - shape.part_bytes() / 8];
     let (first, last) = (&seeds[..shape.seed_bytes / 8], &seeds[seeds.len() - shape.seed_bytes / 8..]);
-    expand::<L, K>(plan.prefix(Usage::MeasurementShare), first, &[id], &[], shape.measurement_len, out);
-    expand::<L, K>(plan.prefix(Usage::ProofShare), last, &[PROOFS, id], &[], shape.proof_len(), out);
+    expand::<L, K>(plan.xof(Usage::MeasurementShare), first, &[id], &[], shape.measurement_len, out);
+    let (label, len) = ([shape.proofs as u8, id], shape.proofs * shape.proof_len());
+    expand::<L, K>(plan.xof(Usage::ProofShare), last, &label, &[], len, out);
 }
 
 /// An aggregator's joint randomness part, which commits to its share of the measurement.
@@ -33,28 +32,42 @@ pub(super) fn joint_part<L: Lanes>(
     share: &[L],
     out: &mut Vec<L>,
 ) {
-    derive(plan.prefix(Usage::JointPart), blind, &[aggregator_id(role)], [nonce, share], out);
+    derive(plan.xof(Usage::JointPart), blind, &[aggregator_id(role)], [nonce, share], out);
 }
 
 #[inline(always)]
 pub(super) fn joint_seed<L: Lanes>(plan: &Plan, parts: &[L], out: &mut Vec<L>) {
-    derive(plan.prefix(Usage::JointSeed), &[L::zero(); 4][..parts.len() / 2], &[], [parts, &[]], out);
+    derive(plan.xof(Usage::JointSeed), &[L::zero(); 4][..parts.len() / 2], &[], [parts, &[]], out);
 }
 
 #[inline(always)]
 pub(super) fn joint_rand<L: Lanes, const K: usize>(plan: &Plan, seed: &[L], out: &mut Vec<L>) {
-    expand::<L, K>(plan.prefix(Usage::JointRand), seed, &[PROOFS], &[], plan.shape.joint_rand_len, out);
+    for_each_proof::<L, K>(plan, Usage::JointRand, seed, &[], plan.shape.joint_rand_len, out);
 }
 
 #[inline(always)]
 pub(super) fn query_rand<L: Lanes, const K: usize>(plan: &Plan, key: &[L], nonce: &[L], out: &mut Vec<L>) {
-    expand::<L, K>(plan.prefix(Usage::QueryRand), key, &[PROOFS], nonce, plan.shape.query_rand_len(), out);
+    for_each_proof::<L, K>(plan, Usage::QueryRand, key, nonce, plan.shape.query_rand_len(), out);
 }
 
 /// The random first value of each wire.
 #[inline(always)]
 pub(super) fn wire_seeds<L: Lanes, const K: usize>(plan: &Plan, seed: &[L], out: &mut Vec<L>) {
-    expand::<L, K>(plan.prefix(Usage::ProveRand), seed, &[PROOFS], &[], plan.shape.wires, out);
+    for_each_proof::<L, K>(plan, Usage::ProveRand, seed, &[], plan.shape.wires, out);
+}
+
+/// Derives `len` elements for each of the type's proofs.
+#[inline(always)]
+fn for_each_proof<L: Lanes, const K: usize>(
+    plan: &Plan,
+    usage: Usage,
+    seed: &[L],
+    data: &[L],
+    len: usize,
+    out: &mut Vec<L>,
+) {
+    let proofs = plan.shape.proofs;
+    expand::<L, K>(plan.xof(usage), seed, &[proofs as u8], data, proofs * len, out);
 }
 
 fn aggregator_id(role: Role) -> u8 {
@@ -63,7 +76,11 @@ fn aggregator_id(role: Role) -> u8 {
 
 /// Derives a seed as long as `seed`. The binder is `label`, then `data`.
 #[inline(always)]
-fn derive<L: Lanes>(prefix: &[u8], seed: &[L], label: &[u8], data: [&[L]; 2], out: &mut Vec<L>) {
+fn derive<L: Lanes>(xof: &Xof, seed: &[L], label: &[u8], data: [&[L]; 2], out: &mut Vec<L>) {
+    let prefix = match xof {
+        Xof::TurboShake(prefix) => prefix,
+        Xof::HmacAes(tag) => return Streams::new(tag, seed, label, &data).draw(Words::Any, seed.len(), out),
+    };
     outline!(L, {
         let mut sponge = Absorbing::new();
         absorb(&mut sponge, prefix, seed, label, &data);
@@ -74,13 +91,20 @@ fn derive<L: Lanes>(prefix: &[u8], seed: &[L], label: &[u8], data: [&[L]; 2], ou
 /// Derives `len` encoded elements. The binder is `label`, then `data`.
 #[inline(always)]
 pub(super) fn expand<L: Lanes, const K: usize>(
-    prefix: &[u8],
+    xof: &Xof,
     seed: &[L],
     label: &[u8],
     data: &[L],
     len: usize,
     out: &mut Vec<L>,
 ) {
+    let prefix = match xof {
+        Xof::TurboShake(prefix) => prefix,
+        Xof::HmacAes(tag) if K == 2 => {
+            return Streams::new(tag, seed, label, &[data]).draw(Words::InField64, len, out);
+        }
+        Xof::HmacAes(_) => unreachable!("its one type is in Field64"),
+    };
     outline!(L, {
         let mut sponge = Absorbing::new();
         absorb(&mut sponge, prefix, seed, label, &[data]);

@@ -36,7 +36,7 @@ impl Rig {
     fn new(draft: Draft, vdaf: Vdaf, context: &[u8]) -> Self {
         let backends =
             Backend::available().map(|backend| Prio3::new(draft, &vdaf, context, backend).unwrap());
-        let (key, stock) = (vec![5; verify_key_len(draft)], stock::new(draft, vdaf, context));
+        let (key, stock) = (vec![5; verify_key_len(draft, &vdaf)], stock::new(draft, vdaf, context));
         Self { draft, vdaf, key, stock, backends: backends.collect() }
     }
 
@@ -157,8 +157,20 @@ fn random_type(rng: &mut StdRng) -> (Draft, Vdaf) {
     (draft, vdaf)
 }
 
+/// An L1BoundSum or a multi-proof SumVec.
+fn random_vector_sum(rng: &mut StdRng) -> (Draft, Vdaf) {
+    let draft = Draft::ALL[rng.random_range(0..Draft::ALL.len())];
+    let all_ones = u64::MAX >> rng.random_range(1..64);
+    let max = if draft == Draft::V09 { all_ones } else { rng.random_range(1..=all_ones) };
+    let (length, chunk_length) = (rng.random_range(1..8), rng.random_range(1..24));
+    match draft == Draft::V09 || rng.random() {
+        true => (draft, Vdaf::MultiproofSumVec { length, max, chunk_length, proofs: rng.random_range(2..5) }),
+        false => (draft, Vdaf::L1BoundSum { length, max: 2 * max + rng.random_range(0..2), chunk_length }),
+    }
+}
+
 /// Each seed picks a type, a context whose length shifts every hash input, and a batch.
-fn fuzz(seeds: std::ops::Range<u64>) {
+fn fuzz(random_type: fn(&mut StdRng) -> (Draft, Vdaf), seeds: std::ops::Range<u64>) {
     let mut outcomes = VerdictCounts::new();
     for seed in seeds {
         println!("seed {seed}");
@@ -173,13 +185,15 @@ fn fuzz(seeds: std::ops::Range<u64>) {
 
 #[test]
 fn random_types_and_damaged_reports_match_prio() {
-    fuzz(0..600);
+    fuzz(random_type, 0..600);
+    fuzz(random_vector_sum, 0..150);
 }
 
 #[test]
 #[ignore = "takes about half a minute"]
 fn many_more_random_types_and_damaged_reports_match_prio() {
-    fuzz(600..20_000);
+    fuzz(random_type, 600..20_000);
+    fuzz(random_vector_sum, 150..2_000);
 }
 
 #[test]
@@ -194,7 +208,7 @@ fn valid_reports_match_prio_at_every_batch_size() {
 #[test]
 fn long_vectors_and_lopsided_chunks_match_prio() {
     let rng = &mut StdRng::seed_from_u64(2);
-    for draft in Draft::ALL {
+    for draft in [Draft::V09, Draft::V18] {
         for vdaf in [
             Vdaf::Histogram { length: 10_000, chunk_length: 80 },
             Vdaf::Histogram { length: 1_000, chunk_length: 1 },
@@ -205,6 +219,39 @@ fn long_vectors_and_lopsided_chunks_match_prio() {
             rig.accept(&[rig.source(rng), rig.source(rng)]);
         }
     }
+}
+
+#[test]
+#[ignore = "takes some seconds and some hundred megabytes"]
+fn the_longest_vectors_match_prio() {
+    let (rng, length) = (&mut StdRng::seed_from_u64(7), 100_000);
+    for (draft, vdaf) in [
+        (Draft::V09, Vdaf::Histogram { length, chunk_length: 393 }),
+        (Draft::V09, Vdaf::MultiproofSumVec { length, max: 1, chunk_length: 320, proofs: 3 }),
+        (Draft::V21, Vdaf::MultiproofSumVec { length, max: 15, chunk_length: 783, proofs: 2 }),
+        (Draft::V21, Vdaf::Multihot { length, max_weight: 100_000, chunk_length: 393 }),
+        (Draft::V21, Vdaf::L1BoundSum { length, max: 3, chunk_length: 393 }),
+    ] {
+        let rig = Rig::new(draft, vdaf, &[]);
+        rig.accept(&[rig.source(rng), rig.source(rng)]);
+    }
+}
+
+#[test]
+fn a_report_is_rejected_if_any_one_of_its_proofs_is_false() {
+    let vdaf = Vdaf::MultiproofSumVec { length: 5, max: 7, chunk_length: 4, proofs: 3 };
+    let (rig, shape) = (Rig::new(Draft::V18, vdaf, &[]), dap::Shape::new(Draft::V18, &vdaf).unwrap());
+    let sources = vec![rig.source(&mut StdRng::seed_from_u64(8)); 3];
+    let mut shares = rig.shard(&sources);
+    for (proof, shares) in shares.iter_mut().enumerate() {
+        shares.inputs[0][8 * (shape.measurement_len + proof * shape.proof_len())] ^= 1;
+    }
+    let leader = rig.verify(Role::Leader, &sources, &shares, &[]);
+    let messages = [0, 1, 2].map(|i| leader.verifier_shares.get(i).into());
+    assert_eq!(
+        rig.verify(Role::Helper, &sources, &shares, &messages).verdicts,
+        [Err(Reason::VdafVerifyError); 3]
+    );
 }
 
 #[test]
@@ -262,7 +309,7 @@ fn every_back_end_rejects_false_joint_randomness() {
 #[ignore = "takes some seconds and some hundred megabytes"]
 fn the_largest_proofs_verify() {
     let rng = &mut StdRng::seed_from_u64(3);
-    for draft in Draft::ALL {
+    for draft in [Draft::V09, Draft::V18] {
         for (length, max, chunk_length) in
             [(8_191, 255, 1), (10_000, 255, 80_000), (10_000, (1 << 24) - 1, 470)]
         {

@@ -11,6 +11,7 @@ use crate::pair::{Pair, TIME, task};
 fn a_wrong_parameter_is_named() {
     let sum_vec = |length, max, chunk_length| Vdaf::SumVec { length, max, chunk_length };
     let multihot = |max_weight| Vdaf::Multihot { length: 4, max_weight, chunk_length: 2 };
+    let multiproof = |max, proofs| Vdaf::MultiproofSumVec { length: 4, max, chunk_length: 2, proofs };
     for (draft, vdaf, key) in [
         (Draft::V09, Vdaf::Sum { max: 1000 }, "vdaf.max"),
         (Draft::V09, multihot(2), "vdaf.type"),
@@ -19,7 +20,12 @@ fn a_wrong_parameter_is_named() {
         (Draft::V18, multihot(0), "vdaf.max_weight"),
         (Draft::V18, multihot(5), "vdaf.max_weight"),
         (Draft::V18, sum_vec(0, 1, 1), "vdaf.length"),
-        (Draft::V18, sum_vec(10_001, 1, 100), "vdaf.length"),
+        (Draft::V18, sum_vec(100_001, 1, 100), "vdaf.length"),
+        (Draft::V09, Vdaf::L1BoundSum { length: 2, max: 1, chunk_length: 1 }, "vdaf.type"),
+        (Draft::V18, Vdaf::L1BoundSum { length: 2, max: 0, chunk_length: 1 }, "vdaf.max"),
+        (Draft::V18, multiproof(1, 1), "vdaf.proofs"),
+        (Draft::V09, multiproof(2, 3), "vdaf.max"),
+        (Draft::V09, multiproof(u64::MAX, 3), "vdaf.max"),
         (Draft::V18, sum_vec(8, 1, 0), "vdaf.chunk_length"),
         (Draft::V18, sum_vec(8, 1, u32::MAX), "vdaf"),
         (Draft::V18, sum_vec(10_000, u32::MAX.into(), 600), "vdaf"),
@@ -48,12 +54,15 @@ fn a_measurement_that_does_not_fit_is_refused() {
     use MeasurementError::*;
     let sum_vec = Vdaf::SumVec { length: 2, max: 100, chunk_length: 3 };
     let multihot = Vdaf::Multihot { length: 2, max_weight: 1, chunk_length: 1 };
+    let budget = |max| Vdaf::L1BoundSum { length: 2, max, chunk_length: 3 };
     for (vdaf, measurement, error) in [
         (Vdaf::Count, Measurement::Sum(1), WrongType),
         (Vdaf::Sum { max: 100 }, Measurement::Sum(101), AboveMax(100)),
         (sum_vec, Measurement::SumVec(vec![0, 101]), AboveMax(100)),
         (sum_vec, Measurement::SumVec(vec![0]), WrongLength { found: 1, expected: 2 }),
         (Vdaf::Histogram { length: 4, chunk_length: 2 }, Measurement::Histogram(4), NoSuchBucket(3)),
+        (budget(100), Measurement::SumVec(vec![50, 51]), SumAboveMax(100)),
+        (budget(u64::MAX), Measurement::SumVec(vec![u64::MAX, 1]), SumAboveMax(u64::MAX)),
         (multihot, Measurement::Multihot(vec![true, true]), TooManySet(1)),
     ] {
         let items = [(ReportId([0; 16]), TIME, measurement)];
@@ -70,6 +79,10 @@ fn shares_that_cannot_be_right_give_no_result() {
     assert_eq!(sum(10, &[0; 7], 3), Err(ShareError::Malformed));
     assert_eq!(sum(10, &[0xff; 8], 3), Err(ShareError::Malformed));
     assert_eq!(sum(1 << 63, &5_u64.to_le_bytes(), 3), Err(ShareError::Wrapped(3)));
+    let budget = task(Draft::V18, Vdaf::L1BoundSum { length: 2, max: 10, chunk_length: 1 });
+    let spent =
+        |totals: [u128; 2]| unshard(&budget, [totals.map(u128::to_le_bytes).as_flattened(), &[0; 32]], 3);
+    assert_eq!([spent([10, 20]), spent([11, 20])], [Ok(vec![10, 20]), Err(ShareError::Impossible(3))]);
     let histogram = task(Draft::V09, Vdaf::Histogram { length: 2, chunk_length: 1 });
     assert_eq!(unshard(&histogram, [&[0; 32], &[0; 32]], 1), Err(ShareError::Impossible(1)));
 }

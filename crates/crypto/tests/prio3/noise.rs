@@ -39,7 +39,8 @@ fn over_10_000_batches_each_operator_s_noise_is_laplace_at_the_type_s_sensitivit
     const BATCHES: u64 = 10_000;
     /// Sound samples exceed this with a chance of 1 in 100,000 (Dvoretzky, Kiefer and Wolfowitz).
     const MAX_DISTANCE: f64 = 0.025;
-    let (both, newer) = (&Draft::ALL[..], &[Draft::V18][..]);
+    let (both, newer) = (&[Draft::V09, Draft::V18][..], &[Draft::V18][..]);
+    let multiproof = |max| Vdaf::MultiproofSumVec { length: 3, max, chunk_length: 4, proofs: 3 };
     let sum_vec = |max| Vdaf::SumVec { length: 2, max, chunk_length: 4 };
     let multihot = |max_weight| Vdaf::Multihot { length: 3, max_weight, chunk_length: 2 };
     let mut rng = StdRng::seed_from_u64(1);
@@ -52,6 +53,9 @@ fn over_10_000_batches_each_operator_s_noise_is_laplace_at_the_type_s_sensitivit
         (both, Vdaf::Histogram { length: 2, chunk_length: 1 }, None, 1.0, 2.0),
         (newer, multihot(1), None, 0.5, 2.0),
         (newer, multihot(2), None, 0.5, 3.0),
+        (&[Draft::V21], Vdaf::L1BoundSum { length: 3, max: 9, chunk_length: 4 }, None, 1.0, 18.0),
+        (both, multiproof(7), None, 1.0, 21.0),
+        (newer, multiproof(9), Some(Dialect::Janus09), 1.0, 45.0),
     ] {
         for &draft in drafts {
             let mut task = noisy(pair::task(draft, vdaf), epsilon);

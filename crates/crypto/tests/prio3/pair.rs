@@ -19,9 +19,12 @@ pub fn types() -> impl Iterator<Item = (Draft, Vdaf)> {
         Vdaf::SumVec { length: 2, max: u64::MAX, chunk_length: 16 },
         Vdaf::Histogram { length: 32, chunk_length: 6 },
         Vdaf::Histogram { length: 1, chunk_length: 3 },
+        Vdaf::MultiproofSumVec { length: 8, max: 255, chunk_length: 10, proofs: 3 },
     ];
     let newer = [
         Vdaf::Sum { max: 1337 },
+        Vdaf::L1BoundSum { length: 5, max: 1000, chunk_length: 7 },
+        Vdaf::L1BoundSum { length: 1, max: 1, chunk_length: 1 },
         Vdaf::SumVec { length: 3, max: 1000, chunk_length: 1 },
         Vdaf::Multihot { length: 10, max_weight: 3, chunk_length: 4 },
         Vdaf::Multihot { length: 4, max_weight: 4, chunk_length: 7 },
@@ -56,7 +59,16 @@ pub fn measurement(vdaf: Vdaf, rng: &mut impl Rng) -> (Measurement, Vec<i128>) {
             let value = up_to(max);
             (Measurement::Sum(value), vec![value])
         }
-        Vdaf::SumVec { length, max, .. } => {
+        Vdaf::L1BoundSum { length, max, .. } => {
+            let (mut values, mut left) = (vec![0; length as usize], max);
+            for _ in 0..4 {
+                let part = up_to(left);
+                values[up_to(u64::from(length) - 1) as usize] += part;
+                left -= part;
+            }
+            (Measurement::SumVec(values.clone()), values)
+        }
+        Vdaf::SumVec { length, max, .. } | Vdaf::MultiproofSumVec { length, max, .. } => {
             let values: Vec<_> = (0..length).map(|_| up_to(max)).collect();
             (Measurement::SumVec(values.clone()), values)
         }
@@ -90,7 +102,7 @@ impl Pair {
         let task = task(draft, vdaf);
         let private = [PrivateKey::generate(), PrivateKey::generate()];
         let configs = private.each_ref().map(|key| key.config(1));
-        let verify_key = vec![9; splitsum_crypto::verify_key_len(draft)];
+        let verify_key = vec![9; splitsum_crypto::verify_key_len(draft, &vdaf)];
         Self {
             sharder: Sharder::new(&task, configs[0].clone(), configs[1].clone()).unwrap(),
             verifier: Verifier::new(&task, &Secret::new(verify_key.clone())).unwrap(),

@@ -63,7 +63,7 @@ fn input_share(pair: &Pair, report: &[u8], role: Role) -> Vec<u8> {
     ReportShare::encode_aad_suffix(share.metadata.bytes, share.public_share, &mut aad);
     let sealed = hpke::Sealed { aad: &aad, ciphertext: share.ciphertext };
     let keys = &pair.keys[usize::from(role == Role::Helper)];
-    let opened = hpke::open_batch(keys, &pair.task.draft.input_share_info(role), &[sealed]);
+    let opened = hpke::open_batch(keys, &pair.task.input_share_info(role), &[sealed]);
     dap::decode_input_share(opened.get(0).unwrap()).unwrap().into()
 }
 
@@ -100,7 +100,7 @@ fn the_helper_rejects_false_joint_randomness_that_splits_plain_prio() {
                 prepare_shares_to_prepare_message,
                 prepare_next
             ),
-            Draft::V18 => plain_prio_accepts!(
+            Draft::V18 | Draft::V21 => plain_prio_accepts!(
                 prio,
                 prio::vdaf::prio3::Prio3::new_sum_vec(2, 255, 8, 10),
                 pair,
@@ -181,7 +181,7 @@ fn extensions_make_a_report_invalid() {
         let mut aad = pair.task.aad_prefix();
         ReportShare::encode_aad_suffix(&metadata, &[], &mut aad);
         let plaintext = [private, &(payload.len() as u32).to_be_bytes(), &payload].concat();
-        let info = Draft::V18.input_share_info(Role::Leader);
+        let info = pair.task.input_share_info(Role::Leader);
         let sealed = hpke::seal(&pair.configs[0], &info, &aad, &plaintext).unwrap();
         let share = ReportShare {
             metadata: dap::Metadata::decode(&pair.task, &metadata).unwrap(),

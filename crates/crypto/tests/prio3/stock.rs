@@ -1,6 +1,9 @@
 //! The reference: the `prio` crate, version 0.16 for VDAF-08 and 0.18 for VDAF-18, one report at a time.
 
-use dap::{Draft, Reason, Role, Vdaf};
+use dap::{
+    Draft, Reason, Role, Vdaf,
+    VdafVersion::{V08, V18},
+};
 use splitsum_crypto::prio3::{Input, Shares, Unsharded};
 
 /// One aggregator's encoded results for a report that it accepts.
@@ -23,44 +26,63 @@ pub fn new(draft: Draft, vdaf: Vdaf, context: &[u8]) -> Box<dyn Stock> {
     use prio::{flp::types as new, vdaf::prio3::Prio3 as New};
     use prio16::{flp::types as old, vdaf::prio3::Prio3 as Old};
     let bits = |max: u64| max.count_ones() as usize;
-    let (length, chunk) = match vdaf {
-        Vdaf::Count | Vdaf::Sum { .. } => (1, 1),
-        Vdaf::SumVec { length, chunk_length, .. }
-        | Vdaf::Histogram { length, chunk_length }
-        | Vdaf::Multihot { length, chunk_length, .. } => (length as usize, chunk_length as usize),
-    };
+    let (length, chunk) = vdaf.vector().map_or((1, 1), |(length, chunk)| (length as usize, chunk as usize));
+    let proofs = if let Vdaf::MultiproofSumVec { proofs, .. } = vdaf { proofs } else { 1 };
     macro_rules! adapt {
         ($vdaf:expr, $circuit:expr) => {
-            Box::new(Adapter { vdaf: $vdaf.unwrap(), circuit: $circuit, context: context.into() })
+            Box::new(Adapter { vdaf: $vdaf.unwrap(), circuit: $circuit, proofs, context: context.into() })
         };
     }
-    match (draft, vdaf) {
-        (Draft::V09, Vdaf::Count) => adapt!(Old::new_count(2), old::Count::new()),
-        (Draft::V09, Vdaf::Sum { max }) => {
+    match (draft.rules().vdaf, vdaf) {
+        (V08, Vdaf::Count) => adapt!(Old::new_count(2), old::Count::new()),
+        (V08, Vdaf::Sum { max }) => {
             adapt!(Old::new_sum(2, bits(max)), old::Sum::new(bits(max)).unwrap())
         }
-        (Draft::V09, Vdaf::SumVec { max, .. }) => {
+        (V08, Vdaf::SumVec { max, .. }) => {
             adapt!(
                 Old::new_sum_vec(2, bits(max), length, chunk),
                 old::SumVec::new(bits(max), length, chunk).unwrap()
             )
         }
-        (Draft::V09, Vdaf::Histogram { .. }) => {
+        (V08, Vdaf::Histogram { .. }) => {
             adapt!(Old::new_histogram(2, length, chunk), old::Histogram::new(length, chunk).unwrap())
         }
-        (Draft::V09, Vdaf::Multihot { .. }) => panic!("VDAF-08 has no multihot type"),
-        (Draft::V18, Vdaf::Count) => adapt!(New::new_count(2), new::Count::new()),
-        (Draft::V18, Vdaf::Sum { max }) => adapt!(New::new_sum(2, max), new::Sum::new(max).unwrap()),
-        (Draft::V18, Vdaf::SumVec { max, .. }) => {
+        (V08, Vdaf::Multihot { .. } | Vdaf::L1BoundSum { .. }) => panic!("VDAF-08 has no such type"),
+        (V08, Vdaf::MultiproofSumVec { max, .. }) => {
+            use prio16::{
+                field::Field64,
+                flp::gadgets::{Mul, ParallelSum},
+                vdaf::xof::XofHmacSha256Aes128,
+            };
+            let circuit =
+                old::SumVec::<Field64, ParallelSum<_, Mul<_>>>::new(bits(max), length, chunk).unwrap();
+            adapt!(Old::<_, XofHmacSha256Aes128, 32>::new(2, proofs, 0xffff_1003, circuit.clone()), circuit)
+        }
+        (V18, Vdaf::MultiproofSumVec { max, .. }) => {
+            use prio::{
+                field::Field64,
+                flp::gadgets::{Mul, ParallelSum},
+                vdaf::xof::XofHmacSha256Aes128,
+            };
+            let circuit = new::SumVec::<Field64, ParallelSum<_, Mul>>::new(max, length, chunk).unwrap();
+            adapt!(New::<_, XofHmacSha256Aes128, 32>::new(2, proofs, 0xffff_1003, circuit.clone()), circuit)
+        }
+        (V18, Vdaf::L1BoundSum { max, .. }) => adapt!(
+            New::new_l1_bound_sum(2, max.into(), length, chunk),
+            new::L1BoundSum::new(max.into(), length, chunk).unwrap()
+        ),
+        (V18, Vdaf::Count) => adapt!(New::new_count(2), new::Count::new()),
+        (V18, Vdaf::Sum { max }) => adapt!(New::new_sum(2, max), new::Sum::new(max).unwrap()),
+        (V18, Vdaf::SumVec { max, .. }) => {
             adapt!(
                 New::new_sum_vec(2, max.into(), length, chunk),
                 new::SumVec::new(max.into(), length, chunk).unwrap()
             )
         }
-        (Draft::V18, Vdaf::Histogram { .. }) => {
+        (V18, Vdaf::Histogram { .. }) => {
             adapt!(New::new_histogram(2, length, chunk), new::Histogram::new(length, chunk).unwrap())
         }
-        (Draft::V18, Vdaf::Multihot { max_weight, .. }) => adapt!(
+        (V18, Vdaf::Multihot { max_weight, .. }) => adapt!(
             New::new_multihot_count_vec(2, length, max_weight as usize, chunk),
             new::MultihotCountVec::new(length, max_weight as usize, chunk).unwrap()
         ),
@@ -70,12 +92,13 @@ pub fn new(draft: Draft, vdaf: Vdaf, context: &[u8]) -> Box<dyn Stock> {
 struct Adapter<V, T> {
     vdaf: V,
     circuit: T,
+    proofs: u8,
     context: Vec<u8>,
 }
 
 /// The two versions differ in their names, and in whether calls take a context.
 macro_rules! implement {
-    ($prio:ident, $version:literal, $seed:literal, $tag:expr,
+    ($prio:ident, $version:literal, $tag:expr,
      [$init:ident, $combine:ident, $next:ident, $transition:ident] $(, $context:ident)?) => {
         const _: () = {
             use $prio::{
@@ -85,7 +108,7 @@ macro_rules! implement {
                 vdaf::{
                     Aggregator, Vdaf, $transition,
                     prio3::Prio3,
-                    xof::{IntoFieldVec, Xof, XofTurboShake128},
+                    xof::{IntoFieldVec, Xof},
                 },
             };
 
@@ -99,7 +122,7 @@ macro_rules! implement {
                 bytes
             }
 
-            impl<T: Type> Stock for Adapter<Prio3<T, XofTurboShake128, $seed>, T> {
+            impl<T: Type, X: Xof<SEED>, const SEED: usize> Stock for Adapter<Prio3<T, X, SEED>, T> {
                 fn verify(&self, key: &[u8], role: Role, input: &Input<'_>) -> Result<Accepted, Reason> {
                     let (vdaf, id) = (&self.vdaf, usize::from(role == Role::Helper));
                     let public = ParameterizedDecode::get_decoded_with_param(vdaf, input.public_share);
@@ -136,7 +159,7 @@ macro_rules! implement {
                     let xof = |seed: &[u8], usage: u8, binder: &[u8]| {
                         let id = self.vdaf.algorithm_id().to_be_bytes();
                         let tag = [&[$version, 0][..], &id, &[0, usage], &self.context].concat();
-                        let mut xof = XofTurboShake128::init(seed.try_into().unwrap(), $tag(&[&tag[..]]));
+                        let mut xof = X::init(seed.try_into().unwrap(), $tag(&[&tag[..]]));
                         xof.update(binder);
                         xof
                     };
@@ -147,14 +170,14 @@ macro_rules! implement {
                         encode_all(&Vec::from_iter(a.iter().zip(b).map(|(&a, &b)| a - b)))
                     };
                     let circuit = &self.circuit;
-                    let part = if circuit.joint_rand_len() > 0 { $seed } else { 0 };
-                    let (rest, prove_seed) = item.random.split_at(item.random.len() - $seed);
+                    let part = if circuit.joint_rand_len() > 0 { SEED } else { 0 };
+                    let (rest, prove_seed) = item.random.split_at(item.random.len() - SEED);
                     let (helper_input, leader_blind) = rest.split_at(rest.len() - part);
                     let (seeds, helper_blind) = helper_input.split_at(helper_input.len() - part);
 
                     let element = |&digit| (0..digit).fold(T::Field::zero(), |sum, _| sum + T::Field::one());
                     let measurement: Vec<_> = item.digits.iter().map(element).collect();
-                    let helpers = expand(&seeds[..$seed], 1, &[1], measurement.len());
+                    let helpers = expand(&seeds[..SEED], 1, &[1], measurement.len());
                     let leaders = minus(&measurement, &helpers);
                     let mut public = Vec::new();
                     let sides = [(0, leader_blind, &leaders), (1, helper_blind, &encode_all(&helpers))];
@@ -162,11 +185,14 @@ macro_rules! implement {
                         let binder = [&[id][..], item.nonce, share].concat();
                         public.extend(encode(&xof(blind, 7, &binder).into_seed()));
                     }
-                    let joint_seed = encode(&xof(&[0; $seed], 6, &public).into_seed());
-                    let joint_rand = expand(&joint_seed, 3, &[1], circuit.joint_rand_len());
-                    let prove_rand = expand(prove_seed, 4, &[1], circuit.prove_rand_len());
-                    let proof = circuit.prove(&measurement, &prove_rand, &joint_rand).unwrap();
-                    let proof = minus(&proof, &expand(&seeds[seeds.len() - $seed..], 2, &[1, 1], proof.len()));
+                    let joint_seed = encode(&xof(&[0; SEED], 6, &public).into_seed());
+                    let (proofs, joint_len, prove_len) = (self.proofs, circuit.joint_rand_len(), circuit.prove_rand_len());
+                    let joint_rand = expand(&joint_seed, 3, &[proofs], usize::from(proofs) * joint_len);
+                    let prove_rand = expand(prove_seed, 4, &[proofs], usize::from(proofs) * prove_len);
+                    let proof = Vec::from_iter(prove_rand.chunks(prove_len).enumerate().flat_map(|(at, prove_rand)| {
+                        circuit.prove(&measurement, prove_rand, &joint_rand[at * joint_len..][..joint_len]).unwrap()
+                    }));
+                    let proof = minus(&proof, &expand(&seeds[seeds.len() - SEED..], 2, &[proofs, 1], proof.len()));
                     Shares { public, inputs: [[&leaders, &proof, leader_blind].concat(), helper_input.into()] }
                 }
             }
@@ -177,14 +203,12 @@ macro_rules! implement {
 implement!(
     prio16,
     8,
-    16,
     only,
     [prepare_init, prepare_shares_to_prepare_message, prepare_next, PrepareTransition]
 );
 implement!(
     prio,
     18,
-    32,
     std::convert::identity,
     [verify_init, verifier_shares_to_message, verify_next, VerifyTransition],
     context

@@ -1,4 +1,4 @@
-//! The test vectors that the CFRG publishes with its drafts.
+//! The test vectors that are published with the drafts, and Daphne's for the multi-proof SumVec.
 
 use std::{fs, path::Path};
 
@@ -14,7 +14,7 @@ use splitsum_crypto::{
 use crate::pair::task;
 
 #[test]
-#[ignore = "needs the published vectors: SPLITSUM_VECTORS names a folder with vdaf-08/ and vdaf-18/"]
+#[ignore = "needs the published vectors: SPLITSUM_VECTORS lists folders with vdaf-08/, vdaf-18/ and others"]
 fn published_vectors() {
     let root = std::env::var("SPLITSUM_VECTORS").expect("SPLITSUM_VECTORS names the folder of vectors");
     let list = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -23,8 +23,10 @@ fn published_vectors() {
         std::env::split_paths(&root).flat_map(|root| list(&root)).filter(|path| !path.ends_with("README.md"))
     {
         let draft = match folder.file_name().unwrap().to_str().unwrap() {
-            "vdaf-08" => Draft::V09,
-            "vdaf-18" => Draft::V18,
+            "vdaf-08" | "daphne" => Draft::V09,
+            "vdaf-18" | "l1-bound-sum-02" => Draft::V18,
+            // HPKE has a test of its own, and the other XOF is the `prio` crate's.
+            "hpke-pq-05" | "libprio" => continue,
             other => panic!("{other} is not the folder of a known draft"),
         };
         for path in list(&folder) {
@@ -33,6 +35,11 @@ fn published_vectors() {
             for backend in Backend::available() {
                 match path.file_stem().unwrap().to_str().unwrap().split('_').next().unwrap() {
                     "XofTurboShake128" => check_xof(backend, draft, &file),
+                    // The drafts' example has another XOF than the deployed type, and one proof is refused.
+                    "Prio3SumVecWithMultiproof" => {}
+                    name if file["proofs"] == 1 => {
+                        assert!(splitsum_crypto::check(draft, &vdaf(name, &file)).is_err())
+                    }
                     name => check_prio3(backend, draft, vdaf(name, &file), &file),
                 }
             }
@@ -70,6 +77,15 @@ fn vdaf(name: &str, file: &Value) -> Vdaf {
         "Prio3MultihotCountVec" => {
             Vdaf::Multihot { length: length(), max_weight: number("max_weight"), chunk_length: chunk() }
         }
+        "Prio3L1BoundSum" => {
+            Vdaf::L1BoundSum { length: length(), max: number("max_value"), chunk_length: chunk() }
+        }
+        "Prio3SumVecField64MultiproofHmacSha256Aes128" => Vdaf::MultiproofSumVec {
+            length: length(),
+            max: max(),
+            chunk_length: chunk(),
+            proofs: number("proofs") as u8,
+        },
         _ => panic!("{name} is not a known type"),
     }
 }
@@ -79,7 +95,9 @@ fn measurement(vdaf: Vdaf, value: &Value) -> Measurement {
     match vdaf {
         Vdaf::Count => Measurement::Count(numbers[0] == 1),
         Vdaf::Sum { .. } => Measurement::Sum(numbers[0]),
-        Vdaf::SumVec { .. } => Measurement::SumVec(numbers),
+        Vdaf::SumVec { .. } | Vdaf::L1BoundSum { .. } | Vdaf::MultiproofSumVec { .. } => {
+            Measurement::SumVec(numbers)
+        }
         Vdaf::Histogram { .. } => Measurement::Histogram(numbers[0] as usize),
         Vdaf::Multihot { .. } => Measurement::Multihot(numbers.iter().map(|&flag| flag == 1).collect()),
     }
@@ -96,7 +114,7 @@ fn check_xof(backend: Backend, draft: Draft, file: &Value) {
 fn check_prio3(backend: Backend, draft: Draft, vdaf: Vdaf, file: &Value) {
     let [reports, shares_key, messages_key] = match draft {
         Draft::V09 => ["prep", "prep_shares", "prep_messages"],
-        Draft::V18 => ["reports", "verifier_shares", "verifier_messages"],
+        Draft::V18 | Draft::V21 => ["reports", "verifier_shares", "verifier_messages"],
     };
     let prio3 = Prio3::new(draft, &vdaf, &file.get("ctx").map(bytes).unwrap_or_default(), backend).unwrap();
     let failure = file["operations"].as_array().into_iter().flatten().find(|step| step["success"] == false);

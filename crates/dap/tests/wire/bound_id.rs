@@ -47,7 +47,7 @@ fn a_bound_id_fits_no_other_value_of_any_parameter() {
 
 #[test]
 fn a_random_id_passes_but_binds_nothing_under_dap_09() {
-    let [old, new] = Draft::ALL.map(crate::task);
+    let [old, new] = [Draft::V09, Draft::V18].map(crate::task);
     assert_eq!([old.check_id(), new.check_id()], [Ok(()), Ok(())]);
     assert_eq!([&old, &new, &bound()].map(Task::binds_parameters), [false, true, true]);
 }

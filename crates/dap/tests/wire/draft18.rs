@@ -66,10 +66,10 @@ fn the_task_configuration_of_each_type_is_bound_as_the_draft_lays_it_out() {
 
 #[test]
 fn labels_name_the_draft_the_sender_and_the_receiver() {
-    assert_eq!(Draft::V18.input_share_info(Role::Leader), b"dap-18 input share\x01\x02");
-    assert_eq!(Draft::V18.input_share_info(Role::Helper), b"dap-18 input share\x01\x03");
-    assert_eq!(Draft::V18.aggregate_share_info(Role::Leader), b"dap-18 aggregate share\x02\x00");
-    assert_eq!(Draft::V18.aggregate_share_info(Role::Helper), b"dap-18 aggregate share\x03\x00");
+    assert_eq!(crate::task(Draft::V18).input_share_info(Role::Leader), b"dap-18 input share\x01\x02");
+    assert_eq!(crate::task(Draft::V18).input_share_info(Role::Helper), b"dap-18 input share\x01\x03");
+    assert_eq!(crate::task(Draft::V18).aggregate_share_info(Role::Leader), b"dap-18 aggregate share\x02\x00");
+    assert_eq!(crate::task(Draft::V18).aggregate_share_info(Role::Helper), b"dap-18 aggregate share\x03\x00");
     assert_eq!(task().vdaf_context(), [&b"dap-18"[..], &[0x77; 32]].concat());
 }
 

@@ -3,6 +3,7 @@
 mod bound_id;
 mod draft09;
 mod draft18;
+mod draft21;
 mod options;
 mod properties;
 mod trimming;

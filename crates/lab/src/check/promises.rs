@@ -10,7 +10,10 @@ use super::{
     Verdict,
     truth::{Expected, TaskTruth},
 };
-use crate::history::{Promise, Promise::*, Released, Reply, Value};
+use crate::{
+    history::{Promise, Promise::*, Released, Reply, Value},
+    noise::Noise,
+};
 
 /// One bucket in a ledger.
 type Row = (BucketState, Counts);
@@ -27,12 +30,16 @@ pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
     for (&interval, replies) in &truth.replies {
         judge.replies(interval, replies);
     }
+    let mut errors = Vec::new();
     for &(interval, result) in &released {
-        judge.result(interval, result);
+        judge.result(interval, result, &mut errors);
         let aggregated: u64 = leader.rows.range(interval.range()).map(|(_, row)| row.1.aggregated).sum();
         judge.require(aggregated == result.count, P1, interval.start, || {
             format!("the result counts {} reports, and the ledger {aggregated}", result.count)
         });
+    }
+    if let Some(Err(error)) = Noise::of(&truth.task).map(|noise| noise.check_spread(&errors)) {
+        judge.breach(P2, first, error.to_string());
     }
     // The clusters may have had other traffic before and after the drill.
     let in_ledger = leader.rows.range(first..=last).map(|(bucket, _)| bucket);
@@ -87,8 +94,8 @@ impl Judge<'_> {
         }
     }
 
-    /// Checks a released batch's size, count and totals.
-    fn result(&mut self, interval: Interval, result: &Released) {
+    /// Checks a released batch's size, count and totals. `errors` gets the noise of each total whose truth is known.
+    fn result(&mut self, interval: Interval, result: &Released, errors: &mut Vec<u128>) {
         let mut expected = Expected::default();
         let at = interval.start;
         self.truth.buckets.range(interval.range()).for_each(|(_, bucket)| expected.add(bucket));
@@ -103,12 +110,18 @@ impl Judge<'_> {
         // The count says how many of the doubtful reports are in, though not which.
         let extra = (count - expected.valid) as usize;
         let positions = (0..result.totals.len() as u32).chain(expected.totals.keys().copied());
-        let mut is_exact = true;
+        let noise = Noise::of(&self.truth.task);
+        let mut is_exact = noise.is_none();
         for position in positions.collect::<BTreeSet<_>>() {
             let allowed = expected.total_range(position, extra);
             let total = result.totals.get(position as usize).copied().unwrap_or(0);
+            let error =
+                total.abs_diff(total.clamp(allowed.start().cast_signed(), allowed.end().cast_signed()));
+            if noise.is_some() && allowed.start() == allowed.end() {
+                errors.push(error);
+            }
             is_exact &= allowed.start() == allowed.end();
-            self.require(allowed.contains(&total), P2, at, || {
+            self.require(error <= noise.map_or(0, |noise| noise.reach), P2, at, || {
                 format!("total {position} is {total}, and clients sent {}", show(&allowed))
             });
         }

@@ -57,8 +57,8 @@ impl Story {
     }
 
     /// Makes both operators agree on another result, as they would if the fault lay before both.
-    fn release(mut self, totals: [u128; 3]) -> Self {
-        let count = totals.iter().sum::<u128>() as u64;
+    fn release(mut self, totals: [i128; 3]) -> Self {
+        let count = totals.iter().sum::<i128>() as u64;
         let result = Released { count, span: Interval::of(BUCKET), totals: totals.into() };
         self.collections.iter_mut().for_each(|collection| collection.reply = Reply::Released(result.clone()));
         for (_, counts) in self.ledgers.values_mut() {
@@ -106,6 +106,10 @@ impl Story {
 }
 
 fn write(path: PathBuf, events: Vec<Event>) -> PathBuf {
+    write_with(dap::TaskOptions::default(), path, events)
+}
+
+fn write_with(options: dap::TaskOptions, path: PathBuf, events: Vec<Event>) -> PathBuf {
     let task = Task {
         id: TaskId([1; 32]),
         name: "page-load".into(),
@@ -115,7 +119,7 @@ fn write(path: PathBuf, events: Vec<Event>) -> PathBuf {
         helper_url: "https://helper/".into(),
         time_precision_secs: 60,
         min_batch_size: 4,
-        options: Default::default(),
+        options,
     };
     let recorder = Recorder::create(&path, vec!["leader-1".into()], vec![task]).unwrap();
     events.into_iter().for_each(|event| recorder.record(event));
@@ -143,6 +147,29 @@ fn catches_a_double_count() {
 #[test]
 fn catches_a_loss_that_a_double_count_hides() {
     assert_eq!(Story::faultless().release([2, 2, 0]).broken(), [P2]);
+}
+
+#[test]
+fn noise_must_be_within_its_reach_and_have_its_spread() {
+    // At this epsilon the deviation is 4, and the reach 80.
+    let privacy = Some(dap::Privacy { epsilon: 1.0.try_into().unwrap() });
+    let broken = |noise: &[i128]| {
+        let truth = [1, 2, 1].into_iter().chain(std::iter::repeat(0));
+        let totals = truth.zip(noise).map(|(total, noise)| total + noise).collect();
+        let reply = Reply::Released(Released { count: 4, span: Interval::of(BUCKET), totals });
+        let story = Story::faultless()
+            .change(|story| story.collections.iter_mut().for_each(|it| it.reply = reply.clone()));
+        let dir = tempfile::tempdir().unwrap();
+        let options = dap::TaskOptions { privacy, ..Default::default() };
+        let history = write_with(options, dir.path().join("history"), story.events());
+        Vec::from_iter(judge(&[history], &[]).unwrap().breaches.into_keys())
+    };
+    assert_eq!(broken(&[-80, 0, 80]), []);
+    assert_eq!(broken(&[-81, 0, 0]), [P2]);
+    assert_eq!(broken(&[4, -4].repeat(500)), []);
+    for size in [0, 3, 5] {
+        assert_eq!(broken(&[size, -size].repeat(500)), [P2]);
+    }
 }
 
 #[test]

@@ -138,7 +138,9 @@ async fn a_foreign_helper_is_sent_every_forgery_but_false_joint_randomness() {
 async fn an_install_sends_all_its_reports_on_one_new_connection() {
     let server = StandIn::start(|_, _| reply(200, "")).await;
     let summary =
-        Fleet::run(Plan { mode: Mode::NewConnection, ..plan(&server, &Draft::ALL, 40) }).await.unwrap();
+        Fleet::run(Plan { mode: Mode::NewConnection, ..plan(&server, &[Draft::V09, Draft::V18], 40) })
+            .await
+            .unwrap();
     assert_eq!(summary.accepted, 80);
     let seen = server.seen.lock().unwrap();
     assert!((40..=40 + usize::from(seen.key_fetches)).contains(&seen.connections));
@@ -200,5 +202,8 @@ fn the_check_fails_on_a_wrong_count_a_wrong_total_or_an_unknown_outcome() {
     assert!(truth.check(&batch(3, [1, 2])).is_ok());
     assert!(truth.check(&batch(4, [1, 2])).is_err());
     assert!(truth.check(&batch(3, [2, 1])).is_err());
+    let noisy = BucketTruth { noise: Some(crate::noise::Noise { stddev: 4.0, reach: 80 }), ..truth.clone() };
+    assert!(noisy.check(&batch(3, [-79, 82])).is_ok());
+    assert!(noisy.check(&batch(3, [1, 83])).is_err() && noisy.check(&batch(4, [1, 2])).is_err());
     assert!(BucketTruth { unknown: 1, ..truth }.check(&batch(3, [1, 2])).is_err());
 }

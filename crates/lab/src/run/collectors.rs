@@ -153,8 +153,6 @@ impl Collectors {
         let began = self.recorder.now();
         let reply = match stop.run_until_cancelled(collector.collect(interval, patience)).await {
             Some(Ok(client::Batch { count, span, totals })) => {
-                // A drill's tasks have no noise, so no total is negative.
-                let totals = totals.into_iter().map(i128::cast_unsigned).collect();
                 Reply::Released(Released { count, span, totals })
             }
             Some(Err(Error::Reply(cause))) => Reply::Unusable(cause),
@@ -172,7 +170,12 @@ impl Collectors {
         let measurement = match self.task.vdaf {
             Vdaf::Count => Measurement::Count(true),
             Vdaf::Sum { max } => Measurement::Sum(max),
-            Vdaf::SumVec { length, max, .. } => Measurement::SumVec(vec![max; length as usize]),
+            Vdaf::L1BoundSum { length, max, .. } => {
+                Measurement::SumVec((0..length).map(|at| if at == 0 { max } else { 0 }).collect())
+            }
+            Vdaf::SumVec { length, max, .. } | Vdaf::MultiproofSumVec { length, max, .. } => {
+                Measurement::SumVec(vec![max; length as usize])
+            }
             Vdaf::Histogram { .. } => Measurement::Histogram(0),
             Vdaf::Multihot { length, .. } => Measurement::Multihot((0..length).map(|at| at == 0).collect()),
         };

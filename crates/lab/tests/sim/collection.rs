@@ -46,7 +46,7 @@ fn a_report_that_races_the_seal_through_an_empty_lane_is_in_both_shares_or_neith
 
 #[test]
 fn a_collection_during_a_backlog_includes_every_acknowledged_report() {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         let mut setup = Setup::new([TaskSpec { vdaf: Vdaf::Count, ..TaskSpec::new(draft) }]);
         (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (1, 1);
         scenario(setup, async |sim| {

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use crate::harness::*;
 
 fn before_the_raise(story: impl AsyncFn(&Sim)) {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         let setup = Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(draft)]) };
         scenario(setup, async |sim| story(sim).await);
     }

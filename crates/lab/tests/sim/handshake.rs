@@ -22,7 +22,7 @@ fn new_task(sim: &Sim, draft: Draft) -> Arc<TaskInfo> {
 }
 
 fn each_new_task(story: impl AsyncFn(&Arc<Sim>, &Arc<TaskInfo>)) {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         scenario(Setup::new([]), async |sim| story(sim, &new_task(sim, draft)).await);
     }
 }
@@ -271,5 +271,18 @@ fn an_earlier_leader_finishes_its_own_buckets_and_cannot_spoil_its_successors() 
         sim.helper.serve(NodeId(3), job.request.clone()).await;
         drop(reads);
         assert_eq!(earlier.verdicts(&job).await, [Ok(())]);
+    });
+}
+
+#[test]
+fn a_helper_that_has_a_dap_21_task_under_18_at_a_bare_url_does_not_confirm_it() {
+    scenario(Setup::new([]), async |sim| {
+        let task = &new_task(sim, Draft::V21);
+        let (mut ours, mut theirs) = (task.leader_settings(&sim.helper), task.settings.clone());
+        ours.helper.as_mut().unwrap().urls.iter_mut().for_each(|url| *url = url.replace("v21/", ""));
+        theirs.task.draft = Draft::V18;
+        put(&sim.helper, theirs, Software::Splitsum, Put::Add).await;
+        put(&sim.leader, ours, Software::Splitsum, Put::Add).await;
+        assert_unconfirmed(sim, task, "version_tag").await;
     });
 }

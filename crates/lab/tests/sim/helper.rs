@@ -41,7 +41,7 @@ async fn aggregate_apart(
 
 #[test]
 fn one_job_sent_many_times_at_once_around_crashes_counts_once() {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         scenario(Setup { shards: [1, 4], ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
             let task = sim.task(0);
             let (leader, (time, batch)) = (ForeignLeader::new(sim, &task), sim.past(&task));
@@ -169,7 +169,9 @@ fn many_long_fields_cost_only_their_own_reports_and_the_job_is_named_by_all_its_
         *job.request.body_mut() = padded(2);
         match task.dap.draft {
             Draft::V09 => assert_eq!(leader.send(&job.request).await.status(), 409),
-            Draft::V18 => assert_eq!(leader.verdicts(&job).await[0], Err(Reason::ReportReplayed)),
+            Draft::V18 | Draft::V21 => {
+                assert_eq!(leader.verdicts(&job).await[0], Err(Reason::ReportReplayed))
+            }
         }
         let valid = [&reports[..2], &reports[302..]].concat();
         assert_eq!(leader.totals(batch, &counted).await, Ok(leader.truth(&valid)));
@@ -322,7 +324,7 @@ fn a_wrong_count_or_checksum_releases_nothing_and_changes_nothing() {
         // DAP-18 checks for a collected batch before it compares counts.
         let once_collected = match task.dap.draft {
             Draft::V09 => ProblemType::BatchMismatch,
-            Draft::V18 => ProblemType::BatchOverlap,
+            Draft::V18 | Draft::V21 => ProblemType::BatchOverlap,
         };
         refuses_others(&aggregation, once_collected).await;
     });

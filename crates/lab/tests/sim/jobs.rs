@@ -163,7 +163,7 @@ fn a_job_with_nothing_to_send_settles_without_the_helper() {
 
 #[test]
 fn a_stuck_task_neither_holds_up_another_nor_pins_its_log() {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         let mut setup = Setup::new([TaskSpec::new(draft); 2]);
         (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (0, 1);
         scenario(setup, async |sim| {
@@ -274,7 +274,7 @@ fn a_drain_frees_the_log_as_it_goes_though_the_asked_bucket_comes_first() {
 
 #[test]
 fn many_small_jobs_share_their_entries_on_both_sides() {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         let mut setup = Setup::new([TaskSpec::new(draft)]);
         setup.settings.job_kb = 0;
         scenario(setup, async |sim| {

@@ -127,7 +127,7 @@ async fn is_stored(sim: &Sim, task: &TaskInfo, dap: &Task, [leader, helper]: [&P
     let is_outdated = match dap.draft {
         _ if reply.body().is_empty() => return true,
         Draft::V09 => problem(&reply).is(ProblemType::OutdatedConfig),
-        Draft::V18 => {
+        Draft::V18 | Draft::V21 => {
             dap::upload::decode_failures(dap.draft, reply.body()).unwrap()[0].1 == Reason::OutdatedConfig
         }
     };

@@ -170,7 +170,7 @@ fn each_claim_of_a_job_expires_with_its_own_bucket() {
 
 #[test]
 fn a_lane_that_switches_format_drains_its_queues_of_single_buckets() {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         scenario(Setup { format: Format::V1, ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
             let (task, (time, batch)) = (sim.task(0), sim.past(&sim.task(0)));
             let switches = sim.leader.hold::<Switch>(Leg::Request, None);

@@ -128,7 +128,7 @@ fn an_upload_that_is_refused_unread_counts_once_by_its_status() {
         let sound = task.upload_request(&sim.reports(task, sim.leader.time(), 1));
         let [mut wrong_type, mut wrong_draft, mut no_upload] = [(); 3].map(|()| sound.clone());
         wrong_type.headers_mut().remove("content-type");
-        let other = Draft::ALL.into_iter().find(|&draft| draft != task.dap.draft).unwrap();
+        let other = DRAFTS.into_iter().find(|&draft| draft != task.dap.draft).unwrap();
         let url = sound.uri().to_string().replace(task.dap.draft.path(), other.path());
         *wrong_draft.uri_mut() = url.parse().unwrap();
         *no_upload.method_mut() = http::Method::GET;

@@ -16,8 +16,7 @@ fn janus_task() -> TaskSpec {
             end: Time(now / 60 * 60 - 120),
         }),
         dialect: Some(Dialect::Janus09),
-        meaning: None,
-        privacy: None,
+        ..TaskOptions::default()
     };
     TaskSpec { options, ..TaskSpec::new(Draft::V18) }
 }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use crypto::BatchAggregation;
-use dap::{Ciphertext, Draft, Interval, Privacy, Role, TaskOptions, collect::Collection};
+use dap::{Ciphertext, Interval, Privacy, Role, TaskOptions, collect::Collection};
 use state::{
     GroupId, TaskKey,
     control::{AddTask, Put, PutTask, Software},
@@ -113,7 +113,7 @@ fn each_operator_adds_its_own_noise_and_a_failover_draws_no_other() {
 /// Release 0.5.0 has no place for noise, and neither has its command.
 #[test]
 fn a_helper_that_holds_a_task_without_its_noise_gets_no_report() {
-    for mut spec in Draft::ALL.map(TaskSpec::new) {
+    for mut spec in DRAFTS.map(TaskSpec::new) {
         noisy(&mut spec);
         scenario(Setup::new([]), async |sim| {
             let task = Arc::new(TaskInfo::new(&sim.env, TaskKey(1), &spec, &sim.leader, &sim.helper));

@@ -167,7 +167,7 @@ fn a_report_for_an_unknown_key_is_told_to_fetch_the_keys_again() {
         let reply = sim.leader.serve(NodeId(1), request).await.unwrap();
         match task.dap.draft {
             Draft::V09 => assert!(problem(&reply).is(ProblemType::OutdatedConfig)),
-            Draft::V18 => {
+            Draft::V18 | Draft::V21 => {
                 assert_eq!(
                     dap::upload::decode_failures(task.dap.draft, reply.body()),
                     Ok(vec![(report[0].id, Reason::OutdatedConfig)])
@@ -191,7 +191,7 @@ fn a_report_that_is_far_too_short_for_its_type_is_not_stored() {
         assert_nothing_was_proposed(sim);
         match task.dap.draft {
             Draft::V09 => assert!(problem(&reply).is(ProblemType::InvalidMessage)),
-            Draft::V18 => assert_eq!(
+            Draft::V18 | Draft::V21 => assert_eq!(
                 dap::upload::decode_failures(task.dap.draft, reply.body()),
                 Ok(vec![(report[0].id, Reason::InvalidMessage)])
             ),

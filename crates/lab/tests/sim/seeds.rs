@@ -33,7 +33,7 @@ const REPLAY_EVERY: u64 = 20;
 const MAX_AGE_SECS: u64 = 3600;
 
 fn draw_setup(env: &Env) -> Setup {
-    let drafts = env.one_of([&[Draft::V09][..], &Draft::ALL]);
+    let drafts = env.one_of([&[Draft::V09][..], &DRAFTS]);
     let task = |_| TaskSpec {
         options: |_| Default::default(),
         draft: *env.pick(drafts).unwrap(),
@@ -451,7 +451,7 @@ fn random_faults_break_no_promise_of_tasks_with_noise_and_a_dialect() {
         let mut setup = Setup { format: Format::LATEST, ..draw_setup(&env) };
         for task in &mut setup.tasks {
             task.options = match task.draft {
-                Draft::V09 => |_| noisy(None),
+                Draft::V09 | Draft::V21 => |_| noisy(None),
                 Draft::V18 => |_| noisy(Some(dap::Dialect::Janus09)),
             };
         }

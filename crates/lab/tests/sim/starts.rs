@@ -39,7 +39,7 @@ async fn lift(sim: &Sim, task: &TaskInfo) {
 
 #[test]
 fn reports_from_before_the_helpers_start_wait_unsent_and_count_once_it_is_lifted() {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         scenario(Setup::new([]), async |sim| {
             let task = propose(sim, draft).await;
             let (time, batch) = sim.past(&task);
@@ -72,8 +72,7 @@ fn a_job_that_spans_the_helpers_start_counts_its_later_reports_and_keeps_the_oth
     let stripped = Some(aggregator::test_job::NOT_STARTED_HEADER);
     // Before the format is raised, the Helper does not vouch.
     let paths = [(Format::LATEST, None), (Format::LATEST, stripped), (Format::PREVIOUS, stripped)];
-    for (draft, (format, strips)) in Draft::ALL.into_iter().flat_map(|draft| paths.map(|path| (draft, path)))
-    {
+    for (draft, (format, strips)) in DRAFTS.into_iter().flat_map(|draft| paths.map(|path| (draft, path))) {
         scenario(Setup { format, ..Setup::new([]) }, async |sim| {
             *sim.wire.strips.lock() = strips;
             let task = propose(sim, draft).await;

@@ -100,7 +100,7 @@ fn buckets_without_a_result_expire_and_results_stay() {
 #[test]
 fn operators_whose_clocks_are_ten_minutes_apart_agree_on_each_batch() {
     for clock_error_secs in [[0, 600], [600, 0]] {
-        for draft in Draft::ALL {
+        for draft in DRAFTS {
             scenario(Setup { clock_error_secs, ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
                 let (task, now) = (sim.task(0), sim.leader.time());
                 for wild in [now.plus(400), Time(u64::MAX)] {
@@ -121,7 +121,7 @@ fn operators_whose_clocks_are_ten_minutes_apart_agree_on_each_batch() {
 
 #[test]
 fn a_report_from_the_near_future_is_held_until_its_time() {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         // Sent at once, it would be too early for this Helper.
         scenario(Setup { clock_error_secs: [0, -200], ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
             let task = sim.task(0);

@@ -40,7 +40,7 @@ async fn hide_clock(sim: &Sim) {
 #[test]
 fn a_report_waits_while_a_test_of_its_date_is_too_early_and_older_ones_go_ahead() {
     for is_foreign in [false, true] {
-        for draft in Draft::ALL {
+        for draft in DRAFTS {
             scenario(
                 Setup { clock_error_secs: [0, -600], ..Setup::new([TaskSpec::new(draft)]) },
                 async |sim| {
@@ -122,7 +122,7 @@ fn neither_side_stores_a_job_while_the_helpers_clock_is_twenty_minutes_behind() 
 fn no_report_is_lost_while_the_helpers_clock_is_behind_and_an_alarm_says_so() {
     // A job of one report cannot differ from the last by its order or its members. The Helper may run either format.
     for (count, helpers_format) in [(1, Format::LATEST), (5, Format::PREVIOUS)] {
-        for draft in Draft::ALL {
+        for draft in DRAFTS {
             scenario(Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
                 let task = sim.task(0);
                 sim.leader.raise_format().await;
@@ -150,7 +150,7 @@ fn no_report_is_lost_while_the_helpers_clock_is_behind_and_an_alarm_says_so() {
 
 #[test]
 fn the_other_reports_of_a_job_settle_at_once_and_the_retried_ones_keep_their_claims() {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         scenario(Setup { clock_error_secs: [0, -600], ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
             let (task, now) = (sim.task(0), sim.leader.time());
             hide_clock(sim).await;
@@ -171,8 +171,7 @@ fn the_other_reports_of_a_job_settle_at_once_and_the_retried_ones_keep_their_cla
 #[test]
 fn retries_and_waits_end_when_the_ids_expire() {
     let cases = [(true, Reason::ReportTooEarly), (false, Reason::ReportDropped)];
-    for (draft, (is_sent, reason)) in Draft::ALL.into_iter().flat_map(|draft| cases.map(|case| (draft, case)))
-    {
+    for (draft, (is_sent, reason)) in DRAFTS.into_iter().flat_map(|draft| cases.map(|case| (draft, case))) {
         let mut task = TaskSpec::new(draft);
         short_lived(&mut task);
         scenario(Setup { clock_error_secs: [0, -30 * DAY_SECS as i64], ..Setup::new([task]) }, async |sim| {

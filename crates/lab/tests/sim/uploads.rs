@@ -154,7 +154,7 @@ fn a_full_disk_defers_uploads_and_the_queue_still_drains() {
 #[test]
 fn a_new_task_works_at_once_on_nodes_whose_cache_lacks_it() {
     scenario(Setup::new([]), async |sim| {
-        for draft in Draft::ALL {
+        for draft in DRAFTS {
             let task = sim.add_task(&TaskSpec::new(draft)).await;
             let reports = sim.reports(&task, sim.leader.time(), 3);
             let uploads = sim

@@ -126,7 +126,7 @@ pub(super) fn check_among_others<'t>(
     let Task { name, draft, vdaf, .. } = &settings.task;
     let old = known(metadata, settings);
     let is_held = old.as_ref().is_some_and(|old| old.task.vdaf == *vdaf);
-    check(settings, metadata.format)
+    check(settings)
         .and_then(|()| {
             (old.is_some() || !settings.tokens.is_empty()).then_some(()).context("it has no token")
         })
@@ -141,20 +141,20 @@ pub(super) fn check_among_others<'t>(
 }
 
 /// Validates a task's settings, so that nothing enters control that a node could not then use.
-fn check(settings: &TaskSettings, format: state::Format) -> Result<()> {
+fn check(settings: &TaskSettings) -> Result<()> {
     check_task(&settings.task)?;
     settings.task.check_id().map_err(anyhow::Error::msg)?;
     let draft = settings.task.draft;
     let len = settings.verify_key.expose().len();
-    let wanted = crypto::verify_key_len(draft);
-    ensure!(len == wanted, "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted}", u8::from(draft));
+    let wanted = crypto::verify_key_len(draft, &settings.task.vdaf);
+    ensure!(
+        len == wanted,
+        "verify_key: it has {len} bytes, and DAP-{:02} needs {wanted} for this type",
+        u8::from(draft)
+    );
     ensure!(
         settings.collector.is_usable(),
         "the collector's key is not a usable key of a standard cipher suite"
-    );
-    ensure!(
-        settings.collector.x25519_key().is_some() || format.has(state::Capability::HpkeSuites),
-        "until every node is upgraded, the collector's key must be for X25519, HKDF-SHA256 and AES-128-GCM"
     );
     settings.helper.as_ref().map_or(Ok(()), check_link)
 }

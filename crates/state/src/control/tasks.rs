@@ -160,9 +160,30 @@ impl TaskSettings {
 
     fn check(&self, role: Role) -> Result<(), &'static str> {
         self.check_parameters()?;
+        Self::check_open_sums(&self.task, self.max_report_age_secs)?;
         (self.helper.is_some() == (role == Role::Leader))
             .then_some(())
             .ok_or("this task was made for the other operator")
+    }
+
+    /// Refuses long vectors in many buckets at once. Anybody can upload to each open bucket, and each group then keeps a sum
+    /// for it in memory. `task` must have passed its own checks.
+    pub fn check_open_sums(task: &Task, max_report_age_secs: u64) -> Result<(), &'static str> {
+        /// Earlier releases took tasks of this length with any ages.
+        const ALWAYS_ALLOWED_LENGTH: u32 = 10_000;
+        /// With the default of 16 shards on three nodes, this is half of the gigabyte that a node is sized for.
+        const MAX_OPEN_SUMS_BYTES: u64 = 32_000_000;
+        let Some((length, _)) = task.vdaf.vector().filter(|&(length, _)| length > ALWAYS_ALLOWED_LENGTH)
+        else {
+            return Ok(());
+        };
+        let sum_bytes = u64::from(length) * dap::Field::of(task.draft, &task.vdaf).bytes() as u64;
+        let earlier_buckets =
+            max_report_age_secs.saturating_add(Self::MAX_LEAD_SECS) / task.time_precision_secs;
+        (earlier_buckets < MAX_OPEN_SUMS_BYTES / sum_bytes).then_some(()).ok_or(
+            "max_report_age: the buckets that take uploads would hold over 32 MB of sums in each lane or shard; \
+             shorten it, lengthen time_precision, or lower vdaf.length",
+        )
     }
 
     /// Whether both would decrypt, verify, bucket and release reports alike.

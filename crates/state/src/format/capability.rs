@@ -62,8 +62,6 @@ capabilities! {
     CollectedIds: V5,
     /// Every node knows a task's options, such as its noise.
     TaskOptions: V6,
-    /// Every node holds X-Wing keys, and encrypts to a collector's key of any suite.
-    HpkeSuites: V6,
     /// Control keeps a timeline, and remembers its partners'.
     Timelines: V6,
     /// Control can be backed up and restored, and dates each of its eras.

@@ -73,6 +73,7 @@ struct StoredOptions {
     dialect: Option<Dialect>,
     #[serde(with = "As::<Option<Box<StoredLayout>>>")]
     meaning: Option<Box<Meaning>>,
+    version_tag: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,6 +109,8 @@ enum StoredVdaf {
     SumVec { length: u32, max: u64, chunk_length: u32 },
     Histogram { length: u32, chunk_length: u32 },
     Multihot { length: u32, max_weight: u64, chunk_length: u32 },
+    L1BoundSum { length: u32, max: u64, chunk_length: u32 },
+    MultiproofSumVec { length: u32, max: u64, chunk_length: u32, proofs: u8 },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -184,7 +184,7 @@ impl Prober<'_> {
         CallResult { outcome: test.await, may_have_acted: false, connection_failed: false }
     }
 
-    /// Whether the Helper says that it has no key with this ID. Only DAP-09 tells that from a share that does not decrypt.
+    /// Whether the Helper says that it has no key with this ID. DAP-18 does not tell that from a share that does not decrypt.
     pub(super) async fn lacks_key(self, base: &str, id: u8) -> CallResult<bool> {
         let job = self.make(Some(PrivateKey::generate().config(id)), 0).await;
         let verdict = self.send(base, &job).await.outcome.and_then(|reply| self.verdict(&job, &reply));
@@ -215,8 +215,19 @@ impl Prober<'_> {
     }
 
     fn verdict(self, job: &TestJob, reply: &Response<Bytes>) -> Result<Result<(), Reason>, PeerError> {
-        match dap::job::decode_response(self.task.dap(), reply.body()).as_deref() {
-            Ok(&[(id, Answer::Reject(reason))]) if id == job.report => Ok(Err(reason)),
+        let (task, rules) = (self.task.dap(), self.task.dap().rules());
+        match dap::job::decode_response(task, reply.body()).as_deref() {
+            Ok(&[(id, Answer::Reject(reason))]) if id == job.report => {
+                // DAP-21 has no codes of their own for times outside the task's interval.
+                Ok(Err(task
+                    .options
+                    .excludes(self.now)
+                    .filter(|&cause| rules.as_heard(cause) == reason)
+                    .unwrap_or(reason)))
+            }
+            Ok(&[(_, Answer::RejectOther(code))]) if Some(code) == rules.unknown_verify_key_code => {
+                Err(PeerError::unavailable("it does not know the task's verification key by the ID 0"))
+            }
             Ok(&[(id, _)]) if id == job.report => Ok(Ok(())),
             _ => Err(PeerError::unavailable("its reply does not answer the test job")),
         }

@@ -245,7 +245,7 @@ fn a_report_whose_length_shows_other_parameters_is_refused_at_upload() {
             let reply = sim.leader.serve(NodeId(1), task.upload_request(&[stray])).await.unwrap();
             match task.dap.draft {
                 Draft::V09 => assert!(problem(&reply).detail.contains("chunk_length")),
-                Draft::V18 => assert!(!reply.body().is_empty()),
+                Draft::V18 | Draft::V21 => assert!(!reply.body().is_empty()),
             }
         }
         assert_eq!(sim.counts(&sim.leader, task).await.stored, 0);

@@ -50,7 +50,7 @@ pub use self::{
     liar::{Liar, Lie},
     marks::Mark,
     seams::{Hold, Leg},
-    task::{COLLECTOR_TOKEN, LEADER_TOKEN, Report, TaskInfo, TaskSpec},
+    task::{COLLECTOR_TOKEN, DRAFTS, LEADER_TOKEN, Report, TaskInfo, TaskSpec},
     users::{Refusal, Upload, problem},
     wire::{Act, Sent, is_fence, is_inquiry, is_test},
 };
@@ -78,7 +78,7 @@ impl Setup {
         let tasks = tasks.into();
         // A DAP-18 job's home shard follows from its ciphertexts, which no seed fixes. With one
         // shard to choose from, a run still replays exactly.
-        let homes = if tasks.iter().any(|task| task.draft == Draft::V18) { 1 } else { 3 };
+        let homes = if tasks.iter().any(|task| task.draft != Draft::V09) { 1 } else { 3 };
         Self {
             nodes: [3; 2],
             shards: [3, homes],
@@ -346,7 +346,7 @@ pub fn each_draft(story: impl AsyncFn(&Arc<Sim>, &Arc<TaskInfo>)) {
 }
 
 pub fn each_draft_with(adjust: fn(&mut TaskSpec), story: impl AsyncFn(&Arc<Sim>, &Arc<TaskInfo>)) {
-    for mut task in Draft::ALL.map(TaskSpec::new) {
+    for mut task in DRAFTS.map(TaskSpec::new) {
         adjust(&mut task);
         scenario(Setup::new([task]), async |sim| story(sim, &sim.task(0)).await);
     }

@@ -24,6 +24,9 @@ use super::{Cluster, Env};
 pub const COLLECTOR_TOKEN: &str = "collector-token";
 pub const LEADER_TOKEN: &str = "leader-token";
 
+/// The drafts that most tests run under. DAP-21 is DAP-18 but for a few codes, which have tests of their own.
+pub const DRAFTS: [Draft; 2] = [Draft::V09, Draft::V18];
+
 #[derive(Clone, Copy, Debug)]
 pub struct TaskSpec {
     pub draft: Draft,
@@ -99,7 +102,7 @@ impl TaskInfo {
         let collector = hpke::PrivateKey::generate();
         let settings = TaskSettings {
             task: dap,
-            verify_key: Secret::new(&env.bytes::<32>()[..crypto::verify_key_len(spec.draft)]),
+            verify_key: Secret::new(&env.bytes::<32>()[..crypto::verify_key_len(spec.draft, &spec.vdaf)]),
             collector: collector.config(7),
             max_report_age_secs: spec.max_age_secs,
             expire_after_secs: spec.expire_after_secs,
@@ -196,7 +199,7 @@ impl TaskInfo {
     pub fn create(&self, parent: &str, id: JobId, token: &str, content: (Media, Vec<u8>)) -> Request<Bytes> {
         match self.dap.draft {
             Draft::V09 => self.request(Method::PUT, &format!("{parent}/{id}"), Some(token), Some(content)),
-            Draft::V18 => self.request(Method::POST, parent, Some(token), Some(content)),
+            Draft::V18 | Draft::V21 => self.request(Method::POST, parent, Some(token), Some(content)),
         }
     }
 
@@ -213,7 +216,7 @@ impl TaskInfo {
 
     pub fn open_share(&self, sender: Role, interval: Interval, share: &Ciphertext<'_>) -> Vec<u8> {
         let (info, aad) =
-            (self.dap.draft.aggregate_share_info(sender), dap::collect::share_aad(&self.dap, interval));
+            (self.dap.aggregate_share_info(sender), dap::collect::share_aad(&self.dap, interval));
         hpke::open(&self.collector, &info, &aad, share).expect("the collector can open each share")
     }
 

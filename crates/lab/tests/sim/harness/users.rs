@@ -126,7 +126,7 @@ impl Sim {
                 old if old.is(ProblemType::OutdatedConfig) => vec![(reports[0].id, Reason::OutdatedConfig)],
                 other => panic!("R8: a sound upload gets {other}"),
             },
-            Draft::V18 => {
+            Draft::V18 | Draft::V21 => {
                 assert_eq!(reply.status(), StatusCode::OK, "R8: a sound upload gets {reply:?}");
                 dap::upload::decode_failures(task.dap.draft, reply.body()).unwrap()
             }
@@ -163,7 +163,11 @@ impl Sim {
                 self.env.mark(Mark::UploadRefusedAsLate);
                 Refusal::TooLate
             }
-            Reason::OutdatedConfig if self.was_key_closed_by_command(report, keys_then) => Refusal::TooLate,
+            Reason::OutdatedConfig | Reason::HpkeUnknownConfigId
+                if self.was_key_closed_by_command(report, keys_then) =>
+            {
+                Refusal::TooLate
+            }
             _ => panic!("R8: at {sent_at:?} a report from {:?} is refused as {reason}", report.time),
         }
     }

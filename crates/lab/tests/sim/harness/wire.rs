@@ -298,7 +298,7 @@ impl Wire {
                 }
                 self.exchange(to, &sent).await
             }
-            Act::Defer if sent.task.dap.draft == Draft::V18 => Ok(self.defer(to, sent, None)),
+            Act::Defer if sent.task.dap.draft != Draft::V09 => Ok(self.defer(to, sent, None)),
             Act::DeferFor(takes, retry_after) => {
                 let mut reply = self.defer(to, sent, Some(takes));
                 reply.headers_mut().insert("retry-after", retry_after.as_secs().into());

@@ -1,7 +1,7 @@
 //! Clocks that are wrong or are stepped: what the operators are told, and that cluster time keeps up.
 
 use aggregator::AlarmKind;
-use dap::{Draft, Interval};
+use dap::Interval;
 use state::{
     GroupId, NodeId,
     control::{GiveUp, Seal},
@@ -50,7 +50,7 @@ fn a_cluster_raises_an_alarm_while_its_clocks_disagree() {
 
 /// Runs `test` on a task of hourly buckets, once a collector waits for the present hour, which has enough reports.
 fn with_this_hour_awaited(test: impl AsyncFn(&Sim, &std::sync::Arc<TaskInfo>)) {
-    for draft in Draft::ALL {
+    for draft in DRAFTS {
         let spec = TaskSpec { precision_secs: 3600, max_age_secs: 3600, ..TaskSpec::new(draft) };
         scenario(Setup::new([spec]), async |sim| {
             let task = sim.task(0);

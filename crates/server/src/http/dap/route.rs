@@ -69,13 +69,14 @@ impl Route {
 
     /// Finds the resource at `path`, from the root.
     fn parse(path: &str, query: Option<&str>, cache: Option<&MetadataCache>) -> Result<Self, Problem> {
-        let unknown =
-            || Problem::plain(404, "DAP resources are under /v09/ and /v18/, and this is none of them");
+        let unknown = || {
+            Problem::plain(404, "DAP resources are under /v09/, /v18/ and /v21/, and this is none of them")
+        };
         // Clients append `/tasks/…` to a URL whether or not it ends in a slash, and ours do.
         let path = path.strip_prefix('/').ok_or_else(unknown)?.trim_start_matches('/');
         let under = |draft: Draft| Some((draft, path.strip_prefix(draft.path())?.trim_start_matches('/')));
         let named = Draft::ALL.into_iter().find_map(under);
-        // Only the latest draft asks for keys without naming a task.
+        // The drafts that ask for keys without naming a task all get the same reply.
         let ((draft, path), names_draft) = (named.unwrap_or((Draft::V18, path)), named.is_some());
         let draft_for = |task: Option<TaskId>| {
             let known = cache.filter(|_| !names_draft).and_then(|cache| cache.task(&task?));
