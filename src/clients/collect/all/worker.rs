@@ -26,6 +26,8 @@ use crate::{
 const POLLS_AT_ONCE: usize = 64;
 /// The pause between two polls of a request. It grows by half each time, so that thousands of quiet tasks make few polls.
 const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(60)];
+/// A short batch waits at least a tenth of a bucket between polls, or this long if that is less.
+const LONGEST_SHORT_PAUSE: Duration = Duration::from_secs(300);
 
 /// What all workers have in common.
 pub(super) struct Shared {
@@ -146,6 +148,11 @@ impl Worker {
                 Err(error) if self.gives_up(&format!("{error:#}")) => return false,
                 Err(_) => None,
             };
+            if is_short {
+                // Only late reports or the next bucket can help, and polls for those would crowd out the other tasks'.
+                let tenth = Duration::from_secs(self.follower.task().time_precision_secs) / 10;
+                pause = pause.max(tenth.min(LONGEST_SHORT_PAUSE));
+            }
             tokio::time::sleep(asked.unwrap_or_default() + pause.mul_f64(rand::random_range(0.5..1.0))).await;
             pause = (pause * 3 / 2).min(PAUSES[1]);
         }
