@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use http::{
-    Request,
+    HeaderName, HeaderValue, Method, Request,
     header::{CONTENT_ENCODING, CONTENT_TYPE, EXPECT, ORIGIN},
     request::Parts,
 };
@@ -56,9 +56,13 @@ pub(super) struct Exchange {
 
 impl<'a> UploadHead<'a> {
     /// `None` if the request has a header that only its handler can judge.
-    pub(super) fn of(head: &'a Parts) -> Option<Self> {
+    pub(super) fn of(
+        method: &'a Method,
+        path: &'a str,
+        headers: impl IntoIterator<Item = (&'a HeaderName, &'a HeaderValue)>,
+    ) -> Option<Self> {
         let (mut content_type, mut has_origin) = (None, false);
-        for (name, value) in &head.headers {
+        for (name, value) in headers {
             match *name {
                 CONTENT_TYPE => _ = content_type.get_or_insert(value.as_bytes()),
                 ORIGIN => has_origin = true,
@@ -66,7 +70,7 @@ impl<'a> UploadHead<'a> {
                 _ => {}
             }
         }
-        Some(Self { method: &head.method, path: head.uri.path(), content_type: content_type?, has_origin })
+        Some(Self { method, path, content_type: content_type?, has_origin })
     }
 }
 
@@ -81,7 +85,8 @@ impl Exchange {
     ) -> Box<Self> {
         let headers =
             head.headers.iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
-        let target = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
+        let target = head.uri.path_and_query().map_or(0, |target| target.as_str().len())
+            + head.uri.authority().map_or(0, |authority| authority.as_str().len());
         let expect = head.headers.get(EXPECT);
         let awaits_continue =
             expect.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
@@ -91,7 +96,7 @@ impl Exchange {
         let (pipe, body) = pipe(declared);
         let mut exchange = Box::new(Self {
             stream,
-            head_bytes: target + headers.sum::<usize>(),
+            head_bytes: head.method.as_str().len() + target + headers.sum::<usize>(),
             gathered: Some((head, body)),
             pipe,
             handler: None,
@@ -119,7 +124,10 @@ impl Exchange {
         }
         if is_end {
             self.pipe.end(Ok(()));
-            if let Some(head) = self.gathered.as_ref().and_then(|(head, _)| UploadHead::of(head))
+            if let Some(head) = self
+                .gathered
+                .as_ref()
+                .and_then(|(head, _)| UploadHead::of(&head.method, head.uri.path(), &head.headers))
                 && self.received <= SMALL_BYTES
                 && service.take_upload(self.stream, &head, &self.pipe.lock().bytes)
             {

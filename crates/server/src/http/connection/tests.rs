@@ -1,4 +1,5 @@
 mod http2_limits;
+mod http2_rules;
 
 use std::collections::BTreeMap;
 
