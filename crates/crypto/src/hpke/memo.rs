@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
+use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use dap::Ciphertext;
@@ -19,15 +20,30 @@ use super::schedule::{CIPHER_BYTES, Cipher};
 const GENERATION: usize = 200_000;
 
 type Name = [u8; 16];
+type Table = HashMap<Name, Masked, BuildHasherDefault<Unhashed>>;
 type Masked = [u8; CIPHER_BYTES];
+
+/// A name is a keyed hash already.
+#[derive(Default)]
+struct Unhashed(u64);
+
+impl Hasher for Unhashed {
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 ^= bytes.first_chunk().map_or(0, |&start| u64::from_le_bytes(start));
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Memo(Mutex<Generations>);
 
 #[derive(Default)]
 struct Generations {
-    newer: HashMap<Name, Masked>,
-    older: HashMap<Name, Masked>,
+    newer: Table,
+    older: Table,
     /// How many have been looked for since one was last added.
     searches: usize,
 }
