@@ -29,12 +29,12 @@ impl Relay {
         fs::write(dir.join("relay.key"), identity.signing_key.serialize_pem()).unwrap();
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let servers = String::from_iter(
-            leader.node_urls().map(|url| format!("server {} max_fails=0 max_conns=1000;", address_of(&url))),
+            leader.node_urls().map(|url| format!("server {} max_fails=0 max_conns=200;", address_of(&url))),
         );
         let manual = include_str!("../../docs/guides/relay.md");
         let mut config = manual.split("```nginx").nth(1).unwrap().split("```").next().unwrap().to_owned();
         for (theirs, ours) in [
-            ("server leader.example:443 max_fails=0 max_conns=1000;", servers),
+            ("server leader.example:443 max_fails=0 max_conns=200;", servers),
             ("leader.example", "localhost".into()),
             ("listen 443", format!("listen {address}")),
             ("/etc/ssl/certs/ca-certificates.crt", leader.ca.display().to_string()),
