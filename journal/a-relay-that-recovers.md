@@ -22,3 +22,12 @@ Its relative was worse: under DAP-09 any 2xx counted as stored, so a captive por
 
 A relay may also replace the gateway's word on a closed key with its own 502. Any failure outside the encryption now has the key fetched again,
 at most every 5 s. The old key stands in if the Leader cannot be reached, so a relay's outage does not become two.
+
+## Waiting instead of refusing
+The limit alone fails a quarter of the first tries, and browsers make no second. Ten thousand requests must wait somewhere, and stock nginx has
+neither a queue nor HTTP/2 towards a server that carries several requests at once. `limit_req` delays a request only once, and by its place in
+line, so the first would come back during the stall. `auth_delay` sleeps for a fixed time, and `error_page` can loop through it.
+
+With that and `max_conns=200`, at 10,000 a second on 8 cores, the relay caught up 0.6 to 0.8 s after a stall of one second. 99.97%, 99.06% and 100%
+passed at the first try, with three waits; the manual now allows four. Those runs had priority over the machine's other work. Without it, at
+a load of 60 on 32 cores, they gave 96.5% and 69%: opening the pool took up to 8 s. With the old limit and no wait, the same run had not ended after 100 s.
