@@ -2,13 +2,26 @@
 
 use std::{collections::BTreeMap, fs, sync::Mutex, time::Duration};
 
-use client::Measurement;
-use dap::{Bucket, Interval, Time};
+use admin::backup;
+use client::{Measurement, SealedReport};
+use crypto::{
+    Verifier,
+    hpke::{Keyring, PrivateKey},
+};
+use dap::{
+    Bucket, Interval, Media, Reason, Role, Time,
+    collect::ShareRequest,
+    job::{Answer, Init},
+};
 use lab::local::Operator;
 use serde_json::Value;
 use tokio::time::sleep;
 
-use crate::{Clusters, PATIENCE, SPLITSUM, common::address_of, eventually, fails, serving, succeeds};
+use crate::{
+    Clusters, PATIENCE, SPLITSUM,
+    common::{self, address_of},
+    eventually, fails, serving, succeeds,
+};
 
 const BUCKET_SECS: u64 = 10;
 
@@ -57,6 +70,45 @@ impl Clusters {
             operator.nodes[number].start(SPLITSUM.as_ref()).await.unwrap();
         }
         self.local.ready().await.unwrap();
+    }
+
+    /// Plays a Leader that lies: with the real one's secrets, it sends the Helper these reports again, and asks for their bucket.
+    async fn assert_replay_fails(&self, reports: &[SealedReport], bucket: Bucket) {
+        let key = backup::PrivateKey::read(&self.dir().join("key")).unwrap();
+        let (_, leader) = backup::check(&self.dir().join("leader.backup"), &key).unwrap();
+        let settings = leader.settings_of(leader.tasks.values().next().unwrap());
+        let (task, token) = (&settings.task, settings.helper.as_ref().unwrap().token.expose());
+        let post = async |resource: &str, media: Media, body: Vec<u8>| {
+            let url = format!("{}/tasks/{}/{resource}", task.helper_url.trim_end_matches('/'), task.id);
+            let request = http::Request::post(url).header("authorization", [b"Bearer ", token].concat());
+            let request = request.header("content-type", media.name(task.draft)).body(body.into()).unwrap();
+            common::http(&self.local).send(request, PATIENCE).await.unwrap()
+        };
+        let keys = Keyring::from_iter(
+            leader.keys.iter().map(|it| (it.id, PrivateKey::new(it.kind, &it.secret).unwrap())),
+        );
+        let bytes = client::upload::join(reports);
+        let reports = dap::Report::decode_all(task, &bytes).unwrap();
+        let shares = Vec::from_iter(reports.iter().map(|report| report.share(Role::Leader)));
+        let leading = Verifier::new(task, &settings.verify_key).unwrap().lead(&keys, &shares);
+        let all = Vec::from_iter(0..reports.len());
+        let inits = all.iter().map(|&at| Init {
+            share: reports[at].share(Role::Helper),
+            message: leading.message(at).unwrap(),
+        });
+        let reply = post(
+            "aggregation_jobs",
+            Media::JobRequest,
+            dap::job::encode_request(task, &Vec::from_iter(inits)),
+        )
+        .await;
+        let answers = dap::job::decode_response(task, reply.body()).unwrap();
+        let dropped =
+            answers.iter().filter(|(_, answer)| matches!(answer, Answer::Reject(Reason::ReportDropped)));
+        assert_eq!(dropped.count(), reports.len());
+        let (batch, sums) = (Interval::of(bucket), leading.aggregation(&all));
+        let ask = ShareRequest { query: batch, batch, count: sums.count, checksum: sums.checksum };
+        assert_eq!(post("aggregate_shares", Media::ShareRequest, ask.encode(task)).await.status(), 410);
     }
 
     async fn rows(&self, operator: &Operator) -> BTreeMap<Bucket, Value> {
@@ -119,6 +171,12 @@ async fn each_cluster_is_destroyed_under_load_and_restored_and_every_result_is_e
         succeeds(dir, "backup keygen key").await;
         assert_eq!(clusters.json(&local.helper, "backup helper.backup --to key.pub").await["results"], 1);
         clusters.json(&local.leader, "backup leader.backup --to key.pub").await;
+        assert!(succeeds(dir, "backup check leader.backup --key key").await.contains("results: 1"));
+        let released = Bucket(old.0 - 1);
+        let measurements = vec![Measurement::Sum(value_in(released)); 20];
+        let replayed = client.seal(&measurements, Time(released.0 * BUCKET_SECS)).await.unwrap();
+        client.send(&replayed).await;
+        assert_eq!(collect(released).await, Ok(20));
         upload(old.next()).await;
         drained(old.next()).await;
 
@@ -127,6 +185,7 @@ async fn each_cluster_is_destroyed_under_load_and_restored_and_every_result_is_e
         eventually("reports of two buckets wait", async || acknowledged_in(first.next()) > 0).await;
         clusters.restore(&local.helper, "helper.backup", lost_at).await;
         drained(first).await;
+        clusters.assert_replay_fails(&replayed[1..], released).await;
         let count = collect(first).await.unwrap();
         let rows = clusters.rows(&local.leader).await;
         assert!(number(&rows[&first], "expired") > 0);

@@ -286,7 +286,7 @@ pub enum BatchError {
     ExpiredAtHelper,
     /// A lane knows it as collected or expired, which a recovered control has forgotten, or a restore has closed it. It is
     /// recorded only from format 5 on.
-    #[error("the batch is closed, and `recover` or `restore` has lost any result that it had")]
+    #[error("the batch is closed, and `restore` or `recover` has lost any result that it had")]
     Forgotten,
 }
 

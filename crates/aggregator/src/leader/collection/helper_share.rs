@@ -38,9 +38,7 @@ pub enum NoShare {
     #[error(transparent)]
     Peer(#[from] PeerError),
     /// It has vouched that it no longer has the batch's sums, nor any result.
-    #[error(
-        "the Helper has released the batch or let it expire, and `recover` has lost any result that it had"
-    )]
+    #[error("the Helper has closed the batch, and `restore` or `recover` has lost any result that it had")]
     Lost,
 }
 
