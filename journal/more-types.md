@@ -33,6 +33,9 @@ Microseconds to verify a report as Leader / Helper under DAP-18, from the `prio3
 A lone report pays for eight lanes, and can be slower than with the stock crate. A job of long reports waits for eight,
 so that happens only under light traffic.
 
+The older types cost what they did. In five alternating runs of the `reports` example, the Leader took 3.6 to 5.8 µs for
+a histogram of 32 before this and X-Wing, and 3.7 to 5.1 after, in batches of 64. Both medians were 4.2.
+
 ## Memory goes to sums, not to reports
 
 We expected the lanes' buffers to be the trouble. But reports of 4 MB were already allowed. What is new is a sum of
@@ -42,6 +45,7 @@ We expected the lanes' buffers to be the trouble. But reports of 4 MB were alrea
 |---|--:|--:|
 | In one bucket | 395 MB | 172 MB |
 | Over 144 buckets | 902 MB | 1,058 MB |
+| 1,500 over 16 buckets, near the limit below | 668 MB | 692 MB |
 
 Anybody can spread reports over all open buckets. Sums on disk would lift the limit, at the price of a second store
 beside the checkpoints. Instead such a task is refused, with the three settings that would make it fit. Tasks of up to
