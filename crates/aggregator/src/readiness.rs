@@ -9,7 +9,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use state::{GroupId, Request, aggregates::ReadRevisions};
+use state::{GroupId, Request, aggregates::ReadFormat};
 use tokio::time::sleep;
 
 use crate::{
@@ -79,7 +79,7 @@ async fn first_with_room(core: &Core, lanes: &[GroupId]) -> Result<GroupId, Read
 
 /// Whether `lane` says that its disks are down to their reserve.
 pub(crate) async fn is_at_reserve(core: &Core, lane: GroupId) -> bool {
-    let query = ReadRevisions.encode().into();
+    let query = ReadFormat.encode().into();
     let answer = core.env.groups.probe(lane, Need::AboveReserve, query, PROBE_TIMEOUT).await;
     answer.is_err_and(|error| TransientError::Group { group: lane, error }.is_lack_of_room())
 }
@@ -88,7 +88,7 @@ pub(crate) async fn is_at_reserve(core: &Core, lane: GroupId) -> bool {
 /// passed.
 async fn probe(core: &Core, group: GroupId, need: Need, spent: Duration) -> Readiness {
     let timeout = PROBE_TIMEOUT.saturating_sub(spent);
-    match core.env.groups.probe(group, need, ReadRevisions.encode().into(), timeout).await {
+    match core.env.groups.probe(group, need, ReadFormat.encode().into(), timeout).await {
         Ok(_) => Readiness::Ready,
         Err(GroupError::Refused(cause)) if cause == NO_ROOM => Readiness::Full,
         Err(_) => Readiness::Unready,

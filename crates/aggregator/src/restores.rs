@@ -18,6 +18,8 @@ use crate::{
 
 /// About how many partners' beats control records each minute. With more partners, each is recorded less often.
 const NOTES_PER_BEAT: usize = 100;
+/// More names than this would not fit in an alarm.
+const NAMES_SHOWN: usize = 100;
 /// How often a node brings its alarms up to date.
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
 
@@ -88,14 +90,17 @@ pub(crate) async fn begin_epoch(core: &Core) -> Result<bool, TransientError> {
 
 /// Keeps an alarm raised while any task is stopped so. It runs on every node.
 pub(crate) async fn watch(core: Arc<Core>) {
-    let mut judged = 0;
+    let mut all_well = state::control::Table::default();
     loop {
         core.rest(JUDGE_EVERY).await;
-        let Some(cache) = core.cache().filter(|cache| cache.metadata.version != judged) else { continue };
-        judged = cache.metadata.version;
-        let stopped = cache.tasks().filter(|task| check(task).is_err());
-        let names = Vec::from_iter(stopped.map(|task| &*task.dap().name)).join(", ");
+        let Some(cache) = core.cache() else { continue };
+        let (tasks, partners) = (&cache.metadata.tasks, &cache.metadata.partners);
+        let has_shown = |key: &PartnerKey| partners.get(key).is_some_and(|it| it.showed_restore_at.is_some());
+        let stopped = partners.differences(&all_well).filter(has_shown).flat_map(|key| tasks.of_partner(key));
+        let names =
+            Vec::from_iter(stopped.take(NAMES_SHOWN).map(|(_, it)| &*it.settings.task.name)).join(", ");
         if names.is_empty() {
+            all_well = partners.clone();
             core.alarms.clear(AlarmKind::ClusterRestored, None);
         } else {
             let detail = format!(

@@ -5,7 +5,7 @@ use dap::{Interval, Role};
 use futures::future::try_join_all;
 use state::{
     GroupId, TaskKey,
-    aggregates::{Close, Gone, ReadSums, Sums},
+    aggregates::{Gone, ReadSums, Sums},
 };
 pub(crate) use transport::interval_name;
 
@@ -54,15 +54,15 @@ pub(crate) async fn spread_seals(
     task: TaskKey,
 ) -> Result<(), TransientError> {
     core.refresh().await?;
-    let close = Close { tasks: vec![(task, core.task(task).await?.closed.clone())], watermark: None };
-    try_join_all(groups.iter().map(|&group| core.propose_idempotent(group, &close))).await.map(drop)
+    let closed = &core.task(task).await?.closed;
+    try_join_all(groups.iter().map(|&group| core.close_in(group, task, closed))).await.map(drop)
 }
 
 /// Returns once every lane has applied all that control had closed of these tasks before the call, their ends included.
 pub(crate) async fn close_lanes(core: &Core, tasks: &[TaskKey]) -> Result<(), TransientError> {
     let cache = core.refresh().await?;
     let closed = tasks.iter().filter_map(|key| Some((*key, cache.metadata.tasks.get(key)?.closed.clone())));
-    let close = Close { tasks: closed.collect(), watermark: None };
+    let closed = Vec::from_iter(closed);
     let lanes = Vec::from_iter(cache.metadata.placement.lanes());
-    try_join_all(lanes.into_iter().map(|lane| core.propose_idempotent(lane, &close))).await.map(drop)
+    try_join_all(lanes.into_iter().map(|lane| core.close_all_in(lane, &closed, None))).await.map(drop)
 }

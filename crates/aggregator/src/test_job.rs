@@ -165,6 +165,19 @@ fn span(task: &TaskRecord, leader: Option<LeaderId>) -> [Option<Time>; 2] {
     [task.starts_at, ends.into_iter().flatten().min()]
 }
 
+/// Whether two versions of the metadata have the same [digest](digest_spans). It looks only at the tasks that differ.
+pub(crate) fn has_same_spans(one: &ClusterMetadata, other: &ClusterMetadata) -> bool {
+    let span_in = |metadata: &ClusterMetadata, key| {
+        metadata
+            .tasks
+            .get(&key)
+            .filter(|task| metadata.partners[&task.partner].agreement.is_none())
+            .map_or([None; 2], |task| span(task, task.handshake.successor.map(|it| it.id)))
+    };
+    one.format == other.format
+        && one.tasks.differences(&other.tasks).all(|key| span_in(one, key) == span_in(other, key))
+}
+
 /// A value that changes with the start or end of any task that has no agreement, and when the cluster is upgraded.
 /// Anybody can read it, so it is keyed, and shows no more.
 pub fn digest_spans(metadata: &ClusterMetadata) -> HeaderValue {

@@ -38,6 +38,11 @@ requests! {
     Query ReadOutcomes => Outcomes;
 }
 
+requests! {
+    since V6;
+    Query ReadRevisionsOf => Revisions;
+}
+
 /// Asks a lane what has become of a task's reports, in the next few buckets that have any. Junk can fill millions of
 /// buckets, and a group does nothing else while it answers.
 #[derive(Debug, Serialize, Deserialize)]
@@ -141,6 +146,10 @@ pub struct Close {
 /// Asks how far a group has followed control, so that the next [`Close`] need carry only what is new.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadRevisions;
+
+/// Asks the same, of these tasks alone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadRevisionsOf(pub Vec<TaskKey>);
 
 /// How far a group has followed control.
 #[derive(Debug, Serialize, Deserialize)]
@@ -390,6 +399,11 @@ impl Aggregates {
 
     pub(crate) fn revisions(&self, _: ReadRevisions) -> Revisions {
         let tasks = self.tasks.iter().map(|(&task, of_task)| (task, of_task.closed.revision())).collect();
+        Revisions { tasks, watermark: self.watermark }
+    }
+
+    pub(crate) fn revisions_of(&self, ReadRevisionsOf(tasks): ReadRevisionsOf) -> Revisions {
+        let tasks = tasks.into_iter().map(|task| (task, self.revision(task))).collect();
         Revisions { tasks, watermark: self.watermark }
     }
 

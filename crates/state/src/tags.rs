@@ -80,6 +80,8 @@ pub(crate) enum Tag {
     ReadDemands = 90,
     Guarded = 91,
     ReadAdminRevision = 92,
+    ReadChanges = 93,
+    ReadRevisionsOf = 94,
     ReadFirstResult = 99,
     CreateJob = 100,
     FinishJob = 101,

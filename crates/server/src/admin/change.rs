@@ -6,7 +6,7 @@ use bytes::Bytes;
 use http::StatusCode;
 use state::{
     Capability, Command, GroupId,
-    control::{ClusterMetadata, Guard, Guarded, ReadMetadata, Unmet},
+    control::{ClusterMetadata, Guard, Guarded, Unmet},
 };
 
 use super::{ApiError, NOT_AN_ADMIN, Outcome, Session};
@@ -49,8 +49,7 @@ impl Session<'_> {
         make: impl Fn(&ClusterMetadata) -> Outcome<C>,
     ) -> Outcome<C::Reply> {
         loop {
-            let known = self.cache.metadata.version;
-            let newer = self.node.read(GroupId::CONTROL, &ReadMetadata { known }).await?;
+            let newer = self.node.read_metadata(Some(&self.cache.metadata)).await?;
             let metadata = newer.as_ref().unwrap_or(&self.cache.metadata);
             match self.propose_for(Some(metadata.version), &make(metadata)?).await? {
                 Err(Unmet::Version) => {}

@@ -3,10 +3,7 @@
 use admin::api;
 use dap::KeyKind;
 use futures::future::join_all;
-use state::{
-    aggregates::Close,
-    control::{self, Bearer},
-};
+use state::control::{self, Bearer};
 
 use super::{ApiError, LANES_PATIENCE, Outcome, Session};
 
@@ -91,9 +88,9 @@ impl Session<'_> {
         let tell = async {
             let Ok(cache) = self.node.refresh().await else { return };
             let tasks = cache.metadata.tasks.iter().map(|(&key, record)| (key, record.closed.clone()));
-            let close = Close { tasks: tasks.collect(), watermark: None };
+            let tasks = Vec::from_iter(tasks);
             let lanes = Vec::from_iter(cache.metadata.placement.lanes());
-            join_all(lanes.into_iter().map(|lane| self.node.propose(lane, &close))).await;
+            join_all(lanes.into_iter().map(|lane| self.node.close_all_in(lane, &tasks, None))).await;
         };
         _ = tokio::time::timeout(LANES_PATIENCE, tell).await;
     }

@@ -107,7 +107,7 @@ impl Founded {
         let coverage = Coverage {
             at: now,
             version: self.metadata.version,
-            next_task: self.metadata.next_task_key(),
+            next_task: self.metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)),
             last_partner: self.metadata.partners.last_key_used(),
             key_ids: self.metadata.keys.iter().map(|key| key.id).collect(),
         };
@@ -131,7 +131,7 @@ impl Founded {
         let Backups { are_in_use, latest, .. } = &self.metadata.backups;
         *are_in_use
             && latest.as_ref().is_none_or(|latest| {
-                self.metadata.next_task_key() > latest.next_task
+                self.metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)) > latest.next_task
                     || self.metadata.partners.last_key_used() > latest.last_partner
                     || self.metadata.keys.iter().any(|key| !latest.key_ids.contains(&key.id))
                     || self.rotated_at.iter().any(|(&who, &at)| who != Bearer::Admin && at > latest.version)

@@ -6,12 +6,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMetadata, Founded};
-use crate::{TaskKey, message::requests};
+use super::{ClusterMetadata, Declined, Founded};
+use crate::{Capability, TaskKey, message::requests};
 
 /// A version of the metadata is its era, followed by this many bits of an index in control's log.
 const INDEX_BITS: u32 = 40;
-/// How far apart the first task keys of two eras are, and likewise their first serial numbers of groups.
+/// How far apart the first task keys of two eras are. That leaves room for a thousand eras.
+const TASKS_PER_ERA: u32 = 4_000_000;
+/// The same for their first serial numbers of groups and, before format 6, for their task keys.
 const NUMBERS_PER_ERA: u32 = 100_000;
 /// How much longer the step between two HPKE keys' IDs is in each era.
 const KEY_ID_STEP_PER_ERA: u8 = 22;
@@ -51,11 +53,21 @@ impl ClusterMetadata {
         (self.era() as u8).wrapping_mul(KEY_ID_STEP_PER_ERA) | 1
     }
 
-    /// The key for a new task.
-    pub(super) fn next_task_key(&self) -> TaskKey {
+    /// The key for a new task. It lies below the first of the next era, so not even a recovery brings it back.
+    pub(super) fn next_task_key(&self) -> Result<TaskKey, Declined> {
         let last = self.tasks.last_key_used().map_or(0, |key| key.0);
-        TaskKey(last.max(first_number(self.era())) + 1)
+        if !self.format.has(Capability::TaskTable) {
+            return Ok(TaskKey(last.max(first_number(self.era())) + 1));
+        }
+        key_after(last, self.era()).ok_or_else(|| {
+            Declined(format!("the cluster has had the most tasks that it can number: {TASKS_PER_ERA} since it was last recovered"))
+        })
     }
+}
+
+fn key_after(last: u32, era: u16) -> Option<TaskKey> {
+    let end = (u32::from(era) + 1).checked_mul(TASKS_PER_ERA)?;
+    (last < end).then(|| TaskKey(last.max(end - TASKS_PER_ERA) + 1))
 }
 
 fn first_number(era: u16) -> u32 {
@@ -71,5 +83,20 @@ impl Founded {
             self.metadata.version = u64::from(era) << INDEX_BITS;
             self.change_metadata().placement.skip_serials_below(first_number(era).into());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_key_of_an_era_comes_again_in_the_next_however_much_was_forgotten() {
+        let keys = std::iter::successors(key_after(0, 0), |key| key_after(key.0, 0));
+        assert_eq!(keys.last(), Some(TaskKey(TASKS_PER_ERA)));
+        for remembered in [0, 100_001, TASKS_PER_ERA] {
+            assert_eq!(key_after(remembered, 1), Some(TaskKey(TASKS_PER_ERA + 1)));
+        }
+        assert_eq!(key_after(0, u16::MAX), None);
     }
 }

@@ -496,12 +496,14 @@ impl Founded {
             self.advertise_newest_key(now);
         }
         let format = self.metadata.format;
-        let needed_secs = self.closed_key_life_secs();
+        let tasks = self.metadata.tasks.clone();
         let keys = &mut self.change_metadata().keys;
         // Reports that reach the Helper under a closed key show that the Leader still takes such reports.
-        let is_spent = |key: &Key| match key.usage.is_forced_shut {
-            true => key.has_lasted(needed_secs, watermark),
-            false => key.has_idled(needed_secs, watermark),
+        let is_spent = |key: &Key| {
+            Self::closed_key_lives_secs(&tasks, format).all(|needed_secs| match key.usage.is_forced_shut {
+                true => key.has_lasted(needed_secs, watermark),
+                false => key.has_idled(needed_secs, watermark),
+            })
         };
         keys.retain(|key| !(key.state == KeyState::Closed && is_spent(key)));
         let mut retired = keys.iter().filter(|key| key.state == KeyState::Retired).count();
@@ -522,13 +524,13 @@ impl Founded {
         }
     }
 
-    /// How long after a key's last upload some job or bucket may still need it.
-    fn closed_key_life_secs(&self) -> u64 {
-        let lives = self.metadata.tasks.values().map(|record| {
+    /// How long after a key's last upload some job or bucket may still need it, task by task.
+    fn closed_key_lives_secs(tasks: &super::Tasks, format: Format) -> impl Iterator<Item = u64> {
+        let lives = tasks.values().map(move |record| {
             let TaskSettings { task, max_report_age_secs, expire_after_secs, .. } = &record.settings;
             // A job can span buckets. The report may join one for as long as its ID is remembered, and that job lasts
             // until its newest bucket expires.
-            let until_in_job = match self.metadata.format {
+            let until_in_job = match format {
                 Format::V1 => 0,
                 _ => {
                     max_report_age_secs.saturating_add(task.time_precision_secs + TaskSettings::ID_GRACE_SECS)
@@ -537,7 +539,7 @@ impl Founded {
             expire_after_secs.saturating_add(task.time_precision_secs).saturating_add(until_in_job)
         });
         // The day covers timestamps from the near future, and nodes that hear late of the closing.
-        lives.max().unwrap_or(0).saturating_add(DAY_SECS)
+        lives.chain([0]).map(|secs| secs.saturating_add(DAY_SECS))
     }
 
     fn advertise_newest_key(&mut self, now: Time) {

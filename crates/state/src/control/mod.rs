@@ -19,6 +19,7 @@ mod condition;
 mod demands;
 mod edges;
 mod era;
+mod feed;
 mod guard;
 mod handshake;
 mod helper_keys;
@@ -37,6 +38,7 @@ mod restores;
 mod second_copies;
 mod standing;
 mod start;
+mod sweep;
 mod table;
 mod task_table;
 mod tasks;
@@ -70,6 +72,7 @@ pub use self::{
     demands::{Confirmation, Demands, IsDemanded, NoteDemand, ReadDemands},
     edges::ReadFirstResult,
     era::{BeginEra, split_version},
+    feed::{MetadataChanges, ReadChanges},
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
     handshake::{
         AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, LeaderId, NoteDifference, NoteNamed, NoteSuccessor,
@@ -287,6 +290,8 @@ pub(crate) struct Founded {
     /// The nodes that hold the pending key.
     pub key_holders: BTreeSet<NodeId>,
     pub holds: requests::Holds,
+    /// The first task that the next step of the watermark [sweeps](sweep), from format 6 on.
+    pub sweeps_from: TaskKey,
     pub demands: Demands,
     /// The admin call that made the latest change, from format 6 on.
     pub latest_call: Option<AdminCall>,
@@ -343,9 +348,8 @@ impl Machine for Control {
         let message = Message::parse(query)?;
         let state = self.0.as_ref();
         match message.tag {
-            ReadMetadata::TAG => message.answer(|ReadMetadata { known }| {
-                state.map(|state| &state.metadata).filter(|metadata| metadata.version != known).cloned()
-            }),
+            ReadMetadata::TAG => message.answer(|query| state.and_then(|state| state.metadata.read(query))),
+            ReadChanges::TAG => message.answer(|query| state.and_then(|state| state.metadata.changes(query))),
             IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
             ReadFirstResult::TAG => message.answer(|query| state.and_then(|state| state.first_result(query))),
@@ -433,6 +437,7 @@ impl Control {
             last_pause_orders: BTreeMap::new(),
             key_holders: BTreeSet::new(),
             holds: BTreeMap::new(),
+            sweeps_from: TaskKey(0),
             demands: BTreeMap::new(),
             latest_call: None,
             timelines: Default::default(),

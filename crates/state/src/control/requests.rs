@@ -60,7 +60,12 @@ pub(crate) type Holds = BTreeMap<(TaskKey, Bucket), Time>;
 impl Founded {
     pub(super) fn hold_seal(&mut self, HoldSeal { task, start, now }: HoldSeal) -> Time {
         let tasks = &self.metadata.tasks;
-        self.holds.retain(|(task, start), _| tasks.get(task).is_some_and(|it| it.closed.is_open(*start)));
+        let all = (TaskKey(0), Bucket(0))..=(TaskKey(u32::MAX), Bucket(u64::MAX));
+        let own = (task, Bucket(0))..=(task, Bucket(u64::MAX));
+        let tidied = if self.metadata.format.has(crate::Capability::TaskTable) { own } else { all };
+        let is_over =
+            |&(task, start): &_, _: &mut _| tasks.get(&task).is_none_or(|it| !it.closed.is_open(start));
+        self.holds.extract_if(tidied, is_over).for_each(drop);
         *self.holds.entry((task, start)).or_insert(now)
     }
 

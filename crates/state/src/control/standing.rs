@@ -220,12 +220,19 @@ impl Founded {
 
     pub(super) fn withdraw_task(&mut self, WithdrawTask { task, now }: WithdrawTask) -> Result<(), Declined> {
         if self.metadata.format.has(Capability::HelperEnds)
-            && self.batches.batches.keys().any(|&(of, _)| of == task)
+            && self
+                .batches
+                .batches
+                .range((task, dap::Interval::of(dap::Bucket(0)))..)
+                .next()
+                .is_some_and(|(&(of, _), _)| of == task)
         {
             return Err(Declined("a batch of it has been closed for collection: use `task end`".into()));
         }
         self.change_standing(task, |old| Standing { phase: Phase::Withdrawn, is_paused: false, ..old })?;
-        self.dismiss_withheld();
+        if self.withholds(task) {
+            self.batches.dismiss_where(task, |_| true);
+        }
         self.end_task_now(EndTaskNow(EndTask { task, at: now }))
     }
 }

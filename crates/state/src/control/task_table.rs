@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dap::TaskId;
+use dap::{Role, TaskId};
 use imbl::{OrdMap, OrdSet};
 
 use super::{
@@ -21,6 +21,8 @@ pub struct TaskIndexes {
     by_name: OrdSet<(Arc<str>, TaskKey)>,
     /// By partner, and then by revision.
     by_partner: OrdMap<(PartnerKey, u64), TaskKey>,
+    /// How many tasks have each pair of the Leader's and the Helper's URLs.
+    urls: OrdMap<[Arc<str>; 2], usize>,
 }
 
 impl Indexes<TaskKey, TaskRecord> for TaskIndexes {
@@ -31,21 +33,24 @@ impl Indexes<TaskKey, TaskRecord> for TaskIndexes {
         if let Some((revision, record)) = new {
             self.by_partner.insert((record.partner, revision), key);
         }
-        let [old, new] = [old, new]
-            .map(|side| side.map(|(_, record)| (record.settings.task.id, &*record.settings.task.name)));
+        let [old, new] = [old, new].map(|side| side.map(|(_, record)| &record.settings.task));
         if old == new {
             return;
         }
-        if let Some((id, name)) = old {
+        let urls = |task: &dap::Task| [&task.leader_url, &task.helper_url].map(|url| Arc::from(&**url));
+        if let Some(task) = old {
             // A task that has started afresh has taken its ID to another key.
-            if self.by_id.get(&id) == Some(&key) {
-                self.by_id.remove(&id);
+            if self.by_id.get(&task.id) == Some(&key) {
+                self.by_id.remove(&task.id);
             }
-            self.by_name.remove(&(name.into(), key));
+            self.by_name.remove(&(task.name.as_str().into(), key));
+            let others = self.urls.remove(&urls(task)).map_or(0, |count| count - 1);
+            self.urls.extend((others > 0).then(|| (urls(task), others)));
         }
-        if let Some((id, name)) = new {
-            self.by_id.insert(id, key);
-            self.by_name.insert((name.into(), key));
+        if let Some(task) = new {
+            self.by_id.insert(task.id, key);
+            self.by_name.insert((task.name.as_str().into(), key));
+            *self.urls.entry(urls(task)).or_default() += 1;
         }
     }
 }
@@ -72,6 +77,11 @@ impl Tasks {
     pub fn without_agreement(&self) -> impl Iterator<Item = (TaskKey, &TaskRecord)> {
         let keys = self.indexes().by_partner.range(..(PartnerKey::FIRST_AGREED, 0));
         keys.map(|(_, &key)| (key, &self[&key]))
+    }
+
+    /// The URLs by which tasks name the operator in this role.
+    pub fn urls(&self, role: Role) -> impl Iterator<Item = &str> {
+        self.indexes().urls.keys().map(move |urls| &*urls[usize::from(role == Role::Helper)])
     }
 
     /// A partner's tasks, the one that changed longest ago first.

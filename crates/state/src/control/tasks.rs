@@ -146,7 +146,7 @@ impl TaskSettings {
         if self.collect_early { Time(0) } else { end.plus(self.task.time_precision_secs / 60) }
     }
 
-    fn expired_before(&self, watermark: Time) -> Bucket {
+    pub(super) fn expired_before(&self, watermark: Time) -> Bucket {
         self.task.bucket_of(watermark.minus(self.expire_after_secs))
     }
 
@@ -334,7 +334,7 @@ impl Founded {
             return other.has_same_parameters(&settings).then_some((key, false)).ok_or_else(taken);
         }
         let starts_at = self.metadata.start_after_loss(&settings, partner.is_some())?;
-        let key = self.metadata.next_task_key();
+        let key = self.metadata.next_task_key()?;
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
         let phase =
@@ -404,19 +404,18 @@ impl Founded {
         let link = settings.helper.take();
         let keeps_aggregates = old.settings.has_same_aggregates(&settings)
             && (role == Role::Leader || old.settings.has_same_ages(&settings));
+        let new_key = (!keeps_aggregates).then(|| self.metadata.next_task_key()).transpose()?;
         let record = TaskRecord { settings, standing, ..old.clone() };
         self.metadata.partner_of_mut(key).expect("each task has a partner").link = link;
-        if keeps_aggregates {
-            self.change_metadata().tasks.insert(key, record);
-        } else {
-            self.start_afresh(key, record);
+        match new_key {
+            None => self.change_metadata().tasks.insert(key, record),
+            Some(new_key) => self.start_afresh(key, new_key, record),
         }
         Ok(())
     }
 
     /// Moves a Helper's task to a new key, so that nothing that its shards hold under the old one is used again.
-    fn start_afresh(&mut self, old_key: TaskKey, mut record: TaskRecord) {
-        let key = self.metadata.next_task_key();
+    fn start_afresh(&mut self, old_key: TaskKey, key: TaskKey, mut record: TaskRecord) {
         // A replica that loads a checkpoint of format 5 numbers the partner by the new key, so all must.
         if !self.metadata.format.has(Capability::Partners) {
             let partner = self.metadata.partners.remove(&record.partner).expect("each task has a partner");
@@ -459,12 +458,6 @@ impl Founded {
         metadata.watermark = Some(watermark);
         self.age_keys(watermark, now);
         self.lapse_tokens(now);
-        let edges = self.metadata.tasks.iter().filter_map(|(&key, record)| {
-            let edge = record.settings.expired_before(watermark);
-            (edge > record.closed.expired_before()).then_some((key, edge))
-        });
-        for (key, edge) in Vec::from_iter(edges) {
-            self.expire_buckets(key, edge);
-        }
+        self.sweep(watermark);
     }
 }

@@ -42,6 +42,8 @@ capabilities! {
     HelperKeys: V5,
     /// Control knows which full batches a collector still polls, and no other is sealed.
     Demands: V6,
+    /// Tasks have revisions, and nodes and groups are told only of those that have changed.
+    TaskTable: V6,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
     TokenLapses: V5,
     /// The lanes themselves refuse the uploads of a task that was ended at once, or withdrawn.

@@ -37,7 +37,8 @@ pub use self::{
 use crate::{
     BucketState, Format, Machine, Request, Several, Switch, TaskKey,
     aggregates::{
-        Account, Aggregates, Close, ReadFills, ReadFormat, ReadLedger, ReadOutcomes, ReadRevisions, ReadSums,
+        Account, Aggregates, Close, ReadFills, ReadFormat, ReadLedger, ReadOutcomes, ReadRevisions,
+        ReadRevisionsOf, ReadSums,
     },
     format::{StoredLayout, broken_invariant},
     message::{Message, requests},
@@ -307,6 +308,7 @@ impl Machine for Lane {
             ReadFormat::TAG => message.answer(|ReadFormat| self.aggregates.format),
             ReadRevisions::TAG => message.answer(|query| self.aggregates.revisions(query)),
             ReadResets::TAG => message.answer(|ReadResets(task)| self.aggregates.resets(task)),
+            ReadRevisionsOf::TAG => message.answer(|query| self.aggregates.revisions_of(query)),
             ReadSums::TAG => message.answer(|query| self.aggregates.sums(query)),
             ReadRefusals::TAG => message.answer(|query| self.aggregates.refusals.read(query)),
             ReadFills::TAG => message.answer(|query| self.aggregates.fills(query)),

@@ -7,6 +7,7 @@ mod collection_jobs;
 mod fixture;
 mod guards;
 mod late;
+mod many_tasks;
 mod moving;
 mod race;
 mod restoring;

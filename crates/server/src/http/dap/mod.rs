@@ -463,7 +463,7 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
     }
     let mut reply = message(StatusCode::OK, route.draft, Media::HpkeConfigList, cache.configs.clone());
     reply.headers_mut().insert(CACHE_CONTROL, KEYS_LIFETIME);
-    if let Some(spans) = &cache.spans {
+    if let Some(spans) = cache.spans() {
         reply.headers_mut().insert(SPANS_HEADER, spans.clone());
     }
     if cache.role() == Role::Leader {

@@ -261,7 +261,7 @@ fn a_control_that_was_recovered_uses_no_number_of_the_entries_that_it_lost() {
         cluster.join(4..=6);
         let metadata = &cluster.state.metadata;
         let new_lanes = metadata.placement.lanes().skip(3);
-        (metadata.version, metadata.next_task_key().0, new_lanes.collect::<Vec<_>>())
+        (metadata.version, metadata.next_task_key().unwrap().0, new_lanes.collect::<Vec<_>>())
     };
     let lost = numbers(&mut Cluster::of(3), 1000);
     let mut recovered = Cluster::of(3);

@@ -52,6 +52,7 @@ impl From<ControlV5> for Founded {
             last_pause_orders: stored.last_pause_orders,
             key_holders: stored.key_holders,
             holds: stored.holds,
+            sweeps_from: TaskKey(0),
             demands: BTreeMap::new(),
             latest_call: None,
             timelines: Default::default(),

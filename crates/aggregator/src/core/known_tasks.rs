@@ -1,0 +1,103 @@
+//! Makes a task ready for use when it is first asked for, and keeps it so until its record or its partner's changes.
+
+use std::{
+    collections::BTreeSet,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+};
+
+use crypto::Verifier;
+use imbl::OrdMap;
+use state::{
+    TaskKey,
+    control::{ClusterMetadata, TaskRecord},
+};
+
+use super::metadata::KnownTask;
+use crate::{error::TransientError, v5::lone_watch::UnrecordedEnd};
+
+/// A place for each task of one version of the metadata. The next version shares those that have not changed.
+#[derive(Clone, Default)]
+pub(super) struct KnownTasks(OrdMap<TaskKey, Arc<Place>>);
+
+#[derive(Default)]
+struct Place {
+    task: OnceLock<Arc<KnownTask>>,
+    kept: OnceLock<Kept>,
+}
+
+/// What one version of a task hands on to the next.
+#[derive(Clone)]
+pub(super) struct Kept {
+    pub verifier: Arc<LazyVerifier>,
+    pub unrecorded_end: UnrecordedEnd,
+}
+
+/// A task's [`Verifier`], whose tables are computed when it is first used.
+pub struct LazyVerifier {
+    record: Arc<TaskRecord>,
+    verifier: OnceLock<Box<Verifier>>,
+}
+
+impl LazyVerifier {
+    fn of(record: &Arc<TaskRecord>) -> Arc<Self> {
+        Arc::new(Self { record: record.clone(), verifier: OnceLock::new() })
+    }
+}
+
+impl Deref for LazyVerifier {
+    type Target = Verifier;
+
+    fn deref(&self) -> &Verifier {
+        self.verifier.get_or_init(|| {
+            let settings = &self.record.settings;
+            Verifier::new(&settings.task, &settings.verify_key).expect("it was checked when it came").into()
+        })
+    }
+}
+
+impl KnownTasks {
+    /// The places for `metadata`, given those of the `last` version. It costs as much as has changed between them.
+    pub(super) fn new(
+        metadata: &ClusterMetadata,
+        last: Option<(&ClusterMetadata, &Self)>,
+    ) -> Result<Self, TransientError> {
+        let tasks = &metadata.tasks;
+        let changed = match last {
+            Some((last, _)) => {
+                let partners = metadata.partners.differences(&last.partners);
+                let of_partners = partners.flat_map(|partner| tasks.of_partner(partner)).map(|(key, _)| key);
+                BTreeSet::from_iter(tasks.differences(&last.tasks).chain(of_partners))
+            }
+            None => tasks.keys().copied().collect(),
+        };
+        let Self(mut places) = last.map(|(_, known)| known.clone()).unwrap_or_default();
+        for key in changed {
+            let Some(record) = tasks.shared(&key) else {
+                places.remove(&key);
+                continue;
+            };
+            let settings = &record.settings;
+            Verifier::check(&settings.task, &settings.verify_key).map_err(TransientError::local)?;
+            let mut place = Place::default();
+            if let Some(mut kept) = places.get(&key).and_then(|old| old.kept.get()).cloned() {
+                if !kept.verifier.record.settings.has_same_parameters(settings) {
+                    kept.verifier = LazyVerifier::of(record);
+                }
+                place.kept = kept.into();
+            }
+            places.insert(key, place.into());
+        }
+        Ok(Self(places))
+    }
+
+    /// A task of the `metadata` that these places were made for.
+    pub(super) fn get(&self, metadata: &ClusterMetadata, key: TaskKey) -> Option<&Arc<KnownTask>> {
+        let place = self.0.get(&key)?;
+        Some(place.task.get_or_init(|| {
+            let record = metadata.tasks.shared(&key).expect("only a task has a place");
+            let first = || Kept { verifier: LazyVerifier::of(record), unrecorded_end: Default::default() };
+            KnownTask::new(metadata, key, place.kept.get_or_init(first).clone()).into()
+        }))
+    }
+}
