@@ -71,7 +71,7 @@ impl Operator {
     ) -> Result<Vec<api::MemberInfo>> {
         /// A profile lists at most this many members besides `urls`, which is plenty to find one that is up.
         const ENOUGH: usize = 9;
-        let members = describe(admin).await?.members;
+        let members = describe(admin, api::TaskFilter::none()).await?.members;
         let staying = members.iter().filter(|info| matches!(info.duty, api::Duty::Placed | api::Duty::Spare));
         for api::MemberInfo { member, .. } in staying.take(ENOUGH) {
             if !urls.contains(&member.admin_url) {
@@ -88,8 +88,8 @@ impl Operator {
 }
 
 /// The cluster, for a command that only shows it. It warns if no node could read control.
-async fn describe(admin: &Admin) -> Result<api::Cluster> {
-    let cluster = admin.describe_even_in_an_outage().await?;
+async fn describe(admin: &Admin, tasks: api::TaskFilter) -> Result<api::Cluster> {
+    let cluster = admin.describe_even_in_an_outage(tasks).await?;
     if !cluster.fresh {
         print::say!("warning: no node can reach a majority of control, so this comes from a cache");
     }

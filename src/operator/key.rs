@@ -99,11 +99,16 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::List => {}
         Command::Rotate { x_wing } => {
             let admin = operator.admin()?;
-            let after =
-                admin.call(&api::Describe {}).await?.keys.last().context("the cluster has no key")?.id;
+            let after = admin
+                .describe(api::TaskFilter::none())
+                .await?
+                .keys
+                .last()
+                .context("the cluster has no key")?
+                .id;
             if let Some(x_wing) = x_wing {
                 admin.call(&api::ChooseKeys { after, x_wing }).await?;
-                let keys = admin.call(&api::Describe {}).await?.keys;
+                let keys = admin.describe(api::TaskFilter::none()).await?.keys;
                 let newest = keys.last().map(|key| key.state);
                 let has_x_wing =
                     keys.iter().any(|key| key.kind == KeyKind::XWing && Some(key.state) == newest);
@@ -167,7 +172,7 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
 
 async fn list(operator: &Operator) -> Result<()> {
     let api::Cluster { keys, rotate_keys_every_secs: every, rotation_waits_for, .. } =
-        super::describe(&operator.admin()?).await?;
+        super::describe(&operator.admin()?, api::TaskFilter::none()).await?;
     let listed =
         json!({ "keys": keys, "rotate_every_secs": every, "rotation_waits_for": rotation_waits_for });
     operator.report(&listed, |_| {

@@ -23,11 +23,15 @@ pub(crate) struct Args {
     /// The task's name or ID
     #[arg(allow_hyphen_values = true)]
     task: String,
+    /// Only the buckets that begin at this time or later, such as "2h ago"
+    #[arg(long, value_name = "TIME", value_parser = crate::times::parse)]
+    from: Option<Time>,
 }
 
-pub(crate) async fn run(Args { operator, task }: Args) -> Result<()> {
+pub(crate) async fn run(Args { operator, task, from }: Args) -> Result<()> {
     let admin = operator.admin()?;
-    let (rows, gaps) = tokio::try_join!(read_rows(&admin, &task), find_gaps(&admin))?;
+    let (rows, gaps) =
+        tokio::try_join!(read_rows(&admin, &task, from.unwrap_or_default()), find_gaps(&admin))?;
     if !gaps.is_empty() {
         print::say!("warning: the counts of refused uploads may be incomplete:\n  {}", gaps.join("\n  "));
     }
@@ -47,10 +51,10 @@ pub(crate) async fn run(Args { operator, task }: Args) -> Result<()> {
     })
 }
 
-async fn read_rows(admin: &Admin, task: &str) -> Result<Vec<LedgerRow>> {
+async fn read_rows(admin: &Admin, task: &str, from: Time) -> Result<Vec<LedgerRow>> {
     let mut rows = Vec::<LedgerRow>::new();
     loop {
-        let from = rows.last().map_or(Time(0), |last| last.start.plus(1));
+        let from = rows.last().map_or(from, |last| last.start.plus(1));
         let page = admin.call(&LedgerPage { task: task.into(), from, rows: Some(PAGE_ROWS) }).await?;
         let is_last = page.len() < PAGE_ROWS;
         rows.extend(page);
@@ -62,7 +66,7 @@ async fn read_rows(admin: &Admin, task: &str) -> Result<Vec<LedgerRow>> {
 
 /// Why a Leader's ledger may lack refusals. Each node counts its own in memory, until it can write them.
 async fn find_gaps(admin: &Admin) -> Result<Vec<String>> {
-    let cluster = admin.describe_even_in_an_outage().await?;
+    let cluster = admin.describe_even_in_an_outage(admin::api::TaskFilter::none()).await?;
     if cluster.role != Role::Leader {
         return Ok(Vec::new());
     }

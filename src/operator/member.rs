@@ -97,7 +97,7 @@ fn table(members: &[api::MemberInfo]) -> String {
 
 /// The members with these names, and the names that no member has.
 async fn look_up<'a>(admin: &Admin, names: &'a [String]) -> Result<(Vec<api::MemberInfo>, Vec<&'a String>)> {
-    let mut members = admin.call(&api::Describe {}).await?.members;
+    let mut members = admin.describe(api::TaskFilter::none()).await?.members;
     members.retain(|info| names.contains(&info.member.name));
     let unknown = names.iter().filter(|name| members.iter().all(|info| info.member.name != **name)).collect();
     Ok((members, unknown))
@@ -139,7 +139,7 @@ async fn wait_until_drained(admin: &Admin, names: &[String]) -> Result<()> {
     let bar = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
     let mut moved_at = Instant::now();
     loop {
-        let cluster = admin.describe_even_in_an_outage().await?;
+        let cluster = admin.describe_even_in_an_outage(api::TaskFilter::none()).await?;
         let members = cluster.members.iter().filter(|info| names.contains(&info.member.name));
         let left: Vec<_> = members.filter(|info| info.duty != api::Duty::Drained).collect();
         if let Some(info) = left.iter().find(|info| cluster.fresh && info.duty != api::Duty::Draining) {

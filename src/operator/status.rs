@@ -55,7 +55,7 @@ fn describe(Report { status, forecast }: &Report) -> String {
         ),
         count(GroupKind::Lane),
         count(GroupKind::Shard),
-        status.tasks.iter().map(|info| &*info.task.name).collect::<Vec<_>>().join(", "),
+        describe_tasks(status),
     );
     if status.role == dap::Role::Leader {
         text += &format!("backlog  {}\n", describe_backlog(status));
@@ -89,6 +89,15 @@ fn cells(status: &Status, NodeStatus { info, health, .. }: &NodeStatus) -> [Stri
         of(|health| megabytes(health.replicas.iter().map(|replica| replica.log_bytes).sum())),
         of(|health| health.room_bytes.map_or("-".into(), |bytes| format!("{:.1} GB", bytes as f64 / 1e9))),
     ]
+}
+
+fn describe_tasks(status: &Status) -> String {
+    const MOST_NAMED: usize = 20;
+    let names = Vec::from_iter(status.tasks.iter().take(MOST_NAMED).map(|info| &*info.task.name));
+    match status.tasks.len() + status.more_tasks - names.len() {
+        0 => names.join(", "),
+        more => format!("{} and {more} more", names.join(", ")),
+    }
 }
 
 fn describe_backlog(status: &Status) -> String {

@@ -2,6 +2,7 @@
 //! [`manage`].
 
 mod apply;
+mod filter;
 mod manage;
 mod public_url;
 
@@ -28,7 +29,7 @@ pub(crate) type Args = CommandGroup<Command>;
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
     /// List the tasks. This is the default.
-    List,
+    List(filter::Args),
     /// As the Leader, launch the tasks in a task file under an agreement, with no step at the Helper.
     Apply(apply::Args),
     /// As the Leader, add the tasks in a task file, and write an offer of each for the Helper.
@@ -121,8 +122,8 @@ pub(crate) struct Propose {
 }
 
 pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
-    match command.unwrap_or(Command::List) {
-        Command::List => list(&operator).await,
+    match command.unwrap_or(Command::List(Default::default())) {
+        Command::List(args) => report(&operator, &args.fetch(&operator).await?, |_| true),
         Command::Apply(args) => apply::run(&operator, args).await,
         Command::Propose(args) => propose(&operator, args).await,
         Command::Review { offers } => review(&operator, &read_offers(&offers)?),
@@ -149,17 +150,25 @@ pub(super) fn find<'a>(tasks: &'a [api::TaskInfo], word: &str) -> Result<Option<
 }
 
 async fn list(operator: &Operator) -> Result<()> {
-    list_where(operator, |_| true).await
+    report(operator, &filter::oldest(&operator.admin()?).await?, |_| true)
 }
 
-/// Shows the task with this name or ID.
+/// Shows the task with this name or ID. As JSON it also gives the oldest others, as scripts expect.
 async fn show(operator: &Operator, word: &str) -> Result<()> {
-    list_where(operator, |info| matches!(find(std::slice::from_ref(info), word), Ok(Some(_)))).await
+    let admin = operator.admin()?;
+    let mut meant = super::describe(&admin, api::TaskFilter::word(word)).await?.tasks;
+    let ids = Vec::from_iter(meant.iter().map(|info| info.task.id));
+    let mut tasks = if operator.json { filter::oldest(&admin).await? } else { Vec::new() };
+    meant.retain(|info| tasks.iter().all(|other| other.task.id != info.task.id));
+    tasks.extend(meant);
+    report(operator, &tasks, |info| ids.contains(&info.task.id))
 }
 
-/// As JSON it always gives every task, which scripts rely on.
-async fn list_where(operator: &Operator, is_shown: impl Fn(&api::TaskInfo) -> bool) -> Result<()> {
-    let tasks = super::describe(&operator.admin()?).await?.tasks;
+fn report(
+    operator: &Operator,
+    tasks: &[api::TaskInfo],
+    is_shown: impl Fn(&api::TaskInfo) -> bool,
+) -> Result<()> {
     operator.report(&tasks, |tasks| {
         let rows = tasks.iter().filter(|info| is_shown(info)).map(
             |api::TaskInfo {
@@ -219,7 +228,7 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
     let credential = |spec: &TaskSpec| args.out.join(format!("{}.collector.json", spec.file_stem()));
     if public.is_none() && !specs.iter().all(|spec| credential(spec).exists()) {
         // With both operators on this machine, it can read every measurement anyway.
-        let urls = [admin.call(&api::Describe {}).await?.url, helper.url.clone()];
+        let urls = [admin.describe(api::TaskFilter::none()).await?.url, helper.url.clone()];
         ensure!(
             urls.iter().all(|url| url.parse().is_ok_and(|url| client::http::is_loopback(&url))),
             "give --collector-key, with the public file that `splitsum key new-collector` writes on the collector's \
@@ -313,14 +322,14 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
     let terms = Terms { floor, never_ran_elsewhere, accept_risk, ..Terms::default() };
     let folder = file.parent().unwrap_or(&file);
     let admin = operator.admin()?;
-    let role = admin.call(&api::Describe {}).await?.role;
+    let role = admin.describe(api::TaskFilter::none()).await?.role;
     let mut ids = Vec::new();
     for spec in TaskSpec::read(&file)? {
         setup::check_import_files(&admin, &spec, &out).await?;
         let imported = setup::import(&admin, &spec, folder, terms, expire_earlier).await;
         // The public file holds no token, so it is renewed even if the file's have since been replaced.
         if imported.is_err()
-            && let Ok(cluster) = admin.call(&api::Describe {}).await
+            && let Ok(cluster) = admin.describe(api::TaskFilter::word(&spec.name)).await
             && let Some(held) = cluster.tasks.iter().find(|held| spec.has_parameters_of(&held.task))
             && let Some(collector) = &held.collector
         {
@@ -339,8 +348,10 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
 
 /// Says when each of these tasks starts, if it has a start.
 async fn tell_starts(admin: &admin::Admin, ids: &[dap::TaskId]) -> Result<()> {
-    for api::TaskInfo { task, starts_at, .. } in admin.call(&api::Describe {}).await?.tasks {
-        if let Some(start) = starts_at.filter(|_| ids.contains(&task.id)) {
+    let filter =
+        api::TaskFilter { words: Some(ids.iter().map(ToString::to_string).collect()), ..Default::default() };
+    for api::TaskInfo { task, starts_at, .. } in admin.describe(filter).await?.tasks {
+        if let Some(start) = starts_at {
             print::say!(
                 "{} starts at {}. Earlier reports are refused, since another server may have released their buckets. \
                  If it has not, see `splitsum task start --help`",
@@ -440,7 +451,7 @@ pub(super) fn parse_demand(text: &str) -> Result<DemandNoise> {
 
 async fn policy(operator: &Operator, args: PolicyArgs) -> Result<()> {
     let admin = operator.admin()?;
-    let mut cluster = super::describe(&admin).await?;
+    let mut cluster = super::describe(&admin, api::TaskFilter::none()).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper has a policy");
     let secs = |span: Option<Duration>| span.map(|span| span.as_secs());
     let change = ChangePolicy {
@@ -452,7 +463,7 @@ async fn policy(operator: &Operator, args: PolicyArgs) -> Result<()> {
     };
     if change != ChangePolicy::default() {
         admin.call(&change).await?;
-        cluster = admin.call(&api::Describe {}).await?;
+        cluster = admin.describe(api::TaskFilter::none()).await?;
     }
     if let Some(demand) = args.max_epsilon {
         admin.call(&demand).await?;

@@ -62,8 +62,9 @@ macro_rules! calls {
 }
 
 mod partners;
+mod task_filter;
 
-pub use self::partners::*;
+pub use self::{partners::*, task_filter::*};
 
 calls! {
     "health": ReadHealth => Health;
@@ -116,7 +117,7 @@ pub struct Failure {
     pub revision: Option<AdminRevision>,
 }
 
-/// Asks for the cluster's metadata, without its secrets.
+/// Asks for the cluster's metadata with all of its tasks, but without its secrets. Commands use [`DescribeWith`].
 #[derive(Serialize, Deserialize)]
 pub struct Describe {}
 
@@ -142,8 +143,14 @@ pub struct Cluster {
     pub members: Vec<MemberInfo>,
     /// Its Raft groups: control, the lanes and the shards.
     pub groups: Vec<GroupInfo>,
-    /// Every task, including those that have ended, but not those that were withdrawn.
+    /// The tasks that were asked for. Those that were withdrawn are never among them.
     pub tasks: Vec<TaskInfo>,
+    /// How many more there are beyond the limit, unless that is zero. A node of 0.5.0 does not say.
+    #[serde(default)]
+    pub more_tasks: Option<usize>,
+    /// The number of the first of those.
+    #[serde(default)]
+    pub next_task: Option<u32>,
     /// Its HPKE keys, the oldest first.
     pub keys: Vec<KeyInfo>,
     /// The period of scheduled key rotation, if that is on.

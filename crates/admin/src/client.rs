@@ -19,7 +19,7 @@ use state::control::AdminRevision;
 use transport::http::Http;
 
 use crate::{
-    api::{Call, Cluster, Describe, Failure, NO_CONTROL, PREFIX},
+    api::{Call, Cluster, DescribeWith, Failure, NO_CONTROL, PREFIX, TaskFilter},
     files::{self, Access, LockedDir},
     url::base_url,
 };
@@ -146,20 +146,27 @@ impl Admin {
         self.call_past(call, C::is_stale).await
     }
 
+    /// The cluster as control has it, with these of its tasks.
+    pub async fn describe(&self, tasks: TaskFilter) -> Result<Cluster> {
+        let call = DescribeWith { tasks };
+        Ok(self.call(&call).await?.narrowed(&call.tasks))
+    }
+
     /// The cluster as the first node that answers knows it, which may be from its cache.
-    pub(crate) async fn describe_by_any_node(&self) -> Result<Cluster> {
-        self.call_past(&Describe {}, |_| false).await
+    pub(crate) async fn describe_by_any_node(&self, call: &DescribeWith) -> Result<Cluster> {
+        Ok(self.call_past(call, |_| false).await?.narrowed(&call.tasks))
     }
 
     /// The cluster as control has it or, only if no node can read that, as one has it in its cache. It is for showing, and no
     /// change may rest on it.
-    pub async fn describe_even_in_an_outage(&self) -> Result<Cluster> {
-        let cluster = self.describe_by_any_node().await?;
+    pub async fn describe_even_in_an_outage(&self, tasks: TaskFilter) -> Result<Cluster> {
+        let call = &DescribeWith { tasks };
+        let cluster = self.describe_by_any_node(call).await?;
         if cluster.fresh {
             return Ok(cluster);
         }
         let ask = async |(at, url): (usize, &String)| {
-            let cluster = self.call_node(url, &Describe {}).await?;
+            let cluster = self.call_node(url, call).await?.narrowed(&call.tasks);
             ensure!(cluster.fresh, NO_CONTROL);
             self.first.store(at, Relaxed);
             Ok(cluster)
@@ -226,7 +233,7 @@ impl Admin {
 
     /// Whether control holds this client's token. An error means that the cluster cannot say now.
     pub async fn is_admitted(&self) -> Result<bool> {
-        match self.describe_even_in_an_outage().await {
+        match self.describe_even_in_an_outage(TaskFilter::none()).await {
             Ok(cluster) if cluster.fresh => Ok(true),
             Ok(_) => Err(anyhow!(NO_CONTROL)),
             Err(error) if error.is::<NotAdmitted>() => Ok(false),

@@ -38,8 +38,11 @@ pub struct Status {
     pub groups: Vec<GroupStatus>,
     /// What waits in each lane. A Helper has none.
     pub backlog: Vec<api::LaneBacklog>,
-    /// Every task, without its secrets.
+    /// The oldest tasks, without their secrets.
     pub tasks: Vec<api::TaskInfo>,
+    /// How many more there are.
+    #[serde(default)]
+    pub more_tasks: usize,
 }
 
 /// One member, as control and the node itself describe it.
@@ -98,7 +101,8 @@ impl api::Call for ReadOverview {
 impl Status {
     /// Asks one node to describe the cluster, and then every member about itself.
     pub async fn gather(admin: &Admin) -> Result<Self> {
-        let mut cluster = admin.describe_by_any_node().await?;
+        let tasks = api::TaskFilter::first(api::TaskFilter::USUAL_LIMIT);
+        let mut cluster = admin.describe_by_any_node(&api::DescribeWith { tasks }).await?;
         let members = std::mem::take(&mut cluster.members);
         let (nodes, backlog) =
             join(NodeStatus::ask_all(admin, members), admin.call(&api::ReadBacklog {})).await;
@@ -165,6 +169,7 @@ impl Status {
             groups,
             backlog,
             tasks: cluster.tasks,
+            more_tasks: cluster.more_tasks.unwrap_or(0),
         }
     }
 }

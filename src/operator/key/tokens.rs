@@ -137,7 +137,8 @@ async fn rotate_credential(
     let staging = Staging::lock(file, Some(task.task.id)).await?;
     let key = key_in(file)?;
     check_key(task, &key, file)?;
-    let mut others = admin.call(&api::Describe {}).await?.tasks;
+    let filter = api::TaskFilter { collector: Some(key.hpke_config.clone()), ..Default::default() };
+    let mut others = admin.describe(filter).await?.tasks;
     others
         .retain(|other| other.task.id != task.task.id && other.collector.as_ref() == Some(&key.hpke_config));
     // Each rotation that was cut short may have moved some of them to its own token, whose hash is kept until one ends.
@@ -183,7 +184,7 @@ async fn rotate_admin(path: &Path, overlap: Duration) -> Result<()> {
         }
     }
     // No token is staged for a cluster that is out of reach.
-    Admin::open(path)?.call(&api::Describe {}).await?;
+    Admin::open(path)?.describe(api::TaskFilter::none()).await?;
     let contents =
         |token: &Secret| Ok(toml::to_string(&Profile { token: token.clone(), ..files::read_toml(path)? })?);
     staging
@@ -226,7 +227,7 @@ async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
 }
 
 async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInfo> {
-    let api::Cluster { role: own_role, mut tasks, .. } = admin.call(&api::Describe {}).await?;
+    let api::Cluster { role: own_role, mut tasks, .. } = admin.describe(api::TaskFilter::word(word)).await?;
     ensure!(own_role == role, "this command takes the {role}'s profile");
     let at = task_name::find(word, 0..tasks.len(), |&at| (&tasks[at].task, tasks[at].partner.as_deref()))?;
     Ok(tasks.swap_remove(at.with_context(|| format!("no task has the name or ID {word:?}"))?))

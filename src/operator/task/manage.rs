@@ -206,7 +206,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         }
         Command::Move { named: Named { task }, to } => {
             // Its name may be another once it has moved, so a call that is repeated needs the ID.
-            let tasks = admin.call(&api::Describe {}).await?.tasks;
+            let tasks = admin.describe(api::TaskFilter::word(&task)).await?.tasks;
             let task = super::find(&tasks, &task)?.map_or(task, |held| held.task.id.to_string());
             admin.call(&api::MoveTask { task: task.clone(), to }).await?;
             show(operator, &task).await
@@ -230,12 +230,10 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         Command::Resume(Named { task }) => set_paused(operator, task, false).await,
         Command::Withdraw { named: Named { task }, drop_reports } => {
             // The name passes to a new task, which a call that is held up on its way must not hit.
-            let tasks = admin.call(&api::Describe {}).await?.tasks;
+            let tasks = admin.describe(api::TaskFilter::word(&task)).await?.tasks;
             let task = super::find(&tasks, &task)?.map_or(task, |held| held.task.id.to_string());
             admin.call(&api::WithdrawTask { task, drop_reports }).await?;
-            operator.report(&admin.call(&api::Describe {}).await?.tasks, |_| {
-                "The task has been withdrawn.".into()
-            })
+            operator.report(&super::filter::oldest(&admin).await?, |_| "The task has been withdrawn.".into())
         }
         Command::Requests(Named { task }) => requests(operator, task).await,
         Command::Cancel { named: Named { task }, at, all: _ } => {
@@ -309,7 +307,9 @@ async fn requests(operator: &Operator, task: String) -> Result<()> {
 async fn check(operator: &Operator, task: String, with_uploads: bool) -> Result<()> {
     let admin = operator.admin()?;
     let mut findings = admin.call(&api::CheckTask { task: task.clone() }).await?;
-    if with_uploads && let Some(held) = super::find(&admin.call(&api::Describe {}).await?.tasks, &task)? {
+    if with_uploads
+        && let Some(held) = super::find(&admin.describe(api::TaskFilter::word(&task)).await?.tasks, &task)?
+    {
         match super::public_url::check(&held.task, &admin.profile().ca).await {
             Ok(finding) => findings.push(finding),
             Err(error) => print::say!("warning: {} was not checked: {error}", held.task.leader_url),

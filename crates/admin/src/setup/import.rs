@@ -36,7 +36,7 @@ pub async fn import(
 
 /// Refuses an import whose public file in `out` would replace that of another of the cluster's tasks.
 pub async fn check_import_files(admin: &Admin, spec: &TaskSpec, out: &Path) -> Result<()> {
-    check_files_are_free(out, spec, &admin.call(&api::Describe {}).await?)
+    check_files_are_free(out, spec, &admin.describe(api::TaskFilter::near(&spec.name, None)).await?)
 }
 
 impl TaskSpec {
@@ -73,7 +73,7 @@ async fn prepare(
     let task = spec.task(agreed.id, agreed.leader_url, agreed.helper_url);
     let offer = Offer::new(spec, task, agreed.verify_key, collector, agreed.aggregator_token.0);
 
-    let cluster = admin.call(&api::Describe {}).await?;
+    let cluster = admin.describe(api::TaskFilter::word(&offer.task.id.to_string())).await?;
     check_knows_options(&cluster, &offer.task)?;
     let call = if cluster.role == Role::Helper {
         check_helper_url(&offer.task, &cluster.url)?;

@@ -190,7 +190,7 @@ pub async fn propose(
     spec.check_has_no_end()?;
     // The lock is the task's, so that proposals of other tasks go on in the same folder.
     let _lock = LockedDir::new(&out.join(format!(".{}.lock", spec.file_stem().to_lowercase()))).await?;
-    let cluster = admin.call(&api::Describe {}).await?;
+    let cluster = admin.describe(api::TaskFilter::near(&spec.name, None)).await?;
     ensure!(cluster.role == Role::Leader, "this profile is a Helper's, and only the Leader proposes a task");
     let with_path = |url: &String| anyhow::Ok(base_url(url)? + spec.dap.path());
     let leader_url = with_path(&cluster.url)?;
@@ -354,7 +354,7 @@ pub async fn accept(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
 /// Refuses an offer that the Helper's cluster should not take.
 pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> Result<()> {
     let name = &offer.task.name;
-    let cluster = admin.call(&api::Describe {}).await?;
+    let cluster = admin.describe(api::TaskFilter::near(name, Some(offer.task.id))).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
     check_knows_options(&cluster, &offer.task)?;
     let settings = offer.for_helper();

@@ -10,12 +10,14 @@ use dap::Task;
 use unicode_normalization::UnicodeNormalization;
 use unicode_security::skeleton;
 
+use super::task_file::file_stem;
+
 /// How many of the tasks that a word fits are named.
 const MAX_SHOWN: usize = 10;
 
 /// Whether `word` is this name, however a keyboard composed its accents.
 pub fn is_same(name: &str, word: &str) -> bool {
-    name.nfc().eq(word.nfc())
+    if name.is_ascii() && word.is_ascii() { name == word } else { name.nfc().eq(word.nfc()) }
 }
 
 /// The name in Unicode's composed form (NFC), as new tasks store it.
@@ -66,6 +68,21 @@ impl<'a> Names<'a> {
             Some(other) => bail!("name: it looks like that of the task {other:?}, so choose another"),
             None => Ok(()),
         }
+    }
+}
+
+/// A name as it is searched.
+pub(crate) fn folded(name: &str) -> String {
+    if name.is_ascii() { name.to_ascii_lowercase() } else { composed(name).to_lowercase() }
+}
+
+/// Tests whether a task's name, with its partner's, could be in the way of `name`: by its files or, without an agreement, by
+/// how it looks.
+pub(crate) fn clash_test(name: &str) -> impl Fn(&str, Option<&str>) -> bool + use<> {
+    let (stem, own) = (file_stem(name), looks(name));
+    move |other, partner| {
+        file_stem(other).eq_ignore_ascii_case(&stem)
+            || partner.is_none() && looks(other).iter().zip(&own).any(|(theirs, ours)| theirs == ours)
     }
 }
 

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+/// Only this many alarms of one kind are logged and listed. One outage of a Helper can raise one for each task.
+const MOST_SHOWN: usize = 20;
 /// An alarm's detail is cut off at this length.
 const MAX_DETAIL_CHARS: usize = 400;
 
@@ -106,12 +108,12 @@ pub struct Alarm {
     pub detail: String,
 }
 
-/// An alarm's kind, its task, and the source that tells it from others of that kind and task.
-type Key = (AlarmKind, Option<String>, String);
+/// The details of one kind's alarms, by their task and by the source that tells each from others of that task.
+type OfKind = BTreeMap<(Option<String>, String), String>;
 
 /// The alarms that are raised on one node.
 #[derive(Default)]
-pub struct Alarms(Mutex<BTreeMap<Key, String>>);
+pub struct Alarms(Mutex<BTreeMap<AlarmKind, OfKind>>);
 
 impl Alarms {
     /// Raises an alarm, or updates its detail if it is raised already.
@@ -123,7 +125,10 @@ impl Alarms {
     pub fn raise_for(&self, kind: AlarmKind, task: Option<&str>, source: &str, detail: impl ToString) {
         // A peer wrote part of the detail, and may have written a great deal.
         let detail: String = detail.to_string().chars().take(MAX_DETAIL_CHARS).collect();
-        if self.0.lock().insert((kind, task.map(Into::into), source.into()), detail.clone()).is_none() {
+        let mut alarms = self.0.lock();
+        let of_kind = alarms.entry(kind).or_default();
+        let is_new = of_kind.insert((task.map(Into::into), source.into()), detail.clone()).is_none();
+        if is_new && of_kind.len() <= MOST_SHOWN {
             tracing::warn!(?kind, task, detail, "alarm");
         }
     }
@@ -135,14 +140,49 @@ impl Alarms {
 
     /// Ends the alarm that `source` raised.
     pub fn clear_for(&self, kind: AlarmKind, task: Option<&str>, source: &str) {
-        if self.0.lock().remove(&(kind, task.map(Into::into), source.into())).is_some() {
+        if let Some(of_kind) = self.0.lock().get_mut(&kind)
+            && of_kind.remove(&(task.map(Into::into), source.into())).is_some()
+            && of_kind.len() < MOST_SHOWN
+        {
             tracing::info!(?kind, task, "alarm over");
         }
     }
 
-    /// The alarms that are raised, by kind and then by task.
+    /// How many alarms of this kind are raised.
+    pub fn count(&self, kind: AlarmKind) -> usize {
+        self.0.lock().get(&kind).map_or(0, BTreeMap::len)
+    }
+
+    /// The alarms that are raised, by kind and then by task. If a kind has many, one stands for all but the first.
     pub fn list(&self) -> Vec<Alarm> {
-        let alarms = self.0.lock().clone();
-        alarms.into_iter().map(|((kind, task, _), detail)| Alarm { kind, task, detail }).collect()
+        let mut list = Vec::new();
+        for (&kind, of_kind) in &*self.0.lock() {
+            let shown = of_kind.iter().take(MOST_SHOWN);
+            list.extend(shown.map(|((task, _), detail)| Alarm {
+                kind,
+                task: task.clone(),
+                detail: detail.clone(),
+            }));
+            if let more @ 1.. = of_kind.len().saturating_sub(MOST_SHOWN) {
+                list.push(Alarm { kind, task: None, detail: format!("and {more} more of this kind") });
+            }
+        }
+        list
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_one_kind_is_counted_in_full_but_listed_in_part_and_hides_no_other() {
+        let alarms = Alarms::default();
+        (0..5000)
+            .for_each(|task| alarms.raise(AlarmKind::HelperUnavailable, Some(&task.to_string()), "down"));
+        alarms.raise(AlarmKind::DiskLow, None, "low");
+        let last = Vec::from_iter(alarms.list().into_iter().skip(MOST_SHOWN).map(|alarm| alarm.detail));
+        assert_eq!(last, ["and 4980 more of this kind", "low"]);
+        assert_eq!(alarms.count(AlarmKind::HelperUnavailable), 5000);
     }
 }

@@ -132,7 +132,8 @@ impl Rig {
         let url = format!("https://{}/", Config::load(&node.config)?.listen.admin);
         let examine = async || {
             let health = admin.call_node(&url, &api::ReadHealth {}).await?;
-            let cluster = admin.call_node(&url, &api::Describe {}).await?;
+            let cluster =
+                admin.call_node(&url, &api::DescribeWith { tasks: api::TaskFilter::none() }).await?;
             ensure!(health.ready && cluster.fresh && cluster.formed, "it is not ready");
             // A group that is moving away from the node may still count its lost replica as a voter.
             if let Some(group) = cluster.groups.iter().find(|group| group.stage != "settled") {

@@ -15,7 +15,7 @@ use std::{
 
 use admin::{
     Profile,
-    api::{Describe, LinkTask},
+    api::{LinkTask, TaskFilter, TaskState},
     files,
     setup::{self, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
 };
@@ -162,7 +162,7 @@ impl Operator {
         let admin = self.admin()?;
         let started = Instant::now();
         loop {
-            let groups = admin.call(&Describe {}).await?.groups;
+            let groups = admin.describe(TaskFilter::none()).await?.groups;
             let serving = groups.iter().filter(|group| group.stage != "founding");
             let lanes = serving.filter(|group| group.kind == GroupKind::Lane).count();
             if lanes >= self.nodes.len() / 3 * 3 {
@@ -238,7 +238,8 @@ impl Builder<'_> {
             held.unconfirmed && local.tasks.iter().any(|it| it.id == held.task.id)
         };
         let confirmed = async {
-            while leader.call(&admin::api::Describe {}).await?.tasks.iter().any(is_awaited) {
+            let unconfirmed = TaskFilter { state: Some(TaskState::Unconfirmed), ..Default::default() };
+            while leader.describe(unconfirmed.clone()).await?.tasks.iter().any(is_awaited) {
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
             Ok(())

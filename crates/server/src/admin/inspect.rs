@@ -5,7 +5,8 @@ use std::time::Duration;
 use admin::{api, setup::fingerprint};
 use futures::future::join_all;
 use state::{
-    control::{Stage, StartTask},
+    TaskKey,
+    control::{Phase, Stage, StartTask, TaskRecord},
     lane,
 };
 use tokio::time::timeout;
@@ -16,7 +17,10 @@ use super::{Outcome, Session};
 const LANE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Session<'_> {
-    pub(super) async fn describe(&self, _: api::Describe) -> Outcome<api::Cluster> {
+    pub(super) async fn describe(
+        &self,
+        api::DescribeWith { tasks: filter }: api::DescribeWith,
+    ) -> Outcome<api::Cluster> {
         let metadata = &self.cache.metadata;
         let if_drained = |id| async move { self.groups_that_release(id).await.map(|_| id) };
         let drained =
@@ -44,7 +48,19 @@ impl Session<'_> {
                 dormant: group.dormant,
             }
         });
-        let tasks = self.tasks().map(|(_, record)| api::TaskInfo {
+        let (passes, now) = (filter.test(), self.node.now());
+        let is_wanted = |record: &TaskRecord| {
+            let TaskRecord { settings, standing, handshake, .. } = record;
+            let has_ended = record.first_end().is_some_and(|end| Some(end) <= now);
+            let state = api::TaskState::of(standing.is_paused, has_ended, handshake.awaits_helper);
+            let partner = metadata.partners[&record.partner].name.as_deref();
+            standing.phase != Phase::Withdrawn
+                && passes(&settings.task, partner, Some(&settings.collector), state)
+        };
+        let candidates = metadata.tasks.range(TaskKey(filter.from)..).take_while(|_| filter.limit != Some(0));
+        let wanted = Vec::from_iter(candidates.filter(|(_, record)| is_wanted(record)));
+        let (given, more) = wanted.split_at(wanted.len().min(filter.limit.unwrap_or(usize::MAX)));
+        let tasks = given.iter().map(|(_, record)| api::TaskInfo {
             task: record.settings.task.clone(),
             fingerprint: fingerprint(&record.settings),
             collector: Some(record.settings.collector.clone()),
@@ -75,6 +91,8 @@ impl Session<'_> {
             members: members.collect(),
             groups: groups.collect(),
             tasks: tasks.collect(),
+            more_tasks: Some(more.len()),
+            next_task: more.first().map(|(key, _)| key.0),
             keys: metadata.keys.iter().map(Into::into).collect(),
             rotation_waits_for: super::keys::rotation_waits_for(metadata),
             policy: metadata.policy,

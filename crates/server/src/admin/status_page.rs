@@ -48,7 +48,8 @@ impl Session<'_> {
         admin::status::ReadOverview { earlier }: admin::status::ReadOverview,
         token: &[u8],
     ) -> Outcome<admin::status::Overview> {
-        let mut cluster = self.describe(api::Describe {}).await?;
+        let tasks = api::TaskFilter::first(api::TaskFilter::USUAL_LIMIT);
+        let mut cluster = self.describe(api::DescribeWith { tasks }).await?;
         let members = std::mem::take(&mut cluster.members);
         let urls: Vec<_> = members.iter().map(|info| info.member.admin_url.clone()).collect();
         let ca = self.cache.metadata.authority.cert_pem.clone();

@@ -20,13 +20,13 @@ pub(super) fn named<'a>(metadata: &'a ClusterMetadata, task: &Task) -> impl Iter
 
 /// What the cluster holds under the ID of `new`.
 pub(super) fn known(metadata: &ClusterMetadata, new: &TaskSettings) -> Option<TaskSettings> {
-    let record = metadata.tasks.values().find(|old| old.settings.task.id == new.task.id)?;
+    let (_, record) = metadata.tasks.with_id(&new.task.id)?;
     Some(metadata.settings_of(record))
 }
 
 /// The parameters that the cluster holds under the ID of `new`, and what that task's partner runs.
 pub(super) fn held<'a>(metadata: &'a ClusterMetadata, new: &Task) -> Option<(&'a Task, Software)> {
-    let record = metadata.tasks.values().find(|old| old.settings.task.id == new.id)?;
+    let (_, record) = metadata.tasks.with_id(&new.id)?;
     Some((&record.settings.task, metadata.partners[&record.partner].software))
 }
 

@@ -1,0 +1,137 @@
+//! Asking for some of a cluster's tasks, since all of them may come to a hundred megabytes.
+
+use dap::{HpkeConfig, Task, TaskId};
+use serde::{Deserialize, Serialize};
+
+use super::{Call, Cluster, Describe, TaskInfo};
+use crate::setup::task_name;
+
+/// A [`Describe`] whose reply has only some tasks. A node of 0.5.0 gives them all, which [`Cluster::narrowed`] mends.
+#[derive(Serialize, Deserialize)]
+pub struct DescribeWith {
+    /// Which tasks.
+    #[serde(default)]
+    pub tasks: TaskFilter,
+}
+
+impl Call for DescribeWith {
+    const NAME: &str = Describe::NAME;
+    type Reply = Cluster;
+
+    fn is_stale(cluster: &Cluster) -> bool {
+        Describe::is_stale(cluster)
+    }
+}
+
+/// The tasks that meet every condition that is given, the oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TaskFilter {
+    /// One of these words is its ID, its name, or `PARTNER/NAME`.
+    pub words: Option<Vec<String>>,
+    /// A new task with this name, and perhaps this ID, could clash with it.
+    pub near: Option<(String, Option<TaskId>)>,
+    /// Its name contains this, in any case.
+    pub containing: Option<String>,
+    /// Its partner has this name.
+    pub partner: Option<String>,
+    /// It has this collector.
+    pub collector: Option<HpkeConfig>,
+    /// It is in this state.
+    pub state: Option<TaskState>,
+    /// The [`Cluster::next_task`] of an earlier reply, to go on from there.
+    pub from: u32,
+    /// The most tasks to give.
+    pub limit: Option<usize>,
+}
+
+/// Where a task is in its life. It is in the first of these that fits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TaskState {
+    /// The Leader's operator has stopped its jobs.
+    Paused,
+    /// Its end has come.
+    Ended,
+    /// The Helper has yet to confirm it.
+    Unconfirmed,
+    /// Any other.
+    Running,
+}
+
+impl TaskState {
+    /// The state of a task of which these things are so.
+    pub fn of(is_paused: bool, has_ended: bool, is_unconfirmed: bool) -> Self {
+        let states =
+            [(is_paused, Self::Paused), (has_ended, Self::Ended), (is_unconfirmed, Self::Unconfirmed)];
+        states.into_iter().find(|&(fits, _)| fits).map_or(Self::Running, |(_, state)| state)
+    }
+}
+
+impl std::str::FromStr for TaskState {
+    type Err = &'static str;
+
+    fn from_str(word: &str) -> Result<Self, Self::Err> {
+        serde_json::from_value(word.trim().to_lowercase().into())
+            .map_err(|_| "it must be running, unconfirmed, paused or ended")
+    }
+}
+
+impl TaskFilter {
+    /// How many tasks are shown unless more are asked for.
+    pub const USUAL_LIMIT: usize = 1000;
+
+    /// No task at all.
+    pub fn none() -> Self {
+        Self::first(0)
+    }
+
+    /// The oldest tasks.
+    pub fn first(count: usize) -> Self {
+        Self { limit: Some(count), ..Self::default() }
+    }
+
+    /// Those that a command's `word` may mean.
+    pub fn word(word: &str) -> Self {
+        Self { words: Some(vec![word.into()]), ..Self::default() }
+    }
+
+    /// Those that a new task must be compared with.
+    pub fn near(name: &str, id: Option<TaskId>) -> Self {
+        Self { near: Some((name.into(), id)), ..Self::default() }
+    }
+
+    /// The test of a task, its partner's name, its collector and its state. It is made once, and then run on each task.
+    pub fn test(&self) -> impl Fn(&Task, Option<&str>, Option<&HpkeConfig>, TaskState) -> bool {
+        let part = self.containing.as_deref().map(task_name::folded);
+        let is_near = self.near.as_ref().map(|(name, id)| (task_name::clash_test(name), *id));
+        move |task, partner, collector, state| {
+            let fits =
+                |word: &String| matches!(task_name::find(word, [task], |it| (*it, partner)), Ok(Some(_)));
+            self.state.is_none_or(|wanted| wanted == state)
+                && self.partner.as_deref().is_none_or(|wanted| Some(wanted) == partner)
+                && self.collector.as_ref().is_none_or(|wanted| Some(wanted) == collector)
+                && self.words.as_ref().is_none_or(|words| words.iter().any(fits))
+                && part.as_ref().is_none_or(|part| task_name::folded(&task.name).contains(part))
+                && is_near
+                    .as_ref()
+                    .is_none_or(|(clashes, id)| *id == Some(task.id) || clashes(&task.name, partner))
+        }
+    }
+}
+
+impl Cluster {
+    /// Applies the conditions of `filter`, if the node that answered was too old to.
+    pub fn narrowed(mut self, filter: &TaskFilter) -> Self {
+        if self.more_tasks.is_none() {
+            let (passes, now) = (filter.test(), self.time);
+            self.tasks.retain(
+                |TaskInfo { task, partner, collector, paused, ends_at, unconfirmed, .. }| {
+                    let state = TaskState::of(*paused, ends_at.is_some() && *ends_at <= now, *unconfirmed);
+                    passes(task, partner.as_deref(), collector.as_ref(), state)
+                },
+            );
+        }
+        self
+    }
+}
