@@ -8,6 +8,9 @@ use lab::local::{Local, Options};
 
 use crate::{node::SettingArgs, print, signals::interruptible};
 
+/// Further tasks are only in `local.json`.
+const MAX_TASKS_LISTED: usize = 50;
+
 /// Run both operators' clusters on this machine.
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -41,6 +44,9 @@ struct Up {
     /// A task file [default: page-load and errors, and page-load-09 and errors-09 under DAP-09]
     #[arg(long, value_name = "FILE")]
     tasks: Option<PathBuf>,
+    /// Launch this many tasks of mixed types with buckets of a minute, named metric-1 and so on, in place of the default ones
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    many_tasks: Option<u32>,
     /// How many groups share each cluster's report IDs [default: 16]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
@@ -64,6 +70,7 @@ async fn up(args: Up) -> Result<()> {
         leaders: args.leaders,
         helpers: args.helpers,
         tasks: args.tasks.as_deref().map(TaskSpec::read).transpose()?,
+        many_tasks: args.many_tasks,
         shards: args.shards,
         settings: args.settings.table()?,
         ..Options::default()
@@ -73,7 +80,7 @@ async fn up(args: Up) -> Result<()> {
     print::report(args.json, &local, |local| {
         let nodes =
             local.nodes().map(|node| [node.name.clone(), node.url.clone(), node.log.display().to_string()]);
-        let tasks = local.tasks.iter().map(|task| {
+        let tasks = local.tasks.iter().take(MAX_TASKS_LISTED).map(|task| {
             [task.name.clone(), u8::from(task.dap).to_string(), task.vdaf.to_string(), task.id.to_string()]
         });
         format!(

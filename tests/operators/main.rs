@@ -12,6 +12,7 @@ mod ignoring;
 mod keys;
 mod loaded;
 mod local;
+mod many_tasks;
 mod members;
 mod moving;
 mod options;

@@ -176,7 +176,12 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str, origin: &str) -> Result<T> {
 
 /// Reads a file with [`read_text`], and parses it as JSON. Errors quote no value, which may be a secret.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = read_text(path)?;
+    read_json_up_to(path, MAX_MB)
+}
+
+/// The same, for a file that may be larger than most.
+pub(crate) fn read_json_up_to<T: DeserializeOwned>(path: &Path, megabytes: u64) -> Result<T> {
+    let text = read_text_up_to(path, megabytes)?;
     serde_path_to_error::deserialize(&mut serde_json::Deserializer::from_str(&text)).map_err(|error| {
         let key = key_of(error.path()).map_or(String::new(), |key| format!("{key}: "));
         anyhow!("{}: {key}{}", path.display(), without_secrets(&error.inner().to_string()))

@@ -17,11 +17,13 @@ use crate::{
 
 /// The file's name, in the folder that `local up` is given.
 pub const FILE_NAME: &str = "local.json";
+/// It holds a million tasks.
+const MAX_FILE_MB: u64 = 1024;
 
 /// Reads `local.json`, given the file or its folder. Returns its contents, and the folder's absolute path.
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<(T, PathBuf)> {
     let file = std::path::absolute(if path.is_dir() { path.join(FILE_NAME) } else { path.into() })?;
-    Ok((files::read_json(&file)?, file.parent().unwrap_or(&file).into()))
+    Ok((files::read_json_up_to(&file, MAX_FILE_MB)?, file.parent().unwrap_or(&file).into()))
 }
 
 /// One task that both clusters have, with the files that its clients and its collector need.
@@ -56,7 +58,7 @@ impl LocalTask {
     pub fn find<'a>(tasks: &'a [Self], word: &str) -> Result<&'a Self> {
         let is_meant = |task: &&Self| task_name::is_same(&task.name, word) || word.parse() == Ok(task.id);
         tasks.iter().find(is_meant).with_context(|| {
-            let names: Vec<_> = tasks.iter().map(|task| &task.name).collect();
+            let names: Vec<_> = tasks.iter().map(|task| &task.name).take(20).collect();
             format!("no task has the name or ID {word:?}; the tasks are {names:?}")
         })
     }
@@ -76,7 +78,8 @@ impl LocalTask {
         })
     }
 
-    fn of_file(task_file: PathBuf) -> Result<Self> {
+    /// The task whose public file this is, with the credential that `task propose` would put beside it.
+    pub fn of_file(task_file: PathBuf) -> Result<Self> {
         let stem = task_file.to_str().and_then(|path| path.strip_suffix(".task.json"));
         let stem = stem.with_context(|| format!("{} is not named NAME.task.json", task_file.display()))?;
         let task: Task = files::read_json(&task_file)?;

@@ -72,6 +72,12 @@ impl Sharder {
         Self::new(task, leader.clone(), helper.clone())
     }
 
+    /// One for another task with the same keys. It shares their tables, which cost far more than the rest.
+    pub fn for_task(&self, task: &Task) -> Result<Self, ConfigError> {
+        let (keys, recipients) = (self.keys.clone(), self.recipients.clone());
+        Ok(Self { prio3: Prio3::for_task(task)?, task: task.clone(), keys, recipients })
+    }
+
     /// The Leader's key and the Helper's.
     pub fn keys(&self) -> &[HpkeConfig; 2] {
         &self.keys

@@ -20,6 +20,7 @@ pub mod history;
 pub mod leaks;
 pub mod local;
 pub mod noise;
+pub mod round;
 pub mod run;
 pub mod scenario;
 mod system;

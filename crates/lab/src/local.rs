@@ -3,6 +3,7 @@
 //! The clusters are set up with the same steps as a real deployment, so the nodes cannot tell the difference.
 //! The file can also describe clusters on other machines, if it leaves out each node's process and files.
 
+mod many;
 mod ports;
 mod process;
 mod up;

@@ -219,7 +219,11 @@ pub async fn settle(local: &Local, histories: &[PathBuf], out: &Path, patience: 
 }
 
 fn recorder(local: &Local, path: &Path) -> Result<Arc<Recorder>> {
-    let tasks = local.tasks.iter().map(|task| local.task(&task.name)).collect::<Result<_>>()?;
+    let tasks = local
+        .tasks
+        .iter()
+        .map(|task| task.task(&local.leader.url, &local.helper.url))
+        .collect::<Result<_>>()?;
     Recorder::create(path, local.leader.nodes.iter().map(|node| node.name.clone()).collect(), tasks)
 }
 

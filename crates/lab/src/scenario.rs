@@ -55,6 +55,8 @@ pub struct Clusters {
     pub leaders: Option<usize>,
     /// How many nodes the Helper has. Three by default.
     pub helpers: Option<usize>,
+    /// How many generated tasks there are besides the scenario's own, named `metric-1` and so on.
+    pub many_tasks: Option<u32>,
     /// How many groups share each cluster's report IDs.
     pub shards: Option<u16>,
     /// Whether both operators offer X-Wing, which the fleets then use.

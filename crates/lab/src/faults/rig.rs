@@ -74,6 +74,7 @@ impl Rig {
             leaders: clusters.leaders,
             helpers: clusters.helpers,
             tasks: Some([&scenario.task, planted].concat()),
+            many_tasks: clusters.many_tasks,
             shards: clusters.shards,
             settings: clusters.settings.clone(),
             advertise: Some(Arc::new(advertise)),

@@ -82,6 +82,8 @@ pub struct Options {
     pub helpers: Option<usize>,
     /// The tasks to agree on. A new folder gets [`DEFAULT_TASKS`] by default.
     pub tasks: Option<Vec<TaskSpec>>,
+    /// How many tasks of mixed types to launch under one agreement. A folder with these gets no default tasks.
+    pub many_tasks: Option<u32>,
     /// How many groups share each new cluster's report IDs.
     pub shards: Option<u16>,
     /// The `[settings]` of each new node.
@@ -195,7 +197,10 @@ impl Builder<'_> {
                 folder.display()
             );
         }
-        let defaults = TaskSpec::parse(DEFAULT_TASKS, "the default tasks")?;
+        let defaults = match self.options.many_tasks {
+            None => TaskSpec::parse(DEFAULT_TASKS, "the default tasks")?,
+            Some(_) => Vec::new(),
+        };
         files::parse_toml::<aggregator::Settings>(&self.options.settings.to_string(), "[settings]")?;
         // Without a `local.json`, nothing else could stop the nodes of a set-up that failed or was dropped.
         let guard = Guard::new(self.dir);
@@ -218,7 +223,7 @@ impl Builder<'_> {
         let leader = self.run(Role::Leader, &mut local.leader, self.options.leaders);
         try_join(leader, self.run(Role::Helper, &mut local.helper, self.options.helpers)).await?;
         let has_grown = local.helper.nodes.len() > helpers_before;
-        if tasks.is_empty() && !has_grown {
+        if tasks.is_empty() && self.options.many_tasks.is_none() && !has_grown {
             return Ok(());
         }
         let helper = self.helper_plan(&local.helper)?;
@@ -232,6 +237,9 @@ impl Builder<'_> {
             if local.tasks.iter().all(|other| other.id != task.id) {
                 local.tasks.push(task);
             }
+        }
+        if let Some(count) = self.options.many_tasks {
+            local.launch_many(&helper, count).await?;
         }
         let leader = local.leader.admin()?.with_patience(SETUP_TIMEOUT);
         let is_awaited = |held: &admin::api::TaskInfo| {
