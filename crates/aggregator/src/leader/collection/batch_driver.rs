@@ -36,6 +36,13 @@ use crate::{
 
 /// How long the Helper has to give its status.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
+/// How many batches, of all tasks, may be sealing or reading their lanes at once. Each waits for a read of control, which
+/// they share, so this bounds the rate of an hourly round.
+pub(super) const LANE_STEPS_AT_ONCE: u32 = 512;
+/// A batch counts as one more of those for each this many bytes of its sums.
+const BYTES_PER_LANE_STEP: usize = 4096;
+/// The most that it counts as.
+const MOST_LANE_STEPS: usize = 16;
 /// How many of one task's batches may be on their way to the Helper's share at once.
 const BATCHES_AT_ONCE: usize = 32;
 /// A batch that has waited this long for the Helper makes way for the next, and counts as a retry from then on.
@@ -164,7 +171,8 @@ impl BatchDriver {
         }
         let is_retry = matches!(last, Step::HelperFailed(_));
         let place = if is_retry { &limits.retries } else { &limits.batches }.acquire().await;
-        let lane_step = limits.lane_steps.acquire().await;
+        let weight = 1 + self.context.core.task(self.task).await?.verifier.work() / BYTES_PER_LANE_STEP;
+        let lane_step = limits.lane_steps.acquire_many(weight.min(MOST_LANE_STEPS) as u32).await;
         if self.lanes.is_none() {
             self.lanes = self.seal().await?;
         }
