@@ -61,6 +61,10 @@ fn a_job_is_resent_unchanged_after_failover_key_rotation_and_ageing() {
 #[test]
 fn pending_falls_to_zero_whenever_uploads_stop() {
     each_draft(async |sim, task| {
+        // A node's first job of a task also tests the Helper, and fixes the task at both operators.
+        sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 1)).await;
+        sleep(Duration::from_millis(2500)).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.pending, 0);
         // The last upload lands at each stage of the job before it.
         for gap_ms in (0..900).step_by(45) {
             for _ in 0..2 {
