@@ -199,3 +199,13 @@ fn checkpoints_find_damage_in_a_body_that_nobody_asks_for() {
     let mut checkpoints = (0..128).map(|_| pair.machine.checkpoint()(tempdir().unwrap().path()));
     assert!(checkpoints.find_map(Result::err).is_some_and(is_damage));
 }
+
+#[test]
+fn packed_results_are_whole_in_a_bundle_and_count_towards_its_size() {
+    let (mut pair, ..) = Pair::filled(Format::V6);
+    pair.run(&state::Commands((0..3).map(|number| result(number, 255).encode().into()).collect())).unwrap();
+    let read = |number| ReadBatch { task: TASK, interval: interval(number) }.encode().into();
+    let all = state::Queries((0..RESULTS).map(read).collect());
+    pair.ask(&all).unwrap();
+    assert!(pair.machine.query(&all.encode()).unwrap().len() < 5 << 20);
+}

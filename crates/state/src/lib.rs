@@ -22,6 +22,6 @@ pub mod usage;
 pub use closed::{BucketState, Closed};
 pub use format::{Capability, Format, load, save};
 pub use id::{GroupId, GroupKind, NodeId, TaskKey};
-pub use message::{Command, Machine, Query, Request, Several, Step, Switch};
+pub use message::{Command, Commands, Machine, Queries, Query, Request, Several, Step, Switch};
 pub use purpose::Purpose;
 pub use stamped::{ReadResets, Stamped};

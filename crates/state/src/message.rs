@@ -84,6 +84,39 @@ requests! {
     Command Switch => ();
 }
 
+requests! {
+    since V6;
+    Command Commands => Vec<Bytes>;
+    Query Queries => Vec<Bytes>;
+}
+
+/// What [`Several`] is to a lane, for control.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Commands(pub Vec<Bytes>);
+
+/// Encoded queries for any group. If the answers are large, only the first few are given, and the rest must be asked again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Queries(pub Vec<Bytes>);
+
+impl Queries {
+    /// No further query is answered once the answers come to this.
+    const ENOUGH_BYTES: usize = 4 << 20;
+
+    /// The encoded reply, given how to `answer` one query.
+    pub fn answer(self, answer: impl Fn(&[u8]) -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
+        let (mut replies, mut bytes) = (Vec::new(), 0);
+        for query in self.0 {
+            let reply = Bytes::from(answer(&query)?);
+            bytes += reply.len();
+            replies.push(reply);
+            if bytes >= Self::ENOUGH_BYTES {
+                break;
+            }
+        }
+        Ok(append(&replies, Vec::new()))
+    }
+}
+
 /// Switches a lane or a shard to a later version. Any other command of that version does so too.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Switch;

@@ -82,6 +82,8 @@ pub(crate) enum Tag {
     ReadAdminRevision = 92,
     ReadChanges = 93,
     ReadRevisionsOf = 94,
+    Commands = 95,
+    Queries = 96,
     ReadFirstResult = 99,
     CreateJob = 100,
     FinishJob = 101,

@@ -18,6 +18,7 @@ mod gathering;
 mod handshake;
 mod harness;
 mod helper;
+mod hourly;
 mod ids;
 mod jobs;
 mod keyless;

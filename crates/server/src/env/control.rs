@@ -19,7 +19,7 @@ use multiraft::{Checkpointer, Digester, Entry};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use state::{
-    Format, Machine, Request,
+    Commands, Format, Machine, Queries, Request,
     control::{Batch, Control, Finish, Progress, ReadBatch, ReadProgress, ResultKey},
     format::{Checkpoint, append, comparable},
 };
@@ -162,6 +162,12 @@ impl ControlMachine {
         }
         if self.state.places.is_empty() {
             Ok(reply.into())
+        } else if Commands::is(request) {
+            edit(request, &reply, |Commands(all), replies| {
+                all.iter().zip(replies).try_for_each(|(one, reply)| {
+                    self.complete(one, reply.to_vec()).map(|whole| *reply = whole)
+                })
+            })
         } else if Finish::is(request) {
             edit(request, &reply, |Finish { task, result }, reply| match reply {
                 Ok(first) => self.fill((task, result.request.batch), &mut first.body),
@@ -192,6 +198,10 @@ impl multiraft::Machine for ControlMachine {
     }
 
     fn query(&self, query: &[u8]) -> io::Result<Bytes> {
+        // The size of an answer shows only once its body is back.
+        if Queries::is(query) {
+            return Ok(Queries::decode(query)?.answer(|one| Ok(self.query(one)?.into()))?.into());
+        }
         self.complete(query, self.state.control.query(query)?)
     }
 

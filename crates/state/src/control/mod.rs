@@ -316,6 +316,8 @@ impl Machine for Control {
         state.index = index;
         match message.tag {
             Raise::TAG => message.answer_step(|command, to| state.raise(command, to)),
+            crate::Commands::TAG => message
+                .try_answer(|crate::Commands(all)| crate::Several(all).each(|one| self.apply(index, one))),
             Guarded::TAG => message.try_answer(|guarded| self.apply_guarded(index, guarded)),
             AsAdmin::TAG => {
                 let is_admin = state.metadata.admin_tokens.contains(&message.decode::<AsAdmin>()?.token);
@@ -349,6 +351,7 @@ impl Machine for Control {
         let state = self.0.as_ref();
         match message.tag {
             ReadMetadata::TAG => message.answer(|query| state.and_then(|state| state.metadata.read(query))),
+            crate::Queries::TAG => message.decode::<crate::Queries>()?.answer(|query| self.query(query)),
             ReadChanges::TAG => message.answer(|query| state.and_then(|state| state.metadata.changes(query))),
             IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),

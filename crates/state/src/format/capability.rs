@@ -44,6 +44,8 @@ capabilities! {
     Demands: V6,
     /// Tasks have revisions, and nodes and groups are told only of those that have changed.
     TaskTable: V6,
+    /// Every group answers many queries in one message, and control applies many commands in one entry.
+    Bundles: V6,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
     TokenLapses: V5,
     /// The lanes themselves refuse the uploads of a task that was ended at once, or withdrawn.

@@ -305,6 +305,7 @@ impl Machine for Lane {
                 message.answer(|ReadAccepted(task)| self.accepted.get(&task).map_or(0, |&n| n))
             }
             ReadBacklog::TAG => message.answer(|query| self.backlog(query)),
+            crate::Queries::TAG => message.decode::<crate::Queries>()?.answer(|query| self.query(query)),
             ReadFormat::TAG => message.answer(|ReadFormat| self.aggregates.format),
             ReadRevisions::TAG => message.answer(|query| self.aggregates.revisions(query)),
             ReadResets::TAG => message.answer(|ReadResets(task)| self.aggregates.resets(task)),

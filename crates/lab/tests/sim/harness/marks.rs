@@ -45,13 +45,20 @@ fn fields<R: Request>(request: &[u8]) -> Option<R> {
 
 /// The requests that travel as this one.
 pub fn unpack(request: &Bytes) -> Vec<Bytes> {
-    fields::<Several>(request).map_or_else(|| vec![request.clone()], |several| several.0)
+    let several = fields::<Several>(request).map(|it| it.0);
+    let bundled = fields::<state::Commands>(request)
+        .map(|it| it.0)
+        .or(fields::<state::Queries>(request).map(|it| it.0));
+    several.or(bundled).unwrap_or_else(|| vec![request.clone()])
 }
 
 /// Each request of an entry, with its reply.
 pub fn answered(command: &Bytes, reply: &Bytes) -> impl Iterator<Item = (Bytes, Bytes)> + use<> {
-    let replies =
-        if Several::is(command) { Several::decode_reply(reply).unwrap() } else { vec![reply.clone()] };
+    let replies = if Several::is(command) || state::Commands::is(command) {
+        Several::decode_reply(reply).unwrap()
+    } else {
+        vec![reply.clone()]
+    };
     unpack(command).into_iter().zip(replies)
 }
 
