@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::Collector;
 use dap::Interval;
 use serde::Serialize;
@@ -54,6 +54,7 @@ impl Round {
             }
             due.push((Collector::via(task, pools[&entry.path].clone(), entry.credential()?)?, span, whole));
         }
+        ensure!(!due.is_empty(), "no task got enough valid reports to be collected");
         let (began, turns) = (Instant::now(), Arc::new(Semaphore::new(AT_ONCE)));
         let mut results = JoinSet::from_iter(due.into_iter().zip(std::iter::repeat(turns)).map(
             |((collector, span, truth), turns)| async move {
