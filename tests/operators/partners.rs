@@ -2,7 +2,12 @@
 
 use std::fs;
 
-use admin::{Admin, Profile, api, files::read_json};
+use admin::{
+    Admin, Profile,
+    api::{self, Call},
+    backup,
+    files::read_json,
+};
 use dap::Secret;
 use serde_json::{Value, json};
 
@@ -125,7 +130,9 @@ async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
     let token = Secret::new(offer["aggregator_token"].as_str().unwrap());
     let profile = Profile { token, ..helper.admin().unwrap().profile().clone() };
     assert!(!Admin::new(profile.clone()).unwrap().is_admitted().await.unwrap());
-    for call in ["change-partner", "change-policy", "start-task", "invite", "join", "reset-admin"] {
+    let backups = [backup::Begin::NAME, backup::ReadPiece::NAME, backup::ReadResults::NAME];
+    let others = ["change-partner", "change-policy", "start-task", "usage", "invite", "join", "reset-admin"];
+    for call in backups.into_iter().chain(others) {
         let request =
             http::Request::post(format!("{}{}{call}", profile.urls[0].trim_end_matches('/'), api::PREFIX));
         let request = request.header("authorization", [b"Bearer ", profile.token.expose()].concat());
