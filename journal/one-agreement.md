@@ -55,3 +55,12 @@ reports' timestamps, and not by when the work was done.
 These are from the dev profile on a busy machine, with three nodes on each side.
 
 Launching 200 tasks and retiring 200 took 2.1, 1.8 and 2.2 s.
+
+One Helper served 200 partners from three Leaders, 199 of them with a task named `page-load`, and each of those totals was
+exact. Idle, it took under 0.1 cores. With its nodes held to one core, uploading ten reports and collecting them took 2.6 to
+5.0 s. While the other partner drained a backlog of 500,000 reports over 1,000 tasks, which filled that core, it took 4.6 to
+6.4 s. A second run, with 50 partners, gave 2.7 to 4.6 s and 4.6 to 7.4 s. Each flood lasted only about 12 s, and neither
+was compared with a build that has no turns.
+
+The first such run failed: six `task apply` at once starved one of them, since each moved the admin revision three times.
+Judging a file is now a read.

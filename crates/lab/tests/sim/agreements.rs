@@ -378,6 +378,24 @@ fn a_quota_holds_for_the_whole_cluster_whichever_node_is_down_and_rejects_no_rep
     }
 }
 
+/// Its test jobs pass meanwhile, as they would if the Helper refused the report itself.
+#[test]
+fn a_lone_report_that_a_quota_defers_for_minutes_is_not_taken_for_a_bad_one() {
+    scenario(Setup::new([]), async |sim| {
+        let partner = sim.agree("a", Limits { max_rate: 1.try_into().ok(), ..LIMITS }).await;
+        let task = &sim.launch(&partner, sim.launch_of(&partner, "bulk", &TaskSpec::new(Draft::V18))).await;
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 500).await;
+        for _ in 0..10 {
+            sleep(secs(20)).await;
+            sim.store(task, time, 1).await;
+        }
+        sleep(secs(200)).await;
+        assert!(sim.counts(&sim.leader, task).await.pending >= 5);
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 510);
+    });
+}
+
 /// The simulator's own audit checks each report's fate and each total.
 #[test]
 fn launches_and_retirements_among_crashes_and_lost_messages_cost_no_report() {
