@@ -66,7 +66,15 @@ fn describe(Report { status, forecast }: &Report) -> String {
     for note in &status.notes {
         text += &format!("note     {note}\n");
     }
-    status.problems.iter().fold(text + "\n", |text, problem| format!("{text}! {problem}\n"))
+    text += "\n";
+    for problem in &status.problems[..status.problems.len() - status.alarms.len()] {
+        text += &format!("! {problem}\n");
+    }
+    for alarm in &status.alarms {
+        text += &format!("! {}\n  where   {}\n", alarm.summary(), alarm.heading());
+        text += &format!("  detail  {}\n  to do   {}\n", alarm.detail, alarm.advice);
+    }
+    text
 }
 
 fn cells(status: &Status, NodeStatus { info, health, .. }: &NodeStatus) -> [String; 9] {

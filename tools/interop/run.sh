@@ -25,7 +25,9 @@ on_new_clusters() (
 
 shift
 # The status test comes last on its clusters, since it stops nodes. Firefox gets clusters with the stock tasks.
-names=${*:-divviup monitoring browser status firefox}
+names=${*:-divviup monitoring browser status outage firefox}
 others=${names//firefox/}
+others=${others//outage/}
 if [[ $others == *[a-z]* ]]; then on_new_clusters "$others" --tasks tasks.toml; fi
+if [[ $names == *outage* ]]; then on_new_clusters outage --many-tasks 1000; fi
 if [[ $names == *firefox* ]]; then on_new_clusters firefox; fi

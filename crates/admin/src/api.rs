@@ -342,6 +342,13 @@ pub struct Sample {
     /// How many lanes the cluster had. A sum that covers fewer is not the whole backlog.
     #[serde(default)]
     pub lanes: u32,
+    /// How many nodes' samples were added up to this one.
+    #[serde(default = "one_node")]
+    pub nodes: u32,
+}
+
+fn one_node() -> u32 {
+    1
 }
 
 impl Sample {
@@ -355,6 +362,7 @@ impl Sample {
         self.rejected += other.rejected;
         self.deferred += other.deferred;
         self.pending += other.pending;
+        self.nodes += other.nodes;
         self.lanes_counted += other.lanes_counted;
         self.lanes = self.lanes.max(other.lanes);
     }

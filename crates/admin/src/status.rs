@@ -1,5 +1,7 @@
 //! A cluster's status, combined from every node's answers, for `splitsum status` and for the status page.
 
+mod alarms;
+
 use std::time::Duration;
 
 use anyhow::Result;
@@ -7,6 +9,7 @@ use futures::{StreamExt, future::join, stream};
 use serde::{Deserialize, Serialize};
 use state::{Format, NodeId};
 
+pub use self::alarms::ClusterAlarm;
 use crate::{
     Admin,
     api::{self, Health, MemberInfo},
@@ -28,8 +31,11 @@ pub struct Status {
     pub format: Format,
     /// True if there are no `problems`.
     pub healthy: bool,
-    /// Everything that is wrong, alarms included.
+    /// Everything that is wrong. It ends with a line for each of `alarms`.
     pub problems: Vec<String>,
+    /// The nodes' alarms, with one for each cause.
+    #[serde(default)]
+    pub alarms: Vec<ClusterAlarm>,
     /// What an operator should know, though it leaves the cluster healthy.
     pub notes: Vec<String>,
     /// Every member, whether or not it answered.
@@ -83,8 +89,10 @@ pub struct ReadOverview {
 /// What the status page shows.
 #[derive(Serialize, Deserialize)]
 pub struct Overview {
-    /// The same as `splitsum status` prints.
+    /// The same as `splitsum status` prints, without the tasks.
     pub status: Status,
+    /// The node that gathered it.
+    pub answered_by: NodeId,
     /// Recent traffic, summed over the nodes that answered.
     pub recent: Vec<api::Sample>,
     /// When the backlog was read, counted from the answering node's start.
@@ -156,6 +164,10 @@ impl Status {
         ] {
             problems.extend((cluster.formed && !names.is_empty()).then(|| format!("{problem}: {names}")));
         }
+        let alarms = ClusterAlarm::gather(
+            nodes.iter().filter_map(|node| Some((&*node.info.member.name, &*node.health.as_ref()?.alarms))),
+        );
+        problems.extend(alarms.iter().map(ToString::to_string));
         let notes = note_on_keys(&nodes).into_iter().chain(note_on_format(cluster.format, &nodes)).collect();
         Self {
             role: cluster.role,
@@ -164,6 +176,7 @@ impl Status {
             format: cluster.format,
             healthy: problems.is_empty(),
             problems,
+            alarms,
             notes,
             nodes,
             groups,
@@ -280,12 +293,6 @@ impl NodeStatus {
             problems.extend(health.replicas.iter().filter_map(|replica| {
                 let group = state::GroupId(replica.group.0);
                 Some(format!("{name}: its replica of {group} has halted: {}", replica.halted.as_ref()?))
-            }));
-            problems.extend(health.alarms.iter().map(|alarm| {
-                let task = alarm.task.as_ref().map_or(String::new(), |task| format!(" for {task}"));
-                // The other operator wrote part of the detail.
-                let detail = alarm.detail.replace(char::is_control, " ");
-                format!("{name}: alarm {}{task}: {detail}", alarm.kind.name())
             }));
         }
         problems

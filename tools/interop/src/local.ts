@@ -1,16 +1,17 @@
 // The clusters that run.sh has started.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
+import { promisify } from "node:util";
 
 export interface Operator {
   url: string;
   ca: string;
   profile: string;
-  nodes: { name: string; metrics_url: string; pid: number; config: string }[];
+  nodes: { name: string; metrics_url: string; pid: number; config: string; log: string }[];
 }
 
 interface Local {
@@ -29,6 +30,9 @@ export const local: Local = JSON.parse(readFileSync(join(localDir, "local.json")
 export function splitsum(...words: string[]): string {
   return execFileSync(binary, words, { encoding: "utf8" });
 }
+
+/** Runs a command while the test goes on. */
+export const splitsumAside = (...words: string[]) => promisify(execFile)(binary, words);
 
 /** A batch's count and totals. */
 export function collect(task: string, ...when: string[]): [number, number[]] {

@@ -1,41 +1,11 @@
-// The status page, in Chromium. With SCREENSHOTS set to a folder, it leaves pictures there.
+// The status page, in Chromium.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { after, test } from "node:test";
-import type { Page } from "playwright-core";
-import { launch } from "./chromium.js";
-import { eventually, local, localDir, type Operator, splitsum } from "./local.js";
+import { test } from "node:test";
+import { eventually, local, localDir, splitsum } from "./local.js";
+import { choose, open, photograph, shows, signIn } from "./status-page.js";
 
 const MARKUP = '<img src=x onerror=alert(1)><b>&amp;"</b>';
-const browser = await launch();
-after(() => browser.close());
-
-async function open(operator: Operator) {
-  const profile = readFileSync(operator.profile, "utf8");
-  const [url, token] = [/"(https:[^"]+)"/, /token = "([^"]+)"/].map((pattern) => pattern.exec(profile)?.[1]);
-  assert(url && token);
-  const [page, faults] = [await browser.newPage({ viewport: { width: 1280, height: 900 } }), [] as string[]];
-  page.on("pageerror", (error) => faults.push(error.message));
-  page.on("console", (line) => /Policy|Trusted/.test(line.text()) && faults.push(line.text()));
-  page.on("request", (request) => request.url().startsWith(url) || faults.push(request.url()));
-  await page.goto(url);
-  return { page, token, faults };
-}
-
-async function signIn(page: Page, token: string) {
-  await page.getByLabel("Admin token").fill(token);
-  await page.getByRole("button").click();
-}
-
-function shows(page: Page, selector: string, pattern: RegExp) {
-  return eventually(async () => assert.match(await page.locator(selector).innerText(), pattern));
-}
-
-async function photograph(page: Page, name: string) {
-  const folder = process.env.SCREENSHOTS;
-  if (folder) await page.screenshot({ path: `${folder}/${name}.png`, fullPage: true });
-}
 
 test("the page shows nothing without the operator's own token", async () => {
   const { page } = await open(local.leader);
@@ -53,16 +23,16 @@ test("the page shows nodes, rates, the Helper and the ledger, and a name with ma
   await signIn(page, token);
   await shows(page, "#verdict", /^Healthy$/);
   await shows(page, "#nodes", /leader-1\s+ready.*leader-2\s+ready.*leader-3\s+ready/s);
-  await page.getByLabel("Task").selectOption({ label: MARKUP });
+  await choose(page, MARKUP);
   await shows(page, "#ledger tbody tr:first-child", /open\s+700\s+700\s+0/);
   await shows(page, "#peer", /(passed: address, keys, clock, task.*){3}/s);
   await eventually(async () => {
     const line = await page
-      .locator("#rates path.stored")
+      .locator("#rates path.stored.whole")
       .evaluate((path: SVGPathElement) => path.getBBox().height);
     assert(line > 20, "the chart shows the uploads");
   });
-  assert.equal(await page.locator("#task option:checked").textContent(), MARKUP);
+  assert.equal(await page.locator("#task-name").textContent(), MARKUP);
   assert.equal(await page.locator("main img, main b").count(), 0);
   assert.deepEqual(faults, []);
   await photograph(page, "leader");
@@ -81,19 +51,25 @@ test("the page shows nodes, rates, the Helper and the ledger, and a name with ma
 test("the page follows a replaced task, and shows what it does not know as unknown", async () => {
   const { page, token, faults } = await open(local.leader);
   let id = "first";
+  const tasks = JSON.parse(splitsum("task", "list", "--profile", local.leader.profile, "--json"));
+  const real = tasks.find((task: { name: string }) => task.name === MARKUP);
+  await page.route("**/v1/describe", (route) => {
+    const isFound = route.request().postDataJSON().tasks.words?.includes(id) ?? true;
+    return route.fulfill({
+      json: { tasks: isFound ? [{ ...real, time_precision_secs: 150, id }] : [], more_tasks: 0 },
+    });
+  });
   await page.route("**/v1/overview", async (route) => {
     const overview = await page.evaluate(async (token) => {
       const headers = { authorization: `Bearer ${token}` };
       return (await fetch("v1/overview?direct", { method: "POST", headers, body: "{}" })).json();
     }, token);
     const { status } = overview;
-    const real = status.tasks.find((task: { name: string }) => task.name === MARKUP);
-    status.tasks = [{ ...real, time_precision_secs: 150, ...(id === "real" ? {} : { id }) }];
     status.nodes[0].crashed_before = status.time;
-    const sample = { stored: 0, aggregated: 0, rejected: 0, deferred: 0, lanes: 3 };
+    const sample = { stored: 0, aggregated: 0, rejected: 0, deferred: 0, lanes: 3, nodes: 3 };
     overview.recent = [3, 3, 1, 3].map((counted, at) => ({
       ...sample,
-      time: status.time - 20 + 5 * at,
+      time: status.time - (status.time % 5) - 20 + 5 * at,
       pending: counted === 3 ? 900 : 0,
       lanes_counted: counted,
     }));
@@ -103,7 +79,7 @@ test("the page follows a replaced task, and shows what it does not know as unkno
   await shows(page, "#about", /Buckets of 150 s/);
   const line = page.locator("#strain path.pending");
   assert.equal(await line.evaluate((path: SVGPathElement) => path.getBBox().height), 0);
-  id = "real";
+  id = real.id;
   await shows(page, "#ledger", /Refusals may be undercounted: leader-1 crashed/);
   assert.deepEqual(faults, []);
   await page.close();
@@ -128,9 +104,11 @@ test("the pages say when the Helper's nodes stop, and name the task in the alarm
   await shows(helper.page, "#verdict", /^No answer$/);
   assert.match(await helper.page.title(), /^! /);
 
-  await shows(leader.page, "#problems", /alarm helper_unavailable/);
+  await shows(leader.page, "#problems", /helper_unavailable/);
   await shows(leader.page, "#notes", /Outlook: the backlog is growing by .*no end in sight/);
-  assert((await leader.page.locator("#problems").innerText()).includes(`for ${MARKUP}`));
+  assert(
+    (await leader.page.locator("#problems dt:text-is('Tasks') + dd").allInnerTexts()).join().includes(MARKUP),
+  );
   assert.equal(await leader.page.locator("main img, main b").count(), 0);
   assert.deepEqual([...leader.faults, ...helper.faults], []);
   await leader.page.emulateMedia({ colorScheme: "dark" });

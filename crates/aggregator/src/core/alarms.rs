@@ -1,170 +1,184 @@
 //! Conditions that need an operator. Each is logged when it begins and ends, and listed while it lasts.
+//!
+//! Every task, lane and loop reports its own trouble. Those *symptoms* that share a [`Cause`] are one alarm, which lasts
+//! until the last of them ends.
+
+mod kind;
 
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-/// Only this many alarms of one kind are logged and listed. One outage of a Helper can raise one for each task.
+pub use self::kind::AlarmKind;
+
+/// Only this many alarms of one kind are logged and listed, as when hundreds of partners fail in their own ways.
 const MOST_SHOWN: usize = 20;
 /// An alarm's detail is cut off at this length.
 const MAX_DETAIL_CHARS: usize = 400;
-
-/// What an alarm is about.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum AlarmKind {
-    /// The Helper does not answer, or says that it is unavailable.
-    HelperUnavailable,
-    /// The Helper refuses a job. The job is kept, and resent slowly.
-    JobRefused,
-    /// The Helper accepted a report that the Leader cannot, or answered for other reports. Lasts until a restart.
-    HelperDisagrees,
-    /// The Helper refuses to release a sealed batch.
-    BatchRefused,
-    /// In the last hour, the Leader has deleted a job that this Helper had counted.
-    JobAbandoned,
-    /// Uploads are refused, because the disk is down to its reserve.
-    DiskLow,
-    /// A port has no place, memory or valid certificate for new clients, or had no room in the last half minute.
-    ClientsTurnedAway,
-    /// This node has not been able to read control for some time, so it works from its cache.
-    ControlUnreadable,
-    /// Some background work keeps failing. The detail says which, and why.
-    WorkStalled,
-    /// This node answers a noticeable share of its requests with 503.
-    RequestsDeferred,
-    /// This node refuses most uploads of a task for good, or its gateway refuses many relayed requests.
-    UploadsRefused,
-    /// Most of a task's reports are rejected when they are verified.
-    ReportsRejected,
-    /// The Helper calls reports too early, so the operators' clocks disagree. They are kept, and sent later.
-    ReportsRetried,
-    /// This node's log of a lane lacks reports that the lane's state lists.
-    LogIncomplete,
-    /// The Helper has not confirmed a new task, so its uploads get 503.
-    TaskUnconfirmed,
-    /// A test has shown that the Helper holds the task with other parameters. Its reports wait.
-    TaskPaused,
-    /// The Helper holds a working task with other parameters, which costs some reports or batches.
-    TaskDiffers,
-    /// Reports wait, because clients spell an operator's URL otherwise than the task does, or because they are from
-    /// before the task starts at the Helper.
-    ReportsHeld,
-    /// The Helper's time is over a minute from this cluster's.
-    HelperClock,
-    /// The wall clocks of this cluster's nodes disagree.
-    ClocksDisagree,
-    /// The other operator has shown that this whole cluster was restored from an old copy.
-    ClusterRestored,
-    /// Backups are in use, and a task, a key or a token is newer than the latest.
-    BackupOutdated,
-    /// A task has no start although a key is imported, so it could release again what another server has released.
-    TaskWithoutStart,
-}
-
-impl AlarmKind {
-    /// Every kind. Each has a series in the metrics, and a row in the manual's table of alarms.
-    pub const ALL: &[Self] = &[
-        Self::HelperUnavailable,
-        Self::JobRefused,
-        Self::HelperDisagrees,
-        Self::BatchRefused,
-        Self::JobAbandoned,
-        Self::DiskLow,
-        Self::ClientsTurnedAway,
-        Self::ControlUnreadable,
-        Self::WorkStalled,
-        Self::RequestsDeferred,
-        Self::UploadsRefused,
-        Self::ReportsRejected,
-        Self::ReportsRetried,
-        Self::LogIncomplete,
-        Self::TaskUnconfirmed,
-        Self::TaskPaused,
-        Self::TaskDiffers,
-        Self::ReportsHeld,
-        Self::HelperClock,
-        Self::ClocksDisagree,
-        Self::ClusterRestored,
-        Self::BackupOutdated,
-        Self::TaskWithoutStart,
-    ];
-
-    /// The kind as metrics and JSON spell it, such as `disk_low`.
-    pub fn name(self) -> String {
-        serde_json::json!(self).as_str().expect("a kind is written as its name").into()
-    }
-}
+/// A word of this length is taken for an ID. A job's is the shortest.
+const ID_CHARS: usize = 22;
 
 /// An alarm that is raised, as the admin API lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alarm {
     /// What it is about.
     pub kind: AlarmKind,
-    /// The name of the task that it concerns, if any.
+    /// The name of a task that it concerns, if any. `detail` is about this one.
     pub task: Option<String>,
     /// The cause and its remedy, for a person to read.
     pub detail: String,
+    /// The host of the Helper that it concerns, if any.
+    #[serde(default)]
+    pub peer: Option<String>,
+    /// The names of a few more of its tasks.
+    #[serde(default)]
+    pub other_tasks: Vec<String>,
+    /// How many tasks it concerns on this node.
+    #[serde(default)]
+    pub task_count: usize,
 }
 
-/// The details of one kind's alarms, by their task and by the source that tells each from others of that task.
-type OfKind = BTreeMap<(Option<String>, String), String>;
+impl Alarm {
+    /// The most tasks that an alarm names.
+    pub const MOST_NAMED: usize = 5;
+
+    /// What it shares with other nodes' alarms about the same thing.
+    pub fn cause(&self) -> Cause {
+        Cause::new(self.kind, self.peer.clone(), &self.detail)
+    }
+}
+
+/// What tells one alarm from another. It decides only how trouble is shown.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cause {
+    kind: AlarmKind,
+    peer: Option<String>,
+    /// The detail without its numbers and IDs.
+    gist: String,
+}
+
+impl Cause {
+    fn new(kind: AlarmKind, peer: Option<String>, detail: &str) -> Self {
+        let is_plain = |word: &&str| word.len() < ID_CHARS && !word.contains(|it: char| it.is_ascii_digit());
+        let gist = match kind {
+            // One outage shows as many different errors.
+            AlarmKind::HelperUnavailable | AlarmKind::HelperClock | AlarmKind::ControlUnreadable => {
+                String::new()
+            }
+            _ => detail.split(' ').filter(is_plain).collect(),
+        };
+        Self { kind, peer, gist }
+    }
+}
+
+/// A symptom's task, and the source that tells it from others of that task and kind.
+type Symptom = (Option<String>, String);
+
+/// The alarms of one kind.
+#[derive(Default)]
+struct OfKind {
+    causes: BTreeMap<Symptom, Cause>,
+    /// Each cause has at least one symptom.
+    details: BTreeMap<Cause, BTreeMap<Symptom, String>>,
+}
+
+impl OfKind {
+    /// Ends a symptom. If it was its cause's last, returns that cause.
+    fn remove(&mut self, symptom: &Symptom) -> Option<Cause> {
+        let cause = self.causes.remove(symptom)?;
+        let others = self.details.get_mut(&cause)?;
+        others.remove(symptom);
+        others.is_empty().then(|| self.details.remove(&cause)).map(|_| cause)
+    }
+}
 
 /// The alarms that are raised on one node.
 #[derive(Default)]
 pub struct Alarms(Mutex<BTreeMap<AlarmKind, OfKind>>);
 
 impl Alarms {
-    /// Raises an alarm, or updates its detail if it is raised already.
+    /// Reports a symptom, or updates its detail.
     pub fn raise(&self, kind: AlarmKind, task: Option<&str>, detail: impl ToString) {
         self.raise_for(kind, task, "", detail);
     }
 
-    /// Raises an alarm that only [`Self::clear_for`] with the same `source` ends.
+    /// Reports a symptom that only [`Self::clear_for`] with the same `source` ends.
     pub fn raise_for(&self, kind: AlarmKind, task: Option<&str>, source: &str, detail: impl ToString) {
-        // A peer wrote part of the detail, and may have written a great deal.
-        let detail: String = detail.to_string().chars().take(MAX_DETAIL_CHARS).collect();
-        let mut alarms = self.0.lock();
-        let of_kind = alarms.entry(kind).or_default();
-        let is_new = of_kind.insert((task.map(Into::into), source.into()), detail.clone()).is_none();
-        if is_new && of_kind.len() <= MOST_SHOWN {
-            tracing::warn!(?kind, task, detail, "alarm");
-        }
+        self.raise_about(None, kind, task, source, detail);
     }
 
-    /// Ends the alarm that [`Self::raise`] raised, if it did.
+    /// The same, for trouble with the Helper at this URL.
+    pub fn raise_about(
+        &self,
+        helper_url: Option<&str>,
+        kind: AlarmKind,
+        task: Option<&str>,
+        source: &str,
+        detail: impl ToString,
+    ) {
+        // A peer wrote part of the detail, and may have written a great deal.
+        let detail: String = detail.to_string().chars().take(MAX_DETAIL_CHARS).collect();
+        // One Helper has a path for each draft.
+        let peer = helper_url.and_then(|url| Some(url.parse::<http::Uri>().ok()?.authority()?.to_string()));
+        let (symptom, cause) = ((task.map(Into::into), source.into()), Cause::new(kind, peer, &detail));
+        let mut alarms = self.0.lock();
+        let of_kind = alarms.entry(kind).or_default();
+        let is_new = !of_kind.causes.contains_key(&symptom) && !of_kind.details.contains_key(&cause);
+        if is_new && of_kind.details.len() < MOST_SHOWN {
+            tracing::warn!(?kind, peer = cause.peer, task, detail, advice = kind.words().1, "alarm");
+        }
+        of_kind.remove(&symptom);
+        of_kind.causes.insert(symptom.clone(), cause.clone());
+        of_kind.details.entry(cause).or_default().insert(symptom, detail);
+    }
+
+    /// Ends the symptom that [`Self::raise`] reported, if it did.
     pub fn clear(&self, kind: AlarmKind, task: Option<&str>) {
         self.clear_for(kind, task, "");
     }
 
-    /// Ends the alarm that `source` raised.
+    /// Ends the symptom that `source` reported.
     pub fn clear_for(&self, kind: AlarmKind, task: Option<&str>, source: &str) {
         if let Some(of_kind) = self.0.lock().get_mut(&kind)
-            && of_kind.remove(&(task.map(Into::into), source.into())).is_some()
-            && of_kind.len() < MOST_SHOWN
+            && let Some(cause) = of_kind.remove(&(task.map(Into::into), source.into()))
+            && of_kind.details.len() < MOST_SHOWN
         {
-            tracing::info!(?kind, task, "alarm over");
+            tracing::info!(?kind, peer = cause.peer, task, "alarm over");
         }
     }
 
     /// How many alarms of this kind are raised.
     pub fn count(&self, kind: AlarmKind) -> usize {
-        self.0.lock().get(&kind).map_or(0, BTreeMap::len)
+        self.0.lock().get(&kind).map_or(0, |of_kind| of_kind.details.len())
     }
 
-    /// The alarms that are raised, by kind and then by task. If a kind has many, one stands for all but the first.
+    /// The alarms that are raised, by kind. If a kind has very many, one stands for the rest.
     pub fn list(&self) -> Vec<Alarm> {
         let mut list = Vec::new();
         for (&kind, of_kind) in &*self.0.lock() {
-            let shown = of_kind.iter().take(MOST_SHOWN);
-            list.extend(shown.map(|((task, _), detail)| Alarm {
+            let bare = |detail| Alarm {
                 kind,
-                task: task.clone(),
-                detail: detail.clone(),
-            }));
-            if let more @ 1.. = of_kind.len().saturating_sub(MOST_SHOWN) {
-                list.push(Alarm { kind, task: None, detail: format!("and {more} more of this kind") });
+                task: None,
+                detail,
+                peer: None,
+                other_tasks: Vec::new(),
+                task_count: 0,
+            };
+            for (cause, symptoms) in of_kind.details.iter().take(MOST_SHOWN) {
+                let mut tasks = Vec::from_iter(symptoms.keys().filter_map(|(task, _)| task.as_ref()));
+                tasks.dedup();
+                let example = symptoms.iter().find(|((task, _), _)| task.as_ref() == tasks.first().copied());
+                list.extend(example.map(|((task, _), detail)| Alarm {
+                    task: task.clone(),
+                    peer: cause.peer.clone(),
+                    task_count: tasks.len(),
+                    other_tasks: tasks.into_iter().take(Alarm::MOST_NAMED).skip(1).cloned().collect(),
+                    ..bare(detail.clone())
+                }));
+            }
+            if let more @ 1.. = of_kind.details.len().saturating_sub(MOST_SHOWN) {
+                list.push(bare(format!("and {more} more of this kind")));
             }
         }
         list
@@ -173,16 +187,57 @@ impl Alarms {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{AlarmKind::*, *};
+
+    #[test]
+    fn a_helpers_outage_is_one_alarm_until_its_last_task_recovers() {
+        let alarms = Alarms::default();
+        let names = Vec::from_iter((0..6000).map(|task| task.to_string()));
+        for (at, name) in names.iter().enumerate() {
+            let url = ["https://a.example/v09/", "https://a.example/v18/"][at % 2];
+            alarms.raise_about(
+                Some(url),
+                HelperUnavailable,
+                Some(name),
+                "",
+                ["refused", "late", "busy"][at % 3],
+            );
+        }
+        alarms.raise_about(Some("https://b.example/"), HelperUnavailable, None, "", "refused");
+        let listed = || Vec::from_iter(alarms.list().into_iter().map(|it| (it.peer.unwrap(), it.task_count)));
+        assert_eq!(listed(), [("a.example".into(), 6000), ("b.example".into(), 0)]);
+        names[1..].iter().for_each(|name| alarms.clear(HelperUnavailable, Some(name)));
+        assert_eq!(alarms.count(HelperUnavailable), 2);
+        alarms.clear(HelperUnavailable, Some("0"));
+        assert_eq!(listed(), [("b.example".into(), 0)]);
+    }
+
+    #[test]
+    fn a_task_with_a_cause_of_its_own_is_not_hidden_among_the_others() {
+        let alarms = Alarms::default();
+        for task in 0..100 {
+            alarms.raise(
+                JobRefused,
+                Some(&task.to_string()),
+                format!("job {task} of lane{task}: wrong token"),
+            );
+        }
+        alarms.raise(JobRefused, Some("50"), "job 1 of lane1: too large");
+        let listed = || Vec::from_iter(alarms.list().into_iter().map(|it| (it.task.unwrap(), it.task_count)));
+        assert_eq!(listed(), [("50".into(), 1), ("0".into(), 99)]);
+        alarms.raise(JobRefused, Some("50"), "job AAAAAAAAAAAAAAAAAAAAAA of lane1: wrong token");
+        assert_eq!(listed(), [("0".into(), 100)]);
+    }
 
     #[test]
     fn a_flood_of_one_kind_is_counted_in_full_but_listed_in_part_and_hides_no_other() {
         let alarms = Alarms::default();
-        (0..5000)
-            .for_each(|task| alarms.raise(AlarmKind::HelperUnavailable, Some(&task.to_string()), "down"));
-        alarms.raise(AlarmKind::DiskLow, None, "low");
+        for url in (0..5000).map(|helper| format!("https://{helper}.example/")) {
+            alarms.raise_about(Some(&url), HelperUnavailable, None, &url, "down");
+        }
+        alarms.raise(DiskLow, None, "low");
         let last = Vec::from_iter(alarms.list().into_iter().skip(MOST_SHOWN).map(|alarm| alarm.detail));
         assert_eq!(last, ["and 4980 more of this kind", "low"]);
-        assert_eq!(alarms.count(AlarmKind::HelperUnavailable), 5000);
+        assert_eq!(alarms.count(HelperUnavailable), 5000);
     }
 }

@@ -13,9 +13,19 @@ pub(super) type Titles = Mutex<BTreeMap<(AlarmKind, TaskKey), String>>;
 impl Core {
     /// Raises an alarm about a task, or updates its detail.
     pub(crate) fn raise_alarm(&self, kind: AlarmKind, task: TaskKey, detail: impl ToString) {
-        let Some(title) = self.cache().and_then(|cache| cache.metadata.title_of(task)) else { return };
+        let Some(cache) = self.cache() else { return };
+        let metadata = &cache.metadata;
+        let Some(title) = metadata.title_of(task) else { return };
+        let is_ours = matches!(
+            kind,
+            AlarmKind::UploadsRefused
+                | AlarmKind::ReportsRejected
+                | AlarmKind::TaskWithoutStart
+                | AlarmKind::JobAbandoned
+        );
         let mut titles = self.alarm_titles.lock();
-        self.alarms.raise_for(
+        self.alarms.raise_about(
+            (!is_ours).then(|| &*metadata.tasks[&task].settings.task.helper_url),
             kind,
             Some(titles.entry((kind, task)).or_insert(title)),
             &task.0.to_string(),

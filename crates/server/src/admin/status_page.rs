@@ -28,6 +28,10 @@ pub(super) fn file(path: &str) -> Option<Response<Bytes>> {
         "/page.css" => ("text/css", include_str!("page/page.css")),
         "/page.js" => ("text/javascript", include_str!("page/page.js")),
         "/chart.js" => ("text/javascript", include_str!("page/chart.js")),
+        "/call.js" => ("text/javascript", include_str!("page/call.js")),
+        "/format.js" => ("text/javascript", include_str!("page/format.js")),
+        "/task.js" => ("text/javascript", include_str!("page/task.js")),
+        "/tasks.js" => ("text/javascript", include_str!("page/tasks.js")),
         "/dom.js" => ("text/javascript", include_str!("page/dom.js")),
         _ => return None,
     };
@@ -48,7 +52,7 @@ impl Session<'_> {
         admin::status::ReadOverview { earlier }: admin::status::ReadOverview,
         token: &[u8],
     ) -> Outcome<admin::status::Overview> {
-        let tasks = api::TaskFilter::first(api::TaskFilter::USUAL_LIMIT);
+        let tasks = api::TaskFilter::none();
         let mut cluster = self.describe(api::DescribeWith { tasks }).await?;
         let members = std::mem::take(&mut cluster.members);
         let urls: Vec<_> = members.iter().map(|info| info.member.admin_url.clone()).collect();
@@ -80,7 +84,7 @@ impl Session<'_> {
         let outlook = earlier.and_then(|(before, at)| {
             Some(Forecast::between(&before, &status.backlog, read_at.checked_sub(at)?, &status)?.to_string())
         });
-        Ok(admin::status::Overview { status, recent, read_at, outlook })
+        Ok(admin::status::Overview { status, answered_by: self.node.id, recent, read_at, outlook })
     }
 
     pub(super) async fn recent(&self, _: api::ReadRecent) -> Outcome<Vec<api::Sample>> {

@@ -56,6 +56,7 @@ pub(super) async fn keep_sampling(node: Arc<Node>, samples: Arc<Samples>) {
             pending,
             lanes_counted,
             lanes,
+            nodes: 1,
         });
     }
 }

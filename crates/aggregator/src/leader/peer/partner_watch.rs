@@ -188,14 +188,15 @@ impl PartnerWatcher {
                 metadata.tasks[first].settings.task.name
             )
         });
-        self.set_alarms(silent, amiss);
+        let any_task = metadata.tasks.of_partner(self.partner).next();
+        self.set_alarms(any_task.map(|(_, record)| &*record.settings.task.helper_url), silent, amiss);
     }
 
-    fn set_alarms(&self, silent: Option<String>, amiss: Option<String>) {
+    fn set_alarms(&self, helper_url: Option<&str>, silent: Option<String>, amiss: Option<String>) {
         let (alarms, source) = (&self.client.core.alarms, format!("{:?}", self.partner));
         for (kind, detail) in [(AlarmKind::HelperUnavailable, silent), (AlarmKind::TaskUnconfirmed, amiss)] {
             match detail {
-                Some(detail) => alarms.raise_for(kind, None, &source, detail),
+                Some(detail) => alarms.raise_about(helper_url, kind, None, &source, detail),
                 None => alarms.clear_for(kind, None, &source),
             }
         }
@@ -205,6 +206,6 @@ impl PartnerWatcher {
 impl Drop for PartnerWatcher {
     /// Control's next leader raises the alarms again, if they still have cause.
     fn drop(&mut self) {
-        self.set_alarms(None, None);
+        self.set_alarms(None, None, None);
     }
 }

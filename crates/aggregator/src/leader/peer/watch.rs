@@ -269,7 +269,7 @@ impl Watcher {
             .take_if(|raised| wanted.as_ref().is_none_or(|(kind, _)| raised.1 != *kind || raised.2 != *name));
         if let Some((kind, detail)) = wanted {
             alarm.get_or_insert_with(|| RaisedAlarm(core.clone(), kind, name.clone()));
-            core.alarms.raise_for(kind, Some(name), ALARM_SOURCE, detail);
+            core.alarms.raise_about(Some(&task.dap().helper_url), kind, Some(name), ALARM_SOURCE, detail);
         }
     }
 
@@ -313,7 +313,8 @@ impl Watcher {
             Err(error) if is_needed && since.elapsed() >= ALARM_AFTER => {
                 let (name, address) = (&task.dap().name, &self.route.0[0]);
                 let detail = format!("the Helper of {name} at {address} does not give its keys: {error}");
-                client.core.alarms.raise_for(
+                client.core.alarms.raise_about(
+                    Some(&task.dap().helper_url),
                     AlarmKind::HelperUnavailable,
                     None,
                     &self.alarm_source(),

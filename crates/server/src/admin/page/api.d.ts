@@ -2,6 +2,7 @@
 
 export interface Calls {
   overview: Overview;
+  describe: { tasks: Task[]; more_tasks: number; time: number | null };
   ledger: LedgerRow[];
   "check-task": { address: string; subject: string; ok: boolean; detail: string }[];
 }
@@ -10,10 +11,32 @@ export interface Overview {
   status: Status;
   read_at?: unknown;
   outlook?: string | null;
-  recent: Record<
-    "time" | "stored" | "aggregated" | "rejected" | "deferred" | "pending" | "lanes" | "lanes_counted",
-    number
-  >[];
+  answered_by: number;
+  recent: Sample[];
+}
+
+export type Sample = Record<
+  | "time"
+  | "stored"
+  | "aggregated"
+  | "rejected"
+  | "deferred"
+  | "pending"
+  | "lanes"
+  | "lanes_counted"
+  | "nodes",
+  number
+>;
+
+export interface Alarm {
+  kind: string;
+  meaning: string;
+  advice: string;
+  detail: string;
+  peer: string | null;
+  nodes: string[];
+  tasks: string[];
+  task_count: number;
 }
 
 export interface Status {
@@ -22,11 +45,11 @@ export interface Status {
   time: number | null;
   healthy: boolean;
   problems: string[];
+  alarms: Alarm[];
   notes: string[];
   nodes: NodeStatus[];
   groups: { leader: number | null; kind: string; stage: string }[];
   backlog: { waiting: { reports: number; bytes: number; since: number | null } | null }[];
-  tasks: Task[];
 }
 
 export interface NodeStatus {
@@ -35,6 +58,7 @@ export interface NodeStatus {
   zone: string;
   duty: string;
   url: string;
+  admin_url: string;
   error: string | null;
   ready?: boolean;
   version?: string;
@@ -48,6 +72,9 @@ export interface NodeStatus {
 export interface Task {
   id: string;
   name: string;
+  partner: string | null;
+  paused: boolean;
+  unconfirmed: boolean;
   fingerprint: string;
   leader_url: string;
   helper_url: string;

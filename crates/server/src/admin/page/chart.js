@@ -1,9 +1,12 @@
 // Charts in SVG. A series' name is also its class, which gives it its colour.
 
-import { count, html, svg, utc } from "./dom.js";
+import { html, svg } from "./dom.js";
+import { count, utc } from "./format.js";
 
 const [HEIGHT, LEFT, TOP, BOTTOM] = [170, 44, 8, 148];
 const TICK_WIDTH = 110;
+/** The time between two samples. */
+const STEP_SECS = 5;
 
 /** The axes for `width` pixels, the times from `start` to `end`, and values up to `most`.
  * @param {number} width @param {number} start @param {number} end @param {number} most @param {number} unit */
@@ -39,23 +42,49 @@ function withLegend(root, names) {
 }
 
 /** A line for each of `names`, over the samples' span or the last two minutes. It breaks where a value is null.
- * @template {string} Name @param {number} width @param {({time: number} & Record<Name, number | null>)[]} samples
+ * A time for which some node has no sample is shaded as a gap, and what the others counted is dotted.
+ * @template {string} Name @param {number} width @param {({time: number, isWhole: boolean} & Record<Name, number | null>)[]} samples
  * @param {Name[]} names */
 export function lines(width, samples, names) {
   const [first, last] = [samples[0], samples.at(-1)];
   if (!first || !last) return [html("p", "note", "The first sample is being taken.")];
   const most = Math.max(...samples.flatMap((sample) => names.map((name) => sample[name] ?? 0)));
   const { root, x, y } = frame(width, Math.min(first.time, last.time - 120), last.time, most, 60);
-  for (const name of names) {
-    const steps = samples.map((sample, at) => {
-      const value = sample[name];
+  const whole = samples.filter((sample) => sample.isWhole);
+  const edges = [first, ...whole, last];
+  const gaps = edges.flatMap((to, at) => {
+    const from = edges[at - 1] ?? to;
+    if (to.time - from.time <= (from.isWhole && to.isWhole ? STEP_SECS : 0)) return [];
+    return svg("rect", {
+      class: "gap",
+      x: x(from.time),
+      width: x(to.time) - x(from.time),
+      y: TOP,
+      height: BOTTOM - TOP,
+    });
+  });
+  root.prepend(svg("g", {}, ...gaps));
+  const path = (/** @type {typeof samples} */ points, /** @type {Name} */ name) => {
+    const steps = points.map((sample, at) => {
+      const [value, before] = [sample[name], points[at - 1]];
       if (value === null) return "";
       const point = `${x(sample.time)},${y(value)}`;
-      return typeof samples[at - 1]?.[name] === "number" ? `L${point}` : `M${point}L${point}`;
+      const isJoined = before && before[name] !== null && sample.time - before.time <= STEP_SECS;
+      return isJoined ? `L${point}` : `M${point}L${point}`;
     });
-    root.append(svg("path", { class: name, d: steps.join("") }));
+    return steps.join("");
+  };
+  for (const name of names) {
+    if (whole.length < samples.length)
+      root.append(svg("path", { class: `${name} partial`, d: path(samples, name) }));
+    root.append(svg("path", { class: `${name} whole`, d: path(whole, name) }));
   }
-  return withLegend(root, names);
+  const note = html(
+    "p",
+    "note",
+    "Shaded: a gap in some node's figures, as after a restart. Dots show what the others counted.",
+  );
+  return [...withLegend(root, names), ...(gaps.length ? [note] : [])];
 }
 
 /** A stacked bar for each row, among the last 48 buckets of `secs` seconds.

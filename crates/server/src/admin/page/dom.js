@@ -19,36 +19,62 @@ export function html(tag, className, ...children) {
 
 /** @param {string} tag @param {Record<string, string | number>} attributes @param {Child[]} children */
 export function svg(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  const element = having(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes);
   element.append(...children);
   return element;
 }
 
-/** Replaces an element's contents, and keeps the reader's place in its table.
- * @param {string} id @param {Child[]} children */
-export function show(id, ...children) {
-  const { scrollTop = 0, scrollLeft = 0 } = find(id).querySelector(".scroll") ?? {};
-  find(id).replaceChildren(...children);
-  find(id).querySelector(".scroll")?.scrollTo(scrollLeft, scrollTop);
+/** @template {Element} Kind @param {Kind} element @param {Record<string, string | number>} attributes */
+export function having(element, attributes) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, String(value));
+  return element;
 }
 
-/** Each column is a heading, what a row shows there, and a class.
+/** Gives an element new contents. Only what differs is touched, which keeps the focus, the selection and the scrolling.
+ * @param {string} id @param {Child[]} children */
+export function show(id, ...children) {
+  patchChildren(find(id), html("div", "", ...children));
+}
+
+/** @param {Element} shown @param {Element} wanted */
+function patchChildren(shown, wanted) {
+  const [before, after] = [[...shown.childNodes], [...wanted.childNodes]];
+  for (const extra of before.slice(after.length)) extra.remove();
+  for (const [at, next] of after.entries()) {
+    const old = before[at];
+    if (!old) shown.append(next);
+    else if (old.nodeName !== next.nodeName) old.replaceWith(next);
+    else if (old instanceof Element && next instanceof Element) {
+      for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+      for (const { name, value } of next.attributes)
+        if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+      patchChildren(old, next);
+    } else if (old.nodeValue !== next.nodeValue && !isBeingCopied(old)) old.nodeValue = next.nodeValue;
+  }
+}
+
+/** An alarm's detail changes at each attempt, so it is held still while it is selected. @param {Node} text */
+function isBeingCopied(text) {
+  const selection = getSelection();
+  return (
+    text.parentElement?.closest(".detail") &&
+    selection?.type === "Range" &&
+    selection.containsNode(text, true)
+  );
+}
+
+/** Each column is a heading, what a row shows there, and a class. On a phone each cell shows its own heading.
  * @template Row @param {Row[]} rows @param {[string, (row: Row) => Child, string?][]} columns */
 export function table(rows, columns) {
   const head = html("tr", "", ...columns.map(([title, , kind = ""]) => html("th", kind, title)));
   const body = rows.map((row) =>
-    html("tr", "", ...columns.map(([, cell, kind = ""]) => html("td", kind, cell(row)))),
+    html(
+      "tr",
+      "",
+      ...columns.map(([title, cell, kind = ""]) =>
+        having(html("td", kind, cell(row)), { "data-title": title }),
+      ),
+    ),
   );
   return html("div", "scroll", html("table", "", html("thead", "", head), html("tbody", "", ...body)));
-}
-
-/** @param {number} value */
-export function count(value) {
-  return value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
-}
-
-/** Unix seconds as `2027-01-05 14:00:00`, in UTC. @param {number} time */
-export function utc(time) {
-  return new Date(time * 1000).toISOString().slice(0, 19).replace("T", " ");
 }
