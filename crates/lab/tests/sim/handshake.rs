@@ -157,6 +157,26 @@ fn an_idle_leader_notices_that_its_helper_has_lost_its_majority() {
 }
 
 #[test]
+fn an_outage_that_holds_up_jobs_and_a_batch_is_one_alarm_on_each_node() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 3).await;
+        sim.drain(task).await;
+        *sim.wire.link_fails.lock() = Some("down");
+        sim.store(task, sim.leader.time(), 3).await;
+        let mut job = sim.collection(task, batch);
+        sim.keeps_waiting(&mut job, secs(60)).await;
+        assert!(sim.leader.has_alarm(AlarmKind::HelperUnavailable));
+        for node in sim.leader.nodes() {
+            assert!(node.alarms().len() <= 1, "{:?}", node.alarms());
+        }
+        *sim.wire.link_fails.lock() = None;
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
+        until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::HelperUnavailable)).await;
+    });
+}
+
+#[test]
 fn no_repair_of_the_helper_comes_between_the_last_test_and_the_first_job() {
     each_draft(async |sim, task| {
         let (time, batch) = sim.past(task);

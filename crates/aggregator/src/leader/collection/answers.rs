@@ -35,7 +35,9 @@ impl Refusals {
         let cause = match answer {
             NoShare::Lost => BatchError::Forgotten,
             NoShare::Peer(PeerError::Expired(_)) => BatchError::ExpiredAtHelper,
-            NoShare::Peer(PeerError::Unavailable { .. }) => return (None, ASK_AGAIN_AFTER),
+            NoShare::Peer(PeerError::Unavailable { .. }) | NoShare::Unfit(_) => {
+                return (None, ASK_AGAIN_AFTER);
+            }
             NoShare::Peer(PeerError::Refused(problem)) => match batch_error(problem) {
                 Some(cause) => cause,
                 None => return (None, ASK_REFUSED_AFTER),

@@ -22,14 +22,14 @@ use tokio::{
 use super::{
     answers::{ASK_REFUSED_AFTER, Refusals, is_borne_out},
     census::Censuses,
-    helper_share::{ShareFetcher, Source},
+    helper_share::{NoShare, ShareFetcher, Source},
 };
 use crate::{
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
     failure_watch::FailureWatch,
     leader::Prober,
-    leader::peer::client::HelperClient,
+    leader::peer::client::{HelperClient, PeerError},
     settings::FULL_RATE_POLLERS,
     share::{encrypt_share, read_sums, spread_seals},
 };
@@ -114,11 +114,14 @@ pub(super) struct BatchDriver {
     refusals: Refusals,
     /// The task, once this driver has raised an alarm for it.
     alarm: Option<TaskKey>,
+    /// Whether the last request for the share met an outage, which is part of that Helper's one alarm.
+    has_outage: bool,
 }
 
 impl Drop for BatchDriver {
     /// The batch has a result or has expired, or control's next leader drives it.
     fn drop(&mut self) {
+        self.end_outage();
         if let Some(task) = self.alarm {
             self.context.core.clear_alarm(AlarmKind::BatchRefused, task);
         }
@@ -143,6 +146,7 @@ impl BatchDriver {
             fetcher: ShareFetcher::new(),
             refusals: Refusals::default(),
             alarm: None,
+            has_outage: false,
         }
     }
 
@@ -257,6 +261,28 @@ impl BatchDriver {
         self.alarm = Some(task.key);
     }
 
+    fn outage_source(&self) -> String {
+        format!("{:?} {:?}", self.task, self.interval)
+    }
+
+    fn end_outage(&mut self) {
+        if std::mem::take(&mut self.has_outage) {
+            self.context.core.alarms.clear_for(AlarmKind::HelperUnavailable, None, &self.outage_source());
+        }
+    }
+
+    fn report(&mut self, task: &KnownTask, error: &NoShare) {
+        if let NoShare::Peer(PeerError::Unavailable { .. }) = error {
+            let (url, source) = (Some(&*task.dap().helper_url), self.outage_source());
+            let detail = format!("the Helper gives no share of a batch of {}: {error}", task.dap().name);
+            self.context.core.alarms.raise_about(url, AlarmKind::HelperUnavailable, None, &source, detail);
+            self.has_outage = true;
+        } else {
+            self.end_outage();
+            self.raise_alarm(task, error);
+        }
+    }
+
     /// Fails the batch unasked if the Helper may well hold other reports of some of its buckets, and runs other software. That
     /// closes all of an interval before it compares, so asking would lose the sound buckets too. Returns when to look again.
     async fn withhold_if_risky(&self) -> Result<Option<Duration>, TransientError> {
@@ -305,7 +331,7 @@ impl BatchDriver {
         let helper_share = match self.fetcher.fetch(source).await {
             Ok(share) => share,
             Err(error) => {
-                self.raise_alarm(task, &error);
+                self.report(task, &error);
                 let is_final = |cause| is_borne_out(task, interval, cause);
                 let (cause, wait) = self.refusals.on(&error, is_final, Instant::now());
                 if let Some(cause) = cause {

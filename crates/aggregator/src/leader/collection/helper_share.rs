@@ -37,6 +37,9 @@ pub enum NoShare {
     /// It has refused the request, or has not answered it.
     #[error(transparent)]
     Peer(#[from] PeerError),
+    /// It answers, but its share could not be used.
+    #[error("{0}")]
+    Unfit(String),
     /// It has vouched that it no longer has the batch's sums, nor any result.
     #[error("the Helper has closed the batch, and `restore` or `recover` has lost any result that it had")]
     Lost,
@@ -99,12 +102,12 @@ pub(super) struct Source<'a> {
 impl Source<'_> {
     /// Fails unless the Helper says that it would encrypt to the same key. A Helper of 0.5.0 does not look at the
     /// [key that the request names](collector_key).
-    async fn check_collector_key(self, timeout: Duration) -> Result<(), PeerError> {
+    async fn check_collector_key(self, timeout: Duration) -> Result<(), NoShare> {
         let description: Description =
             self.helper.inquire_anywhere(self.task, &Inquiry::Task, timeout).await?;
         match description.compare(&self.task.settings) {
             Some(comparison) if comparison.differing.iter().all(|&(name, _)| name != COLLECTOR_KEY) => Ok(()),
-            _ => Err(PeerError::unavailable(collector_key::DIFFERS)),
+            _ => Err(NoShare::Unfit(collector_key::DIFFERS.into())),
         }
     }
 
@@ -129,9 +132,9 @@ impl Source<'_> {
         };
         let refusal = match call.send(helper).await {
             Ok(reply) => match (reply.extensions().get(), is_splitsum) {
-                (Some(Receipt::Right), _) | (None, false) => return Ok(checked(task, reply.into_body())?),
+                (Some(Receipt::Right), _) | (None, false) => return checked(task, reply.into_body()),
                 (Some(Receipt::Wrong), false) => {
-                    return Err(PeerError::unavailable("its share has a wrong receipt").into());
+                    return Err(NoShare::Unfit("its share has a wrong receipt".into()));
                 }
                 (_, true) => None,
             },
@@ -144,25 +147,26 @@ impl Source<'_> {
         let encode = |nonce| inquiry.encode_with_rider(&task.settings, nonce, &key);
         match helper.send_inquiry_anywhere::<Bytes>(task, encode, timeout).await {
             Ok(share) if share.is_empty() => Err(NoShare::Lost),
-            Ok(share) => Ok(checked(task, share)?),
-            Err(error) => Err(NoShare::Peer(refusal.map(PeerError::Refused).unwrap_or_else(|| {
-                PeerError::unavailable(format!(
+            Ok(share) => checked(task, share),
+            Err(error) => Err(refusal.map(|problem| PeerError::Refused(problem).into()).unwrap_or_else(|| {
+                NoShare::Unfit(format!(
                     "its share has no valid receipt, and an inquiry fails: {error}. Mend the proxy before the Helper or, \
                      if other software has taken the Helper's place, run `task link`"
                 ))
-            }))),
+            })),
         }
     }
 }
 
 /// The share, unless it cannot be one of this task's.
-fn checked(task: &KnownTask, share: Bytes) -> Result<Bytes, PeerError> {
+fn checked(task: &KnownTask, share: Bytes) -> Result<Bytes, NoShare> {
     // Control keeps the share for good, so the Helper does not get to choose its size.
     if share.len() > task.verifier.work() + SHARE_SLACK_BYTES {
-        return Err(PeerError::unavailable("the share is too long for the task"));
+        return Err(NoShare::Unfit("the share is too long for the task".into()));
     }
-    if Ciphertext::decode(&share).map_err(PeerError::unavailable)?.config_id != task.settings.collector.id {
-        return Err(PeerError::unavailable("the share is not for the collector's key"));
+    let sealed = Ciphertext::decode(&share).map_err(|error| NoShare::Unfit(error.to_string()))?;
+    if sealed.config_id != task.settings.collector.id {
+        return Err(NoShare::Unfit("the share is not for the collector's key".into()));
     }
     Ok(share)
 }
