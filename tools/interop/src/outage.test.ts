@@ -50,15 +50,21 @@ test("a Helper's outage is one alarm on the page, in status, in the metrics and 
   await fleet;
 
   await shows(page, "#problems", /Helper does not answer.*What to do.*task check.*and at least \d+ more/s);
-  assert.equal(await page.locator("#problems article").count(), 1);
+  // On a busy machine the Leader's own replicas can lag for a moment, which is another problem. The outage lasts.
+  await eventually(async () => {
+    const notices = await page.locator("#problems article").allInnerTexts();
+    assert.equal(notices.length, 1, String(notices));
+  });
   await page.locator("#problems .detail").selectText();
   const selected = await page.evaluate(() => String(getSelection()));
   for (let round = 0; round < 4; round++) await refreshed();
   assert(selected);
   assert.equal(await page.evaluate(() => String(getSelection())), selected);
 
-  const { problems } = JSON.parse(splitsum("status", "--json", ...profile));
-  assert.equal(problems.length, 1, String(problems));
+  await eventually(() => {
+    const { problems } = JSON.parse(splitsum("status", "--json", ...profile));
+    assert.equal(problems.length, 1, String(problems));
+  });
   for (const text of await metrics()) {
     assert.match(text, /^splitsum_alarms\{kind="helper_unavailable"\} [01]$/m);
   }

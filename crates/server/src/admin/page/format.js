@@ -13,7 +13,7 @@ export function utc(time) {
 /** @param {number[]} values */
 export const sum = (values) => values.reduce((total, value) => total + value, 0);
 /** @param {number} bytes */
-export const megabytes = (bytes) => `${count(bytes / 1e6)} MB`;
+export const size = (bytes) => (bytes >= 1e9 ? `${count(bytes / 1e9)} GB` : `${count(bytes / 1e6)} MB`);
 
 /** @param {number} secs */
 export function duration(secs) {

@@ -3,7 +3,7 @@
 import { call, cause, session, Unauthorized } from "./call.js";
 import { lines } from "./chart.js";
 import { find, having, html, show, table } from "./dom.js";
-import { count, duration, megabytes, sum, utc } from "./format.js";
+import { count, duration, size, sum, utc } from "./format.js";
 import { showTasks } from "./tasks.js";
 
 /** @import { Alarm, NodeStatus, Overview, Sample, Status } from "./api.d.ts" */
@@ -142,7 +142,7 @@ function figures({ status, recent }) {
     ["Stored/s", rate("stored")],
     ...common.slice(1),
     ["Reports waiting", isWhole ? count(sum(lanes.map((lane) => lane.reports))) : "unknown"],
-    ["Their size", isWhole ? megabytes(sum(lanes.map((lane) => lane.bytes))) : "unknown"],
+    ["Their size", isWhole ? size(sum(lanes.map((lane) => lane.bytes))) : "unknown"],
     ["Longest wait", isWhole ? duration(now - oldest) : "unknown"],
   ];
 }
@@ -155,19 +155,15 @@ function nodeTable({ nodes, groups }) {
       : html("span", "bad", error ? "no answer" : "not ready");
   return table(nodes, [
     ["Name", (node) => nodeLink(node.name), "key"],
-    ["Address", (node) => node.url, "long"],
     ["State", state],
     ["Zone", (node) => node.zone],
+    ["Address", (node) => node.url, "long"],
     ["Version", (node) => node.version ?? "-"],
     ["Alarms", ({ alarms }) => (alarms ? count(alarms.length) : "-"), "number"],
     ["Replicas", ({ replicas }) => (replicas ? count(replicas.length) : "-"), "number"],
     ["Leads", (node) => count(groups.filter((group) => group.leader === node.id).length), "number"],
-    [
-      "Log",
-      ({ replicas }) => (replicas ? megabytes(sum(replicas.map((one) => one.log_bytes))) : "-"),
-      "number",
-    ],
-    ["Room", ({ room_bytes: room }) => (typeof room === "number" ? megabytes(room) : "-"), "number"],
+    ["Log", ({ replicas }) => (replicas ? size(sum(replicas.map((one) => one.log_bytes))) : "-"), "number"],
+    ["Room", ({ room_bytes: room }) => (typeof room === "number" ? size(room) : "-"), "number"],
   ]);
 }
 
