@@ -57,6 +57,8 @@ test("a Helper's outage is one alarm on the page, in status, in the metrics and 
   });
   await page.locator("#problems .detail").selectText();
   const selected = await page.evaluate(() => String(getSelection()));
+  // The next refresh takes this notice away, which moves the alarm up.
+  await page.locator("#problems").evaluate((list) => list.prepend(document.createElement("article")));
   for (let round = 0; round < 4; round++) await refreshed();
   assert(selected);
   assert.equal(await page.evaluate(() => String(getSelection())), selected);
@@ -68,8 +70,12 @@ test("a Helper's outage is one alarm on the page, in status, in the metrics and 
   for (const text of await metrics()) {
     assert.match(text, /^splitsum_alarms\{kind="helper_unavailable"\} [01]$/m);
   }
-  const logged = logs().map((log, at) => log.slice(before[at]?.length).split("HelperUnavailable").length - 1);
-  assert.equal(Math.max(...logged), 1);
+  // A node's alarm ends and begins anew if it loses and regains its lanes.
+  const levels = logs().map(
+    (log, at) => log.slice(before[at]?.length).match(/(WARN|INFO)(?=.*HelperUnavailable)/g) ?? [],
+  );
+  for (const own of levels) assert.match(own.join(""), /^(WARNINFO){0,5}(WARN)?$/);
+  assert(levels.flat().length);
 
   await photograph(page, "outage");
   await page.setViewportSize({ width: 390, height: 800 });

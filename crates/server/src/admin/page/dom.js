@@ -38,11 +38,12 @@ export function show(id, ...children) {
 
 /** @param {Element} shown @param {Element} wanted */
 function patchChildren(shown, wanted) {
-  const [before, after] = [[...shown.childNodes], [...wanted.childNodes]];
-  for (const extra of before.slice(after.length)) extra.remove();
+  const after = [...wanted.childNodes];
+  const keys = new Set(after.map(keyOf));
+  for (const old of [...shown.childNodes]) if (!keys.has(keyOf(old))) old.remove();
   for (const [at, next] of after.entries()) {
-    const old = before[at];
-    if (!old) shown.append(next);
+    const old = shown.childNodes[at];
+    if (!old || keyOf(old) !== keyOf(next)) shown.insertBefore(next, old ?? null);
     else if (old.nodeName !== next.nodeName) old.replaceWith(next);
     else if (old instanceof Element && next instanceof Element) {
       for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
@@ -51,7 +52,11 @@ function patchChildren(shown, wanted) {
       patchChildren(old, next);
     } else if (old.nodeValue !== next.nodeValue && !isBeingCopied(old)) old.nodeValue = next.nodeValue;
   }
+  for (const extra of [...shown.childNodes].slice(after.length)) extra.remove();
 }
+
+/** An element with a key stays itself while others come and go before it. @param {Node} node */
+const keyOf = (node) => (node instanceof Element ? node.getAttribute("data-key") : null);
 
 /** An alarm's detail changes at each attempt, so it is held still while it is selected. @param {Node} text */
 function isBeingCopied(text) {

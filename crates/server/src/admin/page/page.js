@@ -53,13 +53,14 @@ function notice(heading, facts) {
 /** @param {Alarm} alarm */
 function alarmNotice({ kind, meaning, advice, detail, peer, nodes, tasks, task_count: total }) {
   const more = total > tasks.length ? ` and at least ${count(total - tasks.length)} more` : "";
-  return notice(meaning, [
+  const article = notice(meaning, [
     ["What to do", advice.split("`").map((part, at) => (at % 2 ? html("code", "", part) : part))],
     ["Helper", [peer ?? ""]],
     ["Tasks", [tasks.join(", ") + more]],
     ["Detail", [detail], "detail"],
     ["Alarm", [html("code", "", kind), " on ", ...nodeLinks(nodes)]],
   ]);
+  return having(article, { "data-key": `${kind} ${peer}` });
 }
 
 /** @param {string} verdict @param {Node[]} notices */
