@@ -38,4 +38,4 @@ argued again. They begin only beyond 32 requests under way. The last row's two c
 - Launching 1,000 tasks raised other uploads' p99 to about 110 ms in each of three runs, from 33, 59 and 150. Counting a partner's tasks
   visits them all.
 
-It added about 1,500 lines to the product, and deleted about 250.
+It added about 1,900 lines to the product, unit tests among them, and deleted about 300.
