@@ -114,7 +114,7 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
     };
     (0..2).for_each(add);
     let line = format!(
-        "collect --all followed --state results --credential collector --ca leader/ca.pem --align 1d --from {first}"
+        "collect --all followed --state results --credential collector --ca leader/ca.pem --align 2h --from {first}"
     );
     let start = || {
         let mut command = tokio::process::Command::from(command(dir, &line));
@@ -126,7 +126,8 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
         follower.kill().await.unwrap();
     }
     succeeds(dir, &format!("{line} --once")).await;
-    let rows = json!([[0, 1, 3], [1, 3, 5], [3, 4, "short_at_edge"], [4, 5, 6], [5, 6, 7]]);
+    // The second and the fourth hour are short, and each ends at an edge.
+    let rows = json!([[0, 2, 4], [2, 4, 6], [4, 6, 13]]);
     assert_eq!(published(&results, first), json!({"old": rows, "new": rows}));
 
     // A file that cannot be read holds up no other.
@@ -147,9 +148,15 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
     state["scanned_at"] = json!(first + HOUR);
     fs::write(&path, state.to_string()).unwrap();
     fs::remove_file(dir.join("followed/cut.task.json")).unwrap();
+    let line = line.replace(&format!("--from {first}"), "--once");
+    // Nor after a run that has seen its file, but has stored no position for it, as when it is killed just then.
+    let mut changed: Value = read_json(&clusters.local.tasks[3].task_file).unwrap();
+    changed["min_batch_size"] = json!(4);
+    fs::write(dir.join("followed/last.task.json"), changed.to_string()).unwrap();
+    fails(dir, &line, &["hash of other parameters"]).await;
     add(3);
     eventually("the task that has ended is given up", async || {
-        succeeds(dir, &line.replace(&format!("--from {first}"), "--once")).await;
+        succeeds(dir, &line).await;
         read_json::<Value>(&path).unwrap()["tasks"][clusters.local.tasks[0].id.to_string()] == "ended"
     })
     .await;

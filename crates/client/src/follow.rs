@@ -3,9 +3,8 @@
 //! A [`Follower`] has one request at a time, which starts where its last [`Entry`] ended.
 //! - The request's end grows by a bucket when the batch is short and that bucket has ended. It shrinks when the request
 //!   overlaps another batch, which may be the follower's own earlier request. Neither leaves a report out.
-//! - Its start moves only past a result, or past buckets that the Leader's [`Obstacle`] proves to have none, or that it calls
-//!   short at an edge of [`Settings::align`]. Any other refusal may pass, or may be a proxy's, so the follower waits, and only its
-//!   user can [skip](Follower::skip_to).
+//! - Its start moves only past a result, or past buckets that the Leader's [`Obstacle`] proves to have none. Any other refusal
+//!   may pass, or may be a proxy's, so the follower waits, and only its user can [skip](Follower::skip_to).
 //!
 //! The caller's loop stores the [`Position`], waits until [`Follower::due_at`], polls [`Follower::job`], and does the
 //! [`Step`] that [`Follower::hear`] returns.
@@ -33,8 +32,8 @@ pub struct Settings {
     /// The age at which a Leader of other software lets reports expire. Janus then hides any batch that starts with
     /// them, although it may have closed its later buckets.
     pub leader_expiry: Option<Duration>,
-    /// No buckets are joined across a multiple of this span from 1970, such as midnight in UTC. Those that are short just before
-    /// one are skipped instead, so their reports are in no result.
+    /// Batches end only at multiples of this span from 1970, such as midnight in UTC. A span is asked for whole, since a short
+    /// last bucket could not be joined to buckets that are collected already. One that is short is joined to the whole next one.
     pub align: Option<Duration>,
 }
 
@@ -82,9 +81,6 @@ pub enum Gap {
     /// They are below the minimum for good, and the bucket after them cannot be joined.
     #[error("is below the minimum for good, and the next bucket is closed")]
     Short,
-    /// They are below the minimum, and end at an edge of [`Settings::align`].
-    #[error("is below the minimum, and may not be joined across its end")]
-    ShortAtEdge,
     /// An operator has lost them.
     #[error("has been lost by an operator")]
     Lost,
@@ -187,7 +183,9 @@ pub struct Follower {
 impl Follower {
     /// A follower that goes on from `position`.
     pub fn new(task: Task, settings: Settings, position: Position) -> Self {
-        Self { task, settings, position, limit: None, unexplained_since: None }
+        let mut follower = Self { task, settings, position, limit: None, unexplained_since: None };
+        follower.align();
+        follower
     }
 
     /// The task that it follows.
@@ -228,7 +226,7 @@ impl Follower {
             Answer::Released(batch) => Step::Record(self.advance(end, Ok(batch))),
             Answer::Overflowed => Step::Record(self.advance(end, Err(Gap::Overflow))),
             Answer::Waiting { stage: Some(Stage::Short), reason, after } => {
-                self.fill("is below the minimum", now).unwrap_or(Step::Wait { reason, after })
+                self.join("is below the minimum", now).unwrap_or(Step::Wait { reason, after })
             }
             // Other Leaders answer alike for a short batch and during an outage of their Helper. Joining loses nothing in
             // either case. But a request that is taken where a wider one overlapped is that very batch, so it is seen through.
@@ -272,7 +270,9 @@ impl Follower {
             Obstacle::Lost => (end, Gap::Lost),
             Obstacle::Short if self.limit == Some(end) => (end, Gap::Short),
             // No late report can fill it, so there is no reason to wait for the next bucket's end before joining.
-            Obstacle::Short => return self.fill("is below the minimum", now.max(self.due(end.next()))),
+            Obstacle::Short => {
+                return self.join("is below the minimum", now.max(self.due(self.end_after(end))));
+            }
             Obstacle::Ended => return Some(Step::Ended),
         };
         Some(Step::Record(self.advance(edge, Err(gap))))
@@ -289,7 +289,7 @@ impl Follower {
                 self.ask_until(end);
             }
             let cause = if stands { "is below the Helper's minimum" } else { "is below the minimum" };
-            return self.fill(cause, now).unwrap_or(Step::Wait { reason, after: None });
+            return self.join(cause, now).unwrap_or(Step::Wait { reason, after: None });
         }
         if problem.is(ProblemType::BatchOverlap) && !stands && end > start.next() {
             self.position.overlap_at.get_or_insert(end);
@@ -303,23 +303,20 @@ impl Follower {
         Step::Blocked { reason, way_out: start.next() }
     }
 
-    /// Like [`Self::join`], for a batch that the Leader has called short. Only such a one is given up at an edge.
-    fn fill(&mut self, cause: &str, now: Time) -> Option<Step> {
+    /// Widens a request that ends between two edges of [`Settings::align`], unless the Leader may have it or has narrowed it.
+    fn align(&mut self) {
         let end = self.query().end;
-        if self.would_cross_edge() && self.position.overlap_at.is_none() && now >= self.due(end.next()) {
-            return Some(Step::Record(self.advance(end, Err(Gap::ShortAtEdge))));
+        let aligned = self.end_after(Bucket(end.0.saturating_sub(1)));
+        if aligned != end && !self.position.job.may_stand() && self.position.overlap_at.is_none() {
+            self.ask_until(aligned);
         }
-        self.join(cause, now)
     }
 
-    /// Whether the request would break [`Settings::align`] with one more bucket.
-    fn would_cross_edge(&self) -> bool {
-        let [Time(start), Time(end)] =
-            [self.query().start, self.query().end.next()].map(|it| self.task.start_of(it));
-        self.settings
-            .align
-            .map(|span| span.as_secs().max(1))
-            .is_some_and(|secs| start / secs != (end - 1) / secs)
+    /// The first edge after `edge` at which a batch may end.
+    fn end_after(&self, edge: Bucket) -> Bucket {
+        let Some(secs) = self.settings.align.map(|span| span.as_secs().max(1)) else { return edge.next() };
+        let time = self.task.start_of(edge);
+        self.task.bucket_of(time.plus(secs - 1 - time.0 % secs)).next()
     }
 
     /// Joins the next bucket to a request that gives no batch, for this `cause`. It is `None` until that bucket is due, since
@@ -334,7 +331,7 @@ impl Follower {
             self.ask_until(widest);
             return blocked("a wider interval overlaps another batch");
         }
-        if now < self.due(end.next()) || self.would_cross_edge() {
+        if now < self.due(self.end_after(end)) {
             return None;
         }
         if let Some(age) = self.settings.leader_expiry.map(|age| age.as_secs())
@@ -342,7 +339,7 @@ impl Follower {
         {
             return blocked("it expires so soon that buckets which were joined to it could be lost with it");
         }
-        self.ask_until(end.next());
+        self.ask_until(self.end_after(end));
         Some(Step::Reshaped(format!("{cause}: joining it to the next bucket")))
     }
 
@@ -362,6 +359,7 @@ impl Follower {
     fn advance(&mut self, end: Bucket, result: Result<Batch, Gap>) -> Entry {
         let interval = Interval { end, ..self.query() };
         (self.position, self.limit, self.unexplained_since) = (Position::at(end), None, None);
+        self.align();
         Entry { interval, result }
     }
 

@@ -48,25 +48,20 @@ fn skipped(start: u64, end: u64, gap: Gap) -> Step {
 }
 
 #[test]
-fn aligned_to_days_only_hours_that_are_called_short_are_given_up_at_midnight() {
-    let aligned = |start, end| {
-        let mut follower = asking(start, end);
-        follower.settings.align = Some(Duration::from_secs(24 * HOUR));
-        follower
-    };
+fn aligned_to_days_each_is_asked_for_whole_and_none_is_given_up() {
+    let settings = Settings { align: Some(Duration::from_secs(24 * HOUR)), ..Settings::default() };
+    let aligned = |start| Follower::new(asking(0, 1).task, settings, Position::at(Bucket(start)));
     for short in [waiting(Some(Stage::Short)), refusal(InvalidBatchSize), told(Obstacle::Short)] {
-        let mut follower = aligned(22, 23);
-        assert!(matches!(follower.hear(short.clone(), NOW), Step::Reshaped(_)));
-        assert_eq!(follower.hear(short.clone(), NOW), skipped(22, 24, Gap::ShortAtEdge));
-        follower.hear(short, NOW);
-        assert_eq!(follower.query(), hours(24, 26));
+        let mut follower = aligned(22);
+        assert_eq!(follower.query(), hours(22, 24));
+        assert!(matches!(follower.hear(short, Time(48 * HOUR)), Step::Reshaped(_)));
+        assert_eq!(follower.query(), hours(22, 48));
+        assert_eq!(follower.hear(Answer::Overflowed, NOW), skipped(22, 48, Gap::Overflow));
+        assert_eq!((follower.query(), follower.due_at()), (hours(48, 72), Time(72 * HOUR)));
     }
-    // Late reports get as long as they would before a join, and a Leader that gives no cause is waited for.
-    let mut follower = aligned(22, 24);
-    for (answer, now) in [(Some(Stage::Short), Time(25 * HOUR - 1)), (None, NOW), (None, NOW.plus(HOUR))] {
-        assert!(matches!(follower.hear(waiting(answer), now), Step::Wait { .. }));
-    }
-    assert_eq!(follower.query(), hours(22, 24));
+    // Late reports may fill a day until the next has ended.
+    let step = aligned(0).hear(waiting(Some(Stage::Short)), Time(48 * HOUR - 1));
+    assert!(matches!(step, Step::Wait { .. }));
 }
 
 #[test]
