@@ -12,6 +12,15 @@ use super::{Item, Queue};
 #[derive(Clone, Debug)]
 pub(super) struct Folder(PathBuf);
 
+/// A locked file. Closing it would not unlock it while a process that was forked meanwhile lives.
+pub(super) struct Lock(File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
+}
+
 impl Folder {
     pub(super) fn create(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
@@ -26,6 +35,16 @@ impl Folder {
 
     /// Adds an item durably, unless the queue would then be longer than `max_bytes`.
     pub(super) fn append(&self, item: &Item, max_bytes: u64) -> io::Result<()> {
+        // The file may be new, or a flusher may have been killed just after replacing it.
+        self.append_and(item, max_bytes, |file| file.sync_data().and_then(|()| sync_folder(&self.0)))
+    }
+
+    fn append_and(
+        &self,
+        item: &Item,
+        max_bytes: u64,
+        sync: impl FnOnce(&File) -> io::Result<()>,
+    ) -> io::Result<()> {
         let _lock = self.lock()?;
         let (mut file, line) = (self.open("queue")?, item.line());
         let len = file.metadata()?.len();
@@ -35,9 +54,7 @@ impl Folder {
                 format!("the outbox is full, at {max_bytes} bytes"),
             ));
         }
-        // The file may be new, or a flusher may have been killed just after replacing it.
-        let stored =
-            file.write_all(&line).and_then(|()| file.sync_data()).and_then(|()| sync_folder(&self.0));
+        let stored = file.write_all(&line).and_then(|()| sync(&file));
         // After an error the caller may record the measurement again.
         stored.inspect_err(|_| _ = file.set_len(len))
     }
@@ -63,16 +80,16 @@ impl Folder {
     }
 
     /// The right to flush, which ends when it is dropped or its process dies. There is none while another has it.
-    pub(super) fn take_turn(&self) -> io::Result<Option<File>> {
+    pub(super) fn take_turn(&self) -> io::Result<Option<Lock>> {
         let file = self.open("flush.lock")?;
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => Ok(None),
-            locked => Ok(locked.map(|()| Some(file))?),
+            locked => Ok(locked.map(|()| Some(Lock(file)))?),
         }
     }
 
-    fn lock(&self) -> io::Result<File> {
-        self.open("queue.lock").and_then(|file| file.lock().map(|()| file))
+    fn lock(&self) -> io::Result<Lock> {
+        self.open("queue.lock").and_then(|file| file.lock().map(|()| Lock(file)))
     }
 
     fn open(&self, name: &str) -> io::Result<File> {
@@ -83,4 +100,33 @@ impl Folder {
 /// Only Unix can open a folder as a file.
 fn sync_folder(path: &Path) -> io::Result<()> {
     if cfg!(unix) { File::open(path)?.sync_all() } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use dap::{Measurement, ReportId};
+
+    use super::*;
+
+    #[test]
+    fn an_item_whose_sync_fails_is_not_queued() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::create(dir.path()).unwrap();
+        let item = |number| Item { id: ReportId([number; 16]), time: None, measurement: Measurement::Sum(1) };
+        folder.append(&item(1), 1000).unwrap();
+        folder.append_and(&item(2), 1000, |_| Err(ErrorKind::StorageFull.into())).unwrap_err();
+        folder.append(&item(3), 1000).unwrap();
+        assert_eq!(folder.read().unwrap().items(), [item(1), item(3)]);
+    }
+
+    #[test]
+    fn the_copies_of_a_forked_process_hold_no_lock() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::create(dir.path()).unwrap();
+        let locks = [folder.lock().unwrap(), folder.take_turn().unwrap().unwrap()];
+        let _copies = locks.map(|lock| lock.0.try_clone().unwrap());
+        for name in ["queue.lock", "flush.lock"] {
+            folder.open(name).unwrap().try_lock().unwrap();
+        }
+    }
 }
