@@ -18,7 +18,7 @@ use http::{
     request,
 };
 use serde::{Deserialize, Serialize};
-use transport::receipt::PROMISE_HEADER;
+use transport::{fingerprint::NamedCollector, receipt::PROMISE_HEADER};
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
@@ -181,6 +181,19 @@ impl Collector {
     pub fn new(task: Task, http: Http, credential: CollectorCredential) -> Result<Self, Error> {
         let leader = Aggregator::new(http, [&task.leader_url])?;
         Self::via(task, leader, credential)
+    }
+
+    /// Like [`Self::new`], from a task's public file and a credential's. It refuses a key other than the one that the task names.
+    pub fn from_json(task: &[u8], http: Http, credential: &[u8]) -> Result<Self, Error> {
+        let credential = serde_json::from_slice(credential).map_err(|error| {
+            Error::input(format!(
+                "not a collector's credential: {}",
+                transport::without_secrets(&error.to_string())
+            ))
+        })?;
+        let named: NamedCollector = crate::from_task_file(task)?;
+        named.check(&credential, "the task's file").map_err(Error::Input)?;
+        Self::new(crate::task_from_json(task)?, http, credential)
     }
 
     /// A collector with its own addresses for the Leader.

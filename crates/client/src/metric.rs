@@ -3,6 +3,7 @@
 
 mod quantile;
 mod results;
+mod row;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,7 @@ use dap::{Edge, Mean, Meaning, Measurement, MeasurementError, Task, Vdaf};
 pub use self::{
     quantile::{Percent, Quantile},
     results::{Cell, Group, Range},
+    row::Row,
 };
 
 /// One thing that was measured. It has no `Debug`, since it is private.

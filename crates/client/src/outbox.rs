@@ -87,6 +87,18 @@ impl Outbox {
     /// `settled` gets each final outcome before its measurement is removed, so after a kill it may get one again. Do not record
     /// a refused measurement anew: it may have counted at an earlier try.
     pub async fn flush(&self, mut settled: impl FnMut(ReportId, Result<(), Error>)) -> io::Result<Flush> {
+        let settled = |id, outcome| {
+            settled(id, outcome);
+            Ok(())
+        };
+        self.try_flush(settled).await
+    }
+
+    /// Like [`Self::flush`], but an error of `settled` ends it as a kill would, so that no outcome goes unreported.
+    pub async fn try_flush(
+        &self,
+        mut settled: impl FnMut(ReportId, Result<(), Error>) -> io::Result<()>,
+    ) -> io::Result<Flush> {
         let Some(_turn) = self.folder.take_turn()? else { return Ok(Flush::Busy) };
         let queue = self.on_disk(Folder::read).await?;
         if let Some(until) = queue.paused_until(crate::now()) {
@@ -108,7 +120,7 @@ impl Outbox {
             let (mut done, mut failure) = (HashSet::new(), None);
             for (&(id, ..), outcome) in items.iter().zip(outcomes) {
                 if Queue::is_final(&outcome) {
-                    settled(id, outcome.map(drop));
+                    settled(id, outcome.map(drop))?;
                     done.insert(id);
                 } else {
                     failure = failure.or(outcome.err());

@@ -3,6 +3,7 @@
 
 mod credential;
 mod dial;
+pub mod fingerprint;
 mod headers;
 pub mod http;
 pub mod oblivious;

@@ -8,11 +8,10 @@ use std::{
 use client::{
     Batch,
     follow::{Entry, Gap},
-    metric::{Cell, Group, Metric, Percent, Quantile, Range},
+    metric::{Cell, Group, Metric, Percent, Quantile, Range, Row},
 };
-use dap::{Interval, NoiseScale, Task, TaskId, Vdaf};
+use dap::{Interval, NoiseScale, Task, Vdaf};
 use indicatif::HumanCount;
-use serde::Serialize;
 
 use crate::print;
 use crate::print::csv_text;
@@ -36,47 +35,6 @@ pub(super) struct Printer<'a> {
     pub quantiles: &'a [Percent],
 }
 
-/// One batch in JSON, or buckets that a follower has skipped.
-#[derive(Serialize)]
-pub(super) struct Row<'a> {
-    task: &'a str,
-    /// Names need not differ where the rows of many tasks meet.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub task_id: Option<TaskId>,
-    start: u64,
-    end: u64,
-    #[serde(flatten)]
-    result: Option<Totals<'a>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    skipped: Option<Gap>,
-}
-
-#[derive(Serialize)]
-struct Totals<'a> {
-    count: u64,
-    totals: &'a [i128],
-    #[serde(skip_serializing_if = "Option::is_none")]
-    noise_stddev: Option<f64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    unit: Option<&'a str>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    groups: Vec<GroupRow<'a>>,
-}
-
-#[derive(Serialize)]
-struct GroupRow<'a> {
-    #[serde(flatten)]
-    group: Group<'a>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    quantiles: Vec<Quantile>,
-}
-
-impl Row<'_> {
-    pub(super) fn line(&self) -> io::Result<String> {
-        Ok(serde_json::to_string(self)? + "\n")
-    }
-}
-
 /// How a message names an interval.
 pub(super) fn name(task: &Task, interval: Interval) -> String {
     let [start, end] = edges(task, interval);
@@ -94,20 +52,7 @@ impl<'a> Printer<'a> {
     }
 
     fn row(&self, interval: Interval, result: Result<&'a Batch, &Gap>) -> Row<'a> {
-        let [start, end] = [interval.start, interval.end].map(|edge| self.task.start_of(edge).0);
-        let with_quantiles = |group: Group<'a>| GroupRow {
-            quantiles: self.quantiles.iter().filter_map(|&percent| group.quantile(percent)).collect(),
-            group,
-        };
-        let totals = result.ok().map(|batch| Totals {
-            count: batch.count,
-            totals: &batch.totals,
-            noise_stddev: self.task.noise_scale().map(NoiseScale::stddev),
-            unit: self.unit(),
-            groups: self.groups(batch).into_iter().map(with_quantiles).collect(),
-        });
-        let skipped = result.err().copied();
-        Row { task: &self.task.name, task_id: None, start, end, result: totals, skipped }
+        Row::new(self.task, interval, result, self.quantiles)
     }
 
     fn groups(&self, batch: &Batch) -> Vec<Group<'a>> {
@@ -136,7 +81,7 @@ impl<'a> Printer<'a> {
     pub(super) fn batch(&self, query: Interval, batch: &'a Batch) -> io::Result<Vec<u8>> {
         let mut out = Vec::new();
         match self.format {
-            Format::Json => out = self.row(query, Ok(batch)).line()?.into(),
+            Format::Json => out = self.row(query, Ok(batch)).line().into(),
             Format::Csv => self.csv(&mut out, query, batch)?,
             Format::Table => self.table(&mut out, query, batch)?,
         }

@@ -114,7 +114,7 @@ impl<'a> PositionFile<'a> {
         if let Some(entry) = self.saved.unwritten.take() {
             let quantiles = &std::mem::take(&mut self.saved.quantiles);
             let printer = Printer { quantiles, ..self.printer };
-            let (line, mut text) = (printer.entry(&entry).line()?, Vec::new());
+            let (line, mut text) = (printer.entry(&entry).line(), Vec::new());
             let recorded = self.open_record()?.append_once(line.as_bytes(), self.saved.recording_at.take());
             recorded.with_context(|| format!("cannot write the record beside {}", self.path.display()))?;
             match &entry.result {

@@ -7,14 +7,14 @@ use std::path::{Path, PathBuf};
 
 use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
-use aws_lc_rs::digest::{SHA256, digest};
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use dap::{Aead, HpkeConfig, Kem, Secret};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use state::control::TokenHash;
-use transport::CollectorCredential;
+pub use transport::fingerprint::collector_fingerprint;
+use transport::{CollectorCredential, fingerprint::NamedCollector};
 
-use super::secrets::{new_token, short_hash};
+use super::secrets::new_token;
 use crate::files::{self, Access, LockedDir};
 
 /// All that the operators need to know of a collector. It holds no secret.
@@ -62,28 +62,10 @@ impl CollectorKey {
     }
 }
 
-/// The fingerprint of a collector's public key. The Helper's operator compares it with the collector, to know
-/// that the Leader has not substituted a key of its own.
-pub fn collector_fingerprint(key: &HpkeConfig) -> String {
-    short_hash(digest(&SHA256, &HpkeConfig::encode_list(std::slice::from_ref(key))))
-}
-
-/// Refuses a `credential` whose key is not the one that a task's public file names, if it names one. A result is made only
-/// once, so a batch that is asked for with the wrong key could never be read.
+/// Refuses a `credential` whose key is not the one that a task's public file names.
 pub fn check_collector(task_file: &Path, credential: &CollectorCredential) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Public {
-        collector_key: Option<String>,
-    }
-    let Some(named) = files::read_json::<Public>(task_file)?.collector_key else { return Ok(()) };
-    let own = collector_fingerprint(&credential.hpke_config());
-    ensure!(
-        named == own,
-        "{} names the collector's key {named}, but the credential has {own} and could read no result, so none is asked \
-         for. Use the right credential, or have both operators correct collector_hpke_config with `splitsum task repair`",
-        task_file.display()
-    );
-    Ok(())
+    let named: NamedCollector = files::read_json(task_file)?;
+    named.check(credential, task_file.display()).map_err(anyhow::Error::msg)
 }
 
 /// A collector's public key as `collector_hpke_config` in a task file has it, and as other implementations take it.

@@ -11,10 +11,10 @@ use state::{
     Capability,
     control::{HelperLink, TaskSettings, TokenHash},
 };
+use transport::fingerprint::short_hash;
 
 use super::{
     CollectorKey, CollectorPlan, TaskSpec, Terms, base_url, collector, helper_address, new_token,
-    secrets::short_hash,
     task_file::{check_task, file_stem},
     task_name,
 };

@@ -8,8 +8,9 @@ use aws_lc_rs::digest::{SHA256, digest};
 use dap::{HpkeConfig, Role, Secret};
 use serde::{Deserialize, Serialize};
 use state::control::{Agreement, Collector, HelperLink, Limits, Partner};
+use transport::fingerprint::short_hash;
 
-use super::{CollectorKey, HelperPlan, base_url, helper_address, new_token, secrets::short_hash};
+use super::{CollectorKey, HelperPlan, base_url, helper_address, new_token};
 use crate::{
     Admin, api,
     files::{self, Access, LockedDir},

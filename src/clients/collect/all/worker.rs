@@ -195,7 +195,7 @@ impl Worker {
                 let mut row =
                     Printer { task, format: Format::Json, quantiles: &self.shared.quantiles }.entry(&entry);
                 row.task_id = Some(task.id);
-                row.line().expect("a row is plain data")
+                row.line()
             }
         };
         journal.put(task.id, standing, &line).await;

@@ -1,0 +1,72 @@
+//! A batch as the command and the packages give it to programs.
+
+use dap::{Interval, NoiseScale, Task, TaskId};
+use serde::Serialize;
+
+use super::{Group, Metric, Percent, Quantile};
+use crate::{Batch, follow::Gap};
+
+/// One batch in JSON, or buckets that a follower has skipped.
+#[derive(Serialize)]
+pub struct Row<'a> {
+    task: &'a str,
+    /// Set it where the rows of many tasks meet, since their names need not differ.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub task_id: Option<TaskId>,
+    start: u64,
+    end: u64,
+    #[serde(flatten)]
+    result: Option<Totals<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    skipped: Option<Gap>,
+}
+
+#[derive(Serialize)]
+struct Totals<'a> {
+    count: u64,
+    totals: &'a [i128],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    noise_stddev: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unit: Option<&'a str>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    groups: Vec<GroupRow<'a>>,
+}
+
+#[derive(Serialize)]
+struct GroupRow<'a> {
+    #[serde(flatten)]
+    group: Group<'a>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    quantiles: Vec<Quantile>,
+}
+
+impl<'a> Row<'a> {
+    /// What became of `interval`, with these quantiles of each group.
+    pub fn new(
+        task: &'a Task,
+        interval: Interval,
+        result: Result<&'a Batch, &Gap>,
+        quantiles: &[Percent],
+    ) -> Self {
+        let [start, end] = [interval.start, interval.end].map(|edge| task.start_of(edge).0);
+        let metric = Metric::of(task).ok();
+        let with_quantiles = |group: Group<'a>| GroupRow {
+            quantiles: quantiles.iter().filter_map(|&percent| group.quantile(percent)).collect(),
+            group,
+        };
+        let totals = result.ok().map(|batch| Totals {
+            count: batch.count,
+            totals: &batch.totals,
+            noise_stddev: task.noise_scale().map(NoiseScale::stddev),
+            unit: metric.and_then(|metric| metric.meaning().unit.as_deref()),
+            groups: metric.iter().flat_map(|metric| metric.groups(batch)).map(with_quantiles).collect(),
+        });
+        Self { task: &task.name, task_id: None, start, end, result: totals, skipped: result.err().copied() }
+    }
+
+    /// As a line of JSON.
+    pub fn line(&self) -> String {
+        serde_json::to_string(self).expect("a row is plain data") + "\n"
+    }
+}

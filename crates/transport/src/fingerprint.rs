@@ -1,0 +1,44 @@
+//! Hashes that people compare, and the one by which a task's public file names its collector's key.
+
+use aws_lc_rs::digest::{Digest, SHA256, digest};
+use dap::HpkeConfig;
+use serde::Deserialize;
+
+use crate::CollectorCredential;
+
+/// The first 128 bits of a hash, in groups that can be read aloud.
+pub fn short_hash(hash: Digest) -> String {
+    let groups = hash.as_ref()[..16].as_chunks().0.iter();
+    Vec::from_iter(groups.map(|&group| format!("{:08x}", u32::from_be_bytes(group)))).join("-")
+}
+
+/// The fingerprint of a collector's public key. The Helper's operator compares it with the collector, to know
+/// that the Leader has not substituted a key of its own.
+pub fn collector_fingerprint(key: &HpkeConfig) -> String {
+    short_hash(digest(&SHA256, &HpkeConfig::encode_list(std::slice::from_ref(key))))
+}
+
+/// The member of a task's public file that names its collector's key, if it has one.
+#[derive(Deserialize)]
+pub struct NamedCollector {
+    collector_key: Option<String>,
+}
+
+impl NamedCollector {
+    /// Refuses a `credential` with another key. A result is made only once, so a batch that is asked for with the wrong key
+    /// could never be read. The message calls the file `file`.
+    pub fn check(
+        &self,
+        credential: &CollectorCredential,
+        file: impl std::fmt::Display,
+    ) -> Result<(), String> {
+        let own = collector_fingerprint(&credential.hpke_config());
+        match &self.collector_key {
+            Some(named) if *named != own => Err(format!(
+                "{file} names the collector's key {named}, but the credential has {own} and could read no result, so none is asked \
+                 for. Use the right credential, or have both operators correct collector_hpke_config with `splitsum task repair`"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
