@@ -1,0 +1,124 @@
+"""Record private telemetry, and collect its totals, with any DAP server."""
+
+import json
+import logging
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from os import PathLike
+from pathlib import Path
+from typing import Literal, TypeAlias
+
+from . import _core
+from ._core import OutboxFullError, RefusedError
+from .results import Batch
+
+__all__ = ["Batch", "Collector", "Flush", "Outbox", "OutboxFullError", "RefusedError"]
+
+_Path: TypeAlias = str | PathLike[str]
+
+
+@dataclass(frozen=True)
+class Flush:
+    """How a flush has ended."""
+
+    state: Literal["done", "busy", "paused"]
+    """Whether every value has its outcome, another flush is under way, or some are left for a later one."""
+    until: datetime | None = None
+    """The end of the pause. Any flush before then returns at once."""
+    cause: str | None = None
+    """What has failed, unless this flush came during an earlier one's pause."""
+
+
+def _log_refusal(report: str, refusal: str | None) -> None:
+    if refusal:
+        logging.getLogger(__name__).warning("report %s: %s", report, refusal)
+
+
+class Outbox:
+    """One task's values, which wait on this device's disk, unencrypted, until the Leader has them.
+
+    Each counts at most once, whenever the program is killed. Threads, processes and tasks may share a folder.
+    """
+
+    def __init__(
+        self,
+        task: _Path,
+        folder: _Path,
+        *,
+        leader_ca: _Path | None = None,
+        helper_ca: _Path | None = None,
+        max_bytes: int = 1 << 20,
+        timeout: float = 30,
+    ) -> None:
+        """Opens the outbox of the task whose public file is `task`. This needs no network.
+
+        `leader_ca` and `helper_ca` are PEM files, each trusted for that operator in place of the system's authorities.
+        A request that fails is tried again for `timeout` seconds.
+        """
+        self._core = _core.Outbox(_read(task), folder, _authority(leader_ca), _authority(helper_ca), max_bytes, timeout)
+
+    def record(
+        self,
+        value: float | str | bool | Sequence[int],
+        *,
+        by: Mapping[str, str] | None = None,
+        time: datetime | None = None,
+    ) -> str:
+        """Stores a value, and returns its report's ID once it is on the disk. This needs no network.
+
+        The report is dated when the Leader is first reached, so it counts however long that takes. With a `time`, it
+        has that date, and is refused if its batch is collected first.
+
+        Raises `ValueError` if the value or its labels do not fit the task, and `OutboxFullError` at `max_bytes`.
+        """
+        return self._core.record(value, dict(by or {}), None if time is None else _seconds(time))
+
+    def queued(self) -> list[str]:
+        """The IDs of the values that have no outcome yet, oldest first."""
+        return self._core.queued()
+
+    def flush(self, settled: Callable[[str, str | None], object] = _log_refusal) -> Flush:
+        """Sends what is queued. Call it as often as you like, since it keeps to its own pause after a failure.
+
+        `settled` gets each report's ID, with `None` if it is accepted, or else why it is refused for good. By default,
+        refusals are logged. After a kill or an exception, it may get an outcome again. Do not record a refused value
+        anew: it may have counted at an earlier try.
+        """
+        state, until, cause = self._core.flush(settled)
+        return Flush(state, None if until is None else datetime.fromtimestamp(until, UTC), cause)
+
+
+class Collector:
+    """Collects one task's batches."""
+
+    def __init__(self, task: _Path, credential: _Path, *, ca: _Path | None = None) -> None:
+        """Reads the task's public file and the collector's credential. `ca` is the Leader's authority, in PEM."""
+        self._core = _core.Collector(_read(task), _read(credential), _authority(ca))
+
+    def collect(
+        self, start: datetime, end: datetime | None = None, *, quantiles: Iterable[float] = (), timeout: float = 600
+    ) -> Batch:
+        """The batch from `start` to `end`, or else of the one bucket that holds `start`. `quantiles` are percentages.
+
+        This closes the interval for good. Asking for it again gives the same result, and asking for one that overlaps
+        it raises `RefusedError`. It waits through outages, and until the interval has ended and has enough reports.
+        After `timeout` seconds, `TimeoutError` says what it was waiting for.
+        """
+        last = None if end is None else _seconds(end)
+        batch: Batch = json.loads(self._core.collect(_seconds(start), last, list(quantiles), timeout))
+        return batch
+
+
+def _read(path: _Path) -> str:
+    return Path(path).read_text(encoding="utf-8-sig")
+
+
+def _authority(path: _Path | None) -> str | None:
+    return None if path is None else _read(path)
+
+
+def _seconds(time: datetime) -> int:
+    if time.utcoffset() is None:
+        raise ValueError("the time has no time zone: use one such as datetime.now(UTC)")
+    return int(time.timestamp())

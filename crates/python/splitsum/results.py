@@ -1,0 +1,44 @@
+"""A collected batch. It has the fields that `splitsum collect --json` prints."""
+
+from typing import NotRequired, TypedDict
+
+
+class Quantile(TypedDict):
+    """The range in which a quantile lies. An open end is `None`."""
+
+    percent: float
+    low: float | None
+    high: float | None
+
+
+class Cell(TypedDict):
+    """One total of a group. `mean` is the total over the group's count: a mean, a rate or a bucket's share."""
+
+    index: int
+    label: str
+    low: NotRequired[float | None]
+    high: NotRequired[float | None]
+    total: int
+    mean: float | None
+
+
+class Group(TypedDict):
+    """The reports that have one label of each dimension."""
+
+    by: NotRequired[dict[str, str]]
+    count: int
+    cells: list[Cell]
+    quantiles: NotRequired[list[Quantile]]
+
+
+class Batch(TypedDict):
+    """The result of an interval, with its times in Unix seconds. Only a task with a meaning has `groups`."""
+
+    task: str
+    start: int
+    end: int
+    count: int
+    totals: list[int]
+    noise_stddev: NotRequired[float]
+    unit: NotRequired[str]
+    groups: NotRequired[list[Group]]

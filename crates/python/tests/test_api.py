@@ -1,0 +1,131 @@
+"""The installed package, against real clusters."""
+
+import multiprocessing
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from pages import OnClusters, ask, splitsum
+
+from splitsum import Collector, Outbox, OutboxFullError, RefusedError
+
+HOUR = timedelta(hours=1)
+NOW = datetime.now(UTC).replace(minute=0, second=0, microsecond=0)
+
+# Each task's draft and keys, two values, and their totals.
+TASKS = {
+    "load": (18, "buckets = [0.5, 100]\nby = { arm = ['a'] }", [0.5, 850], [1, 0, 1]),
+    "outcome": (9, "labels = ['ok', 'échec']", ["échec", "échec"], [0, 2]),
+    "rate": (21, "rate = true", [True, False], [1]),
+    "mean": (18, "mean = { max = 1000 }", [1000, 7], [1007]),
+    "means": (9, "mean = { max = 9 }\nlabels = ['a', 'b']", [[1, 2], (3, 9)], [4, 11]),
+    "count": (9, "vdaf = { type = 'count' }", [True, 1], [2]),
+    "sum": (9, "vdaf = { type = 'sum', max = 1152921504606846975 }", [2**59 + 1, 2], [2**59 + 3]),
+    "histogram": (18, "vdaf = { type = 'histogram', length = 3 }", [2, 0], [1, 0, 1]),
+    "vector": (18, "vdaf = { type = 'sumvec', length = 2, max = 5 }", [[1, 5], [0, 5]], [1, 10]),
+    "flags": (18, "vdaf = { type = 'multihot', length = 2, max_weight = 2 }", [[True, False], [1, 1]], [2, 1]),
+}
+
+
+def collector(name, credential=None):
+    return Collector(f"D/leader/tasks/{name}.task.json", f"D/collector/{credential or name}.json", ca="D/leader/ca.pem")
+
+
+class Api(OnClusters):
+    @classmethod
+    def setUpClass(cls):
+        super().setUpClass()
+        task = "[[task]]\nname = '{}'\ndap = {}\n{}\ntime_precision = '1h'\nmin_batch_size = 2\n"
+        Path("tasks.toml").write_text("".join(task.format(name, *rest) for name, rest in TASKS.items()))
+        splitsum("local up --dir D --tasks tasks.toml --shards 2")
+
+    def outbox(self, name, **options):
+        trust = {"leader_ca": "D/leader/ca.pem", "helper_ca": "D/helper/ca.pem"}
+        return Outbox(f"D/leader/tasks/{name}.task.json", self.id(), **trust | options)
+
+    def test_every_kind_of_value_gives_its_totals(self):
+        for name, (_, _, values, _) in TASKS.items():
+            outbox, outcomes = self.outbox(name), {}
+            by = {"arm": "a"} if name == "load" else None
+            ids = [outbox.record(value, by=by, time=NOW - 2 * HOUR) for value in values]
+            self.assertEqual(outbox.queued(), ids)
+            self.assertEqual(outbox.flush(outcomes.__setitem__).state, "done")
+            self.assertEqual((outcomes, outbox.queued()), (dict.fromkeys(ids), []))
+        with ThreadPoolExecutor(len(TASKS)) as pool:
+            found = list(pool.map(lambda name: collector(name).collect(NOW - 2 * HOUR)["totals"], TASKS))
+        self.assertEqual(found, [totals for *_, totals in TASKS.values()])
+        self.assertRaisesRegex(RefusedError, "overlap", collector("mean").collect, NOW - 3 * HOUR, NOW - HOUR)
+        outbox = self.outbox("mean")
+        outbox.record(1, time=NOW - 2 * HOUR)
+        with self.assertLogs("splitsum") as logs:
+            outbox.flush()
+        self.assertIn("batch is closed", logs.output[0])
+
+    def test_what_does_not_fit_is_refused_with_its_cause(self):
+        for name, value, options, cause in [
+            ("load", -1, {"by": {"arm": "a"}}, "below 0"),
+            ("load", float("nan"), {"by": {"arm": "a"}}, "not a finite number"),
+            ("load", 1, {"by": {"arm": "z"}}, "unknown arm"),
+            ("load", 1, {}, "no arm is given"),
+            ("mean", 1001, {}, "max, 1000"),
+            ("mean", 2**70, {}, "max, 1000"),
+            ("mean", None, {}, "a value is a number"),
+            ("mean", 1, {"time": datetime(2027, 1, 1)}, "no time zone"),
+            ("histogram", 3, {}, "bucket"),
+            ("histogram", 1.5, {}, "whole numbers"),
+            ("histogram", 1, {"by": {"arm": "a"}}, "no dimensions"),
+        ]:
+            self.assertRaisesRegex(ValueError, cause, self.outbox(name).record, value, **options)
+            self.assertEqual(self.outbox(name).queued(), [])
+        self.assertRaises(OutboxFullError, self.outbox("mean", max_bytes=10).record, 1)
+        self.assertRaisesRegex(ValueError, "names the collector's key", collector, "mean", "load")
+        self.assertRaisesRegex(ValueError, "edges", collector("mean").collect, NOW - HOUR / 2, NOW)
+        self.assertRaisesRegex(ValueError, "with buckets", collector("mean").collect, NOW, quantiles=[50])
+        self.assertRaisesRegex(ValueError, "percentage", collector("load").collect, NOW, quantiles=[0.95])
+
+    def test_a_wait_ends_at_its_timeout_or_at_a_signal(self):
+        self.assertRaises(TimeoutError, collector("mean").collect, NOW - 5 * HOUR, timeout=0.3)
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        began = datetime.now(UTC)
+        with self.assertRaises(KeyboardInterrupt):
+            signal.alarm(1)
+            collector("mean").collect(NOW - 5 * HOUR, timeout=60)
+        self.assertLess(datetime.now(UTC) - began, timedelta(seconds=30))
+
+    def test_an_outcome_that_raises_is_given_again_and_counts_once_also_after_a_fork(self):
+        outbox = self.outbox("mean")
+        ids = [outbox.record(value, time=NOW - 7 * HOUR) for value in (1, 2)]
+        self.assertRaises(ZeroDivisionError, outbox.flush, lambda *_: 1 / 0)
+        self.assertEqual(outbox.queued(), ids)
+        child = multiprocessing.get_context("fork").Process(target=outbox.flush, daemon=True)
+        child.start()
+        child.join(60)
+        self.assertEqual(outbox.queued(), [])
+        self.assertEqual(collector("mean").collect(NOW - 7 * HOUR)["totals"], [3])
+
+    def test_values_wait_while_an_operator_is_not_trusted(self):
+        outbox = self.outbox("mean", helper_ca="D/leader/ca.pem", timeout=5)
+        ids = [outbox.record(1)]
+        flush = outbox.flush()
+        self.assertEqual((flush.state, outbox.queued()), ("paused", ids))
+        self.assertIn("Helper's key", flush.cause)
+
+    def test_values_count_although_the_leader_has_closed_the_key_that_the_outbox_knows(self):
+        outboxes = {name: self.outbox(name) for name in ("mean", "sum")}
+
+        def send(value):
+            for outbox in outboxes.values():
+                outbox.record(value, time=NOW - 9 * HOUR)
+                self.assertEqual(outbox.flush(lambda _, refusal: self.assertIsNone(refusal)).state, "done")
+
+        def states():
+            return {key["id"]: key["state"] for key in ask("leader", "key list")["keys"]}
+
+        send(1)
+        (old,) = states()
+        ask("leader", "key rotate")
+        self.becomes(lambda: states()[old], "retired")
+        ask("leader", f"key close {old} --force")
+        send(2)
+        self.assertEqual([collector(name).collect(NOW - 9 * HOUR)["totals"] for name in outboxes], [[3], [3]])
