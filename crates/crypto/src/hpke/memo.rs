@@ -4,75 +4,74 @@
 //! plaintext, and no secret of its own. Each cipher is named and masked by a hash of the encapsulated key, keyed by the private
 //! key and the info. So a cipher is only ever found for the inputs that gave it, and is lost with its private key.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::fmt;
-use std::hash::{BuildHasherDefault, Hasher};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use dap::Ciphertext;
+use dap::{Ciphertext, KeyKind};
 use zeroize::Zeroizing;
 
 use super::Keyring;
-use super::schedule::{CIPHER_BYTES, Cipher};
+use super::schedule::Cipher;
+use crate::blake3::keyed_batch;
+use crate::simd::Backend;
 
-/// How many ciphers make a generation, of which two are kept. One is about two seconds of a saturated node's uploads, which is
-/// as long as they wait for a job, and takes 12 to 24 MB.
-const GENERATION: usize = 200_000;
+/// A name picks one of this many sets, and each holds its latest few. That takes 12 MB, and keeps nearly all ciphers until
+/// 100,000 more have come, which is as long as a saturated node's uploads wait for a job.
+const SETS: usize = 1 << 16;
+const SET_SIZE: usize = 4;
+/// While one set is searched, the one this much later is fetched from memory.
+const PREFETCH_AHEAD: usize = 8;
 
-type Name = [u8; 16];
-type Table = HashMap<Name, Masked, BuildHasherDefault<Unhashed>>;
-type Masked = [u8; CIPHER_BYTES];
-
-/// A name is a keyed hash already.
-#[derive(Default)]
-struct Unhashed(u64);
-
-impl Hasher for Unhashed {
-    fn write(&mut self, bytes: &[u8]) {
-        self.0 ^= bytes.first_chunk().map_or(0, |&start| u64::from_le_bytes(start));
-    }
-
-    fn finish(&self) -> u64 {
-        self.0
-    }
+/// A name, and a mask or a masked cipher. The name 0 marks an empty place.
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    name: u128,
+    words: [u128; 2],
 }
 
-#[derive(Default)]
-pub(super) struct Memo(Mutex<Generations>);
+impl zeroize::DefaultIsZeroes for Entry {}
 
 #[derive(Default)]
-struct Generations {
-    newer: Table,
-    older: Table,
+pub(super) struct Memo(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    /// It is empty while no keys are tried. Each set has its newest first.
+    sets: Vec<[Entry; SET_SIZE]>,
     /// How many have been looked for since one was last added.
     searches: usize,
 }
 
-impl Generations {
-    fn add(&mut self, name: Name, cipher: Masked) {
-        if self.newer.len() == GENERATION {
-            self.older = std::mem::take(&mut self.newer);
-        }
-        self.newer.insert(name, cipher);
+impl Table {
+    fn add(&mut self, entry: Entry) {
+        self.sets.resize(SETS, Default::default());
         self.searches = 0;
+        let set = &mut self.sets[entry.name as usize % SETS];
+        let room = set.iter().position(|old| old.name == 0).unwrap_or(SET_SIZE - 1);
+        set.copy_within(..room, 1);
+        set[0] = entry;
     }
 
-    fn take(&mut self, name: &Name) -> Option<Masked> {
+    fn take(&mut self, name: u128) -> Option<[u128; 2]> {
         self.searches += 1;
-        if self.searches > 2 * GENERATION {
+        if self.searches > SETS * SET_SIZE {
             // Keys are no longer tried, and what is left was opened on other nodes.
             *self = Self::default();
         }
-        self.newer.remove(name).or_else(|| self.older.remove(name))
+        let set = self.sets.get_mut(name as usize % SETS).filter(|_| name != 0)?;
+        Some(std::mem::take(set.iter_mut().find(|entry| entry.name == name)?).words)
     }
 
-    fn len(&self) -> usize {
-        self.newer.len() + self.older.len()
+    fn prefetch(&self, later: Option<&Entry>) {
+        if let Some(set) = later.and_then(|entry| self.sets.get(entry.name as usize % SETS)) {
+            crate::prefetch(set);
+        }
     }
 }
 
 impl Memo {
-    fn lock(&self) -> MutexGuard<'_, Generations> {
+    fn lock(&self) -> MutexGuard<'_, Table> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -84,54 +83,62 @@ impl fmt::Debug for Memo {
 }
 
 impl Keyring {
-    /// Keeps each message's cipher.
-    pub(super) fn remember<'a>(
-        &self,
-        info: &[u8],
-        messages: impl Iterator<Item = (&'a Ciphertext<'a>, &'a Cipher)>,
-    ) {
-        let mut hash = self.hasher(info);
-        let entries = Vec::from_iter(messages.filter_map(|(message, cipher)| {
-            hash(message).map(|(name, mask)| (name, xor(cipher.to_bytes(), mask)))
-        }));
-        let mut kept = self.memo.lock();
-        entries.into_iter().for_each(|(name, cipher)| kept.add(name, cipher));
+    /// Keeps the cipher of each of `messages` that has one at its place in `ciphers`.
+    pub(super) fn remember(&self, info: &[u8], messages: &[Ciphertext<'_>], ciphers: &[Option<&Cipher>]) {
+        let masks = self.masks(info, messages);
+        let mut table = self.memo.lock();
+        for (index, (mask, cipher)) in masks.iter().zip(ciphers).enumerate() {
+            table.prefetch(masks.get(index + PREFETCH_AHEAD));
+            if let Some(cipher) = cipher {
+                table.add(Entry { name: mask.name, words: xor(cipher.to_words(), mask.words) });
+            }
+        }
     }
 
-    /// Takes out the cipher of each of `messages` that has one.
+    /// Takes out the cipher of each of `messages` that has one. It may end early.
     pub(super) fn recall(&self, info: &[u8], messages: &[Ciphertext<'_>]) -> Vec<Option<Cipher>> {
-        if self.memo.lock().len() == 0 {
-            return vec![None; messages.len()];
+        if self.memo.lock().sets.is_empty() {
+            return Vec::new();
         }
-        let mut hashes = Vec::from_iter(messages.iter().map(self.hasher(info)));
-        let mut kept = self.memo.lock();
-        let take = |hash: &mut Option<_>| {
-            let (name, mask) = std::mem::take(hash.as_mut()?);
-            Some(Cipher::from_bytes(xor(kept.take(&name)?, mask)))
+        let masks = self.masks(info, messages);
+        let mut table = self.memo.lock();
+        let take = |(index, mask): (usize, &Entry)| {
+            table.prefetch(masks.get(index + PREFETCH_AHEAD));
+            Some(Cipher::from_words(xor(table.take(mask.name)?, mask.words)))
         };
-        let ciphers = hashes.iter_mut().map(take).collect();
-        zeroize::optimization_barrier(hashes.as_slice());
-        ciphers
+        masks.iter().enumerate().map(take).collect()
     }
 
-    /// Gives a message's name and mask, unless its key is unknown.
-    fn hasher(&self, info: &[u8]) -> impl FnMut(&Ciphertext<'_>) -> Option<(Name, Masked)> {
-        let mut hash_keys = BTreeMap::new();
-        move |message| {
-            let key = hash_keys.entry(message.config_id).or_insert_with(|| {
-                let (kind, secret) = self.get(message.config_id)?.parts();
-                let material = Zeroizing::new([&[kind as u8], &secret[..], info].concat());
-                Some(Zeroizing::new(::blake3::derive_key("splitsum, the memo of HPKE ciphers", &material)))
-            });
-            let mut hash = [0; size_of::<Name>() + CIPHER_BYTES];
-            ::blake3::Hasher::new_keyed(key.as_ref()?).update(message.enc).finalize_xof().fill(&mut hash);
-            Some((*hash.first_chunk()?, *hash.last_chunk()?))
+    /// Each message's name and mask. It is empty for one that no key could open.
+    fn masks(&self, info: &[u8], messages: &[Ciphertext<'_>]) -> Zeroizing<Vec<Entry>> {
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        for (index, message) in messages.iter().enumerate() {
+            by_key.entry(message.config_id).or_default().push(index);
         }
+        let mut masks = Zeroizing::new(vec![Entry::default(); messages.len()]);
+        for (id, indexes) in by_key {
+            let Some((kind, secret)) = self.get(id).map(|key| key.parts()) else { continue };
+            let shorten = |index: usize| match kind {
+                KeyKind::X25519 => Some((index, messages[index].enc.try_into().ok()?)),
+                KeyKind::XWing => Some((index, *::blake3::hash(messages[index].enc).as_bytes())),
+            };
+            let (indexes, encs): (Vec<_>, Vec<[u8; 32]>) = indexes.into_iter().filter_map(shorten).unzip();
+            let [names, low, high] = [0, 1, 2].map(|part| {
+                let material = Zeroizing::new([&[part, kind as u8], &secret[..], info].concat());
+                let key =
+                    Zeroizing::new(::blake3::derive_key("splitsum, the memo of HPKE ciphers", &material));
+                Zeroizing::new(keyed_batch(Backend::best(), &key, &encs))
+            });
+            for (at, index) in indexes.into_iter().enumerate() {
+                masks[index] = Entry { name: names[at], words: [low[at], high[at]] };
+            }
+        }
+        masks
     }
 }
 
-fn xor(bytes: Masked, mask: Masked) -> Masked {
-    std::array::from_fn(|at| bytes[at] ^ mask[at])
+fn xor([a, b]: [u128; 2], [c, d]: [u128; 2]) -> [u128; 2] {
+    [a ^ c, b ^ d]
 }
 
 #[cfg(test)]
@@ -159,29 +166,40 @@ mod tests {
             };
 
             assert_eq!(begin_with(&first, b"info", &[ciphertext], b"other"), [false]);
-            assert_eq!(first.memo.lock().len(), 0);
+            assert_eq!(count(&first.memo.lock()), 0);
             assert_eq!(begin_with(&first, b"info", &[ciphertext], b"start"), [true]);
             assert_eq!([open(&other, b"info", b"aad"), open(&same, b"else", b"aad")], [[false; 4]; 2]);
-            assert_eq!(first.memo.lock().len(), 1);
+            let hashed = *::blake3::hash(enc).as_bytes();
+            let forged = Sealed { aad: b"aad", ciphertext: Ciphertext { enc: &hashed, ..ciphertext } };
+            assert!(open_batch(&same, b"info", &[forged]).get(0).is_err());
+            assert_eq!(count(&first.memo.lock()), 1);
             assert_eq!(open(&same, b"info", b"aad"), [false, true, false, true]);
-            assert_eq!(first.memo.lock().len(), 0);
+            assert_eq!(count(&first.memo.lock()), 0);
 
             begin_with(&first, b"info", &[ciphertext], b"start");
             assert_eq!(open(&same, b"info", b"bad"), [false; 4]);
             // Only the copy that is opened with the kept cipher notices damage to that.
             begin_with(&first, b"info", &[ciphertext], b"start");
-            first.memo.lock().newer.values_mut().for_each(|cipher| cipher[0] ^= 1);
+            first.memo.lock().sets.iter_mut().flatten().for_each(|entry| entry.words[0] ^= 1);
             assert_eq!(open(&same, b"info", b"aad"), [false, false, false, true]);
         }
     }
 
+    fn count(table: &Table) -> usize {
+        table.sets.iter().flatten().filter(|entry| entry.name != 0).count()
+    }
+
     #[test]
     fn ciphers_that_are_never_taken_make_room_and_go_once_no_more_come() {
-        let (mut kept, name) = (Generations::default(), |number: usize| (number as u128).to_le_bytes());
-        (0..3 * GENERATION).for_each(|number| kept.add(name(number), [0; CIPHER_BYTES]));
-        assert_eq!(kept.len(), 2 * GENERATION);
-        assert!(kept.take(&name(GENERATION)).is_some());
-        (0..2 * GENERATION).for_each(|_| assert!(kept.take(&name(0)).is_none()));
-        assert_eq!(kept.newer.capacity() + kept.older.capacity(), 0);
+        let (mut table, name) = (Table::default(), |number: usize| (number * SETS) as u128);
+        (1..=5).for_each(|number| table.add(Entry { name: name(number), words: [name(number); 2] }));
+        assert_eq!(
+            [1, 3, 3, 0].map(|number| table.take(name(number))),
+            [None, Some([name(3); 2]), None, None]
+        );
+        table.add(Entry { name: name(6), words: [0; 2] });
+        assert_eq!(table.take(name(2)), Some([name(2); 2]));
+        (0..SETS * SET_SIZE).for_each(|_| assert!(table.take(1).is_none()));
+        assert_eq!(table.sets.capacity(), 0);
     }
 }
