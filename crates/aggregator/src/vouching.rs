@@ -62,6 +62,11 @@ impl Digest {
         Self::of_hash(digest(&SHA256, body))
     }
 
+    /// The ID of the job that is named after it.
+    pub fn job_id(self) -> JobId {
+        JobId(*self.0.first_chunk().expect("a digest is longer than an ID"))
+    }
+
     pub(crate) fn of_hash(hash: aws_lc_rs::digest::Digest) -> Self {
         Self(hash.as_ref().try_into().expect("SHA-256 gives 32 bytes"))
     }

@@ -72,6 +72,20 @@ fn an_upload_of_over_4_mib_counts_whole_in_janus_s_dialect_unless_its_end_is_mal
 }
 
 #[test]
+fn a_finished_job_that_janus_fails_to_answer_again_is_polled() {
+    scenario(Setup::new([janus_task()]), async |sim| {
+        let task = &sim.task(0);
+        let start = task.dap.options.task_interval.unwrap().start;
+        sim.make_helper_foreign().await;
+        sim.wire.script(|sent| if sent.reports.is_empty() { Act::Pass } else { Act::FailAsJanus });
+        sim.store(task, start, 3).await;
+        let batch = dap::Interval::of(task.dap.bucket_of(start));
+        let collected = tokio::time::timeout(secs(300), sim.collect(task, batch)).await;
+        assert_eq!(collected.expect("the job waits for ever").unwrap().count, 3);
+    });
+}
+
+#[test]
 fn a_job_s_location_names_its_step() {
     scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
         let task = &sim.task(0);

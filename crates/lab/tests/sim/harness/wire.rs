@@ -66,6 +66,8 @@ pub enum Act {
     Defer,
     /// The same, but it takes the first time, and the Leader is told to poll after the second.
     DeferFor(Duration, Duration),
+    /// The Leader gets 500, and the answer waits under the job's digest, as if an asynchronous Janus had finished it earlier.
+    FailAsJanus,
     /// The Helper's nodes never see it.
     Refuse(Problem),
     /// No connection can be made.
@@ -303,6 +305,12 @@ impl Wire {
                 let mut reply = self.defer(to, sent, Some(takes));
                 reply.headers_mut().insert("retry-after", retry_after.as_secs().into());
                 Ok(reply)
+            }
+            Act::FailAsJanus => {
+                let id = aggregator::vouching::Digest::of(sent.request.body()).job_id();
+                let answer = self.exchange(to, &sent).await;
+                self.deferred.lock().insert(format!("{}/{id}", sent.request.uri().path()), Some(answer));
+                Ok(refusal(&Problem::plain(500, "no")))
             }
             Act::Refuse(problem) => {
                 self.history.helper_refused(&sent);
