@@ -31,3 +31,6 @@ line, so the first would come back during the stall. `auth_delay` sleeps for a f
 With that and `max_conns=200`, at 10,000 a second on 8 cores, the relay caught up 0.6 to 0.8 s after a stall of one second. 99.97%, 99.06% and 100%
 passed at the first try, with three waits; the manual now allows four. Those runs had priority over the machine's other work. Without it, at
 a load of 60 on 32 cores, they gave 96.5% and 69%: opening the pool took up to 8 s. With the old limit and no wait, the same run had not ended after 100 s.
+
+Four later runs, with four waits and the longer period, had priority too, at loads of 65 to 105. They gave 100%, 96%, 94% and 71%, and the first
+three caught up within 1.3 s. In the three that missed, the relay had been started cold and was still behind when the stall came.

@@ -11,6 +11,17 @@ the frames, kept the table of headers and wrote each block anew. `h2` then parse
 
 Old and new ran at once, at 20,000 reports a second, on a busy machine, and both clusters count.
 
+With the longer period and the memo of ciphers as well, against 0.5.0, at a load of 60 to 80 on 32 cores:
+
+| Load | CPU a report, of 0.5.0's | Aim |
+|---|---|---|
+| HTTP/2, 20,000/s | 0.64, 0.70, 0.65 | 0.45 at 60,000/s |
+| A relay, 20,000/s | 0.81, 0.81, 0.88 | 0.45 at 60,000/s |
+| A relay, 3,000/s | 0.47, 0.53, 0.46; at a load of 120, 0.46 to 0.63 | 0.3 |
+
+At 60,000/s and a load of 120 both builds fell behind, and the ratios ran from 0.77 to 1.09. HTTP/2's own code is now 3% of a profile. A third is
+cryptography, and two thirds of that is the two ladders.
+
 ## What is simpler
 - The table of headers holds parsed fields, so an indexed one costs a clone. The `http` crate still judges every name, value and path.
 - Replies use no dynamic table. That sends about 30 more bytes each.
