@@ -90,7 +90,7 @@ impl Probe {
             Phase::Resting => self.begin(now, period, counted_for),
             // A worker that is behind begins its cycles early. One in the count has the entry written, and so spoils it.
             Phase::Leading { until, .. } if now < until => return,
-            Phase::Leading { end, .. } if now + GRACE < end => Phase::Counting { until: end },
+            Phase::Leading { end, .. } if now + GRACE / 2 < end => Phase::Counting { until: end },
             Phase::Counting { until } if (until..until + GRACE).contains(&now) => {
                 self.judge(counted_for);
                 Phase::Resting
