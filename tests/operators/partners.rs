@@ -95,6 +95,16 @@ async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
     let shown = clusters.json(helper, "partner show a").await;
     assert_eq!([&shown["running"], &shown["tasks"]], [200, 400]);
 
+    write(199..400);
+    fails(dir, &format!("{apply} --prune {LEADER}"), &["t199: it has ended", "nothing has changed"]).await;
+    for (span, ending) in [("30d", 1), ("30d", 0), ("60d", 0), ("1d", 1)] {
+        fs::write(dir.join("tasks.toml"), format!("{}\nends_after = \"{span}\"", sum_task("t200", 9)))
+            .unwrap();
+        for options in [" --dry-run", ""] {
+            assert_eq!(count(&clusters.json(leader, &format!("{apply}{options}")).await, "ending"), ending);
+        }
+    }
+
     let hour = clusters.time.0 / 3600 * 3600;
     for operator in [leader, helper] {
         let used = async |from: u64, to: u64| {
@@ -122,8 +132,14 @@ async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
     for profile in [LEADER, HELPER] {
         succeeds(dir, &format!("task move sums --to b {profile}")).await;
     }
-    clusters.upload(&clusters.local.client("sums").unwrap(), 4).await;
+    let client = clusters.local.client("sums").unwrap();
+    let reports = client.seal(&vec![crate::Measurement::Sum(4); 10], clusters.time).await.unwrap();
+    for _ in 0..2 {
+        assert!(client.send(&reports).await.iter().all(Result::is_ok));
+    }
     assert_eq!(clusters.collect().await, (10, 40));
+    let csv = succeeds(dir, &format!("partner usage b --from {hour} --by-task --csv {LEADER}")).await;
+    assert!(csv.contains("b,sums,10,0,"), "{csv}");
 
     // The admin endpoint checks a token before it looks at a call's name, except for a join's and a reset's.
     let offer: Value = read_json(&dir.join("a.agreement.json")).unwrap();

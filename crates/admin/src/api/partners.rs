@@ -94,8 +94,8 @@ pub struct PartnerTask {
     pub name: String,
     /// Whether either operator's end has come.
     pub has_ended: bool,
-    /// The earlier of those ends.
-    pub ends_at: Option<Time>,
+    /// How long it is until the earlier of those ends, by cluster time.
+    pub ends_in_secs: Option<u64>,
     /// The later of their starts, if that is still to come.
     pub starts_at: Option<Time>,
 }
@@ -169,7 +169,7 @@ pub struct TaskUsage {
 /// What some tasks have used.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Usage {
-    /// The reports that the ledger has as stored.
+    /// The reports that the ledger has as stored. A Leader leaves out duplicates, since it makes some itself.
     pub reports: u64,
     /// Those of them that were rejected, or were duplicates.
     pub rejected: u64,

@@ -55,9 +55,9 @@ pub struct Applied {
     pub launched: Vec<String>,
     /// Those of the tasks that the file has dropped, if they are pruned.
     pub retired: Vec<String>,
-    /// Those of the running tasks that have been given an `ends_after`.
+    /// Those of the running tasks whose `ends_after` sets their end, or brings it forward.
     pub ending: Vec<String>,
-    /// Those of the file's tasks that have ended, and so stay as they are.
+    /// Those of the file's tasks with an `ends_after` that have ended, and so stay as they are.
     pub ended: Vec<String>,
     /// How many of the file's tasks were running already.
     pub running: usize,
@@ -165,13 +165,19 @@ fn sift<'a>(
         // It may be another partner's task of this name, whose clients would then upload to this one.
         let is_anothers = |public: Task| task.is_none_or(|task| task.id != public.id);
         match task {
-            Some(task) if task.has_ended => report.ended.push(name()),
+            Some(task) if task.has_ended && spec.ends_after.is_some() => report.ended.push(name()),
+            Some(task) if task.has_ended => {
+                let cause =
+                    "it has ended, and never runs again: drop it from the file, or give it a new name";
+                report.refused.insert(name(), cause.into());
+            }
             _ if file.exists() && files::read_json(&file).is_ok_and(is_anothers) => {
                 let cause = format!("{} is another task's: delete it, or give another --out", file.display());
                 report.refused.insert(name(), cause);
             }
             Some(task) => {
-                report.ending.extend((spec.ends_after.is_some() && task.ends_at.is_none()).then(name));
+                let is_sooner = |span: Duration| task.ends_in_secs.is_none_or(|left| span.as_secs() < left);
+                report.ending.extend(spec.ends_after.is_some_and(is_sooner).then(name));
                 sent.push(spec);
             }
             None => match check_new(spec) {

@@ -130,7 +130,7 @@ impl Session<'_> {
             id: record.settings.task.id,
             name: record.settings.task.name.clone(),
             has_ended: has_ended(record, now),
-            ends_at: record.first_end(),
+            ends_in_secs: record.first_end().map(|end| end.minus(now.0).0),
             starts_at: record.starts_at.max(record.standing.helper_starts_at).filter(|&start| start > now),
         });
         Ok(page.collect())

@@ -35,6 +35,9 @@ impl Session<'_> {
         let rows = tasks.into_iter().zip(results).enumerate().map(|(at, ((key, record), batches))| {
             let (task, mut counts) = (&record.settings.task, Counts::default());
             parts.iter().for_each(|part| counts.add(&part[at]));
+            if leads {
+                counts.stored -= std::mem::take(&mut counts.duplicate);
+            }
             let url = || task.cluster_of(if leads { &task.helper_url } else { &task.leader_url }).into();
             let report_bytes = Shape::new(task.draft, &task.vdaf).map_or(0, |shape| shape.report_bytes());
             api::TaskUsage {

@@ -121,6 +121,17 @@ impl ClusterMetadata {
             return Declined::unless(launch.is_for(&self.tasks[&key].settings, role), cause)
                 .map(|()| Some(key));
         }
+        // The same parameters would give it the same ID.
+        let has_had_it = self.tasks.named(&task.name).any(|(_, old)| {
+            old.partner == partner && old.settings.task == Task { id: old.settings.task.id, ..task.clone() }
+        });
+        Declined::unless(
+            !has_had_it,
+            format_args!(
+                "the {} has withdrawn it, and it never runs again: choose a new name",
+                self.identity.role
+            ),
+        )?;
         let settings = launch.settings(Secret::new([]));
         settings.check_parameters().and(Task::check_name(&task.name)).map_err(|it| Declined(it.into()))?;
         let shape = Shape::new(task.draft, &task.vdaf).map_err(|error| Declined(error.to_string()))?;
