@@ -50,6 +50,14 @@ keeps each partner's token bucket. That costs a call for each job, and only for 
 Usage is read from the ledger, and not counted a second time. So it survives what the ledger survives, but goes by the
 reports' timestamps, and not by when the work was done.
 
+## Throttling a Leader's bulk uploads
+
+With 1,000 tasks of a suspended partner, the Leader throttled bulk uploads though no job finished. A run of 500,000 reports
+took 105 s, and its slowest upload 87 s. The fleet gives up after 120 s, which probably explains an earlier run that left
+8,201 reports unacknowledged. The ledger showed the cause: 577,000 stored and 74,800 duplicates, which the busy nodes had
+written to a second lane. A job of mere copies ends without the Helper. Each such job marked the node as behind, and earned
+little credit. Now only a job with verdicts marks it, and each agreement has its own bucket.
+
 ## Figures
 
 These are from the dev profile on a busy machine, with three nodes on each side.

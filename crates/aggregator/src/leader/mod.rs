@@ -28,7 +28,7 @@ use self::{
     aggregation::{attempt::JobContext, lane_driver::drive_lane, relocate::relocate_stuck_reports},
     collection::{batch_driver::BatchContext, census::Censuses, watcher::drive_batches},
 };
-use crate::{batching::rounds::Rounds, core::Core, limits::throttle::Throttle};
+use crate::{batching::rounds::Rounds, core::Core, limits::throttle::Throttles};
 
 pub use self::{
     aggregation::lane_client::{LaneClient, Replica},
@@ -64,16 +64,16 @@ pub struct Leader {
 
 impl Leader {
     pub(crate) fn new(core: &Arc<Core>) -> Self {
-        let throttle = Arc::new(Throttle::default());
+        let throttles = Arc::new(Throttles::default());
         let helper = Arc::new(HelperClient::new(core));
         core.spawn(witness::ask_while_in_doubt(helper.clone()));
         core.spawn(crate::v5::lone_watch::watch_without_control(helper.clone()));
         let censuses = Arc::new(Censuses::new(core));
         Self {
-            uploads: Uploads::new(core, &throttle),
+            uploads: Uploads::new(core, &throttles),
             collection_jobs: CollectionJobs::new(core, &censuses),
             launcher: Launcher::new(&helper),
-            jobs: Arc::new(JobContext::new(core, &helper, &throttle)),
+            jobs: Arc::new(JobContext::new(core, &helper, &throttles)),
             batches: Arc::new(BatchContext { core: core.clone(), censuses, helper }),
         }
     }

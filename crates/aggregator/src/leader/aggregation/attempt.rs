@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use dap::{Bucket, JobId};
+use dap::{Bucket, JobId, Time};
 use state::{
     GroupId, TaskKey,
     control::{Phase, Standing},
@@ -27,7 +27,7 @@ use crate::{
         prober::Prober,
     },
     ledger::jobs_answered,
-    limits::{memory::Budget, throttle::Throttle, verify::VerifyLimiter},
+    limits::{memory::Budget, throttle::Throttles, verify::VerifyLimiter},
     readiness::is_at_reserve,
 };
 
@@ -47,11 +47,11 @@ pub(crate) struct JobContext {
     /// The memory for the reports of all jobs under way.
     pub(super) memory: Budget,
     /// Told of each finished job, so that bulk uploads keep to the pace of aggregation.
-    pub(super) throttle: Arc<Throttle>,
+    pub(super) throttles: Arc<Throttles>,
 }
 
 impl JobContext {
-    pub(crate) fn new(core: &Arc<Core>, helper: &Arc<HelperClient>, throttle: &Arc<Throttle>) -> Self {
+    pub(crate) fn new(core: &Arc<Core>, helper: &Arc<HelperClient>, throttles: &Arc<Throttles>) -> Self {
         let memory = Budget::megabytes(core.settings.jobs_memory_mb);
         Self {
             core: core.clone(),
@@ -63,7 +63,7 @@ impl JobContext {
             verify_limiter: VerifyLimiter::new(&core.settings),
             resends: ResendRation::default(),
             memory,
-            throttle: throttle.clone(),
+            throttles: throttles.clone(),
         }
     }
 
@@ -80,6 +80,8 @@ pub(super) struct Attempt {
     pub lane: GroupId,
     pub task: TaskKey,
     pub id: JobId,
+    /// When its oldest report arrived, if the job is new.
+    pub waiting_since: Option<Time>,
     /// How many earlier attempts at this job have failed.
     pub failures: u32,
     /// How many of those found its one report refused, while a test job passed.
@@ -101,6 +103,9 @@ impl Attempt {
         let outcome = state::Stamped { resets: task.closed.resets(), command: outcome };
         if self.context.lanes.finish_job(self.lane, &outcome).await? && has_verdicts {
             self.context.resends.renew(self.lane, self.task);
+            let waited =
+                self.waiting_since.zip(self.core.now()).map_or(0, |(since, now)| now.minus(since.0).0);
+            self.context.throttles.of(task.partner_key).note_verdicts(waited);
         }
         Ok(())
     }

@@ -32,7 +32,7 @@ use crate::{
     },
     error::TransientError,
     limits::{
-        throttle::{Throttle, UploadCredit},
+        throttle::{Throttles, UploadCredit},
         turns::UploadTurns,
     },
     pace::Rhythm,
@@ -69,7 +69,7 @@ pub struct Uploads {
     pub refusals: RefusalCounter,
     core: Arc<Core>,
     writer: ReportWriteBatcher,
-    throttle: Arc<Throttle>,
+    throttles: Arc<Throttles>,
     turns: UploadTurns,
     /// The places of the uploads that wait for their task to be confirmed.
     early: Semaphore,
@@ -151,12 +151,12 @@ impl PendingWrite {
 }
 
 impl Uploads {
-    pub(crate) fn new(core: &Arc<Core>, throttle: &Arc<Throttle>) -> Self {
+    pub(crate) fn new(core: &Arc<Core>, throttles: &Arc<Throttles>) -> Self {
         Self {
             refusals: RefusalCounter::new(core),
             core: core.clone(),
             writer: ReportWriteBatcher::new(core),
-            throttle: throttle.clone(),
+            throttles: throttles.clone(),
             turns: UploadTurns::default(),
             early: Semaphore::new(MAX_EARLY_UPLOADS),
         }
@@ -174,14 +174,14 @@ impl Uploads {
     }
 
     /// Waits until an upload of this many bytes may be read. Only bulk uploads ever wait.
-    pub async fn await_credit(
-        &self,
-        task: &KnownTask,
-        bytes: u64,
-    ) -> Result<UploadCredit<'_>, TransientError> {
+    pub async fn await_credit(&self, task: &KnownTask, bytes: u64) -> Result<UploadCredit, TransientError> {
         let is_bulk =
             (max_report_bytes(task) as u64 + 1..=Self::max_body_bytes(task) as u64).contains(&bytes);
-        if is_bulk { Box::pin(self.throttle.admit(bytes as u32)).await } else { Ok(UploadCredit::default()) }
+        if is_bulk {
+            Box::pin(self.throttles.of(task.partner_key).admit(bytes as u32)).await
+        } else {
+            Ok(UploadCredit::default())
+        }
     }
 
     /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here. For `is_patient`, see
