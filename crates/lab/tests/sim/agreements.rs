@@ -5,12 +5,13 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use aggregator::{AlarmKind, agreement, leader::Verdict, token_hash};
 use bytes::Bytes;
 use dap::{Draft, Secret};
+use futures::FutureExt;
 use http::{Method, Request};
 use state::{
     GroupId, TaskKey,
     control::{
-        AskForEnd, Bearer, ChangePartner, EndTask, Launch, Limits, MoveTask, PartnerChange, RetireTasks,
-        RotateToken, TaskRecord,
+        AskForEnd, Bearer, ChangePartner, EndTask, HelperKey, KeyName, Launch, Limits, MoveTask,
+        PartnerChange, RetireTasks, RotateToken, TaskRecord,
     },
 };
 use tokio::time::sleep;
@@ -226,6 +227,29 @@ fn a_task_loses_no_report_while_one_operator_has_moved_it_and_the_other_has_not(
 }
 
 #[test]
+fn a_moved_task_still_knows_the_keys_that_its_clients_may_hold() {
+    for is_known_to_be_lost in [false, true] {
+        each_draft(async |sim, task| {
+            sim.agree("a", LIMITS).await;
+            sim.history.record.lock().tokens_may_differ = true;
+            let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
+            *sim.wire.link_fails.lock() = Some("down");
+            sleep(secs(10)).await;
+            let (name, old) = (KeyName { id: 200, digest: [0; 8] }, known());
+            let lost_at = is_known_to_be_lost.then(|| sim.leader.time());
+            let new = vec![HelperKey { name, lost_at, is_in_doubt: false }];
+            assert!(sim.leader.order(&state::control::NoteHelperKeys { task: task.key, old, new }).await);
+            for cluster in [&sim.leader, &sim.helper] {
+                cluster.order(&MoveTask { task: task.key, to: "a".into() }).await.unwrap();
+            }
+            *sim.wire.link_fails.lock() = None;
+            sleep(secs(30)).await;
+            assert!(known().iter().any(|key| key.may_spoil(name.id)), "{:?}", known());
+        });
+    }
+}
+
+#[test]
 fn a_token_that_is_replaced_through_one_task_lapses_on_time_for_the_whole_agreement() {
     with_a_task(async |sim, partner, task| {
         let other = sim.launch(partner, launch(sim, partner, "other")).await;
@@ -378,12 +402,96 @@ fn a_quota_holds_for_the_whole_cluster_whichever_node_is_down_and_rejects_no_rep
     }
 }
 
+/// Whether some node of the Leader would now make 100 MB of the task's bulk uploads wait.
+fn is_throttled(sim: &Sim, task: &TaskInfo) -> bool {
+    sim.leader.nodes().iter().any(|node| {
+        let task = node.task(task.key).now_or_never().unwrap().unwrap();
+        let admit =
+            || tokio::task::unconstrained(node.leader().unwrap().uploads.await_credit(&task, 1 << 20));
+        (0..100).any(|_| admit().now_or_never().map(|credit| credit.unwrap().spend()).is_none())
+    })
+}
+
+/// For each task, whether it [is throttled](is_throttled) at any time in the next two minutes.
+async fn get_throttled<const N: usize>(sim: &Sim, tasks: [&TaskInfo; N]) -> [bool; N] {
+    let mut seen = [false; N];
+    for _ in 0..240 {
+        sleep(secs(1) / 2).await;
+        seen.iter_mut().zip(tasks).for_each(|(seen, task)| *seen |= is_throttled(sim, task));
+    }
+    seen
+}
+
+async fn bulk_task(sim: &Sim, partner: &str, limits: Limits) -> Arc<TaskInfo> {
+    let partner = sim.agree(partner, limits).await;
+    sim.launch(&partner, sim.launch_of(&partner, "bulk", &TaskSpec::new(Draft::V18))).await
+}
+
+/// Uploads reports of which no job is made for ten seconds.
+async fn deliver_as_backlog(sim: &Sim, reports: &[Arc<Report>]) {
+    let pause = |is_paused| state::control::PauseTask { task: reports[0].task.key, is_paused };
+    sim.leader.order(&pause(true)).await.unwrap();
+    sleep(secs(5)).await;
+    sim.deliver(reports).await;
+    sleep(secs(10)).await;
+    sim.leader.order(&pause(false)).await.unwrap();
+}
+
+#[test]
+fn a_partner_that_is_behind_slows_no_others_bulk_uploads() {
+    scenario(Setup::new([]), async |sim| {
+        let (slow, other) = (bulk_task(sim, "a", LIMITS).await, bulk_task(sim, "b", LIMITS).await);
+        deliver_as_backlog(sim, &sim.reports(&slow, sim.past(&slow).0, 3)).await;
+        assert_eq!(get_throttled(sim, [&slow, &other]).await, [true, false]);
+    });
+}
+
+/// A busy node writes many uploads to a second lane, so it has such copies though no client has sent any.
+#[test]
+fn copies_that_are_dropped_while_the_helper_takes_no_job_slow_no_bulk_upload() {
+    scenario(Setup::new([]), async |sim| {
+        let task = bulk_task(sim, "a", LIMITS).await;
+        let reports = sim.store(&task, sim.past(&task).0, 3).await;
+        sim.drain(&task).await;
+        change_at_helper(sim, PartnerChange::Suspended(true)).await;
+        deliver_as_backlog(sim, &reports).await;
+        assert_eq!(get_throttled(sim, [&task]).await, [false]);
+        assert_eq!(sim.counts(&sim.leader, &task).await.duplicate, 3);
+        change_at_helper(sim, PartnerChange::Suspended(false)).await;
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "the other partner's reports waited"]
+fn a_partner_whose_helper_hangs_leaves_the_leaders_memory_to_the_others() {
+    let mut setup = Setup::new([]);
+    setup.settings.jobs_memory_mb = 1;
+    scenario(setup, async |sim| {
+        let other = bulk_task(sim, "b", LIMITS).await;
+        let (partner, mut tasks) = (sim.agree("a", LIMITS).await, Vec::new());
+        for name in 0..100 {
+            tasks.push(sim.launch(&partner, launch(sim, &partner, &name.to_string())).await);
+        }
+        all_at(&sim.leader, "confirmed", |it| !it.handshake.awaits_helper).await;
+        let (spared, node) = (other.key, sim.leader.leader_of(sim.leader.lanes()[0]));
+        sim.wire.script(move |sent| if sent.task.key == spared { Act::Pass } else { Act::Delay(secs(60)) });
+        for task in tasks.iter().chain([&other]) {
+            sleep(if task.key == spared { secs(3) } else { secs(0) }).await;
+            sim.upload(node, &sim.reports(task, sim.past(task).0, 1)).await;
+        }
+        let began = tokio::time::Instant::now();
+        sim.drain(&other).await;
+        assert!(began.elapsed() < secs(8), "the other partner's reports waited {:?}", began.elapsed());
+        sim.wire.heal();
+    });
+}
+
 /// Its test jobs pass meanwhile, as they would if the Helper refused the report itself.
 #[test]
 fn a_lone_report_that_a_quota_defers_for_minutes_is_not_taken_for_a_bad_one() {
     scenario(Setup::new([]), async |sim| {
-        let partner = sim.agree("a", Limits { max_rate: 1.try_into().ok(), ..LIMITS }).await;
-        let task = &sim.launch(&partner, sim.launch_of(&partner, "bulk", &TaskSpec::new(Draft::V18))).await;
+        let task = &bulk_task(sim, "a", Limits { max_rate: 1.try_into().ok(), ..LIMITS }).await;
         let (time, batch) = sim.past(task);
         sim.store(task, time, 500).await;
         for _ in 0..10 {

@@ -317,6 +317,8 @@ impl Founded {
             old.showed_restore_at.is_none(),
             "the task is stopped because the cluster was restored: see `splitsum task recover --help`",
         )?;
+        let mut new = new.clone();
+        new.learn_keys_of(old);
         Declined::unless(
             old.lost_keys().all(|lost| new.lost_keys().any(|known| known == lost)),
             "the task's Helper has lost a key that its clients may hold, and that partner's record lacks it",
@@ -324,6 +326,7 @@ impl Founded {
         if old.name.is_none() {
             self.remove_partner(from, Bearer::Task(task));
         }
+        self.change_metadata().partners.insert(key, new);
         self.change_task(task).partner = key;
         Ok(())
     }

@@ -61,6 +61,15 @@ impl Partner {
         self.lost_keys().filter(|name| !self.abandoned_keys.contains(name)).map(|name| name.id).collect()
     }
 
+    /// Adds the keys that the clients of an `other` partner's task may hold, as far as there is room. Lost ones come first.
+    pub(super) fn learn_keys_of(&mut self, other: &Self) {
+        let is_new = |key: &HelperKey| self.helper_keys.iter().all(|known| known.name != key.name);
+        let mut new = Vec::from_iter(other.helper_keys.iter().copied().filter(is_new));
+        new.sort_by_key(|key| key.lost_at.is_some());
+        let excess = (self.helper_keys.len() + new.len()).saturating_sub(HelperKey::MOST);
+        self.helper_keys.splice(..0, new.into_iter().skip(excess));
+    }
+
     pub(super) fn lost_keys(&self) -> impl Iterator<Item = KeyName> {
         self.helper_keys.iter().filter(|key| key.lost_at.is_some()).map(|key| key.name)
     }

@@ -104,7 +104,8 @@ impl Founded {
         RotateTokenUnlessOvertaken { rotation, seen }: RotateTokenUnlessOvertaken,
     ) -> Result<(), Declined> {
         let is_repeat = self.metadata.tokens(rotation.bearer).last() == Some(&rotation.token);
-        if !is_repeat && self.rotated_at.get(&rotation.bearer).is_some_and(|&version| version > seen) {
+        let bearer = self.metadata.bearer_behind(rotation.bearer);
+        if !is_repeat && self.rotated_at.get(&bearer).is_some_and(|&version| version > seen) {
             return Err(Declined("another rotation of that token has come since this one began".into()));
         }
         self.rotate_token(rotation)

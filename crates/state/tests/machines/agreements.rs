@@ -172,3 +172,38 @@ fn accepting_an_agreement_again_undoes_nothing_and_only_an_unused_partner_is_rem
     launch(control, 0, 1, |_| ()).unwrap();
     assert_refused(change(control, PartnerChange::Remove), "still has tasks");
 }
+
+#[test]
+fn a_withdrawn_task_is_refused_before_its_id_is_known() {
+    let control = &mut helper();
+    launch(control, 0, 1, |_| ()).unwrap();
+    let task = metadata(control).tasks.key_of(&TaskId([1; 32])).unwrap();
+    control.run(&WithdrawTask { task, now: NOW }).unwrap();
+    assert_refused(launch(control, 0, 2, |it| it.task.name = "1".into()), "withdrawn");
+    assert_eq!(launch(control, 1, 2, |it| it.task.name = "1".into()), Ok(()));
+    assert_eq!(launch(control, 0, 3, |it| (it.task.name, it.task.min_batch_size) = ("1".into(), 11)), Ok(()));
+}
+
+#[test]
+fn a_rotation_of_a_partners_token_that_was_held_up_does_not_replace_a_later_one() {
+    let control = &mut helper();
+    launch(control, 0, 1, |_| ()).unwrap();
+    let bearer = Bearer::Task(metadata(control).tasks.key_of(&TaskId([1; 32])).unwrap());
+    let seen = metadata(control).version;
+    let outcomes = [8, 9].map(|byte| {
+        let rotation = RotateToken { bearer, token: TokenHash([byte; 32]), now: NOW, overlap_secs: 0 };
+        control.run_at(byte.into(), &RotateTokenUnlessOvertaken { rotation, seen }).is_ok()
+    });
+    assert_eq!(outcomes, [true, false]);
+}
+
+#[test]
+fn only_under_an_agreement_does_a_leader_end_a_task_unasked() {
+    let control = &mut helper();
+    launch(control, 0, 1, |_| ()).unwrap();
+    let launched = metadata(control).tasks.key_of(&TaskId([1; 32])).unwrap();
+    for (task, end) in [(TASK, None), (launched, Some(NOW))] {
+        control.run(&AgreeToEnd(EndTask { task, at: NOW }));
+        assert_eq!(metadata(control).tasks[&task].ends_at, end);
+    }
+}
