@@ -35,15 +35,20 @@ impl Sim {
         // A batch that has expired at the Helper alone is refused until it expires here too.
         let lasting = [AlarmKind::JobRefused, AlarmKind::HelperUnavailable, AlarmKind::BatchRefused];
         let have_ended = |kinds: &[AlarmKind]| !kinds.iter().any(|&kind| self.leader.has_alarm(kind));
-        // After an outage the Leader's watermark trails, and catches up at a limited pace. It must keep on gaining.
-        let lag = || self.helper.watermark().min(self.leader.time()).minus(self.leader.watermark().0).0;
-        while !have_ended(&lasting) {
-            let before = lag();
-            until("alarms end with their causes", async || {
-                have_ended(&lasting) || (have_ended(&lasting[..2]) && lag() + Advance::MAX_STEP_SECS < before)
-            })
-            .await;
-        }
+        // After an outage the Leader's watermark trails. That alarm alone gets the time to catch up at full pace.
+        let lag = self.helper.watermark().min(self.leader.time()).minus(self.leader.watermark().0).0;
+        let steps = lag / (Advance::MAX_STEP_SECS - Advance::EVERY_SECS);
+        let all_end = async {
+            for _ in (0..steps).take_while(|_| !have_ended(&lasting)) {
+                sleep(super::secs(Advance::EVERY_SECS)).await;
+            }
+            until("alarms end with their causes", async || have_ended(&lasting)).await;
+        };
+        futures::future::join(
+            until("jobs' alarms end with their causes", async || have_ended(&lasting[..2])),
+            all_end,
+        )
+        .await;
         let results = self.history.record.lock().results.clone();
         for ((key, interval), body) in results {
             self.check_result(&self.task(key.0 as usize - 1), interval, &body);
