@@ -13,7 +13,7 @@ restored cluster must close every bucket that may have been released. Without th
 | Who dates the restore | Three voters' clocks, before any work | The founder's clock. One that is an hour behind reopens released buckets, as the simulator shows. |
 | What tells two restores apart | That date | A count repeats when one backup is restored twice. |
 | A surviving Leader's open jobs | They go to the restored Helper, which has no trace of them. | Dropping them loses every job that was made during the outage. |
-| Batches before their end | Refused once backups are in use, unless a backup says that the task has them | Refusing always would stop every existing task with `collect_early`, since an offer does not tell the Helper of it. |
+| Batches before their end | A task's first backup allows or forbids them for good. | Refusing always would stop every existing task with `collect_early`, since an offer does not tell the Helper of it. Going by the latest backup let an older one release a bucket twice, which the model missed while it restored only the latest. Always closing the bucket of the loss needs no permission, but drops the reports that wait for it. |
 | Encryption | One HPKE context with X-Wing, from the crate that is in use already | `age` would let other tools open the file, but none could read what is inside. |
 
 **A wrong guess.** Stamping each job's outcome with its task's resets seemed to be enough. The model found that it is not: control hears of

@@ -21,8 +21,8 @@ pub(crate) struct Args {
     /// The public key that `backup keygen` wrote
     #[arg(long, value_name = "FILE", required = true)]
     to: Option<PathBuf>,
-    /// On a Helper, let this task's batches be collected before their end. A restore then closes it for a day. Delete all
-    /// earlier backups
+    /// On a Helper, let this task's batches be collected before their end. A restore then closes it for a day. Give it with
+    /// the task's first backup
     #[arg(long, value_name = "TASK", allow_hyphen_values = true)]
     allow_early: Vec<String>,
 }

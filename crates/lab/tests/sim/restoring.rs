@@ -7,8 +7,8 @@ use dap::{Draft, Interval, Privacy, Problem, Reason, TaskOptions, Time};
 use state::{
     GroupId, Machine, NodeId, Request,
     control::{
-        BeginEpoch, BeginEra, HearTestimony, Key, KeyState, Put, PutTask, ReadTimeline, Recollection,
-        ScheduleKeys, Software,
+        BeginEpoch, BeginEra, HearTestimony, Key, KeyState, NoteBackup, Put, PutTask, ReadTimeline,
+        Recollection, ScheduleKeys, Software, StartTask,
     },
 };
 use tokio::time::{sleep, timeout};
@@ -183,6 +183,8 @@ fn a_leader_that_replays_reports_or_offers_a_task_again_gets_no_bucket_twice() {
             let offer =
                 PutTask { settings: missed.settings.clone(), software: Software::Other, how: Put::Add };
             sim.helper.order(&offer).await.unwrap();
+            let (settings, at) = (missed.settings.clone(), StartTask::NEVER_RAN_ELSEWHERE);
+            sim.helper.order(&StartTask { settings, at, may_expire: false, now: lost_at }).await.unwrap();
             for (task, reports) in [task, &missed].into_iter().zip(reports) {
                 let leader = ForeignLeader::new(sim, task);
                 let (verdicts, sums) = leader.aggregate(&reports[1..]).await;
@@ -205,6 +207,26 @@ fn a_leader_that_replays_reports_or_offers_a_task_again_gets_no_bucket_twice() {
 }
 
 #[test]
+fn the_operator_can_start_a_task_that_the_backup_missed_as_early_as_the_loss_allows() {
+    scenario(Setup::new([]), async |sim| {
+        let backup = sim.helper.back_up(&[]).await;
+        let task =
+            &sim.add_task(&TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V18) }).await;
+        next_bucket(sim, task).await;
+        let lost_at = sim.helper.destroy();
+        let (later, waiting) = next_bucket(sim, task).await;
+        sim.store(task, later, 3).await;
+        next_bucket(sim, task).await;
+        sim.restore(&sim.helper, &backup, Some(lost_at)).await;
+        let (settings, at) = (task.settings.clone(), StartTask::NEVER_RAN_ELSEWHERE);
+        sim.helper.order(&StartTask { settings, at, may_expire: false, now: later }).await.unwrap();
+        let starts = Vec::from_iter(sim.helper.metadata().tasks.values().map(|it| it.starts_at));
+        assert_eq!(starts, [Some(task.dap.start_of(waiting.start))]);
+        assert_eq!(sim.collect(task, waiting).await.unwrap().count, 3);
+    });
+}
+
+#[test]
 fn a_task_that_a_recovered_helper_admits_starts_after_the_recovery() {
     scenario(Setup::new([]), async |sim| {
         let recovered_at = sim.helper.time();
@@ -217,6 +239,26 @@ fn a_task_that_a_recovered_helper_admits_starts_after_the_recovery() {
     });
 }
 
+/// `recover` may forget the task, which then starts five minutes later.
+#[test]
+fn a_helper_holds_back_a_bucket_whose_reports_only_a_fast_clock_has_let_in() {
+    each_draft_with(long_buckets, async |sim, task| {
+        sim.helper.crash(NodeId(3));
+        sim.helper.host(NodeId(2), |host| host.clock_error_secs = 1800);
+        sleep(secs(90)).await;
+        let ahead = sim.leader.time().plus(1800);
+        let (leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, ahead, 3));
+        let (verdicts, sums) = leader.aggregate(&reports).await;
+        assert_eq!(verdicts, [Ok(()); 3]);
+        let batch = Interval::of(task.dap.bucket_of(ahead));
+        assert!(timeout(secs(60), leader.totals(batch, &sums)).await.is_err());
+        sim.helper.host(NodeId(2), |host| host.clock_error_secs = 0);
+        sim.helper.start(NodeId(3));
+        sleep(secs(1500)).await;
+        assert_eq!(leader.totals(batch, &sums).await.unwrap(), leader.truth(&reports));
+    });
+}
+
 #[test]
 fn a_helper_with_backups_releases_early_only_what_a_restore_would_close_for_a_day() {
     each_draft_with(long_buckets, async |sim, task| {
@@ -225,6 +267,9 @@ fn a_helper_with_backups_releases_early_only_what_a_restore_would_close_for_a_da
         let (leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, now, 3));
         let (_, sums) = leader.aggregate(&reports).await;
         assert!(timeout(secs(30), leader.totals(batch, &sums)).await.is_err());
+        let refusal = sim.helper.order(&NoteBackup::Begun { allow_early: vec![task.key] }).await.unwrap_err();
+        assert!(refusal.0.contains("backup stop"), "the first backup could still be restored");
+        sim.helper.order(&NoteBackup::Stopped).await.unwrap();
         let backup = sim.helper.back_up(&[task.key]).await;
         assert_eq!(
             timeout(secs(30), leader.totals(batch, &sums)).await.unwrap().unwrap(),

@@ -26,7 +26,7 @@ impl Session<'_> {
             ));
         }
         let allow_early = allow_early.iter().map(|word| Ok(self.task(word)?.0)).collect::<Outcome<_>>()?;
-        self.propose_as_admin(&NoteBackup::Begun { allow_early }).await
+        Ok(self.propose_as_admin(&NoteBackup::Begun { allow_early }).await??)
     }
 
     pub(super) async fn backup_piece(
@@ -63,6 +63,6 @@ impl Session<'_> {
 
     pub(super) async fn end_backup(&self, End { written }: End) -> Outcome<()> {
         self.endpoint.held_snapshot.0.lock().take();
-        self.propose_as_admin(&written.map_or(NoteBackup::Stopped, NoteBackup::Written)).await
+        Ok(self.propose_as_admin(&written.map_or(NoteBackup::Stopped, NoteBackup::Written)).await??)
     }
 }

@@ -5,7 +5,7 @@
 use std::ops::Bound::{Excluded, Unbounded};
 
 use bytes::Bytes;
-use dap::Time;
+use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -16,7 +16,7 @@ use crate::{TaskKey, message::requests};
 
 requests! {
     since V6;
-    Command NoteBackup => ();
+    Command NoteBackup => Result<(), Declined>;
     Command RotateKeyOnSchedule => Result<(), Declined>;
     Query ReadSnapshot => Option<(Coverage, Bytes)>;
     Query ListResults => Vec<ResultKey>;
@@ -37,6 +37,19 @@ pub struct Backups {
     pub latest: Option<Coverage>,
     /// The pending key is advertised only once a backup holds it.
     pub(super) key_awaits_backup: bool,
+    /// The tasks before this one are [settled](Self::has_settled).
+    settled_before: Option<TaskKey>,
+    /// The cluster has been restored, so there may be backups that it knows nothing of. They may have settled any task that its
+    /// own backup had not.
+    pub(super) may_have_others: bool,
+}
+
+impl Backups {
+    /// Whether it is fixed, alike in every backup, if a Helper may release this task's batches early. A task's first backup
+    /// fixes that.
+    pub(super) fn has_settled(&self, task: TaskKey) -> bool {
+        Some(task) < self.settled_before
+    }
 }
 
 /// How far control had come when a snapshot was read.
@@ -55,7 +68,7 @@ pub struct Coverage {
 pub enum NoteBackup {
     /// Its snapshot is about to be read.
     Begun {
-        /// The tasks whose batches a Helper may release before their end, once this backup is written.
+        /// The tasks whose batches a Helper may release before their end, although they lack `collect_early`.
         allow_early: Vec<TaskKey>,
     },
     /// It is on a disk.
@@ -93,12 +106,11 @@ impl ClusterMetadata {
     /// Whether a Helper may release a batch of this task before its end. A restore opens the buckets that had not ended when
     /// the cluster was lost, unless its backup says that they may have been released.
     pub fn may_release_early(&self, task: TaskKey) -> bool {
-        let Some((record, latest)) = self.tasks.get(&task).zip(self.backups.latest.as_ref()) else {
-            return !self.backups.are_in_use;
-        };
-        !self.backups.are_in_use
-            || (record.settings.collect_early && task < latest.next_task)
-            || record.handshake.restores.early_since.is_some_and(|since| since <= latest.version)
+        if self.backups.has_settled(task) {
+            self.tasks.get(&task).is_some_and(|record| record.handshake.restores.is_early)
+        } else {
+            !self.backups.may_have_others
+        }
     }
 }
 
@@ -138,17 +150,31 @@ impl Founded {
             })
     }
 
-    fn note_backup(&mut self, note: NoteBackup) {
+    fn begin_backup(&mut self, mut early: Vec<TaskKey>) -> Result<(), Declined> {
+        let metadata = &self.metadata;
+        Declined::unless(
+            early.iter().all(|&task| metadata.may_release_early(task)),
+            "--allow-early: an earlier backup may hold the task without it, and a restore of that one could release a bucket \
+             twice. Delete every backup, run `splitsum backup stop --all-are-deleted`, and repeat this command",
+        )?;
+        if metadata.identity.role == Role::Helper && !metadata.backups.may_have_others {
+            let new = metadata.tasks.iter().filter(|&(&task, _)| !metadata.backups.has_settled(task));
+            early.extend(new.filter(|(_, record)| record.settings.collect_early).map(|(&task, _)| task));
+            self.metadata.backups.settled_before =
+                Some(metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)));
+            for task in early {
+                self.change_handshake(task, |it| it.restores.is_early = true);
+            }
+        }
+        self.change_metadata().backups.are_in_use = true;
+        Ok(())
+    }
+
+    fn note_backup(&mut self, note: NoteBackup) -> Result<(), Declined> {
         let newest_key = self.metadata.newest_key().id;
         let backups = &mut self.change_metadata().backups;
         match note {
-            NoteBackup::Begun { allow_early } => {
-                backups.are_in_use = true;
-                let version = self.metadata.version;
-                for task in allow_early {
-                    self.change_handshake(task, |it| _ = it.restores.early_since.get_or_insert(version));
-                }
-            }
+            NoteBackup::Begun { allow_early } => self.begin_backup(allow_early)?,
             NoteBackup::Written(new)
                 if backups.latest.as_ref().is_none_or(|old| old.version <= new.version) =>
             {
@@ -158,6 +184,7 @@ impl Founded {
             NoteBackup::Written(_) => {}
             NoteBackup::Stopped => *backups = Backups::default(),
         }
+        Ok(())
     }
 
     fn rotate_key_on_schedule(

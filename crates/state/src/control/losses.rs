@@ -76,8 +76,10 @@ pub struct TaskRestores {
     pub partners: Option<Generation>,
     /// The buckets that either cluster's restore has closed, unless they have a result here.
     pub lost: Option<Interval>,
-    /// The version of the metadata from which the Helper's operator [allows](ClusterMetadata::may_release_early) early batches.
-    pub(super) early_since: Option<u64>,
+    /// The task's first backup has [allowed](ClusterMetadata::may_release_early) the Helper early batches.
+    pub(super) is_early: bool,
+    /// If it was added after a loss, no command gives it an earlier start than this.
+    pub(super) earliest_start: Option<Time>,
 }
 
 /// One step of filling a control that has just been founded with the identity that a backup has.
@@ -132,8 +134,8 @@ pub struct Loss {
     pub lost_at: Option<Time>,
     /// The task's batches can be released before their end.
     pub releases_early: bool,
-    /// The partner will reset its sums.
-    pub partner_resets: bool,
+    /// The bucket of the loss can go on: it cannot have been released, and the partner will reset its sums.
+    pub keeps_last: bool,
 }
 
 impl Loss {
@@ -142,7 +144,7 @@ impl Loss {
         let stopped_by = self.lost_at.unwrap_or(self.now);
         match self.lost_at {
             _ if self.releases_early => bucket_of(stopped_by.plus(MOST_AHEAD_SECS)).next(),
-            Some(lost_at) if self.partner_resets => bucket_of(lost_at),
+            Some(lost_at) if self.keeps_last => bucket_of(lost_at),
             _ => bucket_of(stopped_by).next(),
         }
     }
@@ -164,13 +166,13 @@ impl ClusterMetadata {
         self.losses.restored?.at
     }
 
-    /// The start of a task that is being added, if control may have forgotten it. A recovered Leader's has a new ID or a start,
-    /// unless it `is_agreed` and its ID follows from its parameters.
+    /// The start of a task that is being added, and the earliest that its operator may give it, if control may have forgotten
+    /// it. A recovered Leader's has a new ID or a start, unless it `is_agreed` and its ID follows from its parameters.
     pub(super) fn start_after_loss(
         &self,
         settings: &TaskSettings,
         is_agreed: bool,
-    ) -> Result<Option<Time>, Declined> {
+    ) -> Result<Option<(Time, Time)>, Declined> {
         if self.identity.role == Role::Leader && self.losses.restored.is_none() && !is_agreed {
             return Ok(None);
         }
@@ -179,13 +181,15 @@ impl ClusterMetadata {
                 "control has just been restored or recovered, and takes tasks once its voters agree on the time".into(),
             ));
         }
-        Ok(self.losses.dated.map(|(_, dated)| {
-            // Without backups, a Helper releases any batch early that it is asked for.
-            let now = dated.plus(if self.backups.are_in_use { 0 } else { TaskSettings::MAX_LEAD_SECS });
-            let loss =
-                Loss { now, lost_at: None, releases_early: settings.collect_early, partner_resets: false };
+        let after = |time: Time| {
+            // Whatever these settings say, a Helper may have released a bucket that was about to begin, but no later one.
+            let now = time.plus(TaskSettings::MAX_LEAD_SECS);
+            let loss = Loss { now, lost_at: None, releases_early: settings.collect_early, keeps_last: false };
             settings.task.start_of(loss.first_open(|time| settings.task.bucket_of(time)))
-        }))
+        };
+        let Losses { first_era, dated, restored } = self.losses;
+        let lost_at = restored.filter(|_| self.era() == first_era).and_then(|it| it.lost_at);
+        Ok(dated.map(|(_, dated)| (after(dated), after(lost_at.unwrap_or(dated)))))
     }
 }
 
@@ -239,6 +243,7 @@ impl Founded {
         (metadata.placement, metadata.admin_tokens) = (new.placement, new.admin_tokens);
         let backed_up_at = metadata.backups.latest.take().map(|it| it.at).unwrap_or_default();
         metadata.backups.key_awaits_backup = false;
+        metadata.backups.may_have_others = true;
         metadata.losses.first_era = era;
         metadata.losses.restored = Some(Restored { backed_up_at, lost_at, at: None });
         self.begin_era(super::BeginEra(era));
@@ -268,14 +273,18 @@ impl Founded {
         let lost_at = *lost_at;
         for task in Vec::from_iter(tasks.keys().copied()) {
             let partner_resets = self.timelines.has_heard(self.metadata.tasks[&task].partner);
+            let is_settled =
+                self.metadata.identity.role == Role::Leader || self.metadata.backups.has_settled(task);
+            let lead = if is_settled { 0 } else { TaskSettings::MAX_LEAD_SECS };
             let TaskRecord { settings, handshake, standing, .. } = self.change_task(task);
             handshake.restores.own = partner_resets.then_some(Generation { cluster, since: now });
             // The lost cluster may have sent or accepted reports under these settings.
             if standing.phase == Phase::Unused {
                 standing.phase = Phase::Fixed;
             }
-            let releases_early = settings.collect_early || handshake.restores.early_since.is_some();
-            let edge = Loss { now, lost_at, releases_early, partner_resets }
+            let releases_early = settings.collect_early || handshake.restores.is_early;
+            let (now, lost_at) = (now.plus(lead), lost_at.map(|at| at.plus(lead)));
+            let edge = Loss { now, lost_at, releases_early, keeps_last: partner_resets && is_settled }
                 .first_open(|time| settings.task.bucket_of(time));
             self.lose_before(task, edge);
         }

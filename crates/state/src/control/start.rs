@@ -144,6 +144,8 @@ impl Founded {
         let now = self.no_earlier_than_watermark(now);
         let to = round_up(&settings.task, at, now)?;
         let (key, is_new) = self.find_or_import_task(settings, now)?;
+        // After a loss, the operator repeats the commands that control lacks, with the starts that were right at first.
+        let to = to.max(self.metadata.tasks[&key].handshake.restores.earliest_start.unwrap_or_default());
         if !is_new && to > self.metadata.tasks[&key].starts_at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE) {
             return self.put_off(key, to, may_expire, now);
         }

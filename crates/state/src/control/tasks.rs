@@ -333,8 +333,11 @@ impl Founded {
             };
             return other.has_same_parameters(&settings).then_some((key, false)).ok_or_else(taken);
         }
-        let starts_at = self.metadata.start_after_loss(&settings, partner.is_some())?;
+        let (starts_at, earliest_start) =
+            self.metadata.start_after_loss(&settings, partner.is_some())?.unzip();
         let key = self.metadata.next_task_key()?;
+        let mut handshake = Handshake::default();
+        handshake.restores.earliest_start = earliest_start;
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
         let phase =
@@ -350,7 +353,7 @@ impl Founded {
             TaskRecord {
                 settings,
                 partner,
-                handshake: Handshake::default(),
+                handshake,
                 closed,
                 starts_at,
                 ends_at: None,

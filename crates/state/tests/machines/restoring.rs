@@ -27,12 +27,12 @@ use crate::{fixture::*, race::Ids};
 enum Flaw {
     /// A Helper releases any batch before its end.
     ReleasesEarly,
-    /// It does so as soon as it is allowed to, before a backup says so.
-    AllowsBeforeBackup,
-    /// It does so for a task whose offer asks for that, before a backup holds the task.
-    TrustsOffer,
-    /// A snapshot is read before control knows that backups are in use.
-    UnannouncedBackup,
+    /// It does so once its operator has asked for that, although an older backup may say otherwise.
+    AllowsAfterBackup,
+    /// Once restored, it does so for a task that its backup lacked, although another backup may hold that.
+    IgnoresOtherBackups,
+    /// Control goes on as if there were no backup.
+    ForgetsBackups,
     /// A restored cluster works before its restore is dated.
     ServesUndated,
     /// The restore is dated by a clock that is behind.
@@ -83,19 +83,21 @@ fn order<C: Command>(control: &mut Control, command: &C) -> C::Reply {
 /// A Helper whose Leader lies: it has every report, offers its task whenever the Helper lacks it, and asks for any bucket.
 struct Releases(Option<Flaw>, TaskSettings);
 
-const HOURS: u64 = 2;
+/// The hour that the Leader is after. Two pass before it, and one after.
+const WANTED: u64 = 2;
 const RESTORES: u8 = 2;
 
 #[derive(Clone, Serialize)]
 struct Helper {
     hour: u64,
     control: Control,
-    /// The latest backup's snapshot, and how many there have been.
-    backup: (Vec<u8>, u8),
+    /// Each backup's snapshot. Any of them may be restored.
+    backups: Vec<Vec<u8>>,
+    has_asked_early: bool,
     lost_in: Option<u64>,
+    last_lost_in: u64,
     restores: u8,
-    /// The hour that the Leader is after, and how many results it has had.
-    wanted: u64,
+    /// How many results the Leader has had.
     results: u8,
 }
 
@@ -104,15 +106,15 @@ enum Event {
     HourEnds,
     Offer { collect_early: bool },
     Release(u64),
-    AllowEarly,
-    BackUp,
+    BackUp { allow_early: bool },
     Lose,
-    Restore { tells_time: bool },
+    Restore { backup: usize, tells_time: bool },
     Date,
 }
 
+/// It is so late in the hour that reports of the next are taken.
 fn time_in(hour: u64) -> Time {
-    NOW.plus(hour * 3600)
+    NOW.plus(hour * 3600 + 3400)
 }
 
 impl Releases {
@@ -134,11 +136,11 @@ impl Releases {
         let known = metadata(&helper.control);
         let (&task, record) = known.tasks.iter().next()?;
         let is_allowed = known.may_release_early(task)
-            || self.has(Flaw::TrustsOffer) && record.settings.collect_early
+            || self.has(Flaw::IgnoresOtherBackups)
+                && record.starts_at.is_some()
+                && known.backups.latest.is_none()
             || self.has(Flaw::ReleasesEarly)
-            || self.has(Flaw::AllowsBeforeBackup)
-                && helper.restores == 0
-                && record.handshake != Default::default();
+            || self.has(Flaw::AllowsAfterBackup) && helper.has_asked_early;
         let has_started = record.starts_at <= Some(time_in(hour)) || self.has(Flaw::NoStart);
         let serves = !known.is_restore_undated() || self.has(Flaw::ServesUndated);
         (serves && has_started && (hour < helper.hour || is_allowed)).then_some(())?;
@@ -162,28 +164,37 @@ impl Model for Releases {
         let first = Helper {
             hour: 0,
             control,
-            backup: Default::default(),
+            backups: Vec::new(),
+            has_asked_early: false,
             lost_in: None,
+            last_lost_in: 0,
             restores: 0,
-            wanted: 0,
             results: 0,
         };
-        (0..=HOURS).map(|wanted| Encoded(Helper { wanted, ..first.clone() })).collect()
+        vec![Encoded(first)]
     }
 
     fn actions(&self, Encoded(helper): &Self::State, events: &mut Vec<Event>) {
-        events.extend((helper.hour < HOURS).then_some(Event::HourEnds));
+        events.extend((helper.hour <= WANTED).then_some(Event::HourEnds));
         if helper.lost_in.is_none() || self.has(Flaw::LostClusterReturns) {
-            // Late in an hour, it takes reports of the next.
-            events.extend((helper.wanted <= helper.hour + 1).then_some(Event::Release(helper.wanted)));
+            events.extend((WANTED <= helper.hour + 1).then_some(Event::Release(WANTED)));
         }
         if helper.lost_in.is_some() {
-            return events.extend([true, false].map(|tells_time| Event::Restore { tells_time }));
+            let ways = |backup| [true, false].map(|tells_time| Event::Restore { backup, tells_time });
+            return events.extend((0..helper.backups.len()).flat_map(ways));
         }
-        events.extend([true, false].map(|collect_early| Event::Offer { collect_early }));
-        events.push(if helper.restores == 0 { Event::AllowEarly } else { Event::Date });
-        events.extend((helper.backup.1 < 2 && helper.restores < RESTORES).then_some(Event::BackUp));
-        events.extend((helper.backup.1 > 0 && helper.restores < RESTORES).then_some(Event::Lose));
+        if metadata(&helper.control).tasks.keys().next().is_none() {
+            events.extend([true, false].map(|collect_early| Event::Offer { collect_early }));
+        }
+        events.extend((helper.restores > 0).then_some(Event::Date));
+        if helper.backups.len() < 2 && helper.restores < RESTORES {
+            events.extend([true, false].map(|allow_early| Event::BackUp { allow_early }));
+        }
+        // A last loss with nothing released can break no promise, so one backup is enough to follow it with.
+        let matters = helper.restores == 0 || helper.results > 0 || helper.backups.len() == 1;
+        events.extend(
+            (matters && !helper.backups.is_empty() && helper.restores < RESTORES).then_some(Event::Lose),
+        );
     }
 
     fn next_state(&self, before: &Self::State, event: Event) -> Option<Self::State> {
@@ -193,7 +204,7 @@ impl Model for Releases {
         match event {
             Event::HourEnds => helper.hour += 1,
             Event::Release(hour) => self.release(&mut helper, hour)?,
-            Event::Lose => helper.lost_in = Some(helper.hour),
+            Event::Lose => (helper.lost_in, helper.last_lost_in) = (Some(helper.hour), helper.hour),
             Event::Date => order(
                 control,
                 &DateEra {
@@ -210,24 +221,25 @@ impl Model for Releases {
                 );
                 order(control, &HearTestimony { partner, testimony, now });
             }
-            Event::AllowEarly => {
-                let (&task, _) =
-                    known.tasks.iter().find(|(_, record)| record.handshake == Default::default())?;
-                order(control, &NoteBackup::Begun { allow_early: vec![task] });
-            }
-            Event::BackUp => {
-                if !self.has(Flaw::UnannouncedBackup) {
-                    order(control, &NoteBackup::Begun { allow_early: Vec::new() });
+            Event::BackUp { allow_early } => {
+                let allow_early = if allow_early { vec![*known.tasks.keys().next()?] } else { Vec::new() };
+                if order(control, &NoteBackup::Begun { allow_early }).is_err() {
+                    return self
+                        .has(Flaw::AllowsAfterBackup)
+                        .then_some(Encoded(Helper { has_asked_early: true, ..before.0.clone() }));
                 }
                 let (coverage, snapshot) = control.ask(&ReadSnapshot { now }).unwrap();
-                order(control, &NoteBackup::Written(coverage));
-                helper.backup = (snapshot.into(), helper.backup.1 + 1);
+                order(control, &NoteBackup::Written(coverage)).unwrap();
+                if self.has(Flaw::ForgetsBackups) {
+                    order(control, &NoteBackup::Stopped).unwrap();
+                }
+                helper.backups.push(snapshot.into());
             }
-            Event::Restore { tells_time } => {
+            Event::Restore { backup, tells_time } => {
                 let lost_at = helper.lost_in.take().filter(|_| tells_time).map(time_in);
                 let lost_at = if self.has(Flaw::LostAtFromLeader) { Some(NOW) } else { lost_at };
                 *control = Self::new_control();
-                order(control, &Restore::Piece(helper.backup.0.clone().into())).unwrap();
+                order(control, &Restore::Piece(helper.backups[backup].clone().into())).unwrap();
                 order(control, &Restore::Adopt { lost_at }).unwrap();
                 helper.restores += 1;
             }
@@ -241,13 +253,14 @@ impl Model for Releases {
             Property::sometimes(
                 "the bucket of a loss is released after two restores",
                 |_, Encoded(helper): &Self::State| {
-                    let first = Interval::of(Bucket(NOW.0 / 3600));
+                    let wanted = Interval::of(Bucket(time_in(WANTED).0 / 3600));
                     let has_result = |known: splitsum_state::control::ClusterMetadata| {
-                        known.tasks.values().any(|it| it.closed.any_collected(first))
+                        known.tasks.values().any(|it| it.closed.any_collected(wanted))
                     };
                     helper.restores == RESTORES
+                        && helper.last_lost_in == WANTED
                         && has_result(metadata(&helper.control))
-                        && !has_result(Control::metadata_in(&helper.backup.0).unwrap())
+                        && !helper.backups.iter().any(|it| has_result(Control::metadata_in(it).unwrap()))
                 },
             ),
         ]
@@ -400,7 +413,7 @@ impl Model for Sums {
 
 #[test]
 fn whatever_the_leader_does_a_restored_helper_releases_no_bucket_twice() {
-    let checker = releases(None).checker().spawn_bfs().join();
+    let checker = releases(None).checker().threads(4).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -422,16 +435,16 @@ fn each_flaw_of_a_restore_is_caught() {
     let first_failure = || HasDiscoveries::AnyOf([SAFE].into());
     for flaw in [
         ReleasesEarly,
-        AllowsBeforeBackup,
-        TrustsOffer,
-        UnannouncedBackup,
+        AllowsAfterBackup,
+        IgnoresOtherBackups,
+        ForgetsBackups,
         ServesUndated,
         SlowClock,
         LostAtFromLeader,
         NoStart,
         LostClusterReturns,
     ] {
-        let checker = releases(Some(flaw)).checker().finish_when(first_failure());
+        let checker = releases(Some(flaw)).checker().threads(4).finish_when(first_failure());
         assert!(checker.spawn_bfs().join().discovery(SAFE).is_some(), "{flaw:?} goes unnoticed");
     }
     for flaw in [NoReset, NoStamp, AnyGeneration, SendsBeforeReset] {

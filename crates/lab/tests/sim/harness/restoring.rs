@@ -18,12 +18,12 @@ pub struct Backup {
 
 impl Cluster {
     pub async fn back_up(&self, allow_early: &[TaskKey]) -> Backup {
-        self.order(&NoteBackup::Begun { allow_early: allow_early.into() }).await;
+        self.order(&NoteBackup::Begun { allow_early: allow_early.into() }).await.unwrap();
         let node = self.any_node().unwrap();
         let (coverage, snapshot) =
             node.read(state::GroupId::CONTROL, &ReadSnapshot { now: self.time() }).await.unwrap().unwrap();
         let results = aggregator::backups::read_results(&node, None).await.unwrap();
-        self.order(&NoteBackup::Written(coverage)).await;
+        self.order(&NoteBackup::Written(coverage)).await.unwrap();
         Backup { snapshot, results }
     }
 
