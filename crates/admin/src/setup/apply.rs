@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::{Path, PathBuf},
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -85,16 +85,25 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         report.unlisted = std::mem::take(&mut dropped).len();
     }
     report.retired = dropped.iter().map(|it| it.name.clone()).collect();
-    let specs = sift(specs, &held, &plan.out, &mut report);
+    let specs = sift(specs, &held, &mut report);
     let launches = Vec::from_iter(specs.iter().map(|spec| launch_of(spec, &partner, collector)));
 
     let (verdicts, mut room) = run.launch(&launches, true).await?;
     room.running = room.running.saturating_add((dropped.len() + partner.untold_ends) as i64);
     for (spec, verdict) in specs.iter().zip(verdicts) {
         let name = spec.name.clone();
+        let file = plan.out.join(format!("{}.task.json", spec.file_stem()));
+        // It may be another partner's task of this name, whose clients would then upload to this one.
+        let is_anothers =
+            |public: Task| !matches!(verdict, Verdict::Known(id) | Verdict::New(Some(id)) if id == public.id);
+        let is_taken = file.exists() && files::read_json(&file).is_ok_and(is_anothers);
         match verdict {
-            Verdict::Known(_) => report.running += 1,
             Verdict::Refused(cause) => _ = report.refused.insert(name, cause),
+            _ if is_taken => {
+                let cause = format!("{} is another task's: delete it, or give another --out", file.display());
+                report.refused.insert(name, cause);
+            }
+            Verdict::Known(_) => report.running += 1,
             Verdict::New(_) => match room.take() {
                 Ok(()) => report.launched.push(name),
                 Err(cause) => _ = report.refused.insert(name, cause.0),
@@ -144,7 +153,6 @@ async fn find_partner(admin: &Admin, name: Option<String>) -> Result<PartnerInfo
 fn sift<'a>(
     specs: &'a [TaskSpec],
     held: &BTreeMap<String, PartnerTask>,
-    out: &Path,
     report: &mut Applied,
 ) -> Vec<&'a TaskSpec> {
     let mut names = Names::default();
@@ -161,19 +169,12 @@ fn sift<'a>(
     let mut sent = Vec::new();
     for spec in specs {
         let name = || spec.name.clone();
-        let (task, file) = (held.get(&spec.name), out.join(format!("{}.task.json", spec.file_stem())));
-        // It may be another partner's task of this name, whose clients would then upload to this one.
-        let is_anothers = |public: Task| task.is_none_or(|task| task.id != public.id);
-        match task {
+        match held.get(&spec.name) {
             Some(task) if task.has_ended && spec.ends_after.is_some() => report.ended.push(name()),
             Some(task) if task.has_ended => {
                 let cause =
                     "it has ended, and never runs again: drop it from the file, or give it a new name";
                 report.refused.insert(name(), cause.into());
-            }
-            _ if file.exists() && files::read_json(&file).is_ok_and(is_anothers) => {
-                let cause = format!("{} is another task's: delete it, or give another --out", file.display());
-                report.refused.insert(name(), cause);
             }
             Some(task) => {
                 let is_sooner = |span: Duration| task.ends_in_secs.is_none_or(|left| span.as_secs() < left);

@@ -101,6 +101,6 @@ fn compare(is_held: bool, own: Option<TaskId>, helpers: Option<TaskId>) -> Resul
                 .into(),
         ),
         Some((id, _)) if is_held => Ok(Verdict::Known(id)),
-        _ => Ok(Verdict::New(own)),
+        _ => Ok(Verdict::New(own.or(helpers))),
     }
 }
