@@ -209,3 +209,13 @@ fn packed_results_are_whole_in_a_bundle_and_count_towards_its_size() {
     pair.ask(&all).unwrap();
     assert!(pair.machine.query(&all.encode()).unwrap().len() < 5 << 20);
 }
+
+#[test]
+fn a_result_is_witnessed_in_a_bundle_as_it_is_alone() {
+    let is_witnessed =
+        |head: Vec<u8>| Machines.is_irrevocable(CONTROL, &Entry { head: head.into(), ..Entry::default() });
+    let (other, finish) = (BeginEra(0).encode(), result(0, 0).encode());
+    assert!(is_witnessed(finish.clone()));
+    assert!(!is_witnessed(state::Commands(vec![other.clone().into()]).encode()));
+    assert!(is_witnessed(state::Commands(vec![other.into(), finish.into()]).encode()));
+}

@@ -8,7 +8,7 @@ use multiraft::{Checkpointer, Digester, Entry};
 use replay::Index;
 use sha2::{Digest, Sha256};
 use state::{
-    GroupId, GroupKind, Machine, Request,
+    Commands, GroupId, GroupKind, Machine, Request,
     control::Finish,
     format::comparable,
     lane::Lane,
@@ -50,8 +50,14 @@ impl multiraft::Machines for Machines {
 
     /// Either operator records a batch's result before it lets that out. A second result would show a difference.
     fn is_irrevocable(&self, group: multiraft::GroupId, entry: &Entry) -> bool {
-        GroupId(group.0) == GroupId::CONTROL && Finish::is(&entry.head)
+        GroupId(group.0) == GroupId::CONTROL && records_result(&entry.head)
     }
+}
+
+/// Whether a command of control's is a [`Finish`], or a bundle with one.
+fn records_result(command: &[u8]) -> bool {
+    let has_one = |Commands(all)| all.iter().any(|one| records_result(one));
+    Finish::is(command) || Commands::is(command) && Commands::decode(command).is_ok_and(has_one)
 }
 
 /// A machine whose whole state is in memory, so that a checkpoint is an encoded clone: a lane.
