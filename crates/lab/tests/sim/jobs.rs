@@ -61,10 +61,6 @@ fn a_job_is_resent_unchanged_after_failover_key_rotation_and_ageing() {
 #[test]
 fn pending_falls_to_zero_whenever_uploads_stop() {
     each_draft(async |sim, task| {
-        // A node's first job of a task also tests the Helper, and fixes the task at both operators.
-        sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 1)).await;
-        sleep(Duration::from_millis(2500)).await;
-        assert_eq!(sim.counts(&sim.leader, task).await.pending, 0);
         // The last upload lands at each stage of the job before it.
         for gap_ms in (0..900).step_by(45) {
             for _ in 0..2 {
@@ -76,6 +72,22 @@ fn pending_falls_to_zero_whenever_uploads_stop() {
         }
         sim.finish().await;
     });
+}
+
+#[test]
+fn a_tasks_first_report_is_aggregated_within_two_seconds_at_any_point_of_a_beat() {
+    let is_late = |&seed: &u64| {
+        let outcome = run(seed, async |env| {
+            let sim = Sim::start(&env, &Setup::new([TaskSpec::new(DRAFTS[seed as usize % 2])])).await;
+            let task = &sim.task(0);
+            sleep(Duration::from_millis(13 * seed)).await;
+            sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0, 1)).await;
+            sleep(secs(2)).await;
+            assert_eq!(sim.counts(&sim.leader, task).await.pending, 0);
+        });
+        outcome.is_err()
+    };
+    assert_eq!(Vec::from_iter((0..24).filter(is_late)), [0; 0]);
 }
 
 #[test]
