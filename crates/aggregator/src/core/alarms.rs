@@ -16,8 +16,12 @@ pub use self::kind::AlarmKind;
 const MOST_SHOWN: usize = 20;
 /// An alarm's detail is cut off at this length.
 const MAX_DETAIL_CHARS: usize = 400;
-/// A word of this length is taken for an ID. A job's is the shortest.
+/// An ID has at least this many characters. A job's is the shortest.
 const ID_CHARS: usize = 22;
+/// It also has a digit or this many capitals, unlike the long name of a reason or of a problem type.
+const ID_CAPITALS: usize = 5;
+/// The number after one of these words names a cause.
+const NAMED_BY_NUMBER: [&str; 2] = ["HTTP", "key"];
 
 /// An alarm that is raised, as the admin API lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,22 +58,29 @@ impl Alarm {
 pub struct Cause {
     kind: AlarmKind,
     peer: Option<String>,
-    /// The detail without its numbers and IDs.
+    /// The detail without its counts, times and IDs.
     gist: String,
 }
 
 impl Cause {
     fn new(kind: AlarmKind, peer: Option<String>, detail: &str) -> Self {
-        let is_plain = |word: &&str| word.len() < ID_CHARS && !word.contains(|it: char| it.is_ascii_digit());
+        let words = detail.split(' ').zip([""].into_iter().chain(detail.split(' ')));
+        let telling =
+            words.filter(|(word, before)| !is_number_or_id(word) || NAMED_BY_NUMBER.contains(before));
         let gist = match kind {
             // One outage shows as many different errors.
             AlarmKind::HelperUnavailable | AlarmKind::HelperClock | AlarmKind::ControlUnreadable => {
                 String::new()
             }
-            _ => detail.split(' ').filter(is_plain).collect(),
+            _ => telling.map(|(word, _)| word).collect(),
         };
         Self { kind, peer, gist }
     }
+}
+
+fn is_number_or_id(word: &str) -> bool {
+    word.contains(|it: char| it.is_ascii_digit())
+        || word.len() >= ID_CHARS && word.bytes().filter(u8::is_ascii_uppercase).count() >= ID_CAPITALS
 }
 
 /// A symptom's task, and the source that tells it from others of that task and kind.
@@ -227,6 +238,22 @@ mod tests {
         assert_eq!(listed(), [("50".into(), 1), ("0".into(), 99)]);
         alarms.raise(JobRefused, Some("50"), "job AAAAAAAAAAAAAAAAAAAAAA of lane1: wrong token");
         assert_eq!(listed(), [("0".into(), 100)]);
+    }
+
+    #[test]
+    fn causes_that_differ_only_in_a_long_name_a_status_or_a_key_stay_apart() {
+        for details in [
+            ["job 1 of lane1: unrecognizedAggregationJob: ", "job 2 of lane1: invalidAggregationParameter: "],
+            ["job 1 of lane1: HTTP 403: ", "job 2 of lane1: HTTP 404: "],
+            [
+                "reports of lane1 are for the HPKE key 3, which",
+                "reports of lane1 are for the HPKE key 7, which",
+            ],
+        ] {
+            let alarms = Alarms::default();
+            details.into_iter().for_each(|detail| alarms.raise(JobRefused, Some(detail), detail));
+            assert_eq!(alarms.count(JobRefused), 2, "{details:?}");
+        }
     }
 
     #[test]
