@@ -138,7 +138,11 @@ impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let about = |secs| HumanDuration(Duration::from_secs(secs));
         let verb = if self.growth_bytes_per_sec < 0.0 { "shrinking" } else { "growing" };
-        write!(f, "{verb} by {}/s; ", megabytes(self.growth_bytes_per_sec.abs() as u64))?;
+        match self.growth_bytes_per_sec.abs().ceil() as u64 {
+            0 => write!(f, "not shrinking; ")?,
+            1..100_000 => write!(f, "{verb} by less than 0.1 MB/s; ")?,
+            bytes => write!(f, "{verb} by {}/s; ", megabytes(bytes))?,
+        }
         match self.ends_in_secs {
             Some(secs) => write!(f, "gone in about {}", about(secs))?,
             None => write!(f, "no end in sight")?,
@@ -170,6 +174,12 @@ mod tests {
     fn a_backlog_ends_with_its_slowest_lane() {
         assert_eq!(forecast([-10.0, -2.0, -5.0]), "shrinking by 17.0 MB/s; gone in about 5 minutes");
         assert_eq!(forecast([-10.0, 0.0, -5.0]), "shrinking by 15.0 MB/s; no end in sight");
+    }
+
+    #[test]
+    fn a_slow_change_is_not_given_as_zero() {
+        assert_eq!(forecast([0.0; 3]), "not shrinking; no end in sight");
+        assert!(forecast([0.001; 3]).starts_with("growing by less than 0.1 MB/s; "));
     }
 
     #[test]

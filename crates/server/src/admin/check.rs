@@ -64,7 +64,9 @@ async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> 
         Ok(keys) => keys,
         Err(error) => return vec![finding("address", Err(error))],
     };
-    let tested = tested.map_err(PeerError::unavailable).and_then(|called| called.outcome);
+    let too_slow =
+        |_| PeerError::unavailable(format!("the Helper did not answer a test job within {TIMEOUT:?}"));
+    let tested = tested.map_err(too_slow).and_then(|called| called.outcome);
     if let Ok(finding) = &tested {
         // The lanes' own tests do the same, so a failure here costs nothing.
         _ = prober.record(finding).await;

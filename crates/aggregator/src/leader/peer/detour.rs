@@ -231,6 +231,9 @@ pub(crate) async fn answer(core: &Core, call: &[u8]) -> Option<Bytes> {
             body: reply.into_body(),
         },
         Err(Error::Timeout(_)) => Report::TimedOut,
+        // The caller wraps the cause in the same kind of error again.
+        Err(Error::Connect(cause)) => Report::Unsent(cause),
+        Err(Error::Broken(cause)) => Report::Broken(cause),
         Err(error) if error.may_have_arrived() => Report::Broken(error.to_string()),
         Err(error) => Report::Unsent(error.to_string()),
     };
