@@ -23,7 +23,7 @@ development builds.
 | `collect`, just after uploads | 2,040 to 2,070 | | 2,060 to 2,140 | |
 | `collect` again | 13 to 21 | 118 to 147 | 31 to 54 | 129 to 186 |
 
-The worst gap is a large flush, with 150 µs of CPU for each small report. That is [the library's stock cryptography](stock-client.md), and it stays.
+The worst gap is a large flush, with 150 µs of CPU for each small report. That is [the library's stock cryptography](stock-client.md), which has since moved to several threads.
 
 ## `--align`
 

@@ -44,6 +44,9 @@ and a machine with a load of 45. Single calls varied too much to compare, except
 The command takes 15 µs of CPU for each of 100,000 values, and 14 to 15 with `--raw`. So a gap of nine times remains, which is the price of keeping the kernels
 off devices. Turning a value into a measurement takes 0.1 µs. Precomputed tables in `curve25519-dalek` were not tried.
 
+The reports are made on up to eight of Tokio's blocking threads, which shortens the wait but saves no CPU. In three alternating runs, on a development build at a
+load of about 125, a flush of 10,000 took 1.05 to 1.30 s, against 1.77 to 2.05 s on the caller's thread. A flush of one took 53 to 80 ms either way.
+
 # One table of drafts
 The codecs had some 30 tests of which draft they were given, most with `==`, so a third draft would have compiled and been
 treated as one of the old two. Exhaustive matches in each place would have found them, but left the differences spread

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE, request};
 use tokio::{sync::Mutex, time::Instant};
 use transport::receipt::Receipt;
@@ -28,6 +28,10 @@ use crate::{
 const SLOW_BYTES_PER_SEC: usize = 16 << 10;
 /// How many requests one call has under way, if each holds a single report.
 const SINGLE_REQUESTS_AT_ONCE: usize = 32;
+/// How many reports a thread makes at one time. It finishes them even if the call is cancelled.
+const REPORTS_A_PART: usize = 64;
+/// How many threads make one call's reports.
+const PARTS_AT_ONCE: usize = 8;
 /// How long a request is retried by default: long enough for an operator to fail over to another node.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -247,14 +251,23 @@ impl Client {
             .iter()
             .try_for_each(|(.., measurement)| measurement.check(&self.task.vdaf))
             .map_err(Error::input)?;
-        let mut reports = Vec::with_capacity(items.len());
-        for &(id, time, ref measurement) in items {
-            let bytes = sharder.report(id, time, measurement).map_err(Error::input)?;
-            reports.push(SealedReport { id, bytes: bytes.into() });
-            // Thousands of reports take seconds, for which the thread's other tasks must not stall.
-            tokio::task::coop::consume_budget().await;
+        // Thousands of reports take seconds, for which the thread's other tasks must not stall.
+        let seal_from = |first: usize| {
+            let part = Vec::from_iter(items[first..].iter().take(REPORTS_A_PART).cloned());
+            let sharder = sharder.clone();
+            tokio::task::spawn_blocking(move || sharder.reports(&part))
+        };
+        let mut parts =
+            stream::iter((0..items.len()).step_by(REPORTS_A_PART)).map(seal_from).buffered(PARTS_AT_ONCE);
+        let mut sealed = Vec::with_capacity(items.len());
+        while let Some(part) = parts.next().await {
+            sealed.extend(part.map_err(Error::input)?.map_err(Error::input)?);
         }
-        Ok(reports)
+        Ok(items
+            .iter()
+            .zip(sealed)
+            .map(|(&(id, ..), bytes)| SealedReport { id, bytes: bytes.into() })
+            .collect())
     }
 
     /// Sends reports until each has an outcome or patience runs out. Sending a report twice is safe.
