@@ -106,6 +106,13 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
             assert!(outcomes.unwrap().iter().all(Result::is_ok));
         }
     }
+    // Another collector has taken the first hour, together with the one before it.
+    let take = async |(name, _)| {
+        let collector = clusters.local.collector(name).unwrap();
+        let [start, end] = [first - HOUR, first + HOUR].map(|time| collector.task().bucket_of(Time(time)));
+        collector.collect(client::Interval { start, end }, Duration::from_secs(120)).await.unwrap();
+    };
+    futures::future::join_all(names.map(take)).await;
     succeeds(dir, "task end old --profile leader/admin.toml").await;
     fs::create_dir(dir.join("followed")).unwrap();
     let add = |number: usize| {
@@ -127,7 +134,7 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
     }
     succeeds(dir, &format!("{line} --once")).await;
     // The second and the fourth hour are short, and each ends at an edge.
-    let rows = json!([[0, 2, 4], [2, 4, 6], [4, 6, 13]]);
+    let rows = json!([[0, 1, "inside_batch"], [1, 4, 7], [4, 6, 13]]);
     assert_eq!(published(&results, first), json!({"old": rows, "new": rows}));
 
     // A file that cannot be read holds up no other.
