@@ -194,5 +194,10 @@ async fn upload_says_once_how_to_resume_and_says_why_an_old_report_is_refused() 
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success() && said.matches("if killed").count() == 1, "{said}");
     let at = client::now().minus(8 * 86_400).0;
-    fails(dir, &format!("upload --dir . sums 1 --at {at}"), &["older than the task's max_report_age"]).await;
+    fails(
+        dir,
+        &format!("upload --dir . sums 1 --at {at}"),
+        &["older than the task's max_report_age", "task has ended", "restore has lost"],
+    )
+    .await;
 }

@@ -94,17 +94,26 @@ impl Error {
         }
     }
 
+    /// Whether the report's time is ahead of the Leader's clock, so that the same report may be taken later.
+    pub fn is_too_early(&self) -> bool {
+        match self {
+            Self::Refused(problem) => problem.is(ProblemType::ReportTooEarly),
+            other => matches!(other, Self::Rejected(Reason::ReportTooEarly)),
+        }
+    }
+
     /// Whether the Leader has given up a collection job. A new job for the same interval may succeed.
     pub fn is_abandoned_job(&self) -> bool {
         matches!(self, Self::Refused(problem) if problem.uri == JOB_ABANDONED)
     }
 
     /// The outcome of a report that ended in this error, but may have been stored before, for the reason `why`.
-    /// A refusal stays final, unless it is of a key, since a new key may help.
+    /// A refusal stays final, unless a new key or a wait may help.
     pub(crate) fn in_doubt(self, why: &str) -> Self {
         let start = match &self {
             Self::Unknown { .. } => return self,
             Self::Refused(problem) if problem.uri == KEY_PROBLEM => "",
+            _ if self.is_too_early() => "",
             _ if self.is_outdated_config() => KEY_OUTDATED,
             Self::Refused(_) | Self::Rejected(_) => NO_LONGER_TAKEN,
             _ => "",
@@ -143,7 +152,10 @@ impl Error {
 /// What follows DAP's name for a reason, if that does not explain itself.
 fn meaning(reason: Reason) -> &'static str {
     match reason {
-        Reason::ReportDropped => ": the report's time is older than the task's max_report_age allows",
+        Reason::ReportDropped => {
+            ": the report's time is older than the task's max_report_age allows or is before the task's start, \
+             or the task has ended, or a restore has lost the report's bucket"
+        }
         Reason::ReportTooEarly => ": the report's time is too far ahead of the Leader's clock",
         Reason::BatchCollected => ": the report's batch is closed",
         Reason::TaskExpired => ": the task has ended",

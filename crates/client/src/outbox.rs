@@ -110,18 +110,22 @@ impl Outbox {
         {
             return self.pause(cause).await;
         }
+        // Reports that are too early stay at the head of the queue, and hold up no others.
+        let (mut early, mut too_early) = (0, None);
         for _ in 0..rounds {
             let now = self.rounded(crate::now());
-            let items = self.change(move |queue| queue.stamp(most, now)).await?;
+            let items = self.change(move |queue| queue.stamp(early, most, now)).await?;
             let outcomes = match self.client.upload_items(&items).await {
                 Ok(outcomes) => outcomes,
                 Err(cause) => return self.pause(cause).await,
             };
             let (mut done, mut failure) = (HashSet::new(), None);
-            for (&(id, ..), outcome) in items.iter().zip(outcomes) {
-                if Queue::is_final(&outcome) {
+            for (&(id, time, _), outcome) in items.iter().zip(outcomes) {
+                if Queue::is_final(&outcome, time, now) {
                     settled(id, outcome.map(drop))?;
                     done.insert(id);
+                } else if outcome.as_ref().is_err_and(Error::is_too_early) {
+                    (early, too_early) = (early + 1, outcome.err());
                 } else {
                     failure = failure.or(outcome.err());
                 }
@@ -131,7 +135,10 @@ impl Outbox {
                 return self.pause(cause).await;
             }
         }
-        Ok(Flush::Done)
+        match too_early {
+            Some(cause) => self.pause(cause).await,
+            None => Ok(Flush::Done),
+        }
     }
 
     async fn pause(&self, cause: Error) -> io::Result<Flush> {

@@ -14,6 +14,8 @@ use crate::Error;
 const FIRST_PAUSE_SECS: u64 = 30;
 /// The longest pause of all, whatever a server asks for.
 const MAX_PAUSE_SECS: u64 = 3600;
+/// How far ahead of the device's own clock a date is still waited for. Later ones would fill the outbox.
+const MAX_WAIT_SECS: u64 = 86_400;
 
 /// One measurement that has no outcome yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,17 +93,19 @@ impl Queue {
         Some(self.pause?.until).filter(|&until| now < until && until <= now.plus(MAX_PAUSE_SECS))
     }
 
-    /// The oldest items, up to `most`, each with its timestamp. Those without one get `now`. Store the queue before sending any.
-    pub fn stamp(&mut self, most: usize, now: Time) -> Vec<(ReportId, Time, Measurement)> {
+    /// Up to `most` items after the oldest `skip`, each with its timestamp. Those without one get `now`. Store the queue before
+    /// sending any.
+    pub fn stamp(&mut self, skip: usize, most: usize, now: Time) -> Vec<(ReportId, Time, Measurement)> {
         let stamp = |item: &mut Item| (item.id, *item.time.get_or_insert(now), item.measurement.clone());
-        self.items.iter_mut().take(most).map(stamp).collect()
+        self.items.iter_mut().skip(skip).take(most).map(stamp).collect()
     }
 
-    /// Whether no later try can change this outcome of an upload.
-    pub fn is_final(outcome: &Result<ReportId, Error>) -> bool {
+    /// Whether the report with this `time` is not tried again after this outcome.
+    pub fn is_final(outcome: &Result<ReportId, Error>, time: Time, now: Time) -> bool {
         match outcome {
             Ok(_) => true,
             Err(Error::Input(_) | Error::Reply(_)) => false,
+            Err(error) if error.is_too_early() => time > now.plus(MAX_WAIT_SECS),
             Err(error) => !error.is_transient() && !error.needs_new_key(),
         }
     }

@@ -97,3 +97,46 @@ async fn during_a_flush_another_is_turned_away_and_what_is_recorded_is_kept() {
     assert_eq!((one.unwrap(), other.0, first.queued().unwrap()), (Flush::Done, Flush::Busy, later));
     assert_eq!(tokio::spawn(async move { flush(&second).await }).await.unwrap().1.len(), 1);
 }
+
+#[tokio::test]
+async fn a_report_that_is_too_early_stays_with_its_date_unless_that_is_days_away() {
+    let early = problem(Draft::V09, ProblemType::ReportTooEarly);
+    let server = StandIn::start(move |n, _| if n == 1 { reply(201, "") } else { early.clone() }).await;
+    let folder = tempfile::tempdir().unwrap();
+    let outbox = open(folder.path(), &server, [&server.url; 2]);
+    let id = outbox.record_measurement(SLOW_PAGE, None).unwrap();
+    let (flushed, settled) = flush(&outbox).await;
+    assert_eq!(settled, []);
+    assert!(matches!(flushed, Flush::Paused { cause: Some(_), .. }));
+    let date = end_pause(folder.path(), &server)[0].time.unwrap();
+    while now() == date {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let far = outbox.record_measurement(SLOW_PAGE, Some(date.plus(2 * 86_400))).unwrap();
+    assert_eq!(flush(&outbox).await, (Flush::Done, vec![(id, true), (far, false)]));
+    assert_eq!(Report::decode_all(&task(&server), &server.bodies()[1]).unwrap()[0].metadata.time, date);
+}
+
+#[tokio::test]
+async fn a_report_that_is_too_early_holds_up_no_later_round() {
+    let early = problem(Draft::V09, ProblemType::ReportTooEarly);
+    let server = StandIn::start(move |n, _| if n == 0 { early.clone() } else { reply(201, "") }).await;
+    // Each report fills a round.
+    let task = Task { vdaf: dap::Vdaf::Histogram { length: 40_000, chunk_length: 200 }, ..task(&server) };
+    let folder = tempfile::tempdir().unwrap();
+    let outbox = Outbox::open(folder.path(), Client::new(task, http(), http()).unwrap()).unwrap();
+    let ids = [(); 3].map(|()| outbox.record_measurement(SLOW_PAGE, None).unwrap());
+    assert_eq!(flush(&outbox).await.1, [(ids[1], true), (ids[2], true)]);
+    assert_eq!(outbox.queued().unwrap(), [ids[0]]);
+}
+
+#[tokio::test]
+async fn a_report_that_is_too_early_after_a_lost_reply_stays_too() {
+    let early = problem(Draft::V09, ProblemType::ReportTooEarly);
+    let server = StandIn::start(move |n, _| early.clone().filter(|_| n > 0)).await;
+    let folder = tempfile::tempdir().unwrap();
+    let outbox = Outbox::open(folder.path(), Client::new(task(&server), http(), http()).unwrap()).unwrap();
+    let id = outbox.record_measurement(SLOW_PAGE, None).unwrap();
+    assert_eq!(flush(&outbox).await.1, []);
+    assert_eq!((outbox.queued().unwrap(), server.bodies().len()), (vec![id], 2));
+}
