@@ -80,9 +80,9 @@ async fn a_stored_history_is_judged_and_a_newer_one_is_refused() {
     assert!(verdict.contains("P1"), "{verdict}");
     let path = stored.dir().join("drill.history");
     let mut bytes = fs::read(&path).unwrap();
-    bytes["splitsum history".len()] += 1;
+    bytes["splitsum history".len()] = 3;
     fs::write(path, bytes).unwrap();
-    fails(stored.dir(), "drill judge drill.history", &["drill.history", "format 2", "reads format 1"]).await;
+    fails(stored.dir(), "drill judge drill.history", &["drill.history", "format 3", "reads format 2"]).await;
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@
 //! token.
 
 mod record;
+mod v1;
 
 use std::{
     fs::File,
@@ -183,29 +184,36 @@ impl Event {
 pub struct Reader {
     /// The nodes and tasks to which the events refer.
     pub header: Header,
+    version: u8,
     path: PathBuf,
     file: BufReader<File>,
 }
 
 impl Reader {
-    /// Opens a history, and reads its header. It fails for any other file, and for another version.
+    /// Opens a history, and reads its header. It fails for any other file, and for a newer version.
     pub fn open(path: &Path) -> Result<Self> {
         let open = || {
             let mut file = BufReader::with_capacity(1 << 20, File::open(path)?);
             let mut start = [0; MAGIC.len() + 1];
             ensure!(file.read_exact(&mut start).is_ok() && start.starts_with(MAGIC), "it is not a history");
             let version = start[MAGIC.len()];
-            ensure!(version == VERSION, "it is in format {version}, and this release reads format {VERSION}");
-            let header: Header = read_frame(&mut file)?;
+            let header = match version {
+                v1::VERSION => v1::read_header(&mut file)?,
+                VERSION => read_frame(&mut file)?,
+                _ => bail!("it is in format {version}, and this release reads format {VERSION}"),
+            };
             header.tasks.iter().try_for_each(Task::check).map_err(anyhow::Error::msg)?;
-            Ok(Self { header, path: path.into(), file })
+            Ok(Self { header, version, path: path.into(), file })
         };
         open().with_context(|| path.display().to_string())
     }
 
     /// The next event, or `None` after the last.
     pub fn next_event(&mut self) -> Result<Option<Event>> {
-        let event = read_frame(&mut self.file).with_context(|| self.path.display().to_string())?;
+        let mut event = read_frame(&mut self.file).with_context(|| self.path.display().to_string())?;
+        if self.version == v1::VERSION {
+            v1::mend(&mut event);
+        }
         let (task, node) = match &event {
             Event::End => return Ok(None),
             Event::Upload(upload) => (Some(upload.task), upload.node),
