@@ -24,7 +24,12 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 .map(|failures| upload::encode_failures(task.rules(), failures)),
             HpkeConfig::decode_list(bytes).ok().map(|configs| HpkeConfig::encode_list(&configs)),
         ];
-        again.into_iter().flatten().for_each(|again| assert_eq!(again, bytes));
+        for again in again.into_iter().flatten() {
+            assert_eq!(again.len(), bytes.len());
+            // DAP-21's report error `unsupported_extension` (10) is read as `invalid_message` (7).
+            let is_kept = |(&was, &is)| was == is || (task.draft, was, is) == (dap::Draft::V21, 10, 7);
+            assert!(bytes.iter().zip(&again).all(is_kept), "{bytes:?} came back as {again:?}");
+        }
     }
     // Binary HTTP has many encodings of one message, so only its content must come back.
     if let Ok(request) = oblivious::decode_request(bytes.to_vec().into()) {
