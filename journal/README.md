@@ -10,9 +10,12 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A relay that recovers, and a client that does not believe a filter](a-relay-that-recovers.md)
 - [The peak on a thousand nodes](a-thousand-at-the-peak.md)
 - [One envelope for admin changes](admin-envelope.md)
+- [Advisories for 0.4.0 and earlier](advisories-before-0.5.0.md)
 - [The aggregator's layers](aggregator-layers.md)
 - [Binding a DAP-09 task's parameters](agreeing-on-tasks.md)
+- [Asking senders to wait](asking-senders-to-wait.md)
 - [A reading of the code against its specifications](audit.md)
+- [Backup and restore](backup-and-restore.md)
 - [The Leader is told by its partner, or waits](be-told-by-the-partner.md)
 - [A fleet of browsers](browser-fleet.md)
 - [Catching up, and what `openraft` really does](catching-up.md)
@@ -37,6 +40,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A follower skips only on proof](following-on-proof.md)
 - [Format 3: serve two formats, and read the rest](format-3.md)
 - [A format version for the cluster](format-version.md)
+- [Founding with no operator at hand](founding-unattended.md)
 - [Full disks, readiness and stopping](full-disks.md)
 - [One gatherer for claims, and larger jobs](gathering-claims.md)
 - [A pace that cannot run away](gradual-pace.md)
@@ -63,9 +67,16 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Seeing lost reports](lost-reports.md)
 - [Many tasks, costly tasks and long vectors](many-tasks.md)
 - [A mark that is ahead of its disk](marks-ahead-of-disks.md)
+- [Metrics with a meaning](meaning.md)
+- [DAP-21, two more vector sums, and 100,000 entries](more-types.md)
 - [Noise in each operator's share](noise.md)
 - [An Oblivious HTTP gateway](oblivious-http.md)
+- [One agreement, and one exchange for each partner](one-agreement.md)
+- [One cause, one alarm](one-cause-one-alarm.md)
 - [One connection type, without a socket](one-front-door.md)
+- [One follower for every task](one-pipeline.md)
+- [HTTP/2 without `h2`](our-own-http2.md)
+- [An outbox in the library](outbox.md)
 - [A check that shares no code with the product](outside-check.md)
 - [Whom to refuse when the Leader is overloaded](overload.md)
 - [One pace for the write path](pace.md)
@@ -73,6 +84,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [When a retired HPKE key closes](pinned-keys.md)
 - [Prio3 in vector lanes](prio3.md)
 - [A job that has been sent changes only on proof](proof-before-a-change.md)
+- [The Python package, and whole spans](python.md)
 - [An idle node that is nearly silent](quiet-nodes.md)
 - [Reading format 4 against the promises](reading-format-4.md)
 - [A full cluster stays in the balancer](ready-when-full.md)
@@ -88,6 +100,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A report's cryptography, against its floor](report-cryptography.md)
 - [A resumed upload sends the same report IDs](resuming-uploads.md)
 - [Removing each rule](rule-removal.md)
+- [The rules' rarer cases](rules-in-full.md)
 - [Elastic membership, and a thousand nodes on one machine](scale.md)
 - [Staying up through a second failure](second-failure.md)
 - [The status page, metrics and stored fixtures](seeing.md)
@@ -100,11 +113,14 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A moved task's guards are in control's log](start-guards.md)
 - [Stock cryptography in the client library](stock-client.md)
 - [An imported task has a start, and a proposed one a salt](task-starts.md)
+- [Tasks as a table](task-table.md)
 - [Testing the Helper before a report is risked](testing-the-helper.md)
 - [A Helper between two clocks goes by the later one](the-later-of-two-clocks.md)
+- [Try a key at upload, and pay for it once](try-a-key-once.md)
 - [What an upload costs, once cryptography is cheap](upload-path.md)
 - [Collection jobs that wait, and that pile up](waiting-batches.md)
 - [What the disk costs a report, and writing without a copy](writing-without-a-copy.md)
+- [X-Wing beside X25519](x-wing.md)
 
 ## Bugs
 
