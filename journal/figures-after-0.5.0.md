@@ -38,7 +38,7 @@ rests on one run of the new build.
 | Pooled, the highest rate | 66 (65 to 94) | 83 (71 to 100) | 1.25 | 1.07 to 1.08 |  |
 
 Only for the relay at 3,000/s do the two ranges not overlap. The highest pooled rate was 0.75 of 0.5.0's by the medians, and 0.94 to 0.99
-in the quiet turns. It was lower in each of the three pairs, so it may have fallen.
+in the quiet turns.
 
 ## Every run
 
