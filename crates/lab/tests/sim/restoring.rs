@@ -100,6 +100,26 @@ fn a_restored_leader_keeps_its_results_and_its_helper_drops_its_sums_but_not_its
 }
 
 #[test]
+fn a_restored_leader_seals_at_once_however_long_the_lost_clusters_log_was() {
+    each_draft_with(long_buckets, async |sim, task| {
+        for _ in 0..500 {
+            sim.leader.order(&NoteBackup::Stopped).await.unwrap();
+        }
+        let (time, past) = sim.past(task);
+        counted(sim, task, time, 2).await;
+        sim.collect(task, past).await.unwrap();
+        let backup = sim.leader.back_up(&[]).await;
+        let lost_at = sim.leader.destroy();
+        sim.restore(&sim.leader, &backup, Some(lost_at)).await;
+        let (now, batch) = next_bucket(sim, task).await;
+        counted(sim, task, now, 3).await;
+        next_bucket(sim, task).await;
+        let result = timeout(secs(30), sim.collect(task, batch)).await.expect("the polls count");
+        assert_eq!(result.unwrap().count, 3);
+    });
+}
+
+#[test]
 fn one_backup_can_be_restored_twice_and_both_clusters_at_once() {
     each_draft_with(long_buckets, restore_each_twice);
 }
