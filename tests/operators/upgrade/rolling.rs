@@ -169,6 +169,12 @@ fn a_command_of_the_last_release_that_fails_at_the_new_format_changes_nothing() 
     assert_case_passes("old-command-fails-but-acts", "released");
 }
 
+#[test]
+#[ignore = "builds the last release, and takes a minute"]
+fn a_leader_of_the_last_release_gives_up_a_bucket_that_its_restored_helper_has_lost() {
+    assert_case_passes("old-leader-waits-for-a-lost-bucket", "released");
+}
+
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);

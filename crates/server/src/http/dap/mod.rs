@@ -344,9 +344,17 @@ impl DapEndpoint {
         let draft = task.dap().draft;
         let (body, digest, _memory) =
             self.read_from_leader(request, Media::ShareRequest, SMALL_BODY_BYTES).await?;
+        let is_first_bucket_gone = |cause| match (cause, task.handshake.restores.lost) {
+            // A Leader that names the key makes an inquiry next. One of 0.5.0 would ask for ever.
+            (BatchError::Forgotten, Some(lost)) if named_key.is_none() => {
+                dap::collect::ShareRequest::decode(task.dap(), &body)
+                    .is_ok_and(|it| lost.contains(it.batch.start))
+            }
+            _ => cause == BatchError::Expired,
+        };
         let share = match helper.aggregate_share(task, &body, named_key).await {
             // This never changes, so with a receipt the Leader can tell collectors that it is final.
-            Err(error @ RequestError::Batch(BatchError::Expired)) => {
+            Err(error @ RequestError::Batch(cause)) if is_first_bucket_gone(cause) => {
                 return Ok(self.with_receipt(
                     task,
                     digest,
