@@ -1,11 +1,11 @@
-//! Conditions that need an operator. Each is logged when it begins and ends, and listed while it lasts.
+//! Conditions that need an operator. Each is logged when it begins, changes and ends, and listed while it lasts.
 //!
 //! Every task, lane and loop reports its own trouble. Those *symptoms* that share a [`Cause`] are one alarm, which lasts
 //! until the last of them ends.
 
 mod kind;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -92,10 +92,32 @@ struct OfKind {
     causes: BTreeMap<Symptom, Cause>,
     /// Each cause has at least one symptom.
     details: BTreeMap<Cause, BTreeMap<Symptom, String>>,
+    /// The first few causes that have given way to another since this kind was last quiet.
+    former: BTreeSet<Cause>,
 }
 
 impl OfKind {
+    /// Adds or updates a symptom, and returns whether to log it. One whose cause keeps changing must not flood the log.
+    fn add(&mut self, symptom: Symptom, cause: Cause, detail: String) -> bool {
+        let is_restless = self.causes.contains_key(&symptom)
+            && (self.former.contains(&cause) || self.former.len() == MOST_SHOWN);
+        let is_news = !is_restless && !self.details.contains_key(&cause) && self.details.len() < MOST_SHOWN;
+        let ended = self.remove(&symptom).filter(|old| *old != cause && self.former.len() < MOST_SHOWN);
+        self.former.extend(ended);
+        self.causes.insert(symptom.clone(), cause.clone());
+        self.details.entry(cause).or_default().insert(symptom, detail);
+        is_news
+    }
+
     /// Ends a symptom. If it was its cause's last, returns that cause.
+    fn end(&mut self, symptom: &Symptom) -> Option<Cause> {
+        let ended = self.remove(symptom);
+        if self.causes.is_empty() {
+            self.former.clear();
+        }
+        ended
+    }
+
     fn remove(&mut self, symptom: &Symptom) -> Option<Cause> {
         let cause = self.causes.remove(symptom)?;
         let others = self.details.get_mut(&cause)?;
@@ -134,14 +156,9 @@ impl Alarms {
         let peer = helper_url.and_then(|url| Some(url.parse::<http::Uri>().ok()?.authority()?.to_string()));
         let (symptom, cause) = ((task.map(Into::into), source.into()), Cause::new(kind, peer, &detail));
         let mut alarms = self.0.lock();
-        let of_kind = alarms.entry(kind).or_default();
-        let is_new = !of_kind.causes.contains_key(&symptom) && !of_kind.details.contains_key(&cause);
-        if is_new && of_kind.details.len() < MOST_SHOWN {
+        if alarms.entry(kind).or_default().add(symptom, cause.clone(), detail.clone()) {
             tracing::warn!(?kind, peer = cause.peer, task, detail, advice = kind.words().1, "alarm");
         }
-        of_kind.remove(&symptom);
-        of_kind.causes.insert(symptom.clone(), cause.clone());
-        of_kind.details.entry(cause).or_default().insert(symptom, detail);
     }
 
     /// Ends the symptom that [`Self::raise`] reported, if it did.
@@ -152,7 +169,7 @@ impl Alarms {
     /// Ends the symptom that `source` reported.
     pub fn clear_for(&self, kind: AlarmKind, task: Option<&str>, source: &str) {
         if let Some(of_kind) = self.0.lock().get_mut(&kind)
-            && let Some(cause) = of_kind.remove(&(task.map(Into::into), source.into()))
+            && let Some(cause) = of_kind.end(&(task.map(Into::into), source.into()))
             && of_kind.details.len() < MOST_SHOWN
         {
             tracing::info!(?kind, peer = cause.peer, task, "alarm over");
@@ -253,6 +270,20 @@ mod tests {
             let alarms = Alarms::default();
             details.into_iter().for_each(|detail| alarms.raise(JobRefused, Some(detail), detail));
             assert_eq!(alarms.count(JobRefused), 2, "{details:?}");
+        }
+    }
+
+    #[test]
+    fn a_changed_cause_is_logged_but_a_restless_one_does_not_flood_the_log() {
+        let logs = |alarms: &mut OfKind, detail: &str| {
+            alarms.add(Symptom::default(), Cause::new(JobRefused, None, detail), detail.into())
+        };
+        let alarms = &mut OfKind::default();
+        for _ in 0..2 {
+            let logged = ["token", "token", "size", "token", "size", "path"].map(|it| logs(alarms, it));
+            assert_eq!(logged, [true, false, true, false, false, true]);
+            assert!((1..100).filter(|&length| logs(alarms, &"x".repeat(length))).count() < MOST_SHOWN);
+            assert!(alarms.end(&Symptom::default()).is_some());
         }
     }
 
