@@ -35,7 +35,8 @@ const HIDDEN: &str = ".state";
 #[serde(rename_all = "lowercase")]
 pub(super) enum Standing {
     At(Position),
-    Ended,
+    /// The Leader has said that no batch follows this position. A restore from a backup can undo that.
+    Ended(Position),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -105,8 +106,8 @@ impl Journal {
 pub(super) struct Store {
     folder: PathBuf,
     journal: Arc<Journal>,
-    /// When the oldest row came that is not published.
-    waiting_since: Option<Instant>,
+    /// When the rows that wait are to be published.
+    ripe_at: Option<Instant>,
     is_sound: bool,
 }
 
@@ -153,10 +154,11 @@ impl Store {
                 fs::remove_file(entry.path())?;
             }
         }
-        let waiting_since = (positions.waiting_bytes > 0).then(Instant::now);
+        // An earlier run's rows wait no longer, since this run may be as short.
+        let ripe_at = (positions.waiting_bytes > 0).then(Instant::now);
         let draft = Mutex::new(Draft { positions, rows: String::new(), changes: 1 });
         let journal = Arc::new(Journal { draft, committed: watch::Sender::new(0) });
-        let mut store = Self { folder: folder.into(), journal, waiting_since, is_sound: true };
+        let mut store = Self { folder: folder.into(), journal, ripe_at, is_sound: true };
         // A folder that cannot be written shows now, and not after a batch has been closed.
         store.commit().map(|()| store)
     }
@@ -172,7 +174,7 @@ impl Store {
 
     /// Whether rows have waited long enough to be published.
     pub(super) fn is_ripe(&self) -> bool {
-        self.waiting_since.is_some_and(|since| since.elapsed() >= GATHERING)
+        self.ripe_at.is_some_and(|time| time <= Instant::now())
     }
 
     /// Stores the journal's changes, if there are any.
@@ -194,7 +196,7 @@ impl Store {
             } else {
                 change(&path, |file| file.write_all_at(rows.as_bytes(), offset))?;
             }
-            self.waiting_since.get_or_insert_with(Instant::now);
+            self.ripe_at.get_or_insert(Instant::now() + GATHERING);
         }
         files::write(&positions_path(&self.folder), positions, Access::Private)?;
         self.journal.committed.send_replace(changes);
@@ -205,7 +207,7 @@ impl Store {
     /// Makes the committed rows, if there are any, the next file of results, and returns its path.
     pub(super) fn publish(&mut self) -> Result<Option<PathBuf>> {
         let Positions { published, waiting_bytes, .. } = self.journal.draft().positions;
-        if self.waiting_since.take().is_none() {
+        if self.ripe_at.take().is_none() {
             return Ok(None);
         }
         self.is_sound = false;
@@ -282,6 +284,13 @@ mod tests {
             let expected = String::from_iter((0..next(&store)).map(|bucket| format!("{bucket}\n")));
             assert_eq!(String::from_iter(read.into_values()), expected, "{series:08b}");
         }
+    }
+
+    #[test]
+    fn rows_of_a_run_that_was_killed_are_published_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        advance(&mut Store::open(folder.path()).unwrap());
+        assert!(Store::open(folder.path()).unwrap().is_ripe());
     }
 
     #[test]
