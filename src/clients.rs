@@ -64,7 +64,7 @@ impl Source {
 
     fn leader_traits(&self) -> Result<LeaderTraits> {
         match self.dir {
-            Some(_) => Ok(LeaderTraits { software: Some(LeaderSoftware::Splitsum), expiry_secs: None }),
+            Some(_) => Ok(LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..Default::default() }),
             None => read_json(self.task.as_ref()),
         }
     }

@@ -132,6 +132,10 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
         tokio::time::sleep(Duration::from_millis(40 + 10 * round)).await;
         follower.kill().await.unwrap();
     }
+    // Buckets expire after 90 days, and a short span waits for the next.
+    fails(dir, &line.replace("--align 2h", "--align 46d --once"), &["--align is too long", "2 of 2 tasks"])
+        .await;
+    fails(dir, "collect new --dir . --follow place --align 2d", &["expire_after_secs"]).await;
     succeeds(dir, &format!("{line} --once")).await;
     // The second and the fourth hour are short, and each ends at an edge.
     let rows = json!([[0, 1, "inside_batch"], [1, 4, 7], [4, 6, 13]]);
@@ -162,9 +166,10 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
     fs::write(dir.join("followed/last.task.json"), changed.to_string()).unwrap();
     fails(dir, &line, &["hash of other parameters"]).await;
     add(3);
-    eventually("the task that has ended is given up", async || {
+    eventually("the task that has ended is noted", async || {
         succeeds(dir, &line).await;
-        read_json::<Value>(&path).unwrap()["tasks"][clusters.local.tasks[0].id.to_string()] == "ended"
+        read_json::<Value>(&path).unwrap()["tasks"][clusters.local.tasks[0].id.to_string()]["ended"]
+            .is_object()
     })
     .await;
     assert_eq!(published(&results, first), json!({"old": rows, "new": rows, "late": rows, "last": rows}));

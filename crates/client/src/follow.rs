@@ -164,7 +164,7 @@ pub enum Step {
         /// The earliest bucket that it may help to [skip to](Follower::skip_to).
         way_out: Bucket,
     },
-    /// The task has ended, and will give no more batches. The position has not moved.
+    /// The task has ended, and gives no more batches unless its Leader is restored from an older backup. The position has not moved.
     Ended,
 }
 

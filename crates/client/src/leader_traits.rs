@@ -11,6 +11,8 @@ pub struct LeaderTraits {
     /// The age at which a Leader of other software lets reports expire.
     #[serde(rename = "leader_expiry_secs")]
     pub expiry_secs: Option<u64>,
+    /// How long splitsum keeps a bucket that has no result. Files from before release 0.6.0 do not say.
+    pub expire_after_secs: Option<u64>,
 }
 
 /// What a Leader runs.

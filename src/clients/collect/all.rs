@@ -17,7 +17,7 @@ use std::{
 use admin::files;
 use anyhow::{Context, Result, ensure};
 use client::{
-    Aggregator, LeaderTraits,
+    Aggregator,
     follow::{Follower, Position},
     http::Http,
 };
@@ -75,7 +75,7 @@ pub(super) async fn run(args: &Args) -> Result<()> {
         journal: store.journal(),
         quantiles: args.quantiles.clone(),
         horizon: args.once.then(client::now),
-        patience: args.settings(LeaderTraits::default()).patience,
+        patience: args.patience(),
     });
     let (leaders, files, workers) = Default::default();
     let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers, scanned_at: None };
@@ -131,7 +131,7 @@ impl Pipeline<'_> {
         }
         for (path, stamp) in found {
             let known = self.files.get(&path).map(|&(_, id)| id);
-            if known.flatten().is_none_or(|id| !self.workers.contains_key(&id) && !self.has_ended(id)) {
+            if known.flatten().is_none_or(|id| !self.workers.contains_key(&id)) {
                 let started = self.start(&path, now).inspect_err(|error| {
                     if known != Some(None) {
                         say!("{} is not followed: {error:#}", path.display());
@@ -154,25 +154,20 @@ impl Pipeline<'_> {
         }
     }
 
-    fn has_ended(&self, id: TaskId) -> bool {
-        self.shared.journal.standing(id) == Some(Standing::Ended)
-    }
-
     fn start(&mut self, path: &Path, now: Time) -> Result<TaskId> {
         let task: Task = files::read_json(path)?;
         task.check().map_err(anyhow::Error::msg)?;
         let id = task.id;
         let position = match self.shared.journal.standing(id) {
             _ if self.workers.contains_key(&id) => return Ok(id),
-            Some(Standing::Ended) => return Ok(id),
-            Some(Standing::At(position)) => position,
+            Some(Standing::At(position) | Standing::Ended(position)) => position,
             None => Position::at(self.first_bucket(&task, now)),
         };
         let aggregator = Aggregator::new(self.http.clone(), [&task.leader_url])?;
         let leader =
             self.leaders.entry(task.leader_url.clone()).or_insert_with(|| Leader::new(aggregator).into());
         let skip_to = self.args.skip_edge(&task)?;
-        let follower = Follower::new(task, self.args.settings(files::read_json(path)?), position);
+        let follower = Follower::new(task, self.args.settings(files::read_json(path)?)?, position);
         let files = [path.into(), credential_of(path, self.args.credential.as_deref())];
         let worker = Worker::new(self.shared.clone(), leader.clone(), follower, files);
         self.workers.insert(id, (path.into(), tokio::spawn(worker.run(skip_to))));

@@ -26,7 +26,7 @@ pub(super) async fn run(
     let task = &collector.task().clone();
     let skip_to = args.skip_edge(task)?;
     let present = task.bucket_of(client::now());
-    let settings = args.settings(args.source.leader_traits()?);
+    let settings = args.settings(args.source.leader_traits()?)?;
     let first = Position::at(first.unwrap_or(Bucket(present.0.saturating_sub(1))));
     let mut file = PositionFile::open(path, args.printer(task), first).await?;
     let mut follower = Follower::new(task.clone(), settings, file.position().clone());

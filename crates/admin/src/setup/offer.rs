@@ -331,6 +331,7 @@ fn prepare_task_file(
         task: &'a Task,
         /// See [`check_collector`](super::check_collector).
         collector_key: String,
+        expire_after_secs: u64,
         #[serde(skip_serializing_if = "Option::is_none")]
         leader_software: Option<&'a str>,
     }
@@ -341,7 +342,12 @@ fn prepare_task_file(
     {
         files::rename(&file, &file.with_added_extension(id.to_string()))?;
     }
-    let public = Public { task, collector_key: super::collector_fingerprint(collector), leader_software };
+    let public = Public {
+        task,
+        collector_key: super::collector_fingerprint(collector),
+        expire_after_secs: spec.expire_after.as_secs(),
+        leader_software,
+    };
     Ok((file, serde_json::to_string_pretty(&public)? + "\n"))
 }
 

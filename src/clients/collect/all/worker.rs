@@ -10,7 +10,7 @@ use admin::files;
 use anyhow::Result;
 use client::{
     Aggregator, Collector, Stage,
-    follow::{Answer, Entry, Follower, Step},
+    follow::{Answer, Entry, Follower, Gap, Step},
     metric::Percent,
 };
 use dap::{Bucket, ProblemType, Time};
@@ -28,6 +28,8 @@ const POLLS_AT_ONCE: usize = 64;
 const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(60)];
 /// A short batch waits at least a tenth of a bucket between polls, or this long if that is less.
 const LONGEST_SHORT_PAUSE: Duration = Duration::from_secs(300);
+/// The longest pause before a task that has ended is asked again.
+const ENDED_PAUSE: Duration = Duration::from_secs(3600);
 
 /// What all workers have in common.
 pub(super) struct Shared {
@@ -67,6 +69,9 @@ pub(super) struct Worker {
     collector: Option<(blake3::Hash, Collector)>,
     /// What was last said of the current batch.
     said: String,
+    /// The follower as it is stored, if the task has ended. The other then only looks ahead, and nothing is stored until it
+    /// finds more than expired buckets.
+    ended: Option<Box<Follower>>,
 }
 
 impl Worker {
@@ -76,10 +81,12 @@ impl Worker {
         follower: Follower,
         [task_file, credential]: [PathBuf; 2],
     ) -> Box<Self> {
-        Self { shared, leader, follower, task_file, credential, collector: None, said: String::new() }.into()
+        let has_ended = matches!(shared.journal.standing(follower.task().id), Some(Standing::Ended(_)));
+        let (said, ended) = (String::new(), has_ended.then(|| follower.clone().into()));
+        Self { shared, leader, follower, task_file, credential, collector: None, said, ended }.into()
     }
 
-    /// Follows the task until its end, or until the horizon. Returns whether it has every batch that can be had by then.
+    /// Follows the task until the horizon, if there is one. Returns whether it has every batch that can be had by then.
     pub(super) async fn run(mut self: Box<Self>, skip_to: Option<Bucket>) -> bool {
         let (id, horizon) = (self.follower.task().id, self.shared.horizon);
         // A position is in buckets, so none is stored for a file whose time precision may have been changed.
@@ -90,6 +97,7 @@ impl Worker {
             return false;
         }
         if let Some(entry) = skip_to.and_then(|edge| self.follower.skip_to(edge)) {
+            self.ended = None;
             self.save(Some(entry)).await;
         }
         let (mut pause, mut waiting_since) = (PAUSES[0], None);
@@ -98,6 +106,10 @@ impl Worker {
             let due = self.follower.due_at();
             if horizon.is_some_and(|horizon| due > horizon) {
                 return true;
+            }
+            if self.ended.is_some() && due > client::now() {
+                self.rest().await;
+                continue;
             }
             // The wall clock is read again and again, since the machine may be suspended meanwhile.
             while let left @ 1.. = due.minus(client::now().0).0 {
@@ -109,7 +121,12 @@ impl Worker {
             let is_short = answer.as_ref().is_ok_and(is_short);
             let asked = match answer.map(|answer| self.follower.hear(answer, now)) {
                 Ok(Step::Record(entry)) => {
-                    self.save(Some(entry)).await;
+                    if self.ended.is_none() {
+                        self.save(Some(entry)).await;
+                    } else if let Some(stored) = self.ended.take_if(|_| entry.result != Err(Gap::Expired)) {
+                        self.say("the task had ended, but has more to collect".into());
+                        self.follower = *stored;
+                    }
                     (pause, waiting_since, self.said) = (PAUSES[0], None, String::new());
                     continue;
                 }
@@ -121,10 +138,27 @@ impl Worker {
                     waiting_since = None;
                     continue;
                 }
+                // The Leader drops such a task in time, and its token may be revoked, so a refusal is no failure.
+                step @ (Ok(Step::Ended | Step::Blocked { .. }) | Err(_)) if self.ended.is_some() => {
+                    match step {
+                        Ok(Step::Blocked { reason, .. }) => {
+                            self.say(format!("asked again after its end: {reason}"))
+                        }
+                        Err(error) => self.say(format!("asked again after its end: {error:#}")),
+                        Ok(_) => {}
+                    }
+                    if horizon.is_some() {
+                        return true;
+                    }
+                    self.rest().await;
+                    (pause, waiting_since) = (PAUSES[0], None);
+                    continue;
+                }
                 Ok(Step::Ended) => {
                     self.say("the task has ended".into());
-                    self.shared.journal.put(id, Standing::Ended, "").await;
-                    return true;
+                    self.shared.journal.put(id, Standing::Ended(self.follower.position().clone()), "").await;
+                    self.ended = Some(self.follower.clone().into());
+                    continue;
                 }
                 Ok(Step::Wait { .. }) if horizon.is_some() && is_short => return true,
                 Ok(Step::Wait { reason, after }) => {
@@ -158,6 +192,14 @@ impl Worker {
         }
     }
 
+    /// Waits until a task that has ended is to be asked again, from its stored position.
+    async fn rest(&mut self) {
+        tokio::time::sleep(ENDED_PAUSE.mul_f64(rand::random_range(0.75..1.0))).await;
+        if let Some(stored) = &self.ended {
+            self.follower.clone_from(stored);
+        }
+    }
+
     fn is_long(&self, since: Time, now: Time) -> bool {
         now > since.plus(self.shared.patience.as_secs())
     }
@@ -182,6 +224,7 @@ impl Worker {
         let standing = Standing::At(self.follower.position().clone());
         let stored = |standing: &Standing| serde_json::to_vec(standing).expect("a position is plain data");
         let line = match entry {
+            None if self.ended.is_some() => return,
             None if journal.standing(task.id).is_some_and(|old| stored(&old) == stored(&standing)) => return,
             None => String::new(),
             Some(entry) => {
