@@ -33,6 +33,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Hearing that the Helper has ended a task](ending-tasks.md)
 - [Evicting the idle first](eviction-order.md)
 - [The first copy of a share is stored, and can be fetched again](fetching-a-share-again.md)
+- [The figures after 0.5.0](figures-after-0.5.0.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
 - [The fleet and the benchmark](fleet.md)

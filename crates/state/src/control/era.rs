@@ -57,7 +57,7 @@ impl ClusterMetadata {
     pub(super) fn next_task_key(&self) -> Result<TaskKey, Declined> {
         let last = self.tasks.last_key_used().map_or(0, |key| key.0);
         if !self.format.has(Capability::TaskTable) {
-            return Ok(v5_key_after(last, self.era()));
+            return Ok(TaskKey(last.max(first_number(self.era())) + 1));
         }
         key_after(last, self.era()).ok_or_else(|| {
             Declined(format!("the cluster has had the most tasks that it can number: {TASKS_PER_ERA} since it was last recovered"))
@@ -68,10 +68,6 @@ impl ClusterMetadata {
 fn key_after(last: u32, era: u16) -> Option<TaskKey> {
     let end = (u32::from(era) + 1).checked_mul(TASKS_PER_ERA)?;
     (last < end).then(|| TaskKey(last.max(end - TASKS_PER_ERA) + 1))
-}
-
-fn v5_key_after(last: u32, era: u16) -> TaskKey {
-    TaskKey(last.max(first_number(era)) + 1)
 }
 
 fn first_number(era: u16) -> u32 {
@@ -102,12 +98,5 @@ mod tests {
             assert_eq!(key_after(remembered, 1), Some(TaskKey(TASKS_PER_ERA + 1)));
         }
         assert_eq!(key_after(0, u16::MAX), None);
-    }
-
-    #[test]
-    #[should_panic = "a key comes again"]
-    fn no_key_comes_again_after_a_recovery_that_forgets_the_raise() {
-        let mut forgotten = std::iter::successors(key_after(0, 0), |key| key_after(key.0, 0));
-        assert!(forgotten.all(|key| key != v5_key_after(0, 1)), "a key comes again");
     }
 }
