@@ -99,3 +99,26 @@ network's delay. The yardstick is timed just before each run.
 |  | 4 | new | 100.2 | 71.0 | 50,761 | 57,128 | 96.8 | 354.3 | 276 | 760 | 310 |
 |  | 5 | 0.5.0 | 93.7 | 66.6 | 55,064 | 67,497 | 36.1 | 154.6 | 317 | 877 | 309 |
 |  | 6 | new | 82.9 | 58.1 | 71,669 | 89,399 | 92.7 | 448.5 | 349 | 923 | 293 |
+
+## A second set, for the two doubtful loads
+
+The same builds ran in turns again, for 8 s a load, on a fresh machine of the same kind. Its cores waited under 0.6 s for the host in
+each turn, though the yardstick was slow in the last. Every total was exact.
+
+| Load | Turn | Build | CPU, µs | The Leader's part | Summed/s | Accepted/s | p50, ms | p99, ms | Largest node, MB | All nodes, MB | Yardstick, µs |
+|---|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Relay, 60,000/s | 1 | 0.5.0 | 107.1 | 84.3 | 55,082 | 59,874 | 10.9 | 107.0 | 200 | 542 | 237 |
+| | 2 | new | 81.3 | 61.6 | 56,078 | 59,821 | 17.5 | 61.4 | 165 | 558 | 235 |
+| | 3 | 0.5.0 | 100.3 | 78.2 | 55,358 | 59,908 | 10.3 | 82.9 | 200 | 606 | 228 |
+| | 4 | new | 93.0 | 69.6 | 55,482 | 59,864 | 21.6 | 199.7 | 176 | 602 | 233 |
+| | 5 | 0.5.0 | 98.5 | 76.9 | 55,275 | 59,935 | 9.7 | 42.5 | 171 | 535 | 228 |
+| | 6 | new | 94.4 | 70.2 | 45,684 | 48,940 | 22.4 | 2,555.9 | 177 | 602 | 275 |
+| Pooled, the highest rate | 1 | 0.5.0 | 67.8 | 47.2 | 100,018 | 110,520 | 43.8 | 272.4 | 382 | 1,221 | 229 |
+| | 2 | new | 69.4 | 49.5 | 81,685 | 109,287 | 64.3 | 319.5 | 363 | 1,046 | 228 |
+| | 3 | 0.5.0 | 73.7 | 51.7 | 77,315 | 104,122 | 37.1 | 272.4 | 371 | 970 | 227 |
+| | 4 | new | 75.1 | 52.9 | 86,447 | 100,175 | 64.5 | 423.9 | 343 | 1,126 | 228 |
+| | 5 | 0.5.0 | 72.9 | 51.6 | 73,757 | 96,066 | 24.3 | 191.5 | 336 | 1,002 | 227 |
+| | 6 | new | 83.1 | 59.1 | 68,209 | 88,718 | 41.5 | 391.2 | 313 | 938 | 370 |
+
+The highest rate's median was 1.06 of 0.5.0's here, so these runs show no fall. The relay's CPU was again 0.93. It fell behind again in
+turn 6, and the benchmark again named the fleet. That makes two of the new build's six runs, and none of 0.5.0's. The cause was not found.
