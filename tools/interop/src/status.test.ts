@@ -105,7 +105,11 @@ test("the pages say when the Helper's nodes stop, and name the task in the alarm
   assert.match(await helper.page.title(), /^! /);
 
   await shows(leader.page, "#problems", /helper_unavailable/);
-  await shows(leader.page, "#notes", /Outlook: the backlog is (growing by .*|not shrinking); no end in sight/);
+  await shows(
+    leader.page,
+    "#notes",
+    /Outlook: the backlog is (growing by .*|not shrinking); no end in sight/,
+  );
   assert(
     (await leader.page.locator("#problems dt:text-is('Tasks') + dd").allInnerTexts()).join().includes(MARKUP),
   );
