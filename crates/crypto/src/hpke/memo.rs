@@ -16,7 +16,7 @@ use super::schedule::Cipher;
 use crate::blake3::keyed_batch;
 use crate::simd::Backend;
 
-/// A name picks one of this many sets, and each holds its latest few. That takes 12 MB, and keeps nearly all ciphers until
+/// A name picks one of up to this many sets, and each holds its latest few. That takes 12 MB, and keeps nearly all ciphers until
 /// 100,000 more have come, which is as long as a saturated node's uploads wait for a job.
 const SETS: usize = 1 << 16;
 const SET_SIZE: usize = 4;
@@ -45,9 +45,26 @@ struct Table {
 
 impl Table {
     fn add(&mut self, entry: Entry) {
-        self.sets.resize(SETS, Default::default());
         self.searches = 0;
-        let set = &mut self.sets[entry.name as usize % SETS];
+        // The table grows to its full size before it drops anything.
+        while self.sets.len() < SETS
+            && self.sets.get(self.place_of(entry.name)).is_none_or(|set| set.iter().all(|old| old.name != 0))
+        {
+            let doubled = vec![Default::default(); (2 * self.sets.len()).max(1)];
+            let old = std::mem::replace(&mut self.sets, doubled);
+            old.into_iter().flatten().rev().filter(|old| old.name != 0).for_each(|old| self.put(old));
+        }
+        self.put(entry);
+    }
+
+    /// The number of sets is a power of two, or 0.
+    fn place_of(&self, name: u128) -> usize {
+        name as usize & self.sets.len().saturating_sub(1)
+    }
+
+    fn put(&mut self, entry: Entry) {
+        let place = self.place_of(entry.name);
+        let set = &mut self.sets[place];
         let room = set.iter().position(|old| old.name == 0).unwrap_or(SET_SIZE - 1);
         set.copy_within(..room, 1);
         set[0] = entry;
@@ -59,12 +76,13 @@ impl Table {
             // Keys are no longer tried, and what is left was opened on other nodes.
             *self = Self::default();
         }
-        let set = self.sets.get_mut(name as usize % SETS).filter(|_| name != 0)?;
+        let place = self.place_of(name);
+        let set = self.sets.get_mut(place).filter(|_| name != 0)?;
         Some(std::mem::take(set.iter_mut().find(|entry| entry.name == name)?).words)
     }
 
     fn prefetch(&self, later: Option<&Entry>) {
-        if let Some(set) = later.and_then(|entry| self.sets.get(entry.name as usize % SETS)) {
+        if let Some(set) = later.and_then(|entry| self.sets.get(self.place_of(entry.name))) {
             crate::prefetch(set);
         }
     }
