@@ -40,7 +40,15 @@ impl Clusters {
         futures::future::try_join_all(operator.nodes.iter().map(|node| node.kill())).await.unwrap();
         let lost_at = client::now();
         operator.nodes.iter().for_each(|node| _ = fs::remove_dir_all(&node.mark_dir));
-        fs::remove_dir_all(operator.profile.parent().unwrap()).unwrap();
+        // The nodes' empty folders stay, since they keep other local clusters from taking the ports.
+        let kept = Vec::from_iter(operator.nodes.iter().map(|node| node.config.parent().unwrap()));
+        for folder in kept.iter().copied().chain(operator.profile.parent()) {
+            for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+                if !kept.contains(&&*path) {
+                    fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path)).unwrap();
+                }
+            }
+        }
         lost_at
     }
 
