@@ -46,6 +46,8 @@ struct Table {
 impl Table {
     fn add(&mut self, entry: Entry) {
         self.searches = 0;
+        // A repeated upload replaces its own cipher.
+        self.remove(entry.name);
         // The table grows to its full size before it drops anything.
         while self.sets.len() < SETS
             && self.sets.get(self.place_of(entry.name)).is_none_or(|set| set.iter().all(|old| old.name != 0))
@@ -76,6 +78,10 @@ impl Table {
             // Keys are no longer tried, and what is left was opened on other nodes.
             *self = Self::default();
         }
+        self.remove(name)
+    }
+
+    fn remove(&mut self, name: u128) -> Option<[u128; 2]> {
         let place = self.place_of(name);
         let set = self.sets.get_mut(place).filter(|_| name != 0)?;
         Some(std::mem::take(set.iter_mut().find(|entry| entry.name == name)?).words)
