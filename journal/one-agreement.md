@@ -58,6 +58,17 @@ took 105 s, and its slowest upload 87 s. The fleet gives up after 120 s, which p
 written to a second lane. A job of mere copies ends without the Helper. Each such job marked the node as behind, and earned
 little credit. Now only a job with verdicts marks it, and each agreement has its own bucket.
 
+## Sharing a Leader's memory for jobs
+
+That memory was shared by task. In the simulator, with 1 MB of it, a hanging Helper's 100 tasks delayed another partner's report by 94 s.
+Turns alone, as at the Helper, would still cost a timeout, since a job keeps its memory until then. Fixed equal parts would starve one busy
+partner among many idle ones. So a partner may hold three quarters of what the others leave, and all if no other has an open task. Tasks
+without an agreement are grouped by their Helper's host, since each has a partner record of its own.
+
+Each partner has its own round robin of tasks. In a common one, another partner's turn would keep moving the place past the tasks that
+had found their share full. The price is that partners no longer read a block of the log together when several drain a backlog. That cost,
+and that of the quarter which a busy partner leaves to an idle one, have not been measured.
+
 ## Figures
 
 These are from the dev profile on a busy machine, with three nodes on each side.

@@ -37,6 +37,11 @@ impl Budget {
         self.size.into()
     }
 
+    /// The bytes that nothing holds.
+    pub fn free(&self) -> u64 {
+        self.bytes.available_permits() as u64
+    }
+
     /// Takes `bytes` if they are free now.
     pub fn try_take(&self, bytes: u64) -> Option<Permit> {
         self.bytes.clone().try_acquire_many_owned(self.charge(bytes)).ok()

@@ -1,6 +1,7 @@
 //! Backpressure: the limits that keep a node within its memory and cores under any load.
 //!
 //! - [`memory`] bounds the bytes that bodies, uploads and jobs hold.
+//! - [`job_memory`] shares a Leader's memory for jobs among its partners.
 //! - [`verify`] shares the compute threads fairly among partners, and then among their tasks, by [`shares`].
 //! - [`quota`] holds each of a Helper's partners to its rate.
 //! - [`aimd`] adapts the jobs in flight to what a Helper can take.
@@ -9,6 +10,7 @@
 //! - [`turns`] keeps large uploads from delaying small ones.
 
 pub(crate) mod aimd;
+pub(crate) mod job_memory;
 pub mod memory;
 pub(crate) mod patience;
 pub(crate) mod quota;

@@ -26,6 +26,16 @@ impl<K: Ord> Shares<K> {
         self.places_of(user).acquire_owned().await.expect("the semaphore is never closed")
     }
 
+    /// Takes this many of the places of `user`, if they are free now.
+    pub fn try_take(&self, user: K, places: u32) -> Option<OwnedSemaphorePermit> {
+        self.places_of(user).try_acquire_many_owned(places).ok()
+    }
+
+    /// How many of its places `user` has taken.
+    pub fn taken(&self, user: K) -> usize {
+        self.places - self.places_of(user).available_permits()
+    }
+
     fn places_of(&self, user: K) -> Arc<Semaphore> {
         let (users, busy) = &mut *self.users.lock();
         if users.len() > 2 * *busy + 1 {

@@ -461,9 +461,7 @@ fn copies_that_are_dropped_while_the_helper_takes_no_job_slow_no_bulk_upload() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic = "the other partner's reports waited"]
 fn a_partner_whose_helper_hangs_leaves_the_leaders_memory_to_the_others() {
     let mut setup = Setup::new([]);
     setup.settings.jobs_memory_mb = 1;
@@ -485,6 +483,27 @@ fn a_partner_whose_helper_hangs_leaves_the_leaders_memory_to_the_others() {
         assert!(began.elapsed() < secs(8), "the other partner's reports waited {:?}", began.elapsed());
         sim.wire.heal();
     });
+}
+
+/// The memory holds eight jobs.
+#[test]
+fn tasks_without_an_agreement_are_one_partner_that_has_all_the_memory_until_another_has_a_task() {
+    for (has_other, jobs) in [(false, 8), (true, 6)] {
+        let mut setup = Setup::new([(); 10].map(|()| TaskSpec::new(Draft::V09)));
+        setup.settings.jobs_memory_mb = 1;
+        scenario(setup, async |sim| {
+            if has_other {
+                bulk_task(sim, "b", LIMITS).await;
+                all_at(&sim.leader, "confirmed", |it| !it.handshake.awaits_helper).await;
+            }
+            let (sends, node) = (sim.wire.always(|| Act::Lose), sim.leader.leader_of(sim.leader.lanes()[0]));
+            let reports = (0..10).map(|at| sim.reports(&sim.task(at), sim.past(&sim.task(at)).0, 1));
+            futures::future::join_all(reports.map(async |reports| sim.upload(node, &reports).await)).await;
+            sleep(secs(4)).await;
+            assert_eq!(sends(), jobs);
+            sim.wire.heal();
+        });
+    }
 }
 
 /// Its test jobs pass meanwhile, as they would if the Helper refused the report itself.

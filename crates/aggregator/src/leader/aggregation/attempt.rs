@@ -27,7 +27,7 @@ use crate::{
         prober::Prober,
     },
     ledger::jobs_answered,
-    limits::{memory::Budget, throttle::Throttles, verify::VerifyLimiter},
+    limits::{job_memory::JobMemory, memory::Budget, throttle::Throttles, verify::VerifyLimiter},
     readiness::is_at_reserve,
 };
 
@@ -44,8 +44,7 @@ pub(crate) struct JobContext {
     pub claims: ClaimBatcher,
     pub(super) verify_limiter: VerifyLimiter,
     resends: ResendRation,
-    /// The memory for the reports of all jobs under way.
-    pub(super) memory: Budget,
+    pub(super) memory: JobMemory,
     /// Told of each finished job, so that bulk uploads keep to the pace of aggregation.
     pub(super) throttles: Arc<Throttles>,
 }
@@ -62,14 +61,14 @@ impl JobContext {
             claims: ClaimBatcher::new(core, &memory),
             verify_limiter: VerifyLimiter::new(&core.settings),
             resends: ResendRation::default(),
-            memory,
+            memory: JobMemory::new(memory),
             throttles: throttles.clone(),
         }
     }
 
     /// The most memory that one task's jobs may hold, which leaves a quarter to the others.
     pub(super) fn widest_window(&self) -> u64 {
-        self.memory.size() / 4 * 3
+        self.memory.whole.size() / 4 * 3
     }
 }
 

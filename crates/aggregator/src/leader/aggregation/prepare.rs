@@ -20,7 +20,7 @@ use crate::{
     core::metadata::{KnownTask, MetadataCache},
     leader::log_reader::Reports,
     leader::peer::client::PeerError,
-    limits::memory::Permit,
+    limits::job_memory::JobPermit,
 };
 
 /// An open job with its reports and keys: all that its request follows from, besides its task.
@@ -53,7 +53,7 @@ pub(super) struct PreparedJob {
     /// The [other URLs](urls_of_clients) that the reports were made for, if that is why none is sent.
     pub urls_of_clients: Option<String>,
     retries: RetryPolicy,
-    _memory: Arc<Permit>,
+    _memory: Arc<JobPermit>,
 }
 
 impl PreparedJob {
@@ -63,7 +63,7 @@ impl PreparedJob {
         id: JobId,
         loaded: &LoadedJob,
         retries: RetryPolicy,
-        _memory: Arc<Permit>,
+        _memory: Arc<JobPermit>,
     ) -> Self {
         let LoadedJob { job, reports, cache } = loaded;
         let all = reports.decode(task.dap());

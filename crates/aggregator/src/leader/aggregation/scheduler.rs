@@ -1,6 +1,8 @@
 //! Fair scheduling of planned jobs, when there is not room for all.
 //!
-//! Tasks go round robin, each with its most urgent job. But the log is deleted only from its start, and urgent
+//! Partners go round robin, each as far as [its share of memory](crate::limits::job_memory) allows.
+//!
+//! A partner's tasks go round robin, each with its most urgent job. But the log is deleted only from its start, and urgent
 //! reports may lie anywhere in it. So a third of the work goes to whatever lies furthest back, and a drain frees
 //! disk at no less than a third of its rate.
 //!
@@ -17,6 +19,7 @@ use dap::JobId;
 use state::{TaskKey, lane::Urgency};
 
 use super::planner::Plan;
+use crate::limits::job_memory::Holder;
 
 /// The bytes that are started round robin, for each byte that is started from the back of the log.
 const ROUND_ROBIN_PER_OLDEST: i64 = 2;
@@ -25,13 +28,60 @@ const ROUND_ROBIN_PER_OLDEST: i64 = 2;
 pub(super) enum Full {
     /// Its task's window is full, or the task is backing off.
     Task,
-    /// The node's memory for jobs is full.
+    /// Its partner holds as much memory as it can get.
+    Partner,
+    /// The node's memory for jobs is full, and its partner has none of it.
     Node,
 }
 
-/// Where the round robin stands, from one call to the next.
+/// Each task's plans, the most urgent first.
+pub(super) type Plans = BTreeMap<TaskKey, Vec<Plan>>;
+
+/// The partners in the order of their next turns, each with the round robin of its tasks.
 #[derive(Default)]
-pub(super) struct FairScheduler {
+pub(super) struct PartnerScheduler {
+    order: VecDeque<Holder>,
+    tasks: BTreeMap<Holder, FairScheduler>,
+}
+
+impl PartnerScheduler {
+    /// Offers the plans to `start`, which breaks if it has no room. Returns whether it took them all.
+    pub(super) fn start_all(
+        &mut self,
+        plans: &BTreeMap<Holder, Plans>,
+        mut start: impl FnMut(&Holder, &Plan) -> ControlFlow<Full>,
+    ) -> bool {
+        for holder in plans.keys() {
+            self.tasks.entry(holder.clone()).or_insert_with(|| {
+                self.order.push_back(holder.clone());
+                FairScheduler::default()
+            });
+        }
+        let mut took_all = true;
+        for (place, holder) in self.order.iter().enumerate() {
+            let Some((plans, tasks)) = plans.get(holder).zip(self.tasks.get_mut(holder)) else { continue };
+            let mut is_shut_out = false;
+            took_all &= tasks.start_all(plans, |plan| {
+                let outcome = start(holder, plan);
+                is_shut_out = matches!(outcome, ControlFlow::Break(Full::Node));
+                outcome
+            });
+            if is_shut_out {
+                // It goes first until it has room, or the others' smaller jobs could keep it out for good.
+                self.order.rotate_left(place);
+                return false;
+            }
+        }
+        self.order.rotate_left(
+            self.order.iter().position(|it| plans.contains_key(it)).map_or(0, |first| first + 1),
+        );
+        took_all
+    }
+}
+
+/// Where the round robin of one partner's tasks stands, from one call to the next.
+#[derive(Default)]
+struct FairScheduler {
     /// The task that goes first next time.
     next: TaskKey,
     /// A deficit counter. While it is positive, the oldest job starts next.
@@ -54,11 +104,7 @@ enum Turn {
 
 impl FairScheduler {
     /// Offers the plans to `start`, which breaks if it has no room. Returns whether it took them all.
-    pub(super) fn start_all(
-        &mut self,
-        plans: &BTreeMap<TaskKey, Vec<Plan>>,
-        mut start: impl FnMut(&Plan) -> ControlFlow<Full>,
-    ) -> bool {
+    fn start_all(&mut self, plans: &Plans, mut start: impl FnMut(&Plan) -> ControlFlow<Full>) -> bool {
         let tasks = plans.range(self.next..).chain(plans.range(..self.next));
         let mut round_robin: VecDeque<_> = tasks.map(|(_, plans)| VecDeque::from_iter(plans)).collect();
         let mut by_age: Vec<_> = plans.values().flatten().collect();
@@ -91,7 +137,7 @@ impl FairScheduler {
                 }
             };
             match start(plan) {
-                ControlFlow::Break(Full::Node) => return false,
+                ControlFlow::Break(Full::Partner | Full::Node) => return false,
                 ControlFlow::Break(Full::Task) => _ = offered.full.insert(plan.task),
                 ControlFlow::Continue(()) => {
                     offered.started.insert(plan.id);
@@ -216,6 +262,31 @@ mod tests {
             }
         });
         started
+    }
+
+    #[test]
+    fn room_for_one_job_goes_round_the_partners_and_then_round_each_ones_tasks() {
+        let mut plans = BTreeMap::<Holder, Plans>::new();
+        for (partner, task) in [("a", 1), ("a", 2), ("a", 3), ("b", 4)] {
+            let (id, task) = (JobId([task; 16]), TaskKey(task.into()));
+            let plan = Plan { task, id, stretches: None, count: 1, bytes: 1, first: 0, block: None };
+            plans.entry(Holder::Host(partner.into())).or_default().insert(task, vec![plan]);
+        }
+        let (mut scheduler, mut started) = (PartnerScheduler::default(), Vec::new());
+        for _ in 0..8 {
+            let mut taker = None;
+            scheduler.start_all(&plans, |holder, plan| match &taker {
+                Some(taker) if taker == holder => ControlFlow::Break(Full::Partner),
+                Some(_) => ControlFlow::Break(Full::Node),
+                None => {
+                    taker = Some(holder.clone());
+                    started.push(plan.task.0);
+                    ControlFlow::Continue(())
+                }
+            });
+        }
+        // The second turn of task 1 is that of the oldest job.
+        assert_eq!(started, [1, 4, 1, 4, 2, 4, 3, 4]);
     }
 
     #[test]
