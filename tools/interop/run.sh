@@ -28,6 +28,14 @@ shift
 names=${*:-divviup monitoring browser status outage firefox}
 others=${names//firefox/}
 others=${others//outage/}
+others=${others//package/}
 if [[ $others == *[a-z]* ]]; then on_new_clusters "$others" --tasks tasks.toml; fi
 if [[ $names == *outage* ]]; then on_new_clusters outage --many-tasks 1000; fi
 if [[ $names == *firefox* ]]; then on_new_clusters firefox; fi
+# tools/package/browser.sh asks for this one, once it has installed the package in $SITE.
+if [[ $names == *package* ]]; then
+  node --input-type module -e 'console.log((await import("./dist/package-tasks.js")).taskFile)' >"$SITE/tasks.toml"
+  for engine in ${ENGINES:-chromium firefox}; do
+    ENGINE=$engine on_new_clusters package --tasks "$SITE/tasks.toml" --shards 2
+  done
+fi

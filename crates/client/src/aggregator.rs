@@ -10,12 +10,12 @@ use std::{
 
 use bytes::Bytes;
 use http::{HeaderMap, Response, Uri, request, uri::PathAndQuery};
-use tokio::time::Instant;
 
 use crate::{
     Error,
     error::{Failure, check_status},
     http::{Http, check_url},
+    runtime::{Instant, sleep},
 };
 
 /// How long a first try may take, from connecting to the end of the reply.
@@ -145,7 +145,7 @@ impl Backoff {
         self.step = (self.step * 2).min(MAX_BACKOFF);
         let in_time = self.began.elapsed() + wait < self.patience;
         if in_time {
-            tokio::time::sleep(wait).await;
+            sleep(wait).await;
         }
         in_time
     }

@@ -13,13 +13,18 @@ use http::{
     header::{AGE, CACHE_CONTROL, CONTENT_TYPE},
 };
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 use transport::{
     oblivious::{self, GATEWAY_PATH},
     receipt::PROMISE_HEADER,
 };
 
-use crate::{Aggregator, Backoff, Error, aggregator::REQUEST_TIMEOUT, error::is_labelled, relay::Route};
+use crate::{
+    Aggregator, Backoff, Error,
+    aggregator::REQUEST_TIMEOUT,
+    error::is_labelled,
+    relay::Route,
+    runtime::{Instant, timeout},
+};
 
 /// The lifetime of a key whose operator names none.
 const DEFAULT_LIFETIME_SECS: u64 = 3600;
@@ -274,7 +279,7 @@ impl KeySlot {
             Some(key) if key.is_before(key.fresh_until, now) => return Ok(key.config.clone()),
             Some(key) => {
                 let fetch = source.fetch_after(&self.doubted, patience.min(REVALIDATION_TIMEOUT / 4));
-                match tokio::time::timeout(REVALIDATION_TIMEOUT, fetch).await {
+                match timeout(REVALIDATION_TIMEOUT, fetch).await {
                     Ok(Ok(fetched)) => fetched,
                     // An operator that answers with a refusal may have dropped the task, and its key with it.
                     Ok(Err(error)) if !error.is_transient() => return Err(error),

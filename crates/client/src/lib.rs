@@ -1,10 +1,13 @@
 #![doc = include_str!("../README.md")]
 #![warn(missing_docs, unreachable_pub)]
+#![cfg_attr(target_family = "wasm", expect(dead_code, reason = "a browser does not collect"))]
 
 mod aggregator;
 mod bulk_size;
+#[cfg(not(target_family = "wasm"))]
 mod collect;
 mod error;
+#[cfg(not(target_family = "wasm"))]
 pub mod follow;
 mod keys;
 mod leader_traits;
@@ -12,15 +15,19 @@ pub mod metric;
 pub mod outbox;
 mod prio3;
 mod relay;
+#[cfg_attr(target_family = "wasm", path = "runtime/browser.rs")]
+mod runtime;
 mod sharder;
 pub mod upload;
 
 pub use aggregator::{Aggregator, Backoff};
+#[cfg(not(target_family = "wasm"))]
 pub use collect::{Batch, CollectionJob, Collector, Progress, resolve_location};
 pub use dap::{self, Bucket, Interval, Measurement, ReportId, Task, Time};
 pub use error::Error;
 pub use keys::SavedKeys;
 pub use leader_traits::{LeaderSoftware, LeaderTraits};
+#[cfg(not(target_family = "wasm"))]
 pub use outbox::Outbox;
 pub use relay::Relay;
 pub use sharder::Sharder;
@@ -29,7 +36,7 @@ pub use upload::{Client, SealedReport};
 
 /// This machine's wall clock.
 pub fn now() -> Time {
-    Time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs())
+    Time(transport::since_epoch().as_secs())
 }
 
 /// Reads a task's public file, which its operators publish.

@@ -1,14 +1,18 @@
 //! A task's [meaning](Meaning) at work: from a value such as 850 ms to a measurement, and from totals to labelled results.
 //! There is no I/O here.
 
+#[cfg(not(target_family = "wasm"))]
 mod quantile;
+#[cfg(not(target_family = "wasm"))]
 mod results;
+#[cfg(not(target_family = "wasm"))]
 mod row;
 #[cfg(test)]
 mod tests;
 
 use dap::{Edge, Mean, Meaning, Measurement, MeasurementError, Task, Vdaf};
 
+#[cfg(not(target_family = "wasm"))]
 pub use self::{
     quantile::{Percent, Quantile},
     results::{Cell, Group, Range},
@@ -38,6 +42,44 @@ macro_rules! value_from {
     )*};
 }
 value_from!(f64 => Number, i32 => Number, u32 => Number, &'a str => Label, bool => Flag, &'a [u64] => Numbers);
+
+impl Value<'_> {
+    /// Its measurement in any task. One that has no meaning takes the bare measurement, such as a bucket's number.
+    pub fn measurement(self, task: &Task, by: &[(&str, &str)]) -> Result<Measurement, ValueError> {
+        match Metric::of(task) {
+            Ok(metric) => metric.measurement(self, by),
+            Err(_) if !by.is_empty() => refuse("the task has no dimensions"),
+            Err(cause) => self
+                .bare(&task.vdaf)
+                .or_else(|_| refuse(format!("{cause}, so it takes whole numbers from 0 up"))),
+        }
+    }
+
+    fn bare(self, vdaf: &Vdaf) -> Result<Measurement, ValueError> {
+        Ok(match (self, vdaf) {
+            (Self::Flag(flag), _) => Measurement::Count(flag),
+            (Self::Number(number), _) if number >= u64::MAX as f64 => refuse("the value is too large")?,
+            (Self::Numbers(&[number]), Vdaf::Sum { .. }) => Measurement::Sum(number),
+            (Self::Numbers(numbers), Vdaf::Multihot { .. }) => {
+                Measurement::Multihot(numbers.iter().copied().map(flag).collect::<Result<_, _>>()?)
+            }
+            (Self::Numbers(numbers), _) => Measurement::SumVec(numbers.into()),
+            (_, Vdaf::Count) => Measurement::Count(flag(self.whole()?)?),
+            (_, Vdaf::Histogram { .. }) => {
+                Measurement::Histogram(self.whole()?.try_into().unwrap_or(usize::MAX))
+            }
+            _ => Measurement::Sum(self.whole()?),
+        })
+    }
+
+    fn whole(self) -> Result<u64, ValueError> {
+        match self {
+            Self::Flag(flag) => Ok(flag.into()),
+            Self::Number(number) if number >= 0.0 && number.fract() == 0.0 => Ok(number as u64),
+            _ => refuse("the task takes whole numbers from 0 up"),
+        }
+    }
+}
 
 /// A value that does not fit its task. The message holds neither the value nor the labels that were given with it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -146,9 +188,7 @@ impl<'a> Metric<'a> {
         let Meaning { labels, mean, by, .. } = self.meaning;
         let numbers = match value {
             Value::Numbers(numbers) => numbers,
-            Value::Flag(flag) => &[flag.into()],
-            Value::Number(number) if number >= 0.0 && number.fract() == 0.0 => &[number as u64],
-            _ => return refuse("the task takes whole numbers from 0 up"),
+            _ => &[value.whole()?],
         };
         let expected = labels.len().max(1);
         if numbers.len() != expected {

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dap::HpkeConfig;
-use futures::future::BoxFuture;
 use http::{Request, Response, Uri, header::CONTENT_TYPE, request};
-use tokio::{sync::Mutex, time::Instant};
+use tokio::sync::Mutex;
 use transport::oblivious::{self, KEY_PROBLEM, REQUEST_TYPE};
 
 use crate::{
@@ -14,6 +13,7 @@ use crate::{
     error::check_status,
     http::{Http, check_url},
     keys::{FetchedKey, KeySlot, KeySource},
+    runtime::{BoxFuture, Instant},
 };
 
 /// A relay, which hides a client's address from the Leader. See [`crate::Client::through`].

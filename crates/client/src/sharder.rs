@@ -1,12 +1,7 @@
 //! Making reports: each measurement is split into two shares, and each share is encrypted to one aggregator.
 
 use dap::{
-    Ciphertext, ConfigError, HpkeConfig, Measurement, MeasurementError, Metadata, ReportId, ReportShare,
-    Role, Task, Time,
-};
-use rustls::crypto::{
-    aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128,
-    hpke::{Hpke, HpkePublicKey},
+    ConfigError, HpkeConfig, Measurement, MeasurementError, Metadata, ReportId, ReportShare, Role, Task, Time,
 };
 
 use crate::prio3::Prio3;
@@ -60,12 +55,23 @@ impl Sharder {
     }
 }
 
-/// Most of a report's cost is here. For the suite that every draft requires, AWS-LC is several times as fast as the `hpke` crate.
+#[cfg(target_family = "wasm")]
 fn seal(config: &HpkeConfig, info: &[u8], aad: &[u8], plaintext: &[u8]) -> Option<Vec<u8>> {
+    config.seal(info, aad, plaintext)
+}
+
+/// Most of a report's cost is here. For the suite that every draft requires, AWS-LC is several times as fast as the `hpke` crate.
+#[cfg(not(target_family = "wasm"))]
+fn seal(config: &HpkeConfig, info: &[u8], aad: &[u8], plaintext: &[u8]) -> Option<Vec<u8>> {
+    use rustls::crypto::{
+        aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_128,
+        hpke::{Hpke, HpkePublicKey},
+    };
+
     let Some(key) = config.x25519_key() else { return config.seal(info, aad, plaintext) };
     let (enc, payload) =
         DH_KEM_X25519_HKDF_SHA256_AES_128.seal(info, aad, plaintext, &HpkePublicKey(key.into())).ok()?;
     let mut out = Vec::new();
-    Ciphertext { config_id: config.id, enc: &enc.0, payload: &payload }.encode(&mut out);
+    dap::Ciphertext { config_id: config.id, enc: &enc.0, payload: &payload }.encode(&mut out);
     Some(out)
 }

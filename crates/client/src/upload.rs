@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::{StreamExt, future::join_all, stream};
 use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE, request};
-use tokio::{sync::Mutex, time::Instant};
+use tokio::sync::Mutex;
 use transport::receipt::Receipt;
 
 use crate::{
@@ -22,16 +22,13 @@ use crate::{
     keys::{KeySlot, KeySource},
     metric::{Metric, Value},
     relay::{self, Route},
+    runtime::{Instant, PARTS_AT_ONCE, REPORTS_A_PART, compute},
 };
 
 /// After a timeout, a lone report's next try gets as much longer as its body takes at this rate, since the link may just be slow.
 const SLOW_BYTES_PER_SEC: usize = 16 << 10;
 /// How many requests one call has under way, if each holds a single report.
 const SINGLE_REQUESTS_AT_ONCE: usize = 32;
-/// How many reports a thread makes at one time. It finishes them even if the call is cancelled.
-const REPORTS_A_PART: usize = 64;
-/// How many threads make one call's reports.
-const PARTS_AT_ONCE: usize = 8;
 /// How long a request is retried by default: long enough for an operator to fail over to another node.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -255,7 +252,7 @@ impl Client {
         let seal_from = |first: usize| {
             let part = Vec::from_iter(items[first..].iter().take(REPORTS_A_PART).cloned());
             let sharder = sharder.clone();
-            tokio::task::spawn_blocking(move || sharder.reports(&part))
+            compute(move || sharder.reports(&part))
         };
         let mut parts =
             stream::iter((0..items.len()).step_by(REPORTS_A_PART)).map(seal_from).buffered(PARTS_AT_ONCE);

@@ -2,12 +2,7 @@
 
 use std::{collections::BTreeMap, io, path::PathBuf};
 
-use client::{
-    Client, Measurement, Time,
-    dap::Vdaf,
-    metric::{Metric, Value},
-    outbox::Flush,
-};
+use client::{Client, Time, metric::Value, outbox::Flush};
 use pyo3::{exceptions::PyOSError, prelude::*};
 
 use crate::{invalid, raised, run, seconds, trusting};
@@ -34,22 +29,6 @@ impl Given {
             Self::Numbers(numbers) => Value::Numbers(numbers),
             &Self::Number(number) => Value::Number(number),
         }
-    }
-
-    /// As the measurement of a task that has no meaning.
-    fn bare(self, vdaf: &Vdaf) -> Option<Measurement> {
-        let flag = |number: u64| (number <= 1).then_some(number == 1);
-        Some(match (self, vdaf) {
-            (Self::Flag(flag), _) => Measurement::Count(flag),
-            (Self::Whole(whole), Vdaf::Count) => Measurement::Count(flag(whole)?),
-            (Self::Whole(whole), Vdaf::Histogram { .. }) => Measurement::Histogram(whole.try_into().ok()?),
-            (Self::Whole(whole), _) => Measurement::Sum(whole),
-            (Self::Numbers(numbers), Vdaf::Multihot { .. }) => {
-                Measurement::Multihot(numbers.into_iter().map(flag).collect::<Option<_>>()?)
-            }
-            (Self::Numbers(numbers), _) => Measurement::SumVec(numbers),
-            (Self::Label(_) | Self::Number(_), _) => return None,
-        })
     }
 }
 
@@ -85,14 +64,7 @@ impl Outbox {
             invalid("a value is a number, a label, a bool, or a list of whole numbers from 0 up")
         })?;
         let by = Vec::from_iter(by.iter().map(|(name, label)| (name.as_str(), label.as_str())));
-        let task = self.0.client().task();
-        let measurement = match Metric::of(task) {
-            Ok(metric) => metric.measurement(given.value(), &by).map_err(invalid)?,
-            Err(_) if !by.is_empty() => return Err(invalid("the task has no dimensions")),
-            Err(cause) => given
-                .bare(&task.vdaf)
-                .ok_or_else(|| invalid(format!("{cause}, so it takes whole numbers from 0 up")))?,
-        };
+        let measurement = given.value().measurement(self.0.client().task(), &by).map_err(invalid)?;
         match py.detach(|| self.0.record_measurement(measurement, time.map(Time))) {
             Ok(id) => Ok(id.to_string()),
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Err(invalid(error)),

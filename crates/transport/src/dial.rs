@@ -6,7 +6,7 @@
 use std::{
     future::ready,
     io,
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
@@ -26,6 +26,8 @@ use rand::seq::SliceRandom;
 use tokio::{net::TcpStream, time::timeout};
 use tower::{BoxError, Service, ServiceExt, service_fn};
 
+use crate::http::{is_loopback, literal_address};
+
 /// How long a TCP connection may take. It is short, so that a dead address is soon passed over.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a TCP connection and its TLS handshake may take together. An overloaded server is slow to shake hands.
@@ -42,19 +44,6 @@ pub(crate) type Resolve =
 /// The system's resolver.
 pub(crate) fn system_resolver() -> Resolve {
     Arc::new(|name| async move { Ok(tokio::net::lookup_host((name, 0)).await?.collect()) }.boxed())
-}
-
-/// The address that `host` spells out, unless it is a name.
-pub(crate) fn literal_address(host: &str) -> Option<IpAddr> {
-    host.trim_matches(['[', ']']).parse().ok()
-}
-
-/// Whether `url` names this machine's loopback interface.
-pub fn is_loopback(url: &Uri) -> bool {
-    url.host().is_some_and(|host| {
-        host.eq_ignore_ascii_case("localhost")
-            || literal_address(host).is_some_and(|address| address.is_loopback())
-    })
 }
 
 /// Makes the connections of a pool.

@@ -1,6 +1,6 @@
 //! The response headers that tell a DAP client when and where to ask again.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, UNIX_EPOCH};
 
 use dap::{Interval, JobId};
 use http::{HeaderMap, HeaderValue, Uri, header::RETRY_AFTER};
@@ -18,7 +18,10 @@ pub fn retry_after(headers: &HeaderMap) -> Option<Duration> {
     let text = headers.get(RETRY_AFTER)?.to_str().ok()?;
     let wait = match text.parse() {
         Ok(secs) => Duration::from_secs(secs),
-        Err(_) => httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).unwrap_or_default(),
+        Err(_) => {
+            let date = httpdate::parse_http_date(text).ok()?.duration_since(UNIX_EPOCH).ok()?;
+            date.saturating_sub(crate::since_epoch())
+        }
     };
     Some(wait.min(MAX_RETRY_AFTER))
 }

@@ -1,33 +1,18 @@
-//! A pooled HTTPS client whose errors say whether the request can have reached the server.
+//! An HTTPS client whose errors say whether the request can have reached the server.
 
-#[cfg(test)]
-mod tests;
+#[cfg(target_family = "wasm")]
+mod fetch;
+#[cfg(not(target_family = "wasm"))]
+mod pool;
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{net::IpAddr, time::Duration};
 
-use bytes::Bytes;
-use http::{
-    Method, Request, Response, StatusCode, Uri,
-    header::{CONTENT_LENGTH, CONTENT_TYPE},
-};
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
-use hyper_util::{
-    client::{
-        legacy::{Client, connect::capture_connection},
-        proxy::matcher::Matcher,
-    },
-    rt::{TokioExecutor, TokioTimer},
-};
-use parking_lot::Mutex;
-use rustls::pki_types::{CertificateDer, pem::PemObject};
+use http::Uri;
 
-pub use crate::dial::is_loopback;
-use crate::dial::{Dialer, literal_address, system_resolver};
-
-/// How long an unused connection is kept: less than the minute after which most servers and proxies close an idle connection.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(25);
-/// The most that a server can make this side hold in memory for one response.
-const MAX_RESPONSE_BYTES: usize = 64 << 20;
+#[cfg(target_family = "wasm")]
+pub use self::fetch::Http;
+#[cfg(not(target_family = "wasm"))]
+pub use self::pool::{Http, roots, tls_config, tls_config_with};
 
 /// What the cause of an [`Error::Connect`] holds if no trusted authority has signed the server's certificate.
 pub const UNTRUSTED: &str = "no trusted authority has signed the server's certificate";
@@ -65,143 +50,6 @@ impl Error {
     }
 }
 
-/// An HTTP/1.1 client with keep-alive, which trusts one set of certificate authorities.
-///
-/// Clones share one pool of connections. If a name has several addresses, one that hangs or fails is passed over.
-#[derive(Clone)]
-pub struct Http(Arc<Shared>);
-
-struct Shared {
-    dialer: Dialer,
-    pool: Mutex<Arc<Pool>>,
-}
-
-type Pool = Client<Dialer, Full<Bytes>>;
-
-fn new_pool(dialer: &Dialer) -> Arc<Pool> {
-    let mut pool = Client::builder(TokioExecutor::new());
-    pool.pool_idle_timeout(IDLE_TIMEOUT).pool_timer(TokioTimer::new()).build(dialer.clone()).into()
-}
-
-impl fmt::Debug for Http {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("Http").finish_non_exhaustive()
-    }
-}
-
-impl Http {
-    /// Trusts only the authorities in `ca_pem`, or else the system's.
-    pub fn new(ca_pem: Option<&str>) -> Result<Self, Error> {
-        tls_config(ca_pem).map(Self::with_tls)
-    }
-
-    /// Connects with `tls`, such as a [`tls_config`] that the caller has changed.
-    pub fn with_tls(tls: rustls::ClientConfig) -> Self {
-        Self::with_dialer(Dialer { tls: tls.into(), resolve: system_resolver(), proxies: None })
-    }
-
-    /// Connects through the forward proxy that `HTTPS_PROXY` or `ALL_PROXY` names, except to the hosts in `NO_PROXY`.
-    pub fn with_proxy_from_env(self) -> Self {
-        Self::with_dialer(Dialer { proxies: Some(Matcher::from_env().into()), ..self.0.dialer.clone() })
-    }
-
-    fn with_dialer(dialer: Dialer) -> Self {
-        Self(Arc::new(Shared { pool: Mutex::new(new_pool(&dialer)), dialer }))
-    }
-
-    /// Sends `request` once, and reads the whole response within `timeout`. Redirects are not followed.
-    pub async fn send(
-        &self,
-        mut request: Request<Bytes>,
-        timeout: Duration,
-    ) -> Result<Response<Bytes>, Error> {
-        check_url(request.uri())?;
-        // `hyper` states no length for an empty body, and some proxies refuse such a POST with 411.
-        if request.body().is_empty() && [Method::POST, Method::PUT].contains(request.method()) {
-            request.headers_mut().insert(CONTENT_LENGTH, 0.into());
-        }
-        let is_named = request.uri().host().and_then(literal_address).is_none();
-        let connection = capture_connection(&mut request);
-        let pool = self.0.pool.lock().clone();
-        let proxy = self.0.dialer.proxy_for(request.uri());
-        let exchange = async {
-            let response = pool.request(request.map(Full::new)).await.map_err(|error| match proxy {
-                _ if !error.is_connect() => Error::Broken(cause(&error)),
-                Some(proxy) => {
-                    Error::Connect(format!("{}, through the proxy {}", cause(&error), proxy.uri()))
-                }
-                None => Error::Connect(cause(&error)),
-            })?;
-            // The name may have a healthier address, which only a new connection can reach.
-            if is_named
-                && may_be_from_wrong_address(&response)
-                && let Some(connection) = &*connection.connection_metadata()
-            {
-                connection.poison();
-            }
-            let (head, body) = response.into_parts();
-            let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.map_err(|error| {
-                if error.is::<LengthLimitError>() { Error::TooLarge } else { Error::Broken(cause(&*error)) }
-            })?;
-            Ok(Response::from_parts(head, body.to_bytes()))
-        };
-        let outcome = tokio::time::timeout(timeout, exchange).await;
-        if outcome.is_err() && is_named {
-            self.retire(&pool);
-        }
-        outcome.unwrap_or(Err(Error::Timeout(timeout)))
-    }
-
-    /// Starts a new pool, because each kept connection to an address that hangs would cost a timeout of its own.
-    fn retire(&self, pool: &Arc<Pool>) {
-        let mut current = self.0.pool.lock();
-        if Arc::ptr_eq(&current, pool) {
-            *current = new_pool(&self.0.dialer);
-        }
-    }
-}
-
-/// A TLS configuration that trusts only the authorities in `ca_pem`, or else the system's.
-pub fn tls_config(ca_pem: Option<&str>) -> Result<rustls::ClientConfig, Error> {
-    roots(ca_pem).map(tls_config_with)
-}
-
-/// A TLS configuration that trusts only `roots`.
-///
-/// It prefers AES-128 with SHA-256, as browsers do. Processors have instructions for SHA-256, but not for SHA-384.
-pub fn tls_config_with(roots: Arc<rustls::RootCertStore>) -> rustls::ClientConfig {
-    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
-    provider
-        .cipher_suites
-        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
-    rustls::ClientConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()
-        .expect("the provider supports the default versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth()
-}
-
-/// The authorities in `ca_pem`, or else the system's.
-pub fn roots(ca_pem: Option<&str>) -> Result<Arc<rustls::RootCertStore>, Error> {
-    let mut roots = rustls::RootCertStore::empty();
-    match ca_pem {
-        Some(pem) => {
-            let certificates = CertificateDer::pem_slice_iter(pem.trim_start_matches('\u{feff}').as_bytes());
-            for certificate in certificates {
-                // The parser's own error can hold a line, and the file may be a private key.
-                let certificate =
-                    certificate.map_err(|_| Error::Authority("the text is not sound PEM".into()))?;
-                roots.add(certificate).map_err(|error| Error::Authority(error.to_string()))?;
-            }
-            if roots.is_empty() {
-                return Err(Error::Authority("the text holds no PEM certificate".into()));
-            }
-        }
-        None => _ = roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs),
-    }
-    Ok(roots.into())
-}
-
 /// Allows `https://` to any host, and `http://` only to loopback.
 pub fn check_url(url: &Uri) -> Result<(), Error> {
     match (url.scheme_str(), url.host()) {
@@ -211,33 +59,15 @@ pub fn check_url(url: &Uri) -> Result<(), Error> {
     }
 }
 
-/// Whether an address that is failing, or that the name has left, could give this response. DAP's own refusals are 400s.
-fn may_be_from_wrong_address<B>(response: &Response<B>) -> bool {
-    let is_page =
-        response.headers().get(CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
-    is_page || !(response.status().is_success() || response.status() == StatusCode::BAD_REQUEST)
+/// The address that `host` spells out, unless it is a name.
+pub(crate) fn literal_address(host: &str) -> Option<IpAddr> {
+    host.trim_matches(['[', ']']).parse().ok()
 }
 
-/// The innermost error, which is the one that says what happened.
-fn cause(error: &(dyn std::error::Error + 'static)) -> String {
-    use rustls::CertificateError::{BadSignature, ExpiredContext, NotValidYetContext, UnknownIssuer};
-    let mut error = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
-    // An I/O error does not give the one that it wraps as its source.
-    while let Some(inner) = error.downcast_ref().and_then(std::io::Error::get_ref) {
-        error = inner;
-    }
-    match error.downcast_ref() {
-        Some(rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)) => {
-            format!("{UNTRUSTED} ({error})")
-        }
-        Some(rustls::Error::InvalidCertificate(ExpiredContext { .. } | NotValidYetContext { .. })) => {
-            error.to_string()
-        }
-        Some(rustls::Error::InvalidCertificate(_)) => {
-            format!(
-                "{UNFIT}: it must name the URL's host, and must not be an authority's, with CA:TRUE ({error})"
-            )
-        }
-        _ => error.to_string(),
-    }
+/// Whether `url` names this machine's loopback interface.
+pub fn is_loopback(url: &Uri) -> bool {
+    url.host().is_some_and(|host| {
+        host.eq_ignore_ascii_case("localhost")
+            || literal_address(host).is_some_and(|address| address.is_loopback())
+    })
 }

@@ -1,8 +1,11 @@
 #![doc = include_str!("../README.md")]
 #![warn(missing_docs, unreachable_pub)]
 
+mod clock;
 mod credential;
+#[cfg(not(target_family = "wasm"))]
 mod dial;
+#[cfg(not(target_family = "wasm"))]
 pub mod fingerprint;
 mod headers;
 pub mod http;
@@ -12,6 +15,7 @@ mod secrecy;
 mod stage;
 
 pub use self::{
+    clock::since_epoch,
     credential::CollectorCredential,
     headers::{BadLocation, interval_name, resolve_location, retry_after},
     secrecy::{shown_name, without_secrets},

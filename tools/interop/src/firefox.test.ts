@@ -2,10 +2,8 @@
 // and then through a relay.
 
 import assert from "node:assert/strict";
-import { X509Certificate } from "node:crypto";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { type Run, withFirefox } from "./firefox.js";
+import { type Run, trust, withFirefox } from "./firefox.js";
 import { collect, eventually, local, localDir, parameters, rotateKeys, splitsum } from "./local.js";
 import { withRelay } from "./relay.js";
 
@@ -45,12 +43,6 @@ const tasks = [
   new Truth("errors-09", 8, (serial) => Array.from({ length: 8 }, (_, at) => (serial * (at + 1)) % 256)),
 ];
 
-async function trustTheLeader(run: Run) {
-  const body = `Cc["@mozilla.org/security/x509certdb;1"].getService(Ci.nsIX509CertDB)
-    .addCertFromBase64(input, "C,,");`;
-  await run(body, new X509Certificate(readFileSync(local.leader.ca)).raw.toString("base64"));
-}
-
 interface Relay {
   url: string;
   key: number[];
@@ -89,7 +81,7 @@ test("Firefox loses no report to a change of keys, and its totals are exact", as
   // The URL as the task publishes it, with a slash at its end, to which Firefox adds another.
   const publishedUrl = `user_pref("toolkit.telemetry.dap.leader.url", "${parameters("page-load-09").leader}");`;
   await withFirefox(oldPins + publishedUrl, async (run) => {
-    await trustTheLeader(run);
+    await trust(run, local.leader.ca);
     await round(run);
     await rotateKeys();
     await round(run);
@@ -99,7 +91,7 @@ test("Firefox loses no report to a change of keys, and its totals are exact", as
   const keys = (pins: string) => pins.split("\n").filter((line) => line.includes(".hpke"));
   assert.equal(new Set([...keys(oldPins), ...keys(newPins)]).size, 4);
   await withFirefox(newPins, async (run) => {
-    await trustTheLeader(run);
+    await trust(run, local.leader.ca);
     await round(run);
   });
 

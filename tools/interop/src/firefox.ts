@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { X509Certificate } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
@@ -66,7 +67,10 @@ async function* messages(socket: Socket) {
 /** Runs the body of an async function with the browser's own privileges. It gets `input`, as JSON. */
 export type Run = (body: string, input: unknown) => Promise<unknown>;
 
-async function openSession(socket: Socket): Promise<Run> {
+/** Sends one of Marionette's commands. */
+export type Call = (command: string, parameters: object) => Promise<unknown>;
+
+async function openSession(socket: Socket): Promise<[Run, Call]> {
   const incoming = messages(socket);
   const call = async (command: string, parameters: object) => {
     const message = JSON.stringify([0, 1, command, parameters]);
@@ -75,19 +79,27 @@ async function openSession(socket: Socket): Promise<Run> {
     assert(reply, "Firefox has ended");
     const [, , error, result] = reply;
     assert(!error, `${command}: ${error?.message}`);
-    return result?.value;
+    return result && "value" in result ? result.value : result;
   };
   await incoming.next(); // The greeting.
   await call("WebDriver:NewSession", { timeouts: { script: SCRIPT_TIMEOUT_MS } });
   await call("Marionette:SetContext", { value: "chrome" });
-  return (body, input) => {
+  const run: Run = (body, input) => {
     const script = `return (async (input) => { ${body} })(arguments[0]);`;
     return call("WebDriver:ExecuteScript", { script, args: [input], sandbox: "system" });
   };
+  return [run, call];
+}
+
+/** Makes Firefox trust the authority in the file `ca`. */
+export async function trust(run: Run, ca: string) {
+  const body = `Cc["@mozilla.org/security/x509certdb;1"].getService(Ci.nsIX509CertDB)
+    .addCertFromBase64(input, "C,,");`;
+  await run(body, new X509Certificate(readFileSync(ca)).raw.toString("base64"));
 }
 
 /** Starts Firefox with a new profile, whose user.js ends in `preferences`, and stops it after `use`. */
-export async function withFirefox(preferences: string, use: (run: Run) => Promise<void>) {
+export async function withFirefox(preferences: string, use: (run: Run, call: Call) => Promise<void>) {
   const deadProxy = createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
   await once(deadProxy, "listening");
   const own = { ...isolation((deadProxy.address() as AddressInfo).port), "marionette.port": 0 };
@@ -110,7 +122,7 @@ export async function withFirefox(preferences: string, use: (run: Run) => Promis
   try {
     const port = () => Number(readFileSync(join(profile, "MarionetteActivePort"), "utf8"));
     await eventually(() => assert(port() > 0));
-    await use(await openSession(connect(port(), "127.0.0.1")));
+    await use(...(await openSession(connect(port(), "127.0.0.1"))));
   } finally {
     firefox.kill();
     await ended;

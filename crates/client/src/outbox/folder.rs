@@ -6,7 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use super::{Item, Queue};
+use tokio::task::spawn_blocking;
+
+use super::{Item, Queue, Store};
 
 /// One task's folder.
 #[derive(Clone, Debug)]
@@ -67,7 +69,7 @@ impl Folder {
     }
 
     /// Changes the queue atomically and durably.
-    pub(super) fn change<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
+    fn rewrite<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
         let _lock = self.lock()?;
         let mut queue = self.read()?;
         let result = change(&mut queue);
@@ -94,6 +96,23 @@ impl Folder {
 
     fn open(&self, name: &str) -> io::Result<File> {
         OpenOptions::new().create(true).read(true).append(true).open(self.0.join(name))
+    }
+}
+
+impl Store for Folder {
+    type Error = io::Error;
+
+    async fn load(&self) -> io::Result<Queue> {
+        let folder = self.clone();
+        spawn_blocking(move || folder.read()).await?
+    }
+
+    async fn change<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Queue) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let folder = self.clone();
+        spawn_blocking(move || folder.rewrite(change)).await?
     }
 }
 

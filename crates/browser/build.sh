@@ -1,0 +1,11 @@
+#!/usr/bin/env bash
+# Compiles src/ into wasm/, and ts/ into dist/. `npm pack` runs it.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+rm -rf dist wasm
+cargo build --locked --profile browser --target wasm32-unknown-unknown
+wasm-bindgen --target web --remove-name-section --out-dir wasm --out-name core \
+  "${CARGO_TARGET_DIR:-../../target}/wasm32-unknown-unknown/browser/splitsum_browser.wasm"
+tsc
+cp ../../LICENSE .

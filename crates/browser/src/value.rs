@@ -1,0 +1,48 @@
+//! A value as JavaScript has it.
+
+use client::metric::Value;
+use wasm_bindgen::JsValue;
+
+use crate::invalid;
+
+pub(crate) enum Given {
+    Flag(bool),
+    Number(f64),
+    Label(String),
+    Numbers(Vec<u64>),
+}
+
+impl Given {
+    /// The error does not show the value, which is private.
+    pub(crate) fn read(value: JsValue) -> Result<Self, JsValue> {
+        let given = match value.js_typeof().as_string().as_deref() {
+            Some("boolean") => value.as_bool().map(Self::Flag),
+            Some("number") => value.as_f64().map(Self::Number),
+            Some("string") => value.as_string().map(Self::Label),
+            Some("bigint") => u64::try_from(value).ok().map(Self::whole),
+            _ if value.is_array() => serde_wasm_bindgen::from_value(value).ok().map(Self::Numbers),
+            _ => None,
+        };
+        given.ok_or_else(|| {
+            invalid("a value is a number, a label, a boolean, or an array of whole numbers from 0 up")
+        })
+    }
+
+    /// A float would round a large one.
+    fn whole(whole: u64) -> Self {
+        if whole >> f64::MANTISSA_DIGITS == 0 {
+            Self::Number(whole as f64)
+        } else {
+            Self::Numbers(vec![whole])
+        }
+    }
+
+    pub(crate) fn value(&self) -> Value<'_> {
+        match self {
+            &Self::Flag(flag) => Value::Flag(flag),
+            &Self::Number(number) => Value::Number(number),
+            Self::Label(label) => Value::Label(label),
+            Self::Numbers(numbers) => Value::Numbers(numbers),
+        }
+    }
+}

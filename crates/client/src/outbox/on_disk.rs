@@ -1,0 +1,80 @@
+//! The outbox of a program that has files.
+
+use std::{io, path::Path};
+
+use dap::{Measurement, ReportId, Shape, Time};
+
+use super::{DEFAULT_MAX_BYTES, Flush, Item, flush, folder::Folder};
+use crate::{
+    Client, Error,
+    metric::{Metric, Value},
+};
+
+/// One task's outbox. Threads and processes may share its folder.
+pub struct Outbox {
+    client: Client,
+    folder: Folder,
+    max_bytes: u64,
+}
+
+impl Outbox {
+    /// The outbox of `client`'s task, in a folder of its own inside `folder`. This needs no network.
+    pub fn open(folder: impl AsRef<Path>, client: Client) -> io::Result<Self> {
+        Shape::of_task(client.task()).map_err(invalid)?;
+        let folder = Folder::create(&folder.as_ref().join(client.task().id.to_string()))?;
+        Ok(Self { client, folder, max_bytes: DEFAULT_MAX_BYTES })
+    }
+
+    /// The size at which recording fails with [`io::ErrorKind::QuotaExceeded`]. The default is 1 MB. A flush needs room for a copy.
+    pub fn with_max_bytes(self, max_bytes: u64) -> Self {
+        Self { max_bytes, ..self }
+    }
+
+    /// The client that it sends with.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Stores a value of a task that has a [meaning](crate::metric), and returns its report's ID once it is on the disk. This
+    /// needs no network. The report is dated when the Leader is first reached, so it counts however long that takes.
+    pub fn record<'v>(&self, value: impl Into<Value<'v>>, by: &[(&str, &str)]) -> io::Result<ReportId> {
+        let measurement = Metric::of(self.client.task()).and_then(|metric| metric.measurement(value, by));
+        self.record_measurement(measurement.map_err(invalid)?, None)
+    }
+
+    /// Like [`Self::record`], for any task. With a `time`, the report has that date, and is refused if its batch closes first.
+    pub fn record_measurement(&self, measurement: Measurement, time: Option<Time>) -> io::Result<ReportId> {
+        let item = Item::new(self.client.task(), measurement, time).map_err(invalid)?;
+        self.folder.append(&item, self.max_bytes).map(|()| item.id)
+    }
+
+    /// The IDs of the measurements that have no outcome yet, oldest first.
+    pub fn queued(&self) -> io::Result<Vec<ReportId>> {
+        Ok(self.folder.read()?.items().iter().map(|item| item.id).collect())
+    }
+
+    /// Sends what is queued. Call it as often as you like, since it keeps to its own pause after a failure.
+    ///
+    /// `settled` gets each final outcome before its measurement is removed, so after a kill it may get one again. Do not record
+    /// a refused measurement anew: it may have counted at an earlier try.
+    pub async fn flush(&self, mut settled: impl FnMut(ReportId, Result<(), Error>)) -> io::Result<Flush> {
+        let settled = |id, outcome| {
+            settled(id, outcome);
+            Ok(())
+        };
+        self.try_flush(settled).await
+    }
+
+    /// Like [`Self::flush`], but an error of `settled` ends it as a kill would, so that no outcome goes unreported.
+    pub async fn try_flush(
+        &self,
+        settled: impl FnMut(ReportId, Result<(), Error>) -> io::Result<()>,
+    ) -> io::Result<Flush> {
+        let Some(_turn) = self.folder.take_turn()? else { return Ok(Flush::Busy) };
+        flush(&self.client, &self.folder, settled).await
+    }
+}
+
+fn invalid(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidInput, error)
+}

@@ -1,0 +1,12 @@
+//! What uploading needs of its runtime. `runtime/browser.rs` has the same for WebAssembly.
+
+pub(crate) use futures::future::BoxFuture;
+pub(crate) use tokio::{
+    task::spawn_blocking as compute,
+    time::{Instant, sleep, timeout},
+};
+
+/// How many reports a thread makes at one time. It finishes them even if the call is cancelled.
+pub(crate) const REPORTS_A_PART: usize = 64;
+/// How many threads make one call's reports.
+pub(crate) const PARTS_AT_ONCE: usize = 8;

@@ -1,0 +1,61 @@
+// The tasks on which the browser package is tested: its README's, and each kind of value under each draft.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+
+/** The README's block of code in this language. */
+export function readme(language: string): string {
+  const text = readFileSync(new URL("../../../crates/browser/README.md", import.meta.url), "utf8");
+  const block = text.split(`\`\`\`${language}\n`)[1]?.split("```")[0];
+  assert(block, `the README has no ${language}`);
+  return block;
+}
+
+const LONG = 20_000;
+
+/** Each kind's first draft, its keys, two values as JavaScript, and their totals. */
+const KINDS: Record<string, [number, string, string, (number | bigint)[]]> = {
+  buckets: [9, "buckets = [0.5, 100]", "[0.5, 850]", [1, 0, 1]],
+  labels: [9, "labels = ['ok', 'échec']", "['échec', 'échec']", [0, 2]],
+  rate: [9, "rate = true", "[true, false]", [1]],
+  means: [9, "mean = { max = 9 }\nlabels = ['a', 'b']", "[[1, 2n], [3, 9]]", [4, 11]],
+  count: [9, "vdaf = { type = 'count' }", "[true, 1]", [2]],
+  sum: [9, `vdaf = { type = 'sum', max = ${2 ** 32 - 1} }`, "[2 ** 32 - 1, 2n]", [2 ** 32 + 1]],
+  histogram: [9, "vdaf = { type = 'histogram', length = 3 }", "[2, 0]", [1, 0, 1]],
+  long: [
+    9,
+    `vdaf = { type = 'histogram', length = ${LONG} }\nmax_report_age = '6h'`,
+    `[0, ${LONG - 1}]`,
+    [1, ...Array(LONG - 2).fill(0), 1],
+  ],
+  sumvec: [
+    9,
+    `vdaf = { type = 'sumvec', length = 2, max = ${2n ** 60n - 1n} }`,
+    "[[1, 2n ** 59n + 1n], [0, 2]]",
+    [1, 2n ** 59n + 3n],
+  ],
+  multiproof: [9, "vdaf = { type = 'multiproof-sumvec', length = 2, max = 7 }", "[[1, 7], [0, 5]]", [1, 12]],
+  multihot: [18, "vdaf = { type = 'multihot', length = 2, max_weight = 2 }", "[[1, 0], [1, 1]]", [2, 1]],
+  budget: [18, "vdaf = { type = 'l1-bound-sum', length = 2, max = 7 }", "[[3, 4], [0, 5]]", [3, 9]],
+};
+
+export const cases = Object.entries(KINDS).flatMap(([kind, [first, keys, values, totals]]) =>
+  [9, 18, 21]
+    .filter((dap) => dap >= first)
+    .map((dap) => ({ name: `${kind}-${dap}`, dap, keys, values, totals })),
+);
+
+/** Tests of faults each have a task. */
+const others = ["tabs", "offline", "proxy", "cleared", "keys"].map((name) => ({
+  name,
+  dap: 18,
+  keys: "mean = { max = 1000 }",
+}));
+
+export const taskFile = [...cases, ...others]
+  .map(
+    ({ name, dap, keys }) =>
+      `[[task]]\nname = '${name}'\ndap = ${dap}\n${keys}\ntime_precision = '1h'\nmin_batch_size = 2`,
+  )
+  .concat(readme("toml"))
+  .join("\n");

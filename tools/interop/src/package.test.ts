@@ -1,0 +1,243 @@
+// The browser package, as it is installed in $SITE, in the browser that $ENGINE names.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { cpSync, writeFileSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { extname, join } from "node:path";
+import { test } from "node:test";
+import { eventually, local, localDir, rotateKeys, splitsumAside } from "./local.js";
+import { cases, readme } from "./package-tasks.js";
+import { type Tab, withTabs } from "./tabs.js";
+
+const MEDIA: Record<string, string> = {
+  ".html": "text/html",
+  ".js": "text/javascript",
+  ".wasm": "application/wasm",
+};
+
+/** What the tests' scripts share, under the policy that the README asks for. */
+const PAGE = `<!doctype html>
+<meta http-equiv="Content-Security-Policy" content="script-src 'self' 'unsafe-inline' 'wasm-unsafe-eval';
+  connect-src 'self' ${local.leader.url} ${local.helper.url}">
+<script>
+  var [realFetch, realNow] = [fetch.bind(window), Date.now];
+  var setClockBack = (hours) => { Date.now = () => realNow() - hours * 3600_000; };
+  var time = new Date(Date.now() - 2 * 3600_000);
+  var fileOf = async (name) => (await realFetch(name + ".task.json")).text();
+  var openFile = async (...given) => (await import("/node_modules/splitsum/dist/index.js")).Outbox.open(...given);
+  var outboxOf = async (name, options) => openFile(await fileOf(name), options);
+  var onUpload = (upload) => { fetch = (url, init) => (init.body ? upload : realFetch)(url, init); };
+</script>`;
+
+/** The count and totals of a task's last hours. They are compared as text, since JSON's numbers would be rounded. */
+async function assertCollected(task: string, count: number, totals: (number | bigint)[]) {
+  const { stdout } = await splitsumAside(
+    "collect",
+    task,
+    "--dir",
+    localDir,
+    "--last",
+    "5h",
+    "--timeout",
+    "90s",
+    "--json",
+  );
+  const found = /"totals":\[(.*?)\]/.exec(stdout.replaceAll(/\s/g, ""))?.[1];
+  assert.deepEqual([task, JSON.parse(stdout).count, found], [task, count, totals.join()]);
+}
+
+const DONE = { state: "done" };
+
+const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<void>> = {
+  async "the README's example counts both values"(open) {
+    const tab = await open("example.html");
+    await eventually(async () => assert.equal(await tab.run("return document.body.textContent"), "done"));
+    await assertCollected("page-load", 2, [0, 0, 0, 1, 0, 0, 0, 0, 1, 0, 0, 0]);
+  },
+
+  async "every kind of value gives its totals under every draft"(open) {
+    const tab = await open();
+    for (const { name, values } of cases) {
+      const [ids, ...rest] = (await tab.run(`
+        const [outbox, ids, outcomes] = [await outboxOf("${name}"), [], []];
+        for (const value of ${values}) ids.push(await outbox.record(value, { time }));
+        return [ids, await outbox.queued(), await outbox.flush((it) => outcomes.push(it)), outcomes, await outbox.queued()];
+      `)) as [string[]];
+      assert.deepEqual([name, ...rest], [name, ids, DONE, ids.map((id) => ({ id })), []]);
+    }
+    await Promise.all(cases.map(({ name, totals }) => assertCollected(name, 2, totals)));
+  },
+
+  async "what does not fit is refused with its cause, and is not stored"(open) {
+    const tab = await open();
+    for (const [name, call, cause] of [
+      ["page-load", "outbox.record(-1, { by: { branch: 'control' } })", /^RangeError.*below 0/],
+      ["page-load", "outbox.record(NaN, { by: { branch: 'control' } })", /not a finite number/],
+      ["page-load", "outbox.record('850', { by: { branch: 'control' } })", /takes one number/],
+      ["page-load", "outbox.record(1, { by: { branch: 'other' } })", /unknown branch/],
+      ["page-load", "outbox.record(1, { by: { branch: 1 } })", /a string for each dimension/],
+      ["page-load", "outbox.record(1)", /no branch is given/],
+      ["labels-9", "outbox.record('other')", /unknown label/],
+      ["means-18", "outbox.record([1, 10])", /max, 9/],
+      ["means-18", "outbox.record([1, 0.5])", /whole numbers/],
+      ["sum-21", "outbox.record(undefined)", /a value is a number/],
+      ["sum-21", "outbox.record(-1n)", /a value is a number/],
+      ["sum-21", "outbox.record(2n ** 64n)", /a value is a number/],
+      ["sum-21", "outbox.record(1, { time: Date.now() })", /not a Date/],
+      ["histogram-18", "outbox.record(2 ** 32)", /bucket/],
+      ["sum-9", "(await outboxOf('sum-9', { maxBytes: 10 })).record(1)", /^QuotaExceededError.*full/],
+      ["sum-9", "outboxOf('sum-9', { maxBytes: NaN })", /maxBytes/],
+      ["sum-9", "openFile('<html>')", /not a task's public file/],
+      [
+        "sum-9",
+        "openFile(JSON.stringify({ ...JSON.parse(await fileOf('sum-9')), min_batch_size: 9 }))",
+        /other parameters/,
+      ],
+    ] as const) {
+      const [error, queued] = (await tab.run(`
+        const outbox = await outboxOf("${name}");
+        return [await ${call}.catch(String), await outbox.queued()];
+      `)) as [string, string[]];
+      assert.match(error, cause);
+      assert.deepEqual(queued, []);
+    }
+  },
+
+  async "a tab that is closed during its upload leaves the same IDs and date to another"(open) {
+    const [first, second] = [await open(), await open()];
+    const recordMany = `window.outbox = await outboxOf("tabs");
+      window.recorded = Promise.all(Array.from({ length: 50 }, () => outbox.record(1)));`;
+    // A report starts with its ID and its time.
+    const noteStart = "window.start ??= [...init.body.subarray(0, 24)]";
+    await first.run(recordMany);
+    await second.run(recordMany);
+    await first.run(`
+      await recorded;
+      setClockBack(3);
+      onUpload((url, init) => realFetch(url, init).then(() => new Promise(() => ${noteStart})));
+      outbox.flush();
+    `);
+    await eventually(async () => assert(await first.run("return window.start")));
+    const start = await first.run("return start");
+    assert.deepEqual(await second.run("await recorded; return outbox.flush()"), { state: "busy" });
+    await first.close();
+
+    await second.run(`
+      setClockBack(2);
+      onUpload(async (url, init) => {
+        ${noteStart};
+        window.duringFlush ??= await outbox.record(1000);
+        return realFetch(url, init);
+      });
+    `);
+    await eventually(async () => assert.deepEqual(await second.run("return outbox.flush()"), DONE));
+    const after = await second.run("return [start, (await outbox.queued()).length, await outbox.flush()]");
+    assert.deepEqual(after, [start, 1, DONE]);
+    await assertCollected("tabs", 101, [1100]);
+  },
+
+  async "a value is not dated while the Leader is out of reach"(open) {
+    const tab = await open();
+    // The browser has then seen both keys.
+    await tab.run(
+      `window.outbox = await outboxOf("offline"); await outbox.record(1, { time }); await outbox.flush()`,
+    );
+    for (const { pid } of local.leader.nodes) process.kill(pid, "SIGSTOP");
+    const [failed, paused] = (await tab
+      .run(`
+        setClockBack(24 * 365);
+        await outbox.record(2);
+        return [await (await outboxOf("offline", { patienceMs: 0 })).flush(), await outbox.flush()];
+      `)
+      .finally(() => local.leader.nodes.map(({ pid }) => process.kill(pid, "SIGCONT")))) as [
+      { until: string; cause: string },
+      object,
+    ];
+    assert.match(failed.cause, /cannot get the Leader's key.*no response within/);
+    assert.deepEqual(paused, { state: "paused", until: failed.until });
+    assert.deepEqual(await tab.run("setClockBack(2); return outbox.flush()"), DONE);
+    await assertCollected("offline", 2, [3]);
+  },
+
+  async "only the Leader's own word removes a value, and its refusal reaches the caller"(open) {
+    const tab = await open();
+    const cause = await tab.run(`
+      const outbox = await outboxOf("proxy", { patienceMs: 100 });
+      for (const value of [1, 2]) await outbox.record(value, { time });
+      onUpload(async () => new Response());
+      setClockBack(1);
+      return (await outbox.flush()).cause;
+    `);
+    assert.match(String(cause), /without the Leader's receipt/);
+    await tab.run(`window.outbox = await outboxOf("proxy"); onUpload(realFetch); setClockBack(0)`);
+    assert.deepEqual(await tab.run("return outbox.flush()"), DONE);
+    await assertCollected("proxy", 2, [3]);
+
+    const [thrown, refusal, queued] = (await tab.run(`
+      await outbox.record(4, { time });
+      const results = [await outbox.flush(() => { throw "not noted"; }).catch(String)];
+      await outbox.flush(({ refusal }) => results.push(refusal));
+      return [...results, await outbox.queued()];
+    `)) as unknown[];
+    assert.deepEqual([thrown, queued], ["not noted", []]);
+    assert.match(String(refusal), /batch is closed/);
+  },
+
+  async "an outbox whose database is deleted starts afresh"(open) {
+    const tab = await open();
+    const [id, queued] = (await tab.run(`
+      const outbox = await outboxOf("cleared");
+      await outbox.record(1);
+      const deletion = indexedDB.deleteDatabase("splitsum/" + JSON.parse(await fileOf("cleared")).id);
+      await new Promise((onsuccess, onblocked) => Object.assign(deletion, { onsuccess, onblocked }));
+      return [await outbox.record(2), await outbox.queued()];
+    `)) as unknown[];
+    assert.deepEqual(queued, [id]);
+  },
+
+  async "a worker sends what a page recorded under older keys"(open) {
+    const tab = await open();
+    await tab.run(`
+      const outbox = await outboxOf("keys");
+      await outbox.record(1, { time });
+      await outbox.flush();
+      await outbox.record(2, { time });
+    `);
+    await rotateKeys();
+    const flush = await tab.run(`
+      const worker = new Worker("worker.js", { type: "module" });
+      return new Promise((resolve) => { worker.onmessage = worker.onerror = (event) => resolve(event.data); });
+    `);
+    assert.deepEqual(flush, DONE);
+    await assertCollected("keys", 2, [3]);
+  },
+};
+
+const WORKER = `import { Outbox } from "/node_modules/splitsum/dist/index.js";
+  postMessage(await (await Outbox.open(await (await fetch("keys.task.json")).text())).flush());`;
+
+test(`the browser package in ${process.env.ENGINE}`, async (t) => {
+  const folder = process.env.SITE;
+  assert(folder, "start this through tools/package/browser.sh");
+  cpSync(join(localDir, "leader/tasks"), folder, { recursive: true });
+  const files = { "example.html": readme("html"), "test.html": PAGE, "worker.js": WORKER };
+  for (const [name, text] of Object.entries(files)) writeFileSync(join(folder, name), text);
+  const site = createServer(({ url = "" }, reply) => {
+    readFile(join(folder, url)).then(
+      (file) => reply.setHeader("content-type", MEDIA[extname(url)] ?? "application/json").end(file),
+      () => reply.writeHead(404).end(),
+    );
+  }).listen(0, "127.0.0.1");
+  t.after(() => site.close());
+  await once(site, "listening");
+  const origin = `http://127.0.0.1:${(site.address() as AddressInfo).port}`;
+
+  await withTabs(async (open) => {
+    for (const [name, body] of Object.entries(TESTS)) {
+      await t.test(name, () => body((page = "test.html") => open(`${origin}/${page}`)));
+    }
+  });
+});
