@@ -186,6 +186,19 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
     assert.match(String(refusal), /batch is closed/);
   },
 
+  async "the Leader's word is needed even if the task's file does not name its software"(open) {
+    const tab = await open();
+    const [software, cause] = (await tab.run(`
+      const { leader_software, ...file } = JSON.parse(await fileOf("old-file"));
+      const outbox = await openFile(JSON.stringify(file), { patienceMs: 100 });
+      await outbox.record(1, { time });
+      onUpload(async () => new Response());
+      return [leader_software, (await outbox.flush()).cause];
+    `)) as unknown[];
+    assert.equal(software, "splitsum");
+    assert.match(String(cause), /without the Leader's receipt/);
+  },
+
   async "an outbox whose database is deleted starts afresh"(open) {
     const tab = await open();
     const [id, queued] = (await tab.run(`

@@ -29,8 +29,8 @@ use dap::{JobId, JobNaming, Media, Problem, ProblemType, Role, TaskId, Time};
 use http::{
     HeaderMap, HeaderValue, Method, Request, StatusCode, Uri,
     header::{
-        ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_MAX_AGE, AUTHORIZATION,
-        CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
+        ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_EXPOSE_HEADERS,
+        ACCESS_CONTROL_MAX_AGE, AUTHORIZATION, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
     },
 };
 use state::control::{BatchError, Bearer, Key};
@@ -476,6 +476,7 @@ async fn hpke_config(node: &Node, route: &Route) -> Result<Reply, Refusal> {
     }
     if cache.role() == Role::Leader {
         reply.headers_mut().insert(PROMISE_HEADER, HeaderValue::from_static("1"));
+        reply.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static(PROMISE_HEADER));
     }
     Ok(reply)
 }

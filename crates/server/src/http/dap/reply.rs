@@ -165,9 +165,12 @@ pub(super) fn conclude(
     if is_for_any_page { allow_any_page(reply) } else { reply }
 }
 
-/// Lets a page of any origin read `reply`, and its `Retry-After`.
+/// Lets a page of any origin read `reply`, and its `Retry-After` unless it exposes another header.
 pub(crate) fn allow_any_page(mut reply: Reply) -> Reply {
     reply.headers_mut().insert(ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-    reply.headers_mut().insert(ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));
+    reply
+        .headers_mut()
+        .entry(ACCESS_CONTROL_EXPOSE_HEADERS)
+        .or_insert(HeaderValue::from_static("retry-after"));
     reply
 }
