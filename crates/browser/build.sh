@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Compiles src/ into wasm/, and ts/ into dist/. `npm pack` runs it.
+# Compiles src/ into wasm/, and ts/ into dist/. `npm run build` runs it.
 set -euo pipefail
 cd "$(dirname "$0")"
 

@@ -13,6 +13,7 @@ cd "$root/crates/browser"
 cargo clippy --locked --target wasm32-unknown-unknown -- -D warnings
 npm ci --silent
 npm run --silent lint
+npm run --silent build
 npm pack --pack-destination "$SITE"
 
 cd "$SITE"
