@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use state::{
     BucketState, TaskKey,
     aggregates::{Counts, Outcomes, ReadLedger, ReadOutcomes},
+    control::{Blank, TaskRestores},
     lane::ReadAccepted,
     refusals::ReadRefusals,
 };
@@ -32,7 +33,7 @@ pub struct LedgerRow {
     /// The uploads that the Leader turned away, by reason. They are no part of `stored`.
     #[serde(default)]
     pub refused: BTreeMap<String, u64>,
-    /// It is not age that has expired the bucket, but a restore of either cluster.
+    /// The bucket can give no result, because either cluster has been restored or has forgotten the task.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
     /// This cluster has been restored, and the counts lack whatever the lost one had stored or refused.
@@ -65,12 +66,19 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
     }
     let task = core.task(task).await?;
     let restored = cache.metadata.losses.restored;
-    let last_unknown = restored.and_then(|it| it.lost_at.or(it.at)).map(|time| task.dap().bucket_of(time));
-    if let Some((restored, last)) =
-        restored.zip(last_unknown).filter(|_| task.handshake.restores.lost.is_some())
-    {
-        let since_backup = task.dap().bucket_of(restored.backed_up_at).0..=last.0;
-        since_backup.rev().take(MOST_UNKNOWN_ROWS).for_each(|at| _ = buckets.entry(Bucket(at)).or_default());
+    let TaskRestores { lost, past, .. } = task.handshake.restores;
+    let lost_at = restored.and_then(|it| it.lost_at.or(it.at));
+    let blank = past.forgotten.map(|(blank, _)| blank);
+    let last_unknown = lost_at.max(blank.map(|it| it.to)).map(|time| task.dap().bucket_of(time));
+    let listed_from = match blank {
+        // It is not known how far back control has forgotten.
+        Some(Blank { from: Time(0), to }) => Some(to.minus(task.settings.max_report_age_secs)),
+        Some(blank) => Some(blank.from),
+        None => lost.and(restored).map(|it| it.backed_up_at),
+    };
+    if let Some((from, last)) = listed_from.zip(last_unknown) {
+        let listed = task.dap().bucket_of(from).0..=last.0;
+        listed.rev().take(MOST_UNKNOWN_ROWS).for_each(|at| _ = buckets.entry(Bucket(at)).or_default());
     }
     let row = |(bucket, mut counts): (Bucket, Counts)| {
         let mut state = before.closed.state(bucket);
@@ -80,8 +88,8 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
             state = BucketState::Expired;
         }
         let refused = refused.remove(&bucket).unwrap_or_default();
-        let lost = state == BucketState::Expired
-            && task.handshake.restores.lost.is_some_and(|it| it.contains(bucket));
+        let lost = state == BucketState::Expired && lost.is_some_and(|it| it.contains(bucket))
+            || state != BucketState::Collected && past.has_lost(bucket);
         LedgerRow {
             start: task.dap().start_of(bucket),
             state,

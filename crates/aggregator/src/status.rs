@@ -6,9 +6,9 @@
 //!
 //! A Helper of 0.5.0 does not see the rider, and gives its description alone.
 
-use dap::{Bucket, Time};
+use dap::{Bucket, Interval, Time};
 use serde::{Deserialize, Serialize};
-use state::control::{Generation, Identity, LeaderId, Testimony};
+use state::control::{Blank, Generation, Identity, LeaderId, Testimony};
 
 #[cfg(doc)]
 use crate::test_job::Description;
@@ -36,6 +36,8 @@ pub(crate) struct StatusAsk {
     pub testimony: Option<Testimony>,
     /// Its generation, if it has been restored from a backup.
     pub generation: Option<Generation>,
+    /// When it may have had the task before, and forgotten it.
+    pub blank: Option<Blank>,
 }
 
 /// What the Helper says besides its description.
@@ -51,6 +53,10 @@ pub(crate) struct Status {
     pub generation: Option<Generation>,
     /// The first bucket that this has left open.
     pub lost_before: Option<Bucket>,
+    /// It first had the task after the Leader's [blank](StatusAsk::blank).
+    pub is_after_blank: bool,
+    /// The buckets that it may have forgotten along with the task.
+    pub forgotten: Option<Interval>,
 }
 
 /// The ID by which Helpers know this cluster.

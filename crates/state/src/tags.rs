@@ -123,6 +123,7 @@ pub(crate) enum Tag {
     ReturnOrder = 161,
     CountRefusals = 170,
     ReadRefusals = 171,
+    HearOfPast = 172,
     Switch = 180,
     Raise = 181,
     ReadFormat = 182,

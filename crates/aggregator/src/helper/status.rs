@@ -4,8 +4,8 @@ use dap::Time;
 use state::{
     Capability, GroupId, TaskKey,
     control::{
-        AgreeToEnd, DeclareSoftware, EndTask, FixTask, Generation, Handshake, HearGeneration, NoteSuccessor,
-        Software, Successor, TaskRecord, Testimony,
+        AgreeToEnd, DeclareSoftware, EndTask, FixTask, Generation, Handshake, HearGeneration, HearOfPast,
+        NoteSuccessor, Software, Successor, TaskRecord, Testimony,
     },
 };
 
@@ -71,12 +71,18 @@ pub(super) async fn answer(
 pub(super) fn describe(core: &Core, record: &TaskRecord, ask: &StatusAsk) -> (Description, Status) {
     let Handshake { successor, asked_end, is_end_agreed, restores, .. } = record.handshake;
     let description = Description::of(record, Some(ask.leader));
+    let lead_secs = core.now().zip(ask.time).map(|(own, leaders)| own.minus(leaders.0).0);
     let status = Status {
         time: core.time_for_job(ask.time),
         asks_for_end: asked_end.is_some() && asked_end == description.span[1] && !is_end_agreed,
         names_leader: successor.is_some_and(|it| it.id == ask.leader),
         generation: restores.own,
         lost_before: restores.lost.map(|lost| lost.end),
+        is_after_blank: ask
+            .blank
+            .zip(lead_secs)
+            .is_some_and(|(it, lead)| restores.past.begins_after(it, lead)),
+        forgotten: restores.past.lost(),
     };
     (description, status)
 }
@@ -122,7 +128,16 @@ pub(super) async fn heed(
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before: None })
             .await?;
     }
-    Ok(succeeds || ends_at.is_some())
+    // A Leader that has forgotten nothing takes no upload before its first confirmation.
+    let past = record.handshake.restores.past;
+    let is_new =
+        ask.is_new && !ask.freezes && is_same_task && !ask.blank.is_some_and(|it| past.may_share(it));
+    let proves_new = is_new && past.forgotten.is_some();
+    if proves_new {
+        core.propose_idempotent(GroupId::CONTROL, &HearOfPast { task, is_new, forgotten_by_helper: None })
+            .await?;
+    }
+    Ok(succeeds || ends_at.is_some() || proves_new)
 }
 
 #[cfg(test)]
@@ -141,6 +156,7 @@ mod tests {
             freezes: true,
             no_reports_from: None,
             testimony: None,
+            blank: None,
             generation: None,
         }
     }

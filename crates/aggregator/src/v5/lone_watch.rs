@@ -38,6 +38,7 @@ const POLLS_MISSED: u32 = 3;
 const KEEP_FOR: Duration = Duration::from_secs(30);
 /// It is in no Leader's name, so that a node with stale metadata changes nothing of the task at the Helper.
 const BLANK_ASK: StatusAsk = StatusAsk {
+    blank: None,
     leader: LeaderId([0; 8]),
     time: None,
     parameters: Vec::new(),

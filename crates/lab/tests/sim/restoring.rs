@@ -7,8 +7,8 @@ use dap::{Draft, Interval, Privacy, Problem, Reason, TaskOptions, Time};
 use state::{
     GroupId, Machine, NodeId, Request,
     control::{
-        BeginEpoch, BeginEra, HearTestimony, Key, KeyState, NoteBackup, Put, PutTask, ReadTimeline,
-        Recollection, ScheduleKeys, Software, StartTask,
+        BatchError, BeginEpoch, BeginEra, CreateCollectionJob, HearTestimony, Key, KeyState, NoteBackup, Put,
+        PutTask, ReadTimeline, Recollection, ScheduleKeys, Software, StartTask,
     },
 };
 use tokio::time::{sleep, timeout};
@@ -137,6 +137,99 @@ fn so_they_can_under_an_agreement_and_a_task_that_is_launched_again_starts_after
         for metadata in [sim.leader.metadata(), sim.helper.metadata()] {
             assert!(metadata.tasks[&again.key].starts_at > metadata.restored_at());
         }
+    });
+}
+
+#[test]
+fn a_task_that_a_backup_lacks_has_lost_its_earlier_buckets_and_a_new_one_has_not() {
+    for sides in [&[0][..], &[1], &[0, 1]] {
+        scenario(Setup::new([]), async |sim| {
+            let (partnership, clusters) = (sim.agree("p", LIMITS).await, [&sim.leader, &sim.helper]);
+            let spec = TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V18) };
+            let launch = |name| sim.launch_of(&partnership, name, &spec);
+            let backups = [sim.leader.back_up(&[]).await, sim.helper.back_up(&[]).await];
+            let missed = sim.launch(&partnership, launch("missed")).await;
+            let (time, bucket) = next_bucket(sim, &missed).await;
+            sim.expect_dropped(&counted(sim, &missed, time, 3).await);
+            next_bucket(sim, &missed).await;
+            let lost_at = sides.iter().map(|&side| clusters[side].destroy()).max();
+            for &side in sides {
+                sim.restore(clusters[side], &backups[side], lost_at).await;
+            }
+            sleep(secs(5)).await;
+            // The history knows a task by one key, and the clusters now give it two.
+            sim.history.record.lock().tasks.clear();
+            sim.launch_all(&partnership, &["missed", "new"].map(launch), false).await;
+            // So does `task apply` wait.
+            until("both are confirmed", async || {
+                let tasks = sim.leader.metadata().tasks;
+                tasks.values().all(|it| {
+                    !it.handshake.awaits_helper
+                        && it.standing.helper_starts_at.is_some() == sides.contains(&1)
+                })
+            })
+            .await;
+            let ledger = async |cluster: &Cluster, name| {
+                let key = cluster.metadata().tasks.named(name).next().unwrap().0;
+                let rows = cluster.any_node().unwrap().ledger(key).await.unwrap();
+                let row = rows.iter().find(|it| it.start == missed.dap.start_of(bucket.start));
+                (key, row.map(|it| (it.lost, it.unknown)))
+            };
+            for (name, is_lost) in [("missed", true), ("new", sides.len() == 2)] {
+                let (task, row) = ledger(&sim.leader, name).await;
+                assert_eq!(row, is_lost.then_some((true, sides.contains(&0))), "{name} {sides:?}");
+                let ask = CreateCollectionJob { task, job: dap::JobId([1; 16]), interval: bucket };
+                assert_eq!(sim.leader.order(&ask).await.err(), is_lost.then_some(BatchError::Forgotten));
+                if sides.contains(&1) {
+                    assert_eq!(ledger(&sim.helper, name).await.1, is_lost.then_some((true, true)));
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_recovered_leader_may_have_forgotten_a_task_that_it_imports_but_not_one_that_it_proposes() {
+    scenario(Setup::new([]), async |sim| {
+        let now = sim.leader.time();
+        sim.leader.order(&BeginEra(1)).await;
+        let typed = Put::Start { at: StartTask::NEVER_RAN_ELSEWHERE, may_expire: false, now };
+        for (number, how) in (1..).zip([Put::Add, Put::Import { start: Default::default(), now }, typed]) {
+            let spec = TaskSpec::new(Draft::V18);
+            let info = TaskInfo::new(&sim.env, state::TaskKey(number), &spec, &sim.leader, &sim.helper);
+            let put = PutTask { settings: info.leader_settings(&sim.helper), software: Software::Other, how };
+            let task = until("it is added", async || sim.leader.order(&put).await.ok()).await;
+            let interval = Interval::of(info.dap.bucket_of(now));
+            let asked =
+                sim.leader.order(&CreateCollectionJob { task, job: dap::JobId([1; 16]), interval }).await;
+            assert_eq!(asked.err(), (number > 1).then_some(BatchError::Forgotten));
+        }
+    });
+}
+
+#[test]
+fn a_helper_that_has_forgotten_a_task_calls_a_batch_lost_only_if_the_leader_has_other_reports() {
+    scenario(Setup::new([]), async |sim| {
+        sim.leader.destroy();
+        let spec = TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V09) };
+        let task = &Arc::new(TaskInfo::new(&sim.env, state::TaskKey(1), &spec, &sim.leader, &sim.helper));
+        let (backup, leader) = (sim.helper.back_up(&[]).await, ForeignLeader::new(sim, task));
+        let add = state::control::AddTask(task.settings.clone());
+        sim.helper.order(&add).await.unwrap();
+        let time = sim.helper.time();
+        let (_, sums) = leader.aggregate(&sim.reports(task, time, 3)).await;
+        sleep(secs(BUCKET_SECS)).await;
+        sim.helper.destroy();
+        sim.restore(&sim.helper, &backup, None).await;
+        sim.helper.order(&add).await.unwrap();
+        let lost = Interval::of(task.dap.bucket_of(time));
+        assert_lost(leader.totals(lost, &sums).await);
+        sleep(secs(3 * BUCKET_SECS)).await;
+        let now = sim.helper.time();
+        let reports = sim.reports(task, now.minus(BUCKET_SECS), 3);
+        let (_, sums) = leader.aggregate(&reports).await;
+        let rest = Interval { start: lost.end, end: task.dap.bucket_of(now) };
+        assert_eq!(leader.totals(rest, &sums).await.unwrap(), leader.truth(&reports));
     });
 }
 

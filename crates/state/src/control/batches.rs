@@ -379,7 +379,9 @@ impl Founded {
                 Ok(Some(Batch::Finished(Finished { request: first.request, body })))
             }
             None if self.is_taken(task, closed, interval) => Err(BatchError::Overlap),
-            _ if self.metadata.tasks[&task].has_lost(interval.start) => Err(BatchError::Forgotten),
+            _ if self.metadata.tasks[&task].has_lost(interval.start, self.metadata.identity.role) => {
+                Err(BatchError::Forgotten)
+            }
             _ if closed.any_final(interval) || self.withholds(task) => Err(BatchError::Expired),
             batch => Ok(batch.cloned()),
         }

@@ -238,11 +238,13 @@ impl Founded {
                     self.metadata.tasks.key_of(&launch.task.id).is_none(),
                     "another task has its ID",
                 )?;
-                let (key, _) = self.find_or_insert_task_of(Some(partner), settings)?;
+                let (key, _) = self.find_or_insert_task_of(Some(partner), settings, false)?;
                 *room = left;
                 let record = self.change_task(key);
                 record.starts_at = record.starts_at.max(start);
                 record.handshake.awaits_helper = role == Role::Leader;
+                let past = &mut record.handshake.restores.past;
+                past.added_at = now().unwrap_or(past.added_at);
                 key
             }
         };

@@ -8,7 +8,8 @@
 //! partner that hears of one [resets](crate::Closed::resets) the task's sums, and keeps its report IDs and results.
 //!
 //! A restore begins an [era](super::era), just as `recover` does. After either, control may lack a task that it has released
-//! buckets of, so a task that is added later starts no earlier than the era.
+//! buckets of, so a task that is added later starts no earlier than the era, and its earlier buckets may be
+//! [lost](super::forgotten).
 
 use std::io;
 
@@ -16,7 +17,10 @@ use bytes::Bytes;
 use dap::{Bucket, Interval, Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, ClusterMetadata, Control, Declined, Finished, Founded, Phase, TaskRecord, TaskSettings};
+use super::{
+    Batch, Blank, ClusterMetadata, Control, Declined, Finished, Founded, Past, Phase, TaskRecord,
+    TaskSettings,
+};
 use crate::{Capability, TaskKey, format::damaged, message::requests};
 
 /// How far ahead of the true time an accepted timestamp can have been, which is while a cluster's clocks disagree.
@@ -80,6 +84,8 @@ pub struct TaskRestores {
     pub(super) is_early: bool,
     /// If it was added after a loss, no command gives it an earlier start than this.
     pub(super) earliest_start: Option<Time>,
+    /// Whether either cluster may have had it before, and forgotten it.
+    pub past: Past,
 }
 
 /// One step of filling a control that has just been founded with the identity that a backup has.
@@ -166,14 +172,23 @@ impl ClusterMetadata {
         self.losses.restored?.at
     }
 
+    /// When control may have added tasks that it has forgotten. Only a single restore shows how far back that reaches.
+    pub(super) fn blank(&self) -> Option<Blank> {
+        let only_loss = self.losses.restored.filter(|_| self.era() == 1);
+        Some(Blank {
+            from: only_loss.map(|it| it.backed_up_at).unwrap_or_default(),
+            to: self.losses.dated?.1,
+        })
+    }
+
     /// The start of a task that is being added, and the earliest that its operator may give it, if control may have forgotten
-    /// it. A recovered Leader's has a new ID or a start, unless it `is_agreed` and its ID follows from its parameters.
+    /// it.
     pub(super) fn start_after_loss(
         &self,
         settings: &TaskSettings,
-        is_agreed: bool,
+        has_new_id: bool,
     ) -> Result<Option<(Time, Time)>, Declined> {
-        if self.identity.role == Role::Leader && self.losses.restored.is_none() && !is_agreed {
+        if has_new_id && self.losses.restored.is_none() {
             return Ok(None);
         }
         if self.is_era_undated() {
@@ -194,9 +209,11 @@ impl ClusterMetadata {
 }
 
 impl TaskRecord {
-    /// Whether a restore has closed `bucket` without a result.
-    pub fn has_lost(&self, bucket: Bucket) -> bool {
-        self.handshake.restores.lost.is_some_and(|lost| lost.contains(bucket))
+    /// Whether a restore has closed `bucket` without a result. A Helper that may have forgotten the task refuses a batch only
+    /// if the Leader's count differs, since other software cannot show that the task is new.
+    pub(super) fn has_lost(&self, bucket: Bucket, role: Role) -> bool {
+        let TaskRestores { lost, past, .. } = self.handshake.restores;
+        (lost.is_some_and(|lost| lost.contains(bucket)) || role == Role::Leader && past.has_lost(bucket))
             && !self.closed.any_collected(Interval::of(bucket))
     }
 }

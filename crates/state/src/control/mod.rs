@@ -20,6 +20,7 @@ mod demands;
 mod edges;
 mod era;
 mod feed;
+mod forgotten;
 mod guard;
 mod handshake;
 mod helper_keys;
@@ -73,6 +74,7 @@ pub use self::{
     edges::ReadFirstResult,
     era::{BeginEra, split_version},
     feed::{MetadataChanges, ReadChanges},
+    forgotten::{Blank, HearOfPast, Past},
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
     handshake::{
         AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, LeaderId, NoteDifference, NoteNamed, NoteSuccessor,
@@ -132,6 +134,7 @@ const HANDLERS: &[Handler] = &[
     batches::HANDLER,
     demands::HANDLER,
     era::HANDLER,
+    forgotten::HANDLER,
     handshake::HANDLER,
     helper_keys::HANDLER,
     keys::HANDLER,

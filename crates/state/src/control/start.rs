@@ -159,7 +159,7 @@ impl Founded {
         settings: TaskSettings,
         now: Time,
     ) -> Result<(TaskKey, bool), Declined> {
-        let (key, is_new) = self.find_or_insert_task(settings)?;
+        let (key, is_new) = self.find_or_insert_task(settings, false)?;
         if is_new && self.metadata.format.has(Capability::HelperKeys) {
             self.change_task(key).imported_at = Some(now);
         }

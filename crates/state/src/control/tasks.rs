@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 use super::{
-    Bearer, ClusterMetadata, Declined, Founded, Handshake, Partner, PartnerKey, Phase, Standing, TokenHash,
+    Bearer, ClusterMetadata, Declined, Founded, Handshake, Partner, PartnerKey, Past, Phase, Standing,
+    TokenHash,
 };
 use crate::{
     Closed, TaskKey,
@@ -293,16 +294,19 @@ impl Founded {
         {
             return Err(Declined("the cluster has an imported key, so the task needs a start".into()));
         }
-        self.find_or_insert_task(settings).map(|(key, _)| key)
+        // A Leader adds only its own proposals in this way, and draws each one's ID at random.
+        let has_new_id = self.metadata.identity.role == Role::Leader;
+        self.find_or_insert_task(settings, has_new_id).map(|(key, _)| key)
     }
 
     /// The key of the task that has these settings, and whether this call has added it.
     pub(super) fn find_or_insert_task(
         &mut self,
         settings: TaskSettings,
+        has_new_id: bool,
     ) -> Result<(TaskKey, bool), Declined> {
         settings.check(self.metadata.identity.role).map_err(|cause| Declined(cause.into()))?;
-        self.find_or_insert_task_of(None, settings)
+        self.find_or_insert_task_of(None, settings, has_new_id)
     }
 
     /// The same for checked settings. Every task enters control here. Without a `partner`, a new task gets its own.
@@ -310,6 +314,7 @@ impl Founded {
         &mut self,
         partner: Option<PartnerKey>,
         mut settings: TaskSettings,
+        has_new_id: bool,
     ) -> Result<(TaskKey, bool), Declined> {
         let Some(watermark) = self.metadata.watermark else {
             return Err(Declined(
@@ -333,13 +338,19 @@ impl Founded {
             };
             return other.has_same_parameters(&settings).then_some((key, false)).ok_or_else(taken);
         }
-        let (starts_at, earliest_start) =
-            self.metadata.start_after_loss(&settings, partner.is_some())?.unzip();
+        let (starts_at, earliest_start) = self.metadata.start_after_loss(&settings, has_new_id)?.unzip();
         let key = self.metadata.next_task_key()?;
         let mut handshake = Handshake::default();
         handshake.restores.earliest_start = earliest_start;
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
+        let lost = earliest_start
+            .map(|edge| Interval { start: closed.expired_before(), end: settings.task.bucket_of(edge) })
+            .filter(|lost| lost.start < lost.end && !has_new_id);
+        let forgotten = self.metadata.blank().zip(lost);
+        if self.metadata.format.has(Capability::Backups) {
+            handshake.restores.past = Past { added_at: watermark, forgotten, forgotten_by_helper: None };
+        }
         let phase =
             if self.metadata.format.has(Capability::TaskStanding) { Phase::Unused } else { Phase::Inherited };
         let standing = Standing { phase, ..Standing::default() };

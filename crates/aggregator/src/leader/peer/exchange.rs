@@ -4,8 +4,8 @@ use dap::Time;
 use state::{
     Capability, GroupId, TaskKey,
     control::{
-        Handshake, HearGeneration, LeaderId, NoteDifference, NoteHelperEnd, NoteHelperVouches, NoteNamed,
-        NoteTest, Phase, Standing, StartTask, TaskRecord, TaskSettings,
+        Handshake, HearGeneration, HearOfPast, LeaderId, NoteDifference, NoteHelperEnd, NoteHelperVouches,
+        NoteNamed, NoteTest, Phase, Standing, StartTask, TaskRecord, TaskSettings,
     },
     format,
 };
@@ -129,6 +129,7 @@ pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: Ne
     StatusAsk {
         testimony: None,
         generation: task.handshake.restores.own,
+        blank: task.handshake.restores.past.forgotten.map(|(blank, _)| blank),
         leader,
         time: core.now(),
         parameters: test_job::describe(task.settings).as_bytes().into(),
@@ -177,6 +178,14 @@ pub(super) async fn record(
     }
     let differs = finding.agreement.differs();
     if core.format().has(Capability::Partners) {
+        if let Some(status) = finding.status {
+            // A Helper that the task moves to later knows nothing of its past.
+            let is_new = status.is_after_blank && handshake.awaits_helper;
+            let heard = HearOfPast { task, is_new, forgotten_by_helper: status.forgotten };
+            if handshake.restores.past.after(&heard) != handshake.restores.past {
+                core.propose_idempotent(GroupId::CONTROL, &heard).await?;
+            }
+        }
         if let Some(differs) = differs.filter(|&differs| differs != handshake.helper_differs) {
             core.propose_idempotent(GroupId::CONTROL, &NoteDifference(task, differs)).await?;
         }

@@ -344,11 +344,13 @@ impl DapEndpoint {
         let draft = task.dap().draft;
         let (body, digest, _memory) =
             self.read_from_leader(request, Media::ShareRequest, SMALL_BODY_BYTES).await?;
-        let is_first_bucket_gone = |cause| match (cause, task.handshake.restores.lost) {
+        let restores = &task.handshake.restores;
+        let is_lost =
+            |bucket| restores.lost.is_some_and(|it| it.contains(bucket)) || restores.past.has_lost(bucket);
+        let is_first_bucket_gone = |cause| match cause {
             // A Leader that names the key makes an inquiry next. One of 0.5.0 would ask for ever.
-            (BatchError::Forgotten, Some(lost)) if named_key.is_none() => {
-                dap::collect::ShareRequest::decode(task.dap(), &body)
-                    .is_ok_and(|it| lost.contains(it.batch.start))
+            BatchError::Forgotten if named_key.is_none() => {
+                dap::collect::ShareRequest::decode(task.dap(), &body).is_ok_and(|it| is_lost(it.batch.start))
             }
             _ => cause == BatchError::Expired,
         };
