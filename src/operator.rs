@@ -8,8 +8,10 @@ pub(crate) mod key;
 pub(crate) mod ledger;
 pub(crate) mod member;
 pub(crate) mod partner;
+pub(crate) mod records;
 pub(crate) mod status;
 pub(crate) mod task;
+pub(crate) mod token;
 
 use std::path::PathBuf;
 

@@ -78,6 +78,15 @@ pub(crate) fn span(secs: u64) -> String {
     format!("{}{unit}", secs / size)
 }
 
+/// `rows` as CSV, under a line of `headings`.
+pub(crate) fn csv<const N: usize>(
+    headings: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let lines = rows.into_iter().map(|row| row.map(|cell| csv_text(&cell)).join(","));
+    Vec::from_iter(std::iter::once(headings.join(",")).chain(lines)).join("\n")
+}
+
 /// A user's text as a cell of CSV. An apostrophe keeps a spreadsheet from taking it for a formula.
 pub(crate) fn csv_text(text: &str) -> String {
     let guard = if text.starts_with(['=', '+', '-', '@', '\'']) { "'" } else { "" };

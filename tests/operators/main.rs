@@ -1,6 +1,7 @@
 //! The operator's commands, run as a person would run them.
 
 mod access;
+mod accountability;
 mod agreeing;
 mod answers;
 #[path = "../common/mod.rs"]

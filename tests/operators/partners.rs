@@ -13,12 +13,12 @@ use serde_json::{Value, json};
 
 use crate::{Clusters, fails, succeeds, sum_task};
 
-const LEADER: &str = "--profile leader/admin.toml";
-const HELPER: &str = "--profile helper/admin.toml";
+pub const LEADER: &str = "--profile leader/admin.toml";
+pub const HELPER: &str = "--profile helper/admin.toml";
 
 impl Clusters {
     /// Makes an agreement that both operators know by `name`. Each command is run twice.
-    async fn agree(&self, name: &str, limits: &str) {
+    pub async fn agree(&self, name: &str, limits: &str) {
         let helper = format!("--helper-url {} --helper-ca helper/ca.pem", self.local.helper.url);
         let lines = [
             format!("key new-collector {name}.json"),
@@ -30,7 +30,7 @@ impl Clusters {
         }
     }
 
-    fn uploading(&self, file: &str, value: u8) -> String {
+    pub fn uploading(&self, file: &str, value: u8) -> String {
         let values = format!(" {value}").repeat(10);
         format!(
             "upload {file}.task.json --ca leader/ca.pem --helper-ca helper/ca.pem --at {}{values}",
@@ -38,7 +38,7 @@ impl Clusters {
         )
     }
 
-    async fn total(&self, partner: &str, name: &str) -> Value {
+    pub async fn total(&self, partner: &str, name: &str) -> Value {
         let rest = format!("--ca leader/ca.pem --at {} --timeout 90s --json", self.time.0);
         let line = format!("collect {partner}/{name}.task.json --credential {partner}.json {rest}");
         serde_json::from_str::<Value>(&succeeds(self.dir(), &line).await).unwrap()["totals"][0].take()

@@ -192,6 +192,10 @@ async fn each_cluster_is_destroyed_under_load_and_restored_and_every_result_is_e
         let lost_at = clusters.destroy(&local.helper).await;
         eventually("reports of two buckets wait", async || acknowledged_in(first.next()) > 0).await;
         clusters.restore(&local.helper, "helper.backup", lost_at).await;
+        let audit = async || clusters.json(&local.helper, "audit").await.to_string();
+        eventually("the audit log marks the restore", async || audit().await.contains("\"restore\"")).await;
+        assert!(audit().await.contains("begin-backup"));
+        assert_eq!(clusters.json(&local.helper, "releases").await[0]["count"], 20);
         drained(first).await;
         clusters.assert_replay_fails(&replayed[1..], released).await;
         let count = collect(first).await.unwrap();

@@ -62,9 +62,10 @@ macro_rules! calls {
 }
 
 mod partners;
+mod records;
 mod task_filter;
 
-pub use self::{partners::*, task_filter::*};
+pub use self::{partners::*, records::*, task_filter::*};
 
 calls! {
     "health": ReadHealth => Health;

@@ -121,6 +121,12 @@ pub(crate) enum Tag {
     ChangePolicy = 155,
     KeepMembers = 160,
     ReturnOrder = 161,
+    // 162 to 169: limited tokens and the audit log.
+    ChangeGrants = 162,
+    RecordCall = 163,
+    RecordOutcome = 164,
+    ReadAudit = 165,
+    ReadEarlierCollectors = 166,
     CountRefusals = 170,
     ReadRefusals = 171,
     HearOfPast = 172,

@@ -60,11 +60,8 @@ pub(super) async fn run(operator: &Operator, Args { name, from, to, by_task, csv
         }
     }
     let rows = Vec::from_iter(sums.into_iter().map(|((partner, task), usage)| Row { partner, task, usage }));
-    operator.report(&rows, |rows| {
-        if !csv {
-            return print::table(HEADINGS, rows.iter().map(Row::cells));
-        }
-        let lines = rows.iter().map(|row| row.cells().map(|cell| print::csv_text(&cell)).join(","));
-        Vec::from_iter(std::iter::once(HEADINGS.join(",")).chain(lines)).join("\n")
+    operator.report(&rows, |rows| match csv {
+        true => print::csv(HEADINGS, rows.iter().map(Row::cells)),
+        false => print::table(HEADINGS, rows.iter().map(Row::cells)),
     })
 }

@@ -55,6 +55,7 @@ impl Session<'_> {
             let state = api::TaskState::of(standing.is_paused, has_ended, handshake.awaits_helper);
             let partner = metadata.partners[&record.partner].name.as_deref();
             standing.phase != Phase::Withdrawn
+                && self.sees(record.partner)
                 && passes(&settings.task, partner, Some(&settings.collector), state)
         };
         let candidates = metadata.tasks.range(TaskKey(filter.from)..).take_while(|_| filter.limit != Some(0));
@@ -88,8 +89,8 @@ impl Session<'_> {
             format: metadata.format,
             version: Some(metadata.version),
             time: self.node.now(),
-            members: members.collect(),
-            groups: groups.collect(),
+            members: members.filter(|_| self.own_partner().is_none()).collect(),
+            groups: groups.filter(|_| self.own_partner().is_none()).collect(),
             tasks: tasks.collect(),
             more_tasks: Some(more.len()),
             next_task: more.first().map(|(key, _)| key.0),

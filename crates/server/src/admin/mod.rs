@@ -3,6 +3,8 @@
 //! A request's bearer token is checked before its body is read. A change is made only under a token that
 //! control confirms. Reading falls back on the cached metadata, so that `status` works in an outage.
 
+mod access;
+mod audit;
 mod backups;
 mod change;
 mod check;
@@ -13,6 +15,7 @@ mod members;
 mod needs;
 mod partners;
 mod refetch;
+mod releases;
 mod requests;
 mod restores;
 mod status_page;
@@ -173,17 +176,20 @@ impl AdminEndpoint {
         let name =
             head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
         let session = Session::open(self, token, call_of(&head.headers)).await?;
+        let body = CallBody { body, audited_in: None };
         if name == api::Join::NAME {
             session.check_invitation().await?;
-            return answer(body, |call| session.join(call)).await;
+            return answer(body.audited(&session), |call| session.join(call)).await;
         }
         if name == api::ResetAdmin::NAME {
             if token != self.reset_token {
                 return Err(ApiError::unauthorized("the token does not come from this node's keys"));
             }
-            return answer(body, |call| session.reset_admin(call)).await;
+            return answer(body.audited(&session), |call| session.reset_admin(call)).await;
         }
-        if !self.node.accepts_token(&session.cache, Bearer::Admin, token)? {
+        if let Some(grant) = session.grant() {
+            access::check(grant, name)?;
+        } else if !self.node.accepts_token(&session.cache, Bearer::Admin, token)? {
             session.require_fresh()?;
             return Err(ApiError::unauthorized(NOT_AN_ADMIN));
         }
@@ -203,11 +209,15 @@ impl AdminEndpoint {
                 answer(body, |api::JudgeTasks(call)| session.launch_tasks(call, true)).await
             }
             api::ReadUsage::NAME => answer(body, |call| session.usage(call)).await,
+            api::ListReleases::NAME => answer(body, |call| session.releases(call)).await,
+            api::ReadAudit::NAME => answer(body, |call| session.audit(call)).await,
+            api::ListTokens::NAME => answer(body, |call| session.tokens(call)).await,
             backup::ReadPiece::NAME => answer(body, |call| session.backup_piece(call)).await,
             backup::ReadResults::NAME => answer(body, |call| session.backup_results(call)).await,
             api::FindToken::NAME => answer(body, |call| session.find_token(call)).await,
             _ if head.extensions.get::<HungUp>().is_some() => Err(ApiError::unavailable(HungUp::REFUSAL)),
-            _ => session.in_turn(Box::pin(session.change(name, body))).await,
+            api::RevokeToken::NAME => answer(body.audited(&session), |call| session.revoke_token(call)).await,
+            _ => session.in_turn(Box::pin(session.change(name, body.audited(&session)))).await,
         }
     }
 }
@@ -222,10 +232,11 @@ impl<'a> Session<'a> {
     }
 
     /// Routes the calls that change the cluster.
-    async fn change(&self, name: &str, body: RequestBody) -> Outcome<Bytes> {
+    async fn change(&self, name: &str, body: CallBody<'_>) -> Outcome<Bytes> {
         tracing::info!(call = name, "admin call");
         match name {
             api::Invite::NAME => answer(body, |call| self.invite(call)).await,
+            api::AddToken::NAME => answer(body, |call| self.add_token(call)).await,
             api::AddPartner::NAME => answer(body, |call| self.add_partner(call)).await,
             api::ChangePartner::NAME => answer(body, |call| self.change_partner(call)).await,
             api::LinkPartner::NAME => answer(body, |call| self.link_partner(call)).await,
@@ -291,8 +302,24 @@ fn call_of(headers: &http::HeaderMap) -> Option<AdminCall> {
     Some(AdminCall { id: rand::random(), revision: AdminRevision(revision) })
 }
 
+/// A call that is still to be read.
+struct CallBody<'a> {
+    body: RequestBody,
+    /// Its session, if it is a change and so goes in the audit log.
+    audited_in: Option<&'a Session<'a>>,
+}
+
+impl<'a> CallBody<'a> {
+    fn audited(self, session: &'a Session<'a>) -> Self {
+        Self { audited_in: Some(session), ..self }
+    }
+}
+
 /// Reads a call from `body`, runs its handler, and encodes the reply.
-async fn answer<C: Call, F>(body: RequestBody, serve: impl FnOnce(C) -> F) -> Outcome<Bytes>
+async fn answer<C: Call, F>(
+    CallBody { body, audited_in }: CallBody<'_>,
+    serve: impl FnOnce(C) -> F,
+) -> Outcome<Bytes>
 where
     F: Future<Output = Outcome<C::Reply>>,
 {
@@ -304,7 +331,12 @@ where
     })?;
     let call = serde_json::from_slice(&body.to_bytes())
         .map_err(|error| ApiError::invalid(format!("{}: {error}", C::NAME)))?;
-    Ok(json(&serve(call).await?))
+    let audit = audited_in.map(|session| (session, audit::Summary::of(&call)));
+    let reply = Box::pin(async { Ok(json(&serve(call).await?)) });
+    match audit {
+        Some((session, summary)) => session.audited(C::NAME, summary, reply).await,
+        None => reply.await,
+    }
 }
 
 fn json(value: &impl serde::Serialize) -> Bytes {

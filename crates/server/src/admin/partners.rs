@@ -28,7 +28,8 @@ fn check_keys(collectors: &[control::Collector]) -> Result<(), control::Declined
 impl Session<'_> {
     pub(super) fn partner(&self, name: &str) -> Outcome<(PartnerKey, &Partner)> {
         self.require_fresh()?;
-        self.cache.metadata.partner_named(name).map_err(|unknown| ApiError(StatusCode::NOT_FOUND, unknown.0))
+        let found = self.cache.metadata.partner_named(name).ok().filter(|&(key, _)| self.sees(key));
+        found.ok_or_else(|| ApiError(StatusCode::NOT_FOUND, Partner::unknown(name).0))
     }
 
     pub(super) async fn add_partner(&self, call: api::AddPartner) -> Outcome<()> {
@@ -114,7 +115,8 @@ impl Session<'_> {
             }
             Some(info)
         };
-        let partners = metadata.named_partners().filter_map(describe).collect();
+        let partners =
+            metadata.named_partners().filter(|&(key, _)| self.sees(key)).filter_map(describe).collect();
         Ok(api::Partners { role: self.cache.role(), url: metadata.identity.url.clone(), partners })
     }
 

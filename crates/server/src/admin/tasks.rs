@@ -32,10 +32,10 @@ const MAX_UNSAID_STEP_SECS: u64 = 10;
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
 impl Session<'_> {
-    /// The tasks that have a name, which are all but the withdrawn ones.
+    /// The tasks that the caller sees, but for the withdrawn ones, which have given up their names.
     pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, &TaskRecord)> {
         let all = self.cache.metadata.tasks.iter().map(|(&key, record)| (key, record));
-        all.filter(|(_, record)| record.standing.phase != Phase::Withdrawn)
+        all.filter(|(_, record)| record.standing.phase != Phase::Withdrawn && self.sees(record.partner))
     }
 
     /// Finds a task by its ID or, failing that, its name, which may follow its partner's and a slash.
@@ -43,7 +43,7 @@ impl Session<'_> {
         let known = word.parse().ok().and_then(|id| self.cache.task(&id));
         let by_id = known.map(|task| (task.key, &self.cache.metadata.tasks[&task.key]));
         let partners = &self.cache.metadata.partners;
-        let found = match by_id {
+        let found = match by_id.filter(|(_, record)| self.sees(record.partner)) {
             None => task_name::find(word, self.tasks(), |(_, it)| {
                 (&it.settings.task, partners[&it.partner].name.as_deref())
             }),

@@ -21,7 +21,7 @@ impl Session<'_> {
         let wanted = call.partner.map(|name| self.partner(&name)).transpose()?;
         let later = metadata.tasks.range(TaskKey(call.after.saturating_add(1))..);
         let tasks = later.filter(|(_, record)| wanted.is_none_or(|(partner, _)| record.partner == partner));
-        let tasks = Vec::from_iter(tasks.take(PAGE));
+        let tasks = Vec::from_iter(tasks.filter(|(_, record)| self.sees(record.partner)).take(PAGE));
         let intervals = Vec::from_iter(tasks.iter().map(|&(&key, record)| {
             let edge = |Time(secs)| Bucket(secs.div_ceil(record.settings.task.time_precision_secs));
             (key, Interval { start: edge(call.from), end: edge(call.to.max(call.from)) })
@@ -38,11 +38,10 @@ impl Session<'_> {
             if leads {
                 counts.stored -= std::mem::take(&mut counts.duplicate);
             }
-            let url = || task.cluster_of(if leads { &task.helper_url } else { &task.leader_url }).into();
             let report_bytes = Shape::new(task.draft, &task.vdaf).map_or(0, |shape| shape.report_bytes());
             api::TaskUsage {
                 number: key.0,
-                partner: metadata.partners[&record.partner].name.clone().unwrap_or_else(url),
+                partner: metadata.partner_title(record),
                 task: task.name.clone(),
                 usage: api::Usage {
                     reports: counts.stored,

@@ -160,6 +160,11 @@ impl Partner {
         self.agreement.as_ref()?.limits
     }
 
+    /// The refusal of a name that no partner has.
+    pub fn unknown(name: &str) -> Declined {
+        Declined(format!("no partner is named {name:?}: see `splitsum partner list`"))
+    }
+
     /// Refuses a name that could be mistaken for another, or that would need quotes in a command or a file's name.
     pub fn check_name(name: &str) -> Result<(), Declined> {
         let is_plain = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit();
@@ -191,7 +196,7 @@ impl ClusterMetadata {
     /// The partner that has this name.
     pub fn partner_named(&self, name: &str) -> Result<(PartnerKey, &Partner), Declined> {
         let found = self.named_partners().find(|(_, partner)| partner.name.as_deref() == Some(name));
-        found.ok_or_else(|| Declined(format!("no partner is named {name:?}: see `splitsum partner list`")))
+        found.ok_or_else(|| Partner::unknown(name))
     }
 
     /// A task's name, after its partner's and a slash if that has one.
@@ -291,6 +296,7 @@ impl Founded {
         self.timelines.forget(key);
         let metadata = self.change_metadata();
         metadata.partners.remove(&key);
+        metadata.grants.retain(|_, grant| grant.partner != Some(key));
         if metadata.identity.role == Role::Helper {
             metadata.lapsing.retain(|(of, _), _| *of != bearer);
         }

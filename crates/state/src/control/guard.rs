@@ -38,7 +38,7 @@ pub struct Guarded {
 /// The conditions of a change.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Guard {
-    /// This is still an admin token, so a call that was under way when it was reset cannot undo the reset.
+    /// This token may still give the command, so a call that was under way when it was reset cannot undo the reset.
     pub token: Option<TokenHash>,
     /// No other call has come since this one's revision.
     pub call: Option<AdminCall>,
@@ -59,7 +59,7 @@ pub struct AdminCall {
 /// The part of a [`Guard`] that does not hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unmet {
-    /// The token is no longer an admin's.
+    /// The token may not give that command, or no longer.
     Token,
     /// Another call has come first.
     Revision,
@@ -73,7 +73,8 @@ impl Control {
         index: u64,
         Guarded { guard, command }: Guarded,
     ) -> io::Result<Result<Bytes, Unmet>> {
-        if let Err(unmet) = self.0.as_mut().expect("only a founded control applies commands").pass(guard) {
+        let state = self.0.as_mut().expect("only a founded control applies commands");
+        if let Err(unmet) = state.pass(guard, command.as_deref()) {
             return Ok(Err(unmet));
         }
         Ok(Ok(command.map(|command| self.apply(index, &command)).transpose()?.unwrap_or_default().into()))
@@ -86,12 +87,18 @@ impl Founded {
         AdminRevision(self.latest_call.map_or(0, |call| call.revision.0).max(self.metadata.version_at(0)))
     }
 
-    fn pass(&mut self, Guard { token, call, version }: Guard) -> Result<(), Unmet> {
+    /// Moves the revision on, so that no call which is under way changes anything more.
+    pub(super) fn end_calls(&mut self) {
+        self.latest_call =
+            Some(AdminCall { id: 0, revision: AdminRevision(self.metadata.version_at(self.index)) });
+    }
+
+    fn pass(&mut self, Guard { token, call, version }: Guard, command: Option<&[u8]>) -> Result<(), Unmet> {
         let is_overtaken = |call: AdminCall| {
             call.revision != self.admin_revision()
                 && self.latest_call.is_none_or(|latest| latest.id != call.id)
         };
-        if token.is_some_and(|token| !self.metadata.admin_tokens.contains(&token)) {
+        if token.is_some_and(|token| !self.metadata.allows(token, command)) {
             return Err(Unmet::Token);
         } else if call.is_some_and(is_overtaken) {
             return Err(Unmet::Revision);

@@ -253,6 +253,8 @@ impl Founded {
         let Self { metadata: new, index, .. } = std::mem::replace(self, backed_up);
         self.index = index;
         self.invitations.clear();
+        // Any of them may have been revoked since.
+        self.metadata.grants.clear();
         self.key_holders.clear();
         let era = self.metadata.era() + 1;
         let metadata = &mut self.metadata;
@@ -281,6 +283,7 @@ impl Founded {
         if era != self.metadata.era() || !self.metadata.is_era_undated() {
             return;
         }
+        self.record_loss(now);
         let ClusterMetadata { losses, watermark, tasks, .. } = self.change_metadata();
         let earlier = losses.dated.map(|(_, at)| at.plus(1)).max(losses.restored.map(|it| it.backed_up_at));
         let now = now.max(earlier.max(*watermark).unwrap_or_default());

@@ -12,6 +12,7 @@ macro_rules! handlers {
 }
 
 mod agreements;
+mod audit;
 mod backups;
 mod batches;
 mod collection_jobs;
@@ -21,6 +22,7 @@ mod edges;
 mod era;
 mod feed;
 mod forgotten;
+mod grants;
 mod guard;
 mod handshake;
 mod helper_keys;
@@ -61,6 +63,9 @@ pub use self::{
     agreements::{
         AddPartner, Agreement, AgreementId, ChangePartner, Collector, Limits, MoveTask, PartnerChange,
     },
+    audit::{
+        AuditEntry, AuditPage, EarlierCollector, ReadAudit, ReadEarlierCollectors, RecordCall, RecordOutcome,
+    },
     backups::{
         Backups, Coverage, IsBackupOutdated, ListResults, NoteBackup, ReadSnapshot, RotateKeyOnSchedule,
     },
@@ -75,6 +80,7 @@ pub use self::{
     era::{BeginEra, split_version},
     feed::{MetadataChanges, ReadChanges},
     forgotten::{Blank, HearOfPast, Past},
+    grants::{ChangeGrants, Grant},
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
     handshake::{
         AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, LeaderId, NoteDifference, NoteNamed, NoteSuccessor,
@@ -130,11 +136,13 @@ type Handler = fn(&mut Founded, &Message<'_>) -> Option<io::Result<Vec<u8>>>;
 
 const HANDLERS: &[Handler] = &[
     agreements::HANDLER,
+    audit::HANDLER,
     backups::HANDLER,
     batches::HANDLER,
     demands::HANDLER,
     era::HANDLER,
     forgotten::HANDLER,
+    grants::HANDLER,
     handshake::HANDLER,
     helper_keys::HANDLER,
     keys::HANDLER,
@@ -240,6 +248,8 @@ pub struct ClusterMetadata {
     pub identity: Identity,
     /// The tokens that the admin API accepts.
     pub admin_tokens: Vec<TokenHash>,
+    /// Those that it accepts for some calls only.
+    pub grants: BTreeMap<TokenHash, Grant>,
     /// When each replaced token stops working. Before format 5, only control itself has these.
     pub(crate) lapsing: BTreeMap<(Bearer, TokenHash), Time>,
     /// The authority that signs every node's certificates.
@@ -298,6 +308,7 @@ pub(crate) struct Founded {
     pub demands: Demands,
     /// The admin call that made the latest change, from format 6 on.
     pub latest_call: Option<AdminCall>,
+    pub audit: audit::Audit,
     pub timelines: restores::Timelines,
     /// The pieces so far of the snapshot that a new cluster is being restored from.
     pub restoring: Vec<bytes::Bytes>,
@@ -372,6 +383,12 @@ impl Machine for Control {
             ReadDemands::TAG => {
                 message.answer(|ReadDemands| state.map(|state| state.demands.clone()).unwrap_or_default())
             }
+            ReadAudit::TAG => {
+                message.answer(|query| state.map(|state| state.audit.page(query)).unwrap_or_default())
+            }
+            ReadEarlierCollectors::TAG => message.answer(|ReadEarlierCollectors| {
+                state.map(|state| state.audit.earlier_collectors.clone()).unwrap_or_default()
+            }),
             ReadAdminRevision::TAG => {
                 message.answer(|ReadAdminRevision| state.map(Founded::admin_revision).unwrap_or_default())
             }
@@ -410,6 +427,7 @@ impl Control {
             format: Format::V1,
             identity,
             admin_tokens: vec![admin_token],
+            grants: BTreeMap::new(),
             lapsing: BTreeMap::new(),
             authority,
             members: [(first, member)].into(),
@@ -446,6 +464,7 @@ impl Control {
             sweeps_from: TaskKey(0),
             demands: BTreeMap::new(),
             latest_call: None,
+            audit: Default::default(),
             timelines: Default::default(),
             restoring: Vec::new(),
             index,

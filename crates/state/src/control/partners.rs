@@ -154,6 +154,13 @@ impl ClusterMetadata {
         self.partners.get(&self.tasks.get(&task)?.partner)
     }
 
+    /// The name of a task's partner or, if that has none, its URL.
+    pub fn partner_title(&self, record: &TaskRecord) -> String {
+        let task = &record.settings.task;
+        let url = if self.identity.role == Role::Leader { &task.helper_url } else { &task.leader_url };
+        self.partners[&record.partner].name.clone().unwrap_or_else(|| task.cluster_of(url).into())
+    }
+
     pub(super) fn partner_of_mut(&mut self, task: TaskKey) -> Option<&mut Partner> {
         self.partners.get_mut(&self.tasks.get(&task)?.partner)
     }

@@ -397,7 +397,7 @@ impl Founded {
         let tasks = &self.metadata.tasks;
         let (key, old) = tasks.with_id(&new.task.id).ok_or_else(|| Declined("no task has that ID".into()))?;
         if old.takes_as_new_collector(&new, self.metadata.format) {
-            self.change_task(key).settings.collector = new.collector;
+            self.replace_collector(key, new.collector);
             return Ok(());
         }
         let role = self.metadata.identity.role;

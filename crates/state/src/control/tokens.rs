@@ -147,6 +147,10 @@ impl Founded {
         if overlap_secs == 0 {
             // The clocks may have stepped, so `now` ends no other bearer's overlap.
             self.delete_tokens(|of, _| of == bearer);
+            if bearer == Bearer::Admin && !older.is_empty() {
+                // The old token may have leaked, and its thief may have made these.
+                self.metadata.grants.clear();
+            }
         } else if bearer == Bearer::Admin && !older.is_empty() {
             self.invitations.values_mut().for_each(|end| *end = until.min(*end));
         }

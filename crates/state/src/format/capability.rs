@@ -36,6 +36,8 @@ capabilities! {
     Conditions: V5,
     /// Control numbers admin changes, and refuses one that another has overtaken.
     AdminRevisions: V6,
+    /// Control keeps an audit log, and tokens that may do only some things.
+    Audit: V6,
     /// Every node of a Helper records each job's gate, and a Leader's control knows whether its Helper does.
     Vouching: V5,
     /// A Leader's control knows which keys its Helper has advertised, and which of them it has lost.

@@ -15,7 +15,7 @@ const LIMITS: Limits = Limits {
 };
 
 /// A Helper with one offered task, and the partners `0` and `1`.
-fn helper() -> Control {
+pub fn helper() -> Control {
     let mut control = control(Role::Helper, 10);
     raise(&mut control, Format::LATEST);
     for number in [0, 1] {

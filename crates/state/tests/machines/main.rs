@@ -1,5 +1,6 @@
 //! The state machines on their own: each guard, and a model of jobs racing a collection.
 
+mod accountability;
 mod agreements;
 mod backlog;
 mod cohorts;

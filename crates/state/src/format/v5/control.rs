@@ -55,6 +55,7 @@ impl From<ControlV5> for Founded {
             sweeps_from: TaskKey(0),
             demands: BTreeMap::new(),
             latest_call: None,
+            audit: Default::default(),
             timelines: Default::default(),
             restoring: Vec::new(),
             index: stored.index,

@@ -73,6 +73,7 @@ impl From<MetadataV5> for ClusterMetadata {
             format: stored.format,
             identity: stored.identity,
             admin_tokens: stored.admin_tokens,
+            grants: BTreeMap::new(),
             lapsing: stored.lapsing,
             authority: stored.authority,
             members: stored.members,

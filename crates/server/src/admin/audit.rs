@@ -1,0 +1,152 @@
+//! Writing each admin change to control's audit log, and reading that.
+
+use admin::api::{self, Call};
+use serde_json::Value;
+use state::{
+    Capability, GroupId,
+    control::{AuditEntry, RecordCall, RecordOutcome},
+};
+use tokio::time::timeout;
+
+use super::{ApiError, Outcome, REFRESH_TIMEOUT, Session};
+
+/// The fields that say what a call is about.
+const OBJECT_FIELDS: &[&str] = &["partner", "task", "tasks", "name", "id", "ids"];
+/// The other fields whose text or list is recorded. Any that is not named may hold a secret.
+const PUBLIC_FIELDS: &[&str] =
+    &["to", "job", "change", "software", "leader_url", "helper_url", "addresses", "allow_early"];
+/// Stands for a text that may be secret.
+const HIDDEN: &str = "(not recorded)";
+/// The longest text in an entry.
+const MAX_CHARS: usize = 2000;
+
+/// What the log says of a call's arguments.
+#[derive(Default)]
+pub(super) struct Summary {
+    objects: Vec<String>,
+    details: Vec<String>,
+}
+
+impl Summary {
+    pub(super) fn of(call: &impl Call) -> Self {
+        let mut summary = Self::default();
+        summary.add("", &serde_json::to_value(call).unwrap_or_default());
+        summary
+    }
+
+    fn add(&mut self, field: &str, value: &Value) {
+        let is_public = OBJECT_FIELDS.contains(&field) || PUBLIC_FIELDS.contains(&field);
+        let text = match value {
+            Value::Object(fields) => match serde::Deserialize::deserialize(value) {
+                Ok(public_key) => admin::setup::collector_fingerprint(&public_key),
+                Err(_) => return fields.iter().for_each(|(field, value)| self.add(field, value)),
+            },
+            Value::Array(_) if field == "id" => return,
+            // A launch has hundreds of tasks, so only their names are kept.
+            Value::Array(items) if is_public => {
+                return items.iter().for_each(|it| self.add(field, it.pointer("/task/name").unwrap_or(it)));
+            }
+            Value::Array(items) => {
+                return items.iter().filter(|it| it.is_object()).for_each(|it| self.add(field, it));
+            }
+            Value::String(text) if is_public => text.clone(),
+            Value::String(_) => HIDDEN.into(),
+            Value::Null if OBJECT_FIELDS.contains(&field) => return,
+            scalar => scalar.to_string(),
+        };
+        match field {
+            "partner" => self.objects.insert(0, text),
+            _ if OBJECT_FIELDS.contains(&field) => self.objects.push(text),
+            _ => self.details.push(format!("{field}={text}")),
+        }
+    }
+}
+
+/// A caller's text as one line of bounded length, which does nothing to a terminal.
+fn tamed(text: &str) -> String {
+    let may_hold_password = |word: &str| word.contains(':') && word.contains(['@', '?']);
+    let text =
+        Vec::from_iter(text.split(' ').map(|word| if may_hold_password(word) { HIDDEN } else { word }))
+            .join(" ");
+    let mut chars = text.chars().map(|c| if c.is_control() { char::REPLACEMENT_CHARACTER } else { c });
+    let kept = String::from_iter(chars.by_ref().take(MAX_CHARS));
+    if chars.next().is_some() { kept + "…" } else { kept }
+}
+
+impl Session<'_> {
+    /// A token's name has no space, so none can pass for one of the others.
+    fn caller(&self, call: &str) -> String {
+        let [a, b, c, d, ..] = self.token.0;
+        match (call, self.grant()) {
+            (api::ResetAdmin::NAME, _) => format!("node {}'s keys", self.node.id.0),
+            (api::Join::NAME, _) => "an invitation".into(),
+            (_, Some(grant)) => grant.name.clone(),
+            (_, None) => format!("admin {:08x}", u32::from_be_bytes([a, b, c, d])),
+        }
+    }
+
+    /// Serves a call once the audit log has it, and then records its outcome.
+    pub(super) async fn audited<T>(
+        &self,
+        call: &str,
+        Summary { objects, details }: Summary,
+        serve: impl Future<Output = Outcome<T>>,
+    ) -> Outcome<T> {
+        if !self.node.can(Capability::Audit) {
+            return serve.await;
+        }
+        let entry = AuditEntry {
+            time: self.now()?,
+            caller: self.caller(call),
+            call: call.into(),
+            object: tamed(&objects.join(", ")),
+            details: tamed(&details.join(" ")),
+            outcome: None,
+        };
+        let number = self.node.propose(GroupId::CONTROL, &RecordCall(entry)).await?;
+        let reply = serve.await;
+        let outcome = tamed(&match &reply {
+            Ok(_) => "done".into(),
+            Err(ApiError(status, cause)) if status.is_server_error() => format!("unfinished: {cause}"),
+            Err(ApiError(_, cause)) => format!("refused: {cause}"),
+        });
+        // The change stands even if this fails, so its caller must still hear of it.
+        _ = timeout(REFRESH_TIMEOUT, self.node.propose(GroupId::CONTROL, &RecordOutcome { number, outcome }))
+            .await;
+        reply
+    }
+
+    pub(super) async fn audit(&self, call: api::ReadAudit) -> Outcome<api::AuditPage> {
+        self.require_fresh()?;
+        Ok(self.node.read(GroupId::CONTROL, &call).await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dap::Secret;
+    use state::control::TokenHash;
+
+    use super::*;
+
+    #[test]
+    fn a_summary_has_no_text_or_bytes_of_a_field_that_is_not_known_to_be_public() {
+        let import =
+            api::ImportKey { id: 7, secret: Secret::new([77; 32]), replace: true, no_task_moved: false };
+        let Summary { objects, mut details } = Summary::of(&import);
+        details.sort();
+        assert_eq!(objects, ["7"]);
+        assert_eq!(details, ["no_task_moved=false", "replace=true", "secret=(not recorded)"]);
+        let rotation =
+            api::RotateToken { task: Some("t".into()), token: TokenHash([77; 32]), overlap_secs: 5 };
+        let Summary { objects, details } = Summary::of(&rotation);
+        assert_eq!([objects, details], [["t"], ["overlap_secs=5"]]);
+    }
+
+    #[test]
+    fn a_callers_text_cannot_forge_a_line_fill_the_log_or_leave_a_password_there() {
+        assert_eq!(tamed("bad https://me:password@host/"), "bad (not recorded)");
+        assert_eq!(tamed("a\n\u{1b}b"), "a\u{fffd}\u{fffd}b");
+        assert_eq!(tamed(&"é".repeat(1 << 20)).chars().count(), MAX_CHARS + 1);
+    }
+}
