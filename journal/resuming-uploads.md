@@ -32,6 +32,19 @@ of its measurements until it has succeeded, in a private file. The printed optio
 
 An upload costs four syncs before its first request, and one after its last.
 
+## The last step
+The same command is a retry after a failure and a new upload after a success, so the state must go just when the exit status becomes 0. A sync, a
+folder's removal and the runtime's shutdown used to lie between the two, and any signal there made the retry count twice.
+
+| Option | Verdict |
+|---|---|
+| Keep the state after a success, and refuse the same lines for a while | It breaks programs that upload one value twice on purpose. |
+| A second process that watches the exit status | A container's end kills it too. |
+| A mark in a mapped page, in place of the deletion | It is a few microseconds closer, but leaves a hash of the measurements on disk. |
+| Sync first, ignore the signals that can be ignored, delete, and `_exit` | Chosen. Only SIGKILL within those two calls is left. |
+
+A loss of power can undo that deletion. So the last state holds the boot ID, and a later boot refuses the same lines until it is told which they are.
+
 ## Finer points, as of format 6
 
 Times are RFC 3339 (`2027-01-05T14:00:00Z`), a date and time in UTC (`"2027-01-05 14:00"`), Unix seconds, `"3h ago"` or

@@ -122,8 +122,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let upload = async {
         client.sharder().await?;
         let (selected, mut total) = (selection.lines.clone(), digest.count);
-        let typed_time = args.at[0].1.clone();
-        let state = State { origin, typed_time, selected, digest, accepted: None, is_settled: false };
+        let state = State::new(origin, args.at[0].1.clone(), selected, digest);
         let (folder, is_named) = (args.state.folder(&args.source)?, selection.origin.is_some());
         let upload = Unfinished::begin(&folder, client.task(), &input, state, is_named).await?;
         let (origin, left) = (upload.state.origin, left);
@@ -138,7 +137,6 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     };
     let tally = upload.await;
     cache.save(&client).await;
-    // This deletes the upload's state, so a kill during anything later would pass a success off as a failure.
     tally?.finish().await
 }
 

@@ -143,6 +143,7 @@ impl<'a> Tally<'a> {
     }
 
     /// Prints the summary, and keeps the state if another run needs it. It fails just if a report was not accepted, since a failure invites another run.
+    /// A success ends the process.
     pub(super) async fn finish(mut self) -> Result<()> {
         self.bar.finish_and_clear();
         let summary = format!("{} of {} reports accepted", self.accepted, self.total);
@@ -156,7 +157,7 @@ impl<'a> Tally<'a> {
             say!("warning: cannot write to standard output: {error}\n{summary}");
         }
         let Some((line, error)) = &self.first_failure else {
-            self.forget().await;
+            warn_if_kept(self.upload.succeed().await);
             return Ok(());
         };
         let mut text = format!("{} failed; the first was number {line}: {error}", self.total - self.accepted);
@@ -181,20 +182,20 @@ impl<'a> Tally<'a> {
             self.upload.state.is_settled = self.left.is_empty();
             self.save();
         } else {
-            self.forget().await;
+            warn_if_kept(self.upload.forget().await);
         }
         bail!(text)
-    }
-
-    async fn forget(self) {
-        if let Err(error) = self.upload.forget().await {
-            say!("warning: the next upload from this input will be taken for this one: {error:#}");
-        }
     }
 
     /// The options that send `lines` to the same bucket, under the same report IDs.
     fn options(&self, lines: &Lines) -> String {
         let origin = self.upload.state.origin;
         format!("--at {} --lines {lines}@{origin}", origin.at.0)
+    }
+}
+
+fn warn_if_kept(deletion: Result<()>) {
+    if let Err(error) = deletion {
+        say!("warning: the next upload from this input will be taken for this one: {error:#}");
     }
 }

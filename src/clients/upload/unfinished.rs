@@ -1,13 +1,17 @@
 //! The state of uploads that have not succeeded, by which the same command resumes one instead of counting its lines twice.
 //!
-//! Each task and [`Supply`] has a folder, in which each upload has a file from before its first request until it has
-//! succeeded. The upload holds that file's lock while it runs, and appends its [`State`] as it goes. The last whole line counts.
+//! Each upload has a file, named for its task and [`Supply`], from before its first request until it has succeeded. The upload
+//! holds that file's lock while it runs, and appends its [`State`] as it goes. The last whole line counts.
+//!
+//! The file must be gone just if the exit status is 0, since that alone tells a retry from a new upload of the same lines.
+//! [`Unfinished::succeed`] makes those two as nearly one step as a process can.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
@@ -22,7 +26,10 @@ use super::{
     lines::Lines,
     resume::Origin,
 };
-use crate::print::{self, say};
+use crate::{
+    print::{self, say},
+    signals,
+};
 
 /// How long an upload that nobody runs again is remembered, unless it read a file. Nothing else would ever delete it.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
@@ -43,6 +50,19 @@ pub(super) struct State {
     pub accepted: Option<Lines>,
     /// Whether every other line has been refused for good.
     pub is_settled: bool,
+    /// The machine's boot ID, if every line was accepted and the command was about to exit.
+    pub ended_in_boot: Option<String>,
+}
+
+impl State {
+    /// That of an upload that has sent nothing.
+    pub(super) fn new(origin: Origin, typed_time: String, selected: Lines, digest: Digest) -> Self {
+        Self { origin, typed_time, selected, digest, accepted: None, is_settled: false, ended_in_boot: None }
+    }
+}
+
+fn boot_id() -> String {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default()
 }
 
 /// How a command's measurements compare with an earlier upload's.
@@ -108,11 +128,16 @@ impl Unfinished {
         named: bool,
     ) -> Result<Self> {
         let name = blake3::hash(&serde_json::to_vec(&(task.id, &input.supply))?).to_hex();
-        let folder = LockedDir::new(&root.join("uploads").join(&name[..32])).await;
+        // Nothing is left to delete a folder after its last upload, so there are few of them.
+        let (shelf, name) = name[..32].split_at(2);
+        let folder = LockedDir::new(&root.join("uploads").join(shelf)).await;
         let folder = folder.context("the upload cannot save its state: give it a folder with --state")?;
         let mut closest: Option<(_, Verdict, Self)> = None;
         for entry in fs::read_dir(folder.path())? {
             let path = entry?.path();
+            if path.file_prefix().is_none_or(|prefix| prefix != name) {
+                continue;
+            }
             let file = File::options().read(true).append(true).open(&path);
             let file = file.with_context(|| format!("cannot open {}", path.display()))?;
             let is_running = match file.try_lock() {
@@ -150,10 +175,11 @@ impl Unfinished {
         }
         if let Some((_, verdict, earlier)) = closest {
             ensure!(verdict == Verdict::Resume, earlier.refusal());
+            ensure!(named || !earlier.may_have_succeeded(), earlier.doubt());
             return earlier.resume(new);
         }
 
-        let path = folder.path().join(format!("{:016x}.jsonl", rand::random::<u64>()));
+        let path = folder.path().join(format!("{name}.{:016x}.jsonl", rand::random::<u64>()));
         let file = File::options().create_new(true).append(true).mode(0o600).open(&path);
         let file = file.with_context(|| format!("cannot write {}: give another --state", path.display()))?;
         file.lock()?;
@@ -169,8 +195,23 @@ impl Unfinished {
         if new.origin != self.state.origin && new.digest != self.state.digest {
             (self.state.selected, self.state.digest) = (new.selected, new.digest);
         }
-        self.state.is_settled = false;
+        (self.state.is_settled, self.state.ended_in_boot) = (false, None);
         self.save().map(|()| self)
+    }
+
+    /// Whether it may have exited with 0, and a loss of power then have brought its file back.
+    fn may_have_succeeded(&self) -> bool {
+        self.state.ended_in_boot.as_ref().is_some_and(|boot| *boot != boot_id())
+    }
+
+    fn doubt(&self) -> String {
+        let State { origin, selected, .. } = &self.state;
+        format!(
+            "an upload of these lines was accepted just before this machine restarted, and this one may be its \
+             retry or a new one\nif it is the retry, add `--at {} --lines {selected}@{origin}`\nif it is new, delete {}",
+            origin.at.0,
+            self.path.display(),
+        )
     }
 
     fn refusal(&self) -> String {
@@ -221,9 +262,25 @@ impl Unfinished {
     pub(super) async fn forget(self) -> Result<()> {
         let folder = LockedDir::around(&self.path).await?;
         let deleted = fs::remove_file(&self.path).and_then(|()| File::open(folder.path())?.sync_all());
-        // This fails if the folder has other uploads.
-        _ = fs::remove_dir(folder.path());
         deleted.with_context(|| format!("cannot delete {}", self.path.display()))
+    }
+
+    /// Deletes the state, and exits with 0 in the next system call. It returns only if it cannot.
+    ///
+    /// No sync can follow the deletion, so one comes before it, of a state that no later boot takes for a failure's.
+    pub(super) async fn succeed(mut self) -> Result<()> {
+        (self.state.is_settled, self.state.ended_in_boot) = (true, Some(boot_id()));
+        if self.save().is_err() {
+            // A full disk can still delete.
+            return self.forget().await;
+        }
+        let _folder = LockedDir::around(&self.path).await?;
+        for kind in signals::ENDING {
+            signal_hook::flag::register(kind.as_raw_value(), Arc::default())?;
+        }
+        signals::take_over(&signals::ENDING);
+        fs::remove_file(&self.path).with_context(|| format!("cannot delete {}", self.path.display()))?;
+        signal_hook::low_level::exit(0)
     }
 }
 
@@ -258,8 +315,7 @@ mod tests {
         }))?;
         let (origin, selected) = (Origin::fresh(Time(hour * 3600)), "1-".parse()?);
         let digest = input.digest(task.vdaf, &selected, u64::MAX)?;
-        let state =
-            State { origin, typed_time: "now".into(), selected, digest, accepted: None, is_settled: false };
+        let state = State::new(origin, "now".into(), selected, digest);
         Unfinished::begin(folder, &task, input, state, false).await
     }
 
@@ -305,6 +361,18 @@ mod tests {
         assert!(begin(folder.path(), "1\n", 5).await.is_err());
         first.forget().await.unwrap();
         assert!(!begin(folder.path(), "1\n", 5).await.unwrap().is_resumed);
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_was_about_to_exit_is_resumed_unless_the_machine_has_restarted() {
+        for (boot, resumes) in [(boot_id(), Some(true)), ("an earlier one".into(), None)] {
+            let folder = tempfile::tempdir().unwrap();
+            let mut first = begin(folder.path(), "1\n", 5).await.unwrap();
+            (first.state.is_settled, first.state.ended_in_boot) = (true, Some(boot));
+            first.save().unwrap();
+            drop(first);
+            assert_eq!(begin(folder.path(), "1\n", 5).await.ok().map(|again| again.is_resumed), resumes);
+        }
     }
 
     #[tokio::test]
