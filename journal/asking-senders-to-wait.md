@@ -10,15 +10,39 @@ Each bulk request had an entry to itself. The aims were 0.45, 0.55 and 0.65 of 0
 |---|---|
 | HTTP/2 never hurries | No. It slows a sender with few streams, whose own limit a server cannot see. |
 | Go by the most requests that a sender has had under way | Rejected on paper. One stall gathers all of its requests on one connection. |
-| Hold one entry back, and see whose requests keep coming | Built. It needs nothing from the protocol. A sender that runs out waits one long period a second. |
+| Hold one entry back, and see whose requests keep coming | Built. It needs nothing from the protocol. Its gap grows to 8 s while a sender runs out. |
 
-The model of the pace caught two mistakes. A probe must count all of a sender's uploads, since it drives that sender onto rested
-connections. And senders must be told apart, or a large proxy hides a small one that starves. A 16-bit keyed hash of the address does
-that, so senders behind one address are judged together.
+A probe must count all uploads, since it drives a sender onto rested connections. One that would end a hurry lasts 50 ms, or a pool that barely suffices
+passes and builds a backlog.
+
+## A small sender beside a large one
+
+A probe sees only the sum, so a large proxy hides a small one that starves. Nor does it see a distant sender run out, whose requests are still on the way.
+
+| Option | Verdict |
+|---|---|
+| Probe each address by itself | Built and removed. It failed behind a shared address, and at a distance. |
+| Also hurry for a connection that ten probes never see idle | Built and dropped. It took 4 s, and failed at a distance. |
+| Hurry now and then, and see whether the node's rate rises | Rejected on paper. A gain of 100 a second beside 3,000 is lost in the noise. |
+| Hurry for a connection that always sends again as soon as it is answered | Chosen. `TCP_INFO` says when its bytes arrived, so it needs no address and no extra wake-up. |
+
+These are the model's uploads a second for 8 connections or streams that never pause, beside a proxy with 3,000 that reuses its newest connection.
+
+| Round trip, ms | 0 | 6 | 15 | 30 | 60 |
+|---|--:|--:|--:|--:|--:|
+| Periods of at most 8.3 ms, as in 0.5.0 | 1,828 | 800 | 412 | 232 | 124 |
+| By address, when they share one | 246 | 240 | 240 | | |
+| Now | 1,816 | 840 | 424 | 236 | 120 |
+| Entries a second for that proxy alone, now | 30 | 30 | 30 | 30 | 130 |
+
+The order of replies matters: in a fixed order, such a proxy's last connection is always reused first, and seems to have run out.
+
+The price is in the last row. A roomy proxy of that kind from about 40 ms away, or of HTTP/2 from about 20 ms, cannot be seen idle, and gets about as many
+entries as 0.5.0 gave it. And a hidden pool that is idle whenever the node hurries keeps its rate, but waits in spells of 200 ms: its 99th percentile was 50 to 150 ms.
 
 ## Figures
 
-Every total was exact. These are three runs in turns, of 8 or 10 s, on 8 quiet cores of a Zen 3, before and after this change alone.
+These are from before the section above. Every total was exact. They are three runs in turns, of 8 or 10 s, on 8 quiet cores of a Zen 3, before and after this change alone.
 The uneven load is `--task page-load --task errors --uneven --late 0.1 --invalid 0.02 --repeated 0.01`. The last column is from
 another such machine.
 

@@ -1,12 +1,7 @@
 //! A worker's share of the listening socket. Each active worker accepts for itself, after it has served the connections
 //! that it has. So an overloaded node leaves newcomers in the kernel's queue. A client's address is never kept.
 
-use std::{
-    hash::{BuildHasher, RandomState},
-    os::fd::AsRawFd,
-    sync::{Arc, LazyLock},
-    time::Instant,
-};
+use std::{os::fd::AsRawFd, sync::Arc, time::Instant};
 
 use mio::{
     Interest, Registry, Token,
@@ -19,12 +14,6 @@ use crate::http::admission::{Acceptor, ConnectionPermit, ConnectionTable, Next};
 
 /// The `mio` token of the listening socket.
 pub(super) const LISTENER: Token = Token(usize::MAX - 1);
-
-/// A short hash of a connection's remote address, under a key that ends with the process. It tells proxies apart for the pace.
-pub(super) fn sender_of(stream: &TcpStream) -> u16 {
-    static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    KEY.hash_one(stream.peer_addr().ok().map(|address| address.ip())) as u16
-}
 
 /// One worker's handle on the socket, which closes when the last is dropped.
 #[derive(Clone)]
