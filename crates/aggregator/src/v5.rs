@@ -6,6 +6,7 @@
 //!   key, and a splitsum Helper *greets* it: it follows its rejection of that report with another, whose ID is a MAC.
 //! - Its Helper ends a task without asking, so a node that cannot read control keeps a `lone_watch`.
 
+pub(crate) mod attendance;
 pub(crate) mod lone_watch;
 
 use dap::{

@@ -18,7 +18,7 @@ use http::{
     request,
 };
 use serde::{Deserialize, Serialize};
-use transport::{fingerprint::NamedCollector, receipt::PROMISE_HEADER};
+use transport::{attended, fingerprint::NamedCollector, receipt::PROMISE_HEADER};
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
@@ -79,6 +79,20 @@ impl Trust {
     }
 }
 
+/// The request of [`Collector::collect`], which its caller never sees, and so cannot withdraw if it drops the call.
+struct OwnJob<'a>(&'a Collector, Option<CollectionJob>);
+
+impl Drop for OwnJob<'_> {
+    fn drop(&mut self) {
+        if let Some(mut job) = self.1.take().filter(CollectionJob::may_stand)
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let collector = self.0.clone();
+            runtime.spawn(async move { collector.give_up(&mut job).await });
+        }
+    }
+}
+
 /// A request for one batch. It holds no secret; store it to go on waiting after a restart.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CollectionJob {
@@ -118,9 +132,14 @@ impl CollectionJob {
         }
     }
 
-    /// The same as [`Self::new`]. At a splitsum Leader, every job closes its interval only while it is polled.
+    /// Like [`Self::new`], but a splitsum Leader at format 5 drops the request a few seconds after its last poll. At a later
+    /// format, every job closes its interval only while it is polled.
     pub fn attended(query: Interval) -> Self {
-        Self::new(query)
+        Self { id: attended::marked(rand::random()), ..Self::new(query) }
+    }
+
+    fn is_attended(&self) -> bool {
+        attended::IDS.contains(&self.id)
     }
 
     /// What the job waits for, if the Leader said so in its reply to the last poll. With `invalidBatchSize`,
@@ -146,7 +165,8 @@ impl CollectionJob {
 
     /// Makes the next poll ask afresh.
     fn start_again(&mut self, reason: String) -> Progress {
-        *self = Self { stands: Some(false), ..Self::new(self.query) };
+        let fresh = if self.is_attended() { Self::attended } else { Self::new };
+        *self = Self { stands: Some(false), ..fresh(self.query) };
         Progress::Waiting { reason: Some(reason), retry_after: None }
     }
 }
@@ -217,9 +237,18 @@ impl Collector {
 
     /// Asks for a batch and waits for it. Asking again for the same interval gives the same result.
     ///
-    /// If the call fails or is dropped, a splitsum Leader leaves the interval open. Another Leader may still close it.
+    /// If the call fails or is dropped, it [gives up](Self::give_up) its request, and a splitsum Leader leaves the interval
+    /// open. Another Leader may still close it.
     pub async fn collect(&self, query: Interval, patience: Duration) -> Result<Batch, Error> {
-        self.wait(&mut CollectionJob::new(query), patience, |_| {}).await
+        let mut own = OwnJob(self, None);
+        let job = own.1.insert(CollectionJob::attended(query));
+        let outcome = self.wait(job, patience, |_| {}).await;
+        let withdrawal = self.give_up(job).await;
+        own.1 = None;
+        outcome.map_err(|error| match withdrawal {
+            Ok(()) => error,
+            Err(cause) => error.context(format!("the request may still stand ({cause})")),
+        })
     }
 
     /// Polls through transient failures until the batch is ready, and tells `waiting` why it is not yet.
@@ -308,7 +337,8 @@ impl Collector {
             }
             (JobNaming::ByServer, None) => {
                 let jobs = self.jobs_path();
-                let response = self.create(Method::POST, &jobs, job).await?;
+                let target = if job.is_attended() { &format!("{jobs}?{}", attended::QUERY) } else { &jobs };
+                let response = self.create(Method::POST, target, job).await?;
                 if let Some(location) = response.headers().get(LOCATION) {
                     let path = resolve_location(&jobs, location);
                     job.path = Some(path.map_err(|_| Error::page("a collection job"))?);
@@ -415,11 +445,16 @@ impl Collector {
         let is_guess = job.path.is_none() && self.task.draft.rules().job_naming == JobNaming::ByServer;
         // The Leader may have made the job although its reply never came.
         let path = job.path.clone().unwrap_or_else(|| self.usual_path(job));
-        match self.fetch(Method::DELETE, &path, &mut job.stage).await {
-            Ok(response) if response.body().is_empty() => {}
-            Ok(_) => return Err(Error::page("the Leader's reply")),
-            Err(failure) if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
-            Err(failure) => return Err(judge(failure)),
+        // It is not known whether the Leader has made it as an attended one.
+        let other = attended::name(job.query).filter(|_| is_guess && job.is_attended());
+        for path in other.map(|id| format!("{}/{id}", self.jobs_path())).into_iter().chain([path]) {
+            match self.fetch(Method::DELETE, &path, &mut job.stage).await {
+                Ok(response) if response.body().is_empty() => {}
+                Ok(_) => return Err(Error::page("the Leader's reply")),
+                Err(failure)
+                    if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
+                Err(failure) => return Err(judge(failure)),
+            }
         }
         // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
         (job.path, job.stands) = (None, Some(false));

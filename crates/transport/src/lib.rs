@@ -1,6 +1,7 @@
 #![doc = include_str!("../README.md")]
 #![warn(missing_docs, unreachable_pub)]
 
+pub mod attended;
 mod clock;
 mod credential;
 #[cfg(not(target_family = "wasm"))]

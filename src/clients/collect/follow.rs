@@ -15,13 +15,15 @@ use crate::print::{self, say};
 /// The least wait between polls while the follower is blocked, which may last for days.
 const BLOCKED_GAP: Duration = Duration::from_secs(3);
 
-/// Goes on from the position at `path`, or else from the bucket `first`, until the task has ended.
+/// Goes on from the position at `path`, or else from the bucket `first`, until the task has ended. The follower is left in
+/// `kept`, since its last request may stand.
 pub(super) async fn run(
     args: &Args,
     collector: Collector,
     seen: SeenResults,
     path: &Path,
     first: Option<Bucket>,
+    kept: &mut Option<Follower>,
 ) -> Result<()> {
     let task = &collector.task().clone();
     let skip_to = args.skip_edge(task)?;
@@ -29,7 +31,7 @@ pub(super) async fn run(
     let settings = args.settings(args.source.leader_traits()?)?;
     let first = Position::at(first.unwrap_or(Bucket(present.0.saturating_sub(1))));
     let mut file = PositionFile::open(path, args.printer(task), first).await?;
-    let mut follower = Follower::new(task.clone(), settings, file.position().clone());
+    let follower = kept.insert(Follower::new(task.clone(), settings, file.position().clone()));
     if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
         file.record(entry, follower.position())?;
     }
@@ -45,8 +47,7 @@ pub(super) async fn run(
             leader.is_under_way |= client::now() < follower.due_at();
             wait_until(follower.due_at()).await;
             let asked = output::name(task, follower.query());
-            let answer =
-                leader.poll(&mut follower).await.with_context(|| format!("no result for {asked}"))?;
+            let answer = leader.poll(follower).await.with_context(|| format!("no result for {asked}"))?;
             match follower.hear(answer, client::now()) {
                 Step::Record(entry) => break entry,
                 Step::Reshaped(_) if is_blocked => {}

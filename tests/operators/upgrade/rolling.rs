@@ -13,10 +13,12 @@ use std::{
 
 use admin::{api, status::Status};
 use dap::{Interval, Role, Time};
+use futures::future::join_all;
 use lab::{
     fleet::{Fleet, Mode, Plan, Summary, When},
     local::{Local, LocalNode, Operator},
 };
+use rustix::process::{Pid, Signal, kill_process};
 use state::{Format, GroupKind};
 
 use crate::{Clusters, PATIENCE, SPLITSUM, common, eventually};
@@ -51,6 +53,34 @@ async fn the_leader_and_then_the_helper_upgrade_under_load_and_lose_nothing() {
 #[ignore = "builds the last release, and takes minutes"]
 async fn the_helper_and_then_the_leader_upgrade_under_load_and_lose_nothing() {
     go_forward_back_and_forward_again(Role::Helper).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "builds the last release, and takes a minute"]
+async fn a_collect_that_is_stopped_or_killed_leaves_no_request_before_the_raise() {
+    let upgrade = Upgrade::from_release().await;
+    let leader = &upgrade.clusters.local.leader;
+    let leaves_none = async |task: &str| {
+        let list = api::ListRequests { task: task.into() };
+        let is_listed = async || !leader.admin().unwrap().call(&list).await.unwrap().is_empty();
+        let follow = format!("--follow {task}.position");
+        for (options, signal) in [("--json", Signal::TERM), (&follow, Signal::TERM), ("--json", Signal::KILL)]
+        {
+            let line = format!("collect --dir . {task} --at {} {options}", client::now().minus(3600).0);
+            let mut collect = tokio::process::Command::from(common::command(upgrade.clusters.dir(), &line));
+            let mut collect = collect.kill_on_drop(true).spawn().unwrap();
+            eventually("the request is listed", is_listed).await;
+            kill_process(Pid::from_raw(collect.id().unwrap().cast_signed()).unwrap(), signal).unwrap();
+            collect.wait().await.unwrap();
+            assert!(signal == Signal::KILL || !is_listed().await, "`{line}` has left its request");
+            eventually("the request has lapsed", async || !is_listed().await).await;
+        }
+    };
+    join_all(TASKS.map(leaves_none)).await;
+    for node in &leader.nodes {
+        upgrade.restart(leader, node, Build::Holding).await;
+    }
+    join_all(TASKS.map(leaves_none)).await;
 }
 
 async fn go_forward_back_and_forward_again(first: Role) {

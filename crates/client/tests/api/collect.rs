@@ -236,12 +236,14 @@ async fn dap18_withdraws_a_job_whose_reply_never_came_without_making_it() {
 }
 
 #[tokio::test]
-async fn a_collection_that_runs_out_of_patience_or_is_dropped_deletes_nothing() {
+async fn a_collection_that_runs_out_of_patience_or_is_dropped_withdraws_its_request() {
     let server = StandIn::start(|_, request| match request.method().as_str() {
         "DELETE" => reply(204, ""),
         _ => waiting(202, "retry-after", "60"),
     })
     .await;
+    // Only a splitsum Leader's request is withdrawn.
+    server.seen.lock().unwrap().key_headers.insert(transport::receipt::PROMISE_HEADER, 1.into());
     let collector = Collector::new(server.task(Draft::V09), http(), CollectorCredential::generate()).unwrap();
     let count = |method| request_lines(&server).iter().filter(|line| line.starts_with(method)).count();
     let until = async |method, wanted| {
@@ -251,14 +253,16 @@ async fn a_collection_that_runs_out_of_patience_or_is_dropped_deletes_nothing() 
     };
     let (began, patience) = (std::time::Instant::now(), Duration::from_millis(300));
     collector.collect(HOUR, patience).await.unwrap_err();
+    assert_eq!(count("DELETE"), 1);
     assert!(began.elapsed() >= patience, "it gave up early");
 
     tokio::select! {
         ended = collector.collect(HOUR, Duration::MAX) => panic!("{ended:?}"),
         () = until("PUT", 2) => {}
     }
-    collector.collect(HOUR, patience).await.unwrap_err();
-    assert_eq!((count("PUT"), count("DELETE")), (3, 0));
+    tokio::time::timeout(PATIENCE, until("DELETE", 2))
+        .await
+        .expect("the dropped call's request is withdrawn");
 }
 
 #[tokio::test]

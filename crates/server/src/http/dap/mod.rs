@@ -211,7 +211,10 @@ impl DapEndpoint {
         // The rare actions are boxed, so that an upload's future stays small.
         match action {
             Action::Upload => self.upload(&leader().uploads, request).await,
-            Action::Collect(job) => Box::pin(self.create_collection_job(leader(), job, request)).await,
+            Action::Collect(job) => {
+                let is_attended = head.uri.query() == Some(transport::attended::QUERY);
+                Box::pin(self.create_collection_job(leader(), job, is_attended, request)).await
+            }
             Action::Poll(job) => {
                 let state = Box::pin(leader().collection_jobs.poll(task, job)).await.map_err(refusal)?;
                 Ok(collection::answer(task, state))
@@ -267,6 +270,7 @@ impl DapEndpoint {
         &self,
         leader: &Leader,
         id: Option<JobId>,
+        is_attended: bool,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
         let task = request.task;
@@ -278,7 +282,7 @@ impl DapEndpoint {
             let state = leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
             return Ok(state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state)));
         }
-        let (id, state) = leader.collection_jobs.create(task, &body).await.map_err(refusal)?;
+        let (id, state) = leader.collection_jobs.create(task, &body, is_attended).await.map_err(refusal)?;
         Ok(located(
             collection::answer(task, state),
             task.dap(),
