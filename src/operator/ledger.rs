@@ -47,8 +47,24 @@ pub(crate) async fn run(Args { operator, task, from }: Args) -> Result<()> {
             "rejected",
             "refused",
         ];
-        print::table(headings, rows.iter().map(cells))
+        [print::table(headings, rows.iter().map(cells))]
+            .into_iter()
+            .chain(batches(rows))
+            .collect::<Vec<_>>()
+            .join("\n\n")
     })
+}
+
+/// A table of the selected batches that the reports of `rows` are in, if there are any.
+fn batches(rows: &[LedgerRow]) -> Option<String> {
+    let mut batches = BTreeMap::new();
+    for (start, part) in rows.iter().flat_map(|row| row.batches.iter().map(|part| (row.start, part))) {
+        batches.entry(part.batch).or_insert((0, part.state, start)).0 += part.aggregated;
+    }
+    let cells = batches.iter().map(|(batch, &(count, state, start))| {
+        [batch.0.to_string(), format!("{state:?}").to_lowercase(), count.to_string(), print::time(start)]
+    });
+    (!batches.is_empty()).then(|| print::table(["batch", "state", "aggregated", "from"], cells))
 }
 
 async fn read_rows(admin: &Admin, task: &str, from: Time) -> Result<Vec<LedgerRow>> {
@@ -83,7 +99,7 @@ async fn find_gaps(admin: &Admin) -> Result<Vec<String>> {
     Ok(NodeStatus::ask_all(admin, cluster.members).await.into_iter().filter_map(gap).collect())
 }
 
-fn cells(LedgerRow { start, state, counts: row, refused, lost, unknown }: &LedgerRow) -> [String; 9] {
+fn cells(LedgerRow { start, state, counts: row, refused, lost, unknown, .. }: &LedgerRow) -> [String; 9] {
     let state = if *lost { "lost".into() } else { format!("{state:?}").to_lowercase() };
     [
         print::time(*start),

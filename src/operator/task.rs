@@ -392,8 +392,10 @@ fn describe(
         ("leader", task.leader_url.clone()),
         ("helper", task.helper_url.clone()),
     ];
-    let TaskOptions { privacy, task_info, task_interval, dialect, meaning, version_tag } = &task.options;
+    let TaskOptions { privacy, task_info, task_interval, dialect, meaning, version_tag, batch_size } =
+        &task.options;
     let options = [
+        batch_size.map(|size| ("batch_size", size.to_string())),
         meaning.as_ref().map(|meaning| ("meaning", json!(meaning).to_string())),
         privacy.zip(task.noise_scale()).map(|(privacy, scale)| {
             (

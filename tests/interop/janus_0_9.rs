@@ -61,7 +61,8 @@ fn its_helper_s_answers_are_read_and_written_alike() {
 #[test]
 fn its_leader_s_result_with_noise_gives_the_totals_that_its_collector_read() {
     let (task, body): (Task, _) = (recorded("/leaders_result/task"), bytes("/leaders_result/response"));
-    let Collection { count, span, leader_share, helper_share } = Collection::decode(&task, &body).unwrap();
+    let Collection { count, span, leader_share, helper_share, .. } =
+        Collection::decode(&task, &body).unwrap();
     let [leader, helper] =
         [(Role::Leader, leader_share), (Role::Helper, helper_share)].map(|(role, share)| {
             hpke::open(&private_key(), &task.aggregate_share_info(role), &share_aad(&task, span), &share)
@@ -81,7 +82,8 @@ fn its_x_wing_shares_open_also_for_a_multi_proof_task() {
     assert_eq!(verifier.help(&keys, &inits).verdict(0), Ok(()));
 
     let (task, body) = (recorded("/x_wing/leaders_result/task"), bytes("/x_wing/leaders_result/response"));
-    let Collection { count, span, leader_share, helper_share } = Collection::decode(&task, &body).unwrap();
+    let Collection { count, span, leader_share, helper_share, .. } =
+        Collection::decode(&task, &body).unwrap();
     let [leader, helper] =
         [(Role::Leader, leader_share), (Role::Helper, helper_share)].map(|(role, share)| {
             hpke::open(&key, &task.aggregate_share_info(role), &share_aad(&task, span), &share).unwrap()

@@ -25,6 +25,7 @@ mod restarts;
 mod restoring;
 mod rotation;
 mod seeing;
+mod selected;
 mod suites;
 mod tasks;
 mod upgrade;

@@ -558,6 +558,9 @@ pub struct ListRequests {
 /// An interval that a collector has asked for.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RequestInfo {
+    /// Its number, if the Leader has selected it. The times then mean nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batch: Option<dap::BatchNumber>,
     /// The start of its first bucket.
     pub start: Time,
     /// The end of its last bucket.
@@ -582,6 +585,9 @@ pub struct RefetchShare {
     pub task: String,
     /// Any time in the batch.
     pub at: Time,
+    /// The number of a batch that the Leader has selected, in place of that time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batch: Option<dap::BatchNumber>,
     /// Fetch nothing, and go back to the first copy.
     pub undo: bool,
 }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use dap::{Bucket, Role, Time};
+use dap::{BatchNumber, Bucket, Role, Time};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use state::{
@@ -39,6 +39,20 @@ pub struct LedgerRow {
     /// This cluster has been restored, and the counts lack whatever the lost one had stored or refused.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub unknown: bool,
+    /// The batches that its aggregated reports are in, if the Leader selects them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub batches: Vec<BatchPart>,
+}
+
+/// One bucket's reports in one selected batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchPart {
+    /// This operator's number for the batch.
+    pub batch: BatchNumber,
+    /// How far the batch has come.
+    pub state: BucketState,
+    /// How many reports.
+    pub aggregated: u64,
 }
 
 /// The task's ledger, in the order of its buckets.
@@ -54,6 +68,11 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
     let mut buckets = BTreeMap::<Bucket, Counts>::new();
     for part in try_join_all(groups.iter().map(|&group| core.read(group, &query))).await? {
         part.iter().for_each(|(bucket, counts)| buckets.entry(*bucket).or_default().add(counts));
+    }
+    let mut parts = BTreeMap::<Bucket, Vec<_>>::new();
+    for (part, counts) in buckets.split_off(&BatchNumber::BUCKETS.start) {
+        buckets.entry(part.dated()).or_default();
+        parts.entry(part.dated()).or_default().push((part, counts));
     }
     let mut refused = BTreeMap::<Bucket, BTreeMap<String, u64>>::new();
     if cache.role() == Role::Leader {
@@ -80,12 +99,22 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         let listed = task.dap().bucket_of(from).0..=last.0;
         listed.rev().take(MOST_UNKNOWN_ROWS).for_each(|at| _ = buckets.entry(Bucket(at)).or_default());
     }
+    let state_of = |bucket, counts: &mut Counts| {
+        if task.closed.state(bucket) != BucketState::Expired {
+            return before.closed.state(bucket);
+        }
+        // A group may not have heard yet.
+        counts.expire();
+        BucketState::Expired
+    };
     let row = |(bucket, mut counts): (Bucket, Counts)| {
-        let mut state = before.closed.state(bucket);
-        if task.closed.state(bucket) == BucketState::Expired {
-            // A group may not have heard yet.
-            counts.expire();
-            state = BucketState::Expired;
+        let state = state_of(bucket, &mut counts);
+        let mut batches = Vec::new();
+        for (part, mut own) in parts.remove(&bucket).unwrap_or_default() {
+            let state = state_of(part, &mut own);
+            counts.add(&own);
+            let batch = part.batch().filter(|_| own.aggregated > 0);
+            batches.extend(batch.map(|batch| BatchPart { batch, state, aggregated: own.aggregated }));
         }
         let refused = refused.remove(&bucket).unwrap_or_default();
         let lost = state == BucketState::Expired && lost.is_some_and(|it| it.contains(bucket))
@@ -96,6 +125,7 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
             counts,
             refused,
             lost,
+            batches,
             unknown: Some(bucket) <= last_unknown,
         }
     };

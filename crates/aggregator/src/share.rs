@@ -1,11 +1,12 @@
 //! The steps towards a batch's aggregate share that both roles take: sealing its buckets in every group, adding up
 //! their sums, and encrypting the total, with any noise, to the collector.
 
-use dap::{Interval, Role};
+use dap::{Interval, Role, Task, collect::ShareRequest, selected::Selector};
 use futures::future::try_join_all;
 use state::{
     GroupId, TaskKey,
     aggregates::{Gone, ReadSums, Sums},
+    control::ReadSelector,
 };
 pub(crate) use transport::interval_name;
 
@@ -14,12 +15,50 @@ use crate::{
     error::TransientError,
 };
 
+/// A request for the Helper's share, with the names that a selected batch has on the wire.
+pub(crate) struct NamedRequest {
+    pub request: ShareRequest,
+    pub selector: Option<Selector>,
+}
+
+impl NamedRequest {
+    /// Looks up the names, on the Leader.
+    pub(crate) async fn of(
+        core: &Core,
+        task: &KnownTask,
+        request: ShareRequest,
+    ) -> Result<Self, TransientError> {
+        let Some(batch) = request.batch.start.batch().filter(|_| task.dap().is_leader_selected()) else {
+            return Ok(Self { request, selector: None });
+        };
+        match core.read(GroupId::CONTROL, &ReadSelector(task.key, batch)).await? {
+            None => Err(TransientError::Busy("no collector has been given the batch")),
+            selector => Ok(Self { request, selector }),
+        }
+    }
+
+    pub(crate) fn encode(&self, task: &Task) -> Vec<u8> {
+        match &self.selector {
+            Some(selector) => selector.encode_share_request(task, self.request.count, self.request.checksum),
+            None => self.request.encode(task),
+        }
+    }
+
+    /// The associated data of both shares.
+    pub(crate) fn aad(&self, task: &Task) -> Vec<u8> {
+        match &self.selector {
+            Some(selector) => selector.share_aad(task),
+            None => dap::collect::share_aad(task, self.request.query),
+        }
+    }
+}
+
 /// Adds the task's noise to a share, and encrypts it to the collector. This is the only way that a sum leaves the cluster.
 pub(crate) async fn encrypt_share(
     core: &Core,
     task: &KnownTask,
     role: Role,
-    query: Interval,
+    aad: &[u8],
     sums: &Sums,
 ) -> Result<Vec<u8>, TransientError> {
     let secret = core.cache().ok_or(TransientError::Starting)?.metadata.identity.secret.clone();
@@ -27,8 +66,7 @@ pub(crate) async fn encrypt_share(
     let release = move || aggregation.share_to_release(&dap, span, &secret);
     let share = if task.dap().options.privacy.is_some() { core.compute(release).await } else { release() };
     let info = task.dap().aggregate_share_info(role);
-    let aad = dap::collect::share_aad(task.dap(), query);
-    crypto::hpke::seal(&task.settings.collector, &info, &aad, &share).map_err(TransientError::local)
+    crypto::hpke::seal(&task.settings.collector, &info, aad, &share).map_err(TransientError::local)
 }
 
 /// The sums of an interval over all of `groups`.

@@ -96,8 +96,8 @@ fn parameters(settings: &TaskSettings) -> [(&'static str, String, Harm); 10] {
 
 /// Each option's name, and its value in the header if it is set. So a release that lacks an option describes it rightly.
 /// The meaning is left out, since neither operator acts on it.
-fn options(task: &dap::Task) -> [(&'static str, Option<String>); 5] {
-    let TaskOptions { privacy, task_info, task_interval, dialect, version_tag: _, meaning: _ } =
+fn options(task: &dap::Task) -> [(&'static str, Option<String>); 6] {
+    let TaskOptions { privacy, task_info, task_interval, dialect, batch_size, version_tag: _, meaning: _ } =
         &task.options;
     fn hashed(name: &'static str, value: &Option<impl Serialize>) -> (&'static str, Option<String>) {
         (name, value.as_ref().map(|value| digest(name, value)))
@@ -107,6 +107,7 @@ fn options(task: &dap::Task) -> [(&'static str, Option<String>); 5] {
         hashed("task_info", task_info),
         hashed("task_interval", task_interval),
         hashed("dialect", dialect),
+        hashed("batch_size", batch_size),
         // A job looks the same under DAP-18 and 21, so at a URL that names no draft only this tells them apart.
         hashed("dap_or_version_tag", &(task.draft > dap::Draft::V18).then(|| task.version_tag())),
     ]

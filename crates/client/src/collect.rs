@@ -10,7 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use dap::{
-    Interval, JobId, JobNaming, Media, ProblemType, Role, ShareError, Task, TaskId, collect::Collection,
+    Bucket, Interval, JobId, JobNaming, Media, ProblemType, Role, ShareError, Task, TaskId,
+    collect::Collection,
+    selected::{self, Query, Selector},
 };
 use http::{
     HeaderValue, Method, Request, Response, StatusCode,
@@ -34,6 +36,8 @@ const WAITING: &str = "splitsum-waiting";
 
 /// How every release of splitsum words the refusal of a task that it lacks.
 const NO_SUCH_TASK: &str = "there is no such task";
+
+const BY_NUMBER: &str = "the task has a batch_size, so ask for one batch by its number, from 1 on";
 
 /// The longest wait after a failure, whatever its `Retry-After` says. A proxy's page may ask for an hour.
 const MAX_OUTAGE_WAIT: Duration = Duration::from_secs(20);
@@ -96,7 +100,7 @@ impl Drop for OwnJob<'_> {
 /// A request for one batch. It holds no secret; store it to go on waiting after a restart.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CollectionJob {
-    /// The buckets that are asked for.
+    /// The buckets that are asked for. If the Leader selects the batches, it is one bucket, whose number is the batch's.
     pub query: Interval,
     /// Under DAP-09 the collector names the job.
     id: JobId,
@@ -130,6 +134,11 @@ impl CollectionJob {
             has_overflowed: false,
             stage: None,
         }
+    }
+
+    /// A request for a batch of a task that has a `batch_size`. They are numbered from 1.
+    pub fn numbered(batch: u64) -> Self {
+        Self::new(Interval::of(Bucket(batch)))
     }
 
     /// Like [`Self::new`], but a splitsum Leader at format 5 drops the request a few seconds after its last poll. At a later
@@ -240,6 +249,9 @@ impl Collector {
     /// If the call fails or is dropped, it [gives up](Self::give_up) its request, and a splitsum Leader leaves the interval
     /// open. Another Leader may still close it.
     pub async fn collect(&self, query: Interval, patience: Duration) -> Result<Batch, Error> {
+        if self.task.is_leader_selected() {
+            return Err(Error::input(BY_NUMBER));
+        }
         let mut own = OwnJob(self, None);
         let job = own.1.insert(CollectionJob::attended(query));
         let outcome = self.wait(job, patience, |_| {}).await;
@@ -249,6 +261,19 @@ impl Collector {
             Ok(()) => error,
             Err(cause) => error.context(format!("the request may still stand ({cause})")),
         })
+    }
+
+    /// The same for a task that has a `batch_size`. Its batches are numbered from 1, and are to be asked for in that order.
+    pub async fn collect_batch(&self, number: u64, patience: Duration) -> Result<Batch, Error> {
+        if !self.task.is_leader_selected() {
+            return Err(Error::input("the task has no batch_size, so ask for an interval of time"));
+        }
+        self.wait(&mut CollectionJob::numbered(number), patience, |_| {}).await
+    }
+
+    /// The idempotency key of a job, if the Leader selects the batches.
+    fn key_of(&self, job: &CollectionJob) -> Option<[u8; 16]> {
+        self.task.is_leader_selected().then(|| selected::key_of(job.query.start.0))
     }
 
     /// Polls through transient failures until the batch is ready, and tells `waiting` why it is not yet.
@@ -288,11 +313,29 @@ impl Collector {
         if job.query.start >= job.query.end {
             return Err(Error::input("an interval must end after it starts"));
         }
+        let is_number =
+            job.query == Interval::of(job.query.start) && (1..=u32::MAX.into()).contains(&job.query.start.0);
+        if self.task.is_leader_selected() && !is_number {
+            return Err(Error::input(BY_NUMBER));
+        }
         (job.stage, job.was_denied) = (None, false);
         let mut progress = self.ask(job).await;
         // A splitsum Leader that has found the batch full closes it only for a collector that is still there.
         if matches!(progress, Ok(Progress::Waiting { retry_after: Some(Duration::ZERO), .. })) {
             progress = self.ask(job).await;
+        }
+        // Neither splitsum nor Janus makes a job before it has a full batch to give it. Janus calls that `batchInvalid`.
+        if let Err(Error::Refused(problem)) = &progress
+            && self.task.is_leader_selected()
+            && (problem.is(ProblemType::InvalidBatchSize) || problem.is(ProblemType::BatchInvalid))
+            && job.path.is_none()
+            && problem.obstacle.is_none()
+            && job.stage != Some(Stage::Closed)
+        {
+            job.stands = Some(false);
+            let reason =
+                if problem.detail.is_empty() { "the Leader has no full batch" } else { &problem.detail };
+            return Ok(Progress::Waiting { reason: Some(reason.into()), retry_after: None });
         }
         let is_settled = |error: &Error| match error {
             // A batch that is closed, or that cannot be made, waits for no request.
@@ -383,7 +426,7 @@ impl Collector {
     /// the rest of its reports. Only a splitsum Leader is known to wait by itself, or to have been told not to.
     async fn wait_before_asking(&self, job: &CollectionJob) -> Result<Option<Duration>, Error> {
         let left = Duration::from_secs(self.task.start_of(job.query.end).minus(crate::now().0).0);
-        if left.is_zero() || job.path.is_some() && !job.is_in_doubt {
+        if left.is_zero() || self.task.is_leader_selected() || job.path.is_some() && !job.is_in_doubt {
             return Ok(None);
         }
         // A job is also made again when the task has moved, so no earlier reply counts.
@@ -439,7 +482,9 @@ impl Collector {
     ///
     /// Under DAP-18 only the Leader's reply names a job. If none has come, only a splitsum Leader's can be withdrawn.
     pub async fn withdraw(&self, job: &mut CollectionJob) -> Result<(), Error> {
-        if job.path.is_none() && job.stands == Some(false) {
+        // A selected batch is full before it has a job, so there is nothing to take back.
+        if self.task.is_leader_selected() || job.path.is_none() && job.stands == Some(false) {
+            job.stands = Some(false);
             return Ok(());
         }
         let is_guess = job.path.is_none() && self.task.draft.rules().job_naming == JobNaming::ByServer;
@@ -466,6 +511,9 @@ impl Collector {
     /// At a Leader of other software it is left, and is an error unless it has finished. That Leader may discard a result
     /// with its job, and may have made one just as the withdrawal arrives. Asking again for the interval gives the result.
     pub async fn give_up(&self, job: &mut CollectionJob) -> Result<(), Error> {
+        if self.task.is_leader_selected() {
+            return self.withdraw(job).await;
+        }
         let mut backoff = Backoff::new(WITHDRAWAL_PATIENCE);
         while job.may_stand() {
             let silence = Error::unknown("no answer");
@@ -498,7 +546,7 @@ impl Collector {
     /// Where a job is, if the collector names it, or if a splitsum Leader does.
     fn usual_path(&self, job: &CollectionJob) -> String {
         let id = match self.task.draft.rules().job_naming {
-            JobNaming::ByRequester => job.id,
+            JobNaming::ByRequester => self.key_of(job).map_or(job.id, JobId),
             JobNaming::ByServer => transport::interval_name(job.query),
         };
         format!("{}/{id}", self.jobs_path())
@@ -515,7 +563,10 @@ impl Collector {
         job: &mut CollectionJob,
     ) -> Result<Response<Bytes>, Error> {
         let head = self.head(method).header(CONTENT_TYPE, Media::CollectionRequest.name(self.task.draft));
-        let body = dap::collect::encode_request(&self.task, job.query).into();
+        let body = Bytes::from(match self.key_of(job) {
+            Some(key) => Query::Next(key.into()).encode(&self.task),
+            None => dap::collect::encode_request(&self.task, job.query),
+        });
         let stood = job.may_stand();
         // This is set first, since the call may be dropped while the request is under way.
         job.stands = Some(true);
@@ -570,15 +621,19 @@ impl Collector {
 
     fn decrypt_result(&self, job: &mut CollectionJob, collection: Collection<'_>) -> Result<Batch, Error> {
         let query = job.query;
-        let Collection { count, span, leader_share, helper_share } = collection;
+        let Collection { batch, count, span, leader_share, helper_share } = collection;
         if count < self.task.min_batch_size {
             let least = self.task.min_batch_size;
             return Err(Error::reply(format!("a batch of {count} reports is below the minimum of {least}")));
         }
-        if query.spanning(span) != query {
-            return Err(Error::reply("the batch reaches outside the interval that was asked for"));
-        }
-        let aad = dap::collect::share_aad(&self.task, query);
+        let aad = match self.key_of(job) {
+            // Only a draft that sends the batch's ID binds it.
+            Some(key) => {
+                Selector { id: batch.unwrap_or(dap::BatchId([0; 32])), key: key.into() }.share_aad(&self.task)
+            }
+            None if query.spanning(span) == query => dap::collect::share_aad(&self.task, query),
+            None => return Err(Error::reply("the batch reaches outside the interval that was asked for")),
+        };
         let decrypt = |sender: Role, share| {
             self.credential.open(&self.task.aggregate_share_info(sender), &aad, share).ok_or_else(|| {
                 // The Leader's is decrypted first, and shows that the credential is right.

@@ -6,6 +6,8 @@
 //! - Its start moves only past a result, or past buckets that the Leader's [`Obstacle`] proves to have none. Any other refusal
 //!   may pass, or may be a proxy's, so the follower waits, and only its user can [skip](Follower::skip_to).
 //!
+//! If the Leader selects the batches, each *bucket* here is a batch's number. Those are always due, and are never joined.
+//!
 //! The caller's loop stores the [`Position`], waits until [`Follower::due_at`], polls [`Follower::job`], and does the
 //! [`Step`] that [`Follower::hear`] returns.
 
@@ -255,6 +257,8 @@ impl Follower {
     fn pass(&mut self, obstacle: Obstacle, now: Time) -> Option<Step> {
         let query @ Interval { start, end } = self.query();
         let (edge, gap) = match obstacle {
+            Obstacle::Expired { .. } if self.task.is_leader_selected() => (end, Gap::Expired),
+            Obstacle::Collected { .. } if self.task.is_leader_selected() => return None,
             Obstacle::Collected { start: from, end: to } => {
                 let batch = Interval { start: self.edge(from)?, end: self.edge(to)? };
                 if batch == query || !batch.overlaps(&query) {
@@ -284,7 +288,7 @@ impl Follower {
         let reason = format!("refused: {problem}");
         // The Leader goes on working at such a request. Any other job keeps its refusal, so a new one must ask.
         let stands = stage == Some(Stage::Closed);
-        if problem.is(ProblemType::InvalidBatchSize) {
+        if problem.is(ProblemType::InvalidBatchSize) && !self.task.is_leader_selected() {
             if !stands {
                 self.ask_until(end);
             }
@@ -314,7 +318,8 @@ impl Follower {
 
     /// The first edge after `edge` at which a batch may end.
     fn end_after(&self, edge: Bucket) -> Bucket {
-        let Some(secs) = self.settings.align.map(|span| span.as_secs().max(1)) else { return edge.next() };
+        let align = self.settings.align.filter(|_| !self.task.is_leader_selected());
+        let Some(secs) = align.map(|span| span.as_secs().max(1)) else { return edge.next() };
         let time = self.task.start_of(edge);
         self.task.bucket_of(time.plus(secs - 1 - time.0 % secs)).next()
     }
@@ -323,6 +328,9 @@ impl Follower {
     /// late reports may still fill this one.
     fn join(&mut self, cause: &str, now: Time) -> Option<Step> {
         let Interval { start, end } = self.query();
+        if self.task.is_leader_selected() {
+            return None;
+        }
         let blocked = |why| Some(Step::Blocked { reason: format!("it {cause}, and {why}"), way_out: end });
         if self.limit == Some(end) {
             return blocked("the next bucket is closed, so only late reports can fill it");
@@ -369,6 +377,9 @@ impl Follower {
     }
 
     fn due(&self, end: Bucket) -> Time {
+        if self.task.is_leader_selected() {
+            return Time(0);
+        }
         self.task.start_of(end).plus(self.settings.lag.as_secs())
     }
 }

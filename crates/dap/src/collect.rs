@@ -3,9 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bucket, Ciphertext, Interval, Malformed, Problem, ProblemType, Task,
+    BatchId, Bucket, Ciphertext, Interval, Malformed, Problem, ProblemType, Task,
     codec::{Reader, Writer},
-    job::{read_aggregation_parameter, read_batch_mode, read_extensions},
+    job::{
+        read_aggregation_parameter, read_batch_mode, read_extensions, read_partial_selector,
+        write_partial_selector,
+    },
     task::TIME_INTERVAL,
 };
 
@@ -16,11 +19,16 @@ const INTERVAL_BYTES: u16 = 16;
 pub fn encode_request(task: &Task, query: Interval) -> Vec<u8> {
     let mut out = Vec::new();
     write_selector(task, query, &mut out);
+    write_request_tail(task, &mut out);
+    out
+}
+
+/// Appends what follows the query in a collector's request.
+pub(crate) fn write_request_tail(task: &Task, out: &mut Vec<u8>) {
     out.put_opaque32(&[]);
     if task.draft.rules().has_job_extensions {
         out.put_opaque16(&[]);
     }
-    out
 }
 
 /// Decodes the collector's request. An interval has only one valid request, so this loses nothing.
@@ -43,6 +51,8 @@ pub fn share_aad(task: &Task, query: Interval) -> Vec<u8> {
 /// The result of a collection job. The collector decrypts the two shares and adds them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Collection<'a> {
+    /// The ID of a batch that the Leader has selected. Only DAP-09 sends it.
+    pub batch: Option<BatchId>,
     /// The number of reports in the batch.
     pub count: u64,
     /// The smallest interval that holds every report in the batch.
@@ -57,9 +67,7 @@ impl<'a> Collection<'a> {
     /// The body of the Leader's reply to the poll of a finished job.
     pub fn encode(&self, task: &Task) -> Vec<u8> {
         let mut out = Vec::new();
-        if task.draft.rules().has_partial_batch_selector {
-            out.push(TIME_INTERVAL);
-        }
+        write_partial_selector(task, self.batch, &mut out);
         out.put_u64(self.count);
         write_interval(task, self.span, &mut out);
         self.leader_share.encode(&mut out);
@@ -70,10 +78,8 @@ impl<'a> Collection<'a> {
     /// Decodes that body, and checks that the span is made of whole buckets.
     pub fn decode(task: &Task, body: &'a [u8]) -> Result<Self, Problem> {
         Reader::whole(body, |reader| {
-            if task.draft.rules().has_partial_batch_selector {
-                read_batch_mode(reader)?;
-            }
             Ok(Self {
+                batch: read_partial_selector(task, reader)?,
                 count: reader.u64()?,
                 span: read_interval(task, reader)?,
                 leader_share: Ciphertext::read(reader)?,
@@ -129,11 +135,16 @@ impl ShareRequest {
 
 fn read_request(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Problem> {
     let query = read_selector(task, reader)?;
+    read_request_tail(task, reader)?;
+    Ok(query)
+}
+
+pub(crate) fn read_request_tail(task: &Task, reader: &mut Reader<'_>) -> Result<(), Problem> {
     read_aggregation_parameter(task.draft, reader)?;
     if task.draft.rules().has_job_extensions {
-        read_extensions(task.draft, reader, ProblemType::InvalidExtension)?;
+        read_extensions(task.draft, reader, None, ProblemType::InvalidExtension)?;
     }
-    Ok(query)
+    Ok(())
 }
 
 /// A `Query` and a `BatchSelector` have one layout.
@@ -146,7 +157,7 @@ fn write_selector(task: &Task, interval: Interval, out: &mut Vec<u8>) {
 }
 
 fn read_selector(task: &Task, reader: &mut Reader<'_>) -> Result<Interval, Problem> {
-    read_batch_mode(reader)?;
+    read_batch_mode(task, reader)?;
     if task.draft.rules().has_selector_length && reader.u16()? != INTERVAL_BYTES {
         return Err(Malformed("a time-interval query holds one interval").into());
     }

@@ -64,6 +64,11 @@ identifier!(
     32
 );
 identifier!(
+    /// Names a batch that the Leader has selected, within its task.
+    BatchId,
+    32
+);
+identifier!(
     /// Names a report within its task, and is its VDAF nonce.
     ReportId,
     16

@@ -7,7 +7,7 @@
 //! | Aggregator, client | Public keys | [`HpkeConfig`] |
 //! | Client, Leader | Reports, each with an encrypted share for either aggregator | [`upload`], [`Report`] |
 //! | Leader, Helper | An aggregation job, in which the two verify reports | [`job`] |
-//! | Collector, Leader, Helper | A request for a batch, and the two shares of its totals | [`collect`] |
+//! | Collector, Leader, Helper | A request for a batch, and the two shares of its totals | [`collect`], [`selected`] |
 //!
 //! Messages that carry reports borrow from the buffer that they were decoded from.
 //!
@@ -30,6 +30,7 @@ mod privacy;
 mod problem;
 mod report;
 mod secret;
+pub mod selected;
 mod shape;
 mod task;
 mod time;
@@ -42,7 +43,7 @@ pub use codec::Malformed;
 pub use draft::{Draft, JobNaming, Rules, Uploads, VdafVersion};
 pub use error_codes::{ProblemType, Reason};
 pub use hpke::{Aead, Ciphertext, HpkeConfig, Kdf, Kem, KeyKind};
-pub use id::{InvalidId, JobId, ReportId, TaskId};
+pub use id::{BatchId, InvalidId, JobId, ReportId, TaskId};
 pub use meaning::{Edge, Mean, Meaning};
 pub use media::Media;
 pub use obstacle::Obstacle;
@@ -55,7 +56,7 @@ pub use report::{
 pub use secret::Secret;
 pub use shape::{ConfigError, Shape, verify_key_len};
 pub use task::{Role, Task};
-pub use time::{Bucket, Interval, Time};
+pub use time::{BatchNumber, Bucket, Interval, Time};
 pub use totals::ShareError;
 pub use trim::Trimmer;
 pub use vdaf::{Digits, Field, Measurement, MeasurementError, Vdaf};

@@ -28,6 +28,9 @@ pub struct TaskOptions {
     /// What takes the place of `dap-21` in the cryptography, for a draft that differs in nothing else. The RFC is to have `dap`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version_tag: Option<String>,
+    /// How many valid reports the Leader puts in each batch, if it [selects](crate::selected) them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub batch_size: Option<u64>,
 }
 
 /// Bytes that mean nothing to splitsum. In text files they are unpadded base64url.
@@ -103,7 +106,8 @@ impl TaskOptions {
 
     /// Appends those that are set and have no place in `TaskConfiguration`, each after its name.
     pub(crate) fn encode_others(&self, out: &mut Vec<u8>) {
-        let Self { privacy, dialect, meaning, version_tag, task_info: _, task_interval: _ } = self;
+        let Self { privacy, dialect, meaning, version_tag, batch_size, task_info: _, task_interval: _ } =
+            self;
         if let Some(Privacy { epsilon }) = privacy {
             out.extend(b"epsilon".iter().chain(&epsilon.millionths.get().to_be_bytes()));
         }
@@ -113,6 +117,9 @@ impl TaskOptions {
         if let Some(tag) = version_tag {
             out.extend(b"version_tag");
             out.put_opaque16(tag.as_bytes());
+        }
+        if let Some(size) = batch_size {
+            out.extend(b"batch_size".iter().chain(&size.to_be_bytes()));
         }
         if let Some(meaning) = meaning {
             out.extend(b"meaning");

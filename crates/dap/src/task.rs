@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Dialect, Draft, Rules, TaskId, TaskOptions, Time, Vdaf, VdafVersion, codec::Writer};
 
-/// The only batch mode (DAP-09: query type) that is supported.
+/// The batch modes, which DAP-09 calls query types.
 pub(crate) const TIME_INTERVAL: u8 = 1;
+pub(crate) const LEADER_SELECTED: u8 = 2;
 
 /// The collector's value on the wire, beside those of [`Role`].
 const COLLECTOR: u8 = 0;
@@ -67,6 +68,8 @@ impl Task {
             Err("time_precision must be between one second and one year")
         } else if self.min_batch_size == 0 {
             Err("min_batch_size must be at least 1")
+        } else if self.options.batch_size.is_some_and(|size| size < self.min_batch_size) {
+            Err("batch_size must be at least min_batch_size")
         } else if self.options.meaning.as_ref().is_some_and(|it| it.check(self.draft, &self.vdaf).is_err()) {
             Err("the task's meaning is not valid, or does not fit its vdaf: ask for the task's original file")
         } else {
@@ -99,6 +102,16 @@ impl Task {
     #[inline]
     pub fn rules(&self) -> &'static Rules {
         self.options.dialect.map_or(self.draft.rules(), Dialect::rules)
+    }
+
+    /// Whether its batches are [selected](crate::selected) by the Leader. Otherwise they are intervals of time.
+    #[inline]
+    pub fn is_leader_selected(&self) -> bool {
+        self.options.batch_size.is_some()
+    }
+
+    pub(crate) fn batch_mode(&self) -> u8 {
+        if self.is_leader_selected() { LEADER_SELECTED } else { TIME_INTERVAL }
     }
 
     /// The bucket that `time` falls in.
@@ -166,7 +179,7 @@ impl Task {
         out.put_opaque16(self.helper_url.as_bytes());
         out.put_u64(self.time_precision_secs);
         out.put_u64(self.min_batch_size);
-        out.push(TIME_INTERVAL);
+        out.push(self.batch_mode());
         out.put_opaque16(&[]);
         out.extend_from_slice(&self.vdaf.algorithm_id(VdafVersion::V18).to_be_bytes());
         out.put_opaque16(&self.vdaf.encode());

@@ -18,7 +18,8 @@ impl Time {
     }
 }
 
-/// A batch bucket: the number of a task's time precisions since the Unix epoch.
+/// A batch bucket: the number of a task's time precisions since the Unix epoch. Numbers far beyond any date are those of
+/// [selected batches](BatchNumber).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Bucket(pub u64);
 
@@ -26,6 +27,45 @@ impl Bucket {
     /// The bucket that starts when this one ends.
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
+    }
+
+    /// The selected batch that this is a [part](BatchNumber::part) of, if any.
+    #[inline]
+    pub fn batch(self) -> Option<BatchNumber> {
+        Some(BatchNumber((self.0.checked_sub(BatchNumber::BUCKETS.start.0)? >> u32::BITS) as u32))
+    }
+
+    /// The bucket of its reports' timestamps. That is itself, unless it is a [part](BatchNumber::part) of a selected batch.
+    #[inline]
+    pub fn dated(self) -> Self {
+        match self.0 as u32 {
+            date @ 1.. if self.batch().is_some() => Self(date.into()),
+            _ => self,
+        }
+    }
+}
+
+/// An operator's own number for a batch that the Leader has selected. It never goes on the wire.
+///
+/// Each number stands for an interval of buckets that no timestamp has. So such a batch is added up, sealed and stored
+/// like any other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BatchNumber(pub u32);
+
+impl BatchNumber {
+    /// The last that has an interval.
+    pub const MAX: Self = Self((1 << 31) - 2);
+    /// The buckets of all selected batches.
+    pub const BUCKETS: Interval = Interval { start: Bucket(1 << 63), end: Bucket(u64::MAX) };
+
+    /// The batch's buckets.
+    pub fn interval(self) -> Interval {
+        Interval { start: self.part(Bucket(0)), end: Self(self.0 + 1).part(Bucket(0)) }
+    }
+
+    /// The bucket for those of the batch's reports whose timestamps are in `dated`, which must be before the year 2106.
+    pub fn part(self, dated: Bucket) -> Bucket {
+        Bucket(Self::BUCKETS.start.0 | u64::from(self.0) << u32::BITS | dated.0.min(u32::MAX.into()))
     }
 }
 
@@ -57,6 +97,11 @@ impl Interval {
     /// The smallest interval that holds both.
     pub fn spanning(self, other: Self) -> Self {
         Self { start: self.start.min(other.start), end: self.end.max(other.end) }
+    }
+
+    /// The [dates](Bucket::dated) of its first and last buckets, and those between.
+    pub fn dated(self) -> Self {
+        Self { start: self.start.dated(), end: self.end.dated() }
     }
 
     /// The interval as bounds, for a look-up in a sorted map.

@@ -4,7 +4,7 @@
 //! and must not fail the rest of its job. It keeps its ID and its time, so that it can be answered, and loses its
 //! encrypted share, so that it is certain to be rejected. This follows the layout that [`crate::job`] decodes.
 
-use crate::{KeyKind, Role, Shape, Task};
+use crate::{BatchId, KeyKind, Role, Shape, Task};
 
 /// The length of a report's ID and time.
 const ID_AND_TIME_BYTES: usize = 16 + 8;
@@ -49,10 +49,11 @@ impl Trimmer {
     /// A trimmer for a job of `task`, whose reports should have this `shape`.
     pub fn new(task: &Task, shape: &Shape) -> Self {
         let rules = task.rules();
+        let batch_id_bytes = if task.is_leader_selected() { size_of::<BatchId>() } else { 0 };
         let head = [
             rules.has_verify_key_id.then_some(Piece::Fixed(1)),
             Some(Piece::Leaders(4)), // The aggregation parameter.
-            rules.has_partial_batch_selector.then_some(Piece::Fixed(1)),
+            rules.has_partial_batch_selector.then_some(Piece::Fixed(1 + batch_id_bytes)),
             rules.has_job_extensions.then_some(Piece::Leaders(2)),
             rules.has_list_lengths.then_some(Piece::ListLength),
         ];

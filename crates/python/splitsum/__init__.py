@@ -109,6 +109,16 @@ class Collector:
         batch: Batch = json.loads(self._core.collect(_seconds(start), last, list(quantiles), timeout))
         return batch
 
+    def batch(self, number: int, *, quantiles: Iterable[float] = (), timeout: float = 600) -> Batch:
+        """A batch of a task that has a `batch_size`. Ask for them in order, from 1 on.
+
+        It waits until the batch is full, as `collect` does. Asking for it again gives the same result.
+        """
+        if number < 1:
+            raise ValueError("batches are numbered from 1")
+        batch: Batch = json.loads(self._core.batch(number, list(quantiles), timeout))
+        return batch
+
 
 def _read(path: _Path) -> str:
     return Path(path).read_text(encoding="utf-8-sig")

@@ -32,9 +32,10 @@ class Group(TypedDict):
 
 
 class Batch(TypedDict):
-    """The result of an interval, with its times in Unix seconds. Only a task with a meaning has `groups`."""
+    """A result, with its times in Unix seconds. Only a task with a meaning has `groups`."""
 
     task: str
+    batch: NotRequired[int]
     start: int
     end: int
     count: int

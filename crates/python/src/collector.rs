@@ -1,7 +1,7 @@
 //! Collecting.
 
 use client::{
-    Interval, Time,
+    CollectionJob, Interval, Time,
     metric::{Metric, Percent, Row},
 };
 use pyo3::prelude::*;
@@ -44,14 +44,27 @@ impl Collector {
             Some(end) => Interval { start: edge(start)?, end: edge(end)? },
             None => Interval::of(task.bucket_of(Time(start))),
         };
+        let quantiles = self.quantiles(quantiles)?;
+        let batch = run(py, self.0.collect(query, seconds(timeout)?))?.map_err(raised)?;
+        Ok(Row::new(task, query, Ok(&batch), &quantiles).line())
+    }
+
+    fn batch(&self, py: Python<'_>, number: u64, quantiles: Vec<f64>, timeout: f64) -> PyResult<String> {
+        let quantiles = self.quantiles(quantiles)?;
+        let batch = run(py, self.0.collect_batch(number, seconds(timeout)?))?.map_err(raised)?;
+        Ok(Row::new(self.0.task(), CollectionJob::numbered(number).query, Ok(&batch), &quantiles).line())
+    }
+}
+
+impl Collector {
+    fn quantiles(&self, quantiles: Vec<f64>) -> PyResult<Vec<Percent>> {
         let quantiles: Vec<_> =
             quantiles.into_iter().map(Percent::try_from).collect::<Result<_, _>>().map_err(invalid)?;
         if !quantiles.is_empty()
-            && Metric::of(task).ok().is_none_or(|metric| metric.meaning().buckets.is_empty())
+            && Metric::of(self.0.task()).ok().is_none_or(|metric| metric.meaning().buckets.is_empty())
         {
             return Err(invalid("quantiles need a task with buckets"));
         }
-        let batch = run(py, self.0.collect(query, seconds(timeout)?))?.map_err(raised)?;
-        Ok(Row::new(task, query, Ok(&batch), &quantiles).line())
+        Ok(quantiles)
     }
 }

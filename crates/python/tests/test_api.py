@@ -37,7 +37,8 @@ class Api(OnClusters):
     def setUpClass(cls):
         super().setUpClass()
         task = "[[task]]\nname = '{}'\ndap = {}\n{}\ntime_precision = '1h'\nmin_batch_size = 2\n"
-        Path("tasks.toml").write_text("".join(task.format(name, *rest) for name, rest in TASKS.items()))
+        sized = task.format("sized", 21, "rate = true\nbatch_size = 2")
+        Path("tasks.toml").write_text(sized + "".join(task.format(name, *rest) for name, rest in TASKS.items()))
         splitsum("local up --dir D --tasks tasks.toml --shards 2")
 
     def outbox(self, name, **options):
@@ -61,6 +62,18 @@ class Api(OnClusters):
         with self.assertLogs("splitsum") as logs:
             outbox.flush()
         self.assertIn("batch is closed", logs.output[0])
+
+    def test_a_batch_of_a_fixed_size_comes_by_its_number(self):
+        outbox = self.outbox("sized")
+        for _ in range(3):
+            outbox.record(True)
+        outbox.flush()
+        batch = collector("sized").batch(1)
+        self.assertEqual((batch["batch"], batch["count"], batch["totals"]), (1, 2, [2]))
+        self.assertEqual(collector("sized").batch(1), batch)
+        self.assertRaises(TimeoutError, collector("sized").batch, 2, timeout=0.3)
+        self.assertRaisesRegex(ValueError, "by its number", collector("sized").collect, NOW)
+        self.assertRaisesRegex(ValueError, "no batch_size", collector("mean").batch, 1)
 
     def test_what_does_not_fit_is_refused_with_its_cause(self):
         for name, value, options, cause in [

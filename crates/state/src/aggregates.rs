@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use crypto::BatchAggregation;
-use dap::{Bucket, Interval, Reason, Time};
+use dap::{BatchNumber, Bucket, Interval, Reason, Time};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same};
 
@@ -261,6 +261,13 @@ impl Account {
         Ok(())
     }
 
+    /// Takes out pending reports that go on in the account of a selected batch.
+    pub(crate) fn hand_over(&mut self, count: u64) -> io::Result<()> {
+        self.take_pending(count)?;
+        self.counts.stored -= count;
+        Ok(())
+    }
+
     pub(crate) fn reject(&mut self, reason: Reason) -> io::Result<()> {
         self.take_pending(1)?;
         *self.counts.rejected.entry(reason).or_default() += 1;
@@ -441,7 +448,13 @@ impl Aggregates {
             let mut sum = Counts::default();
             let accounts =
                 self.tasks.get(&task).into_iter().flat_map(|it| it.accounts.range(start..end.max(start)));
-            accounts.for_each(|(_, account)| sum.add(&account.counts));
+            let parts = self
+                .tasks
+                .get(&task)
+                .into_iter()
+                .flat_map(|it| it.accounts.range(BatchNumber::BUCKETS.range()));
+            let parts = parts.filter(|&(part, _)| *part >= end && (start..end).contains(&part.dated()));
+            accounts.chain(parts).for_each(|(_, account)| sum.add(&account.counts));
             sum
         };
         tasks.into_iter().map(sum).collect()

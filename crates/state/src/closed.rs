@@ -42,7 +42,7 @@ impl Closed {
     pub fn state(&self, bucket: Bucket) -> BucketState {
         if self.collected.overlaps(&Interval::of(bucket).range()) {
             BucketState::Collected
-        } else if bucket < self.expired_before {
+        } else if bucket.dated() < self.expired_before {
             BucketState::Expired
         } else if self.sealed.overlaps(&Interval::of(bucket).range()) {
             BucketState::Sealed

@@ -96,8 +96,16 @@ pub(crate) enum Tag {
     SetSecondCopy = 107,
     FindResult = 108,
     RepairTask = 120,
-    // 121 to 129: a task's parameters and the policy.
+    // 121 to 129, 147 and 148: the policy, and batches that the Leader selects.
     DemandNoise = 121,
+    TakePlaces = 122,
+    ReturnPlaces = 123,
+    AbandonBatch = 124,
+    AssignBatch = 125,
+    NumberBatch = 126,
+    ReadPlaces = 127,
+    FindBatch = 128,
+    CutJob = 129,
     // 130 to 139: backups, placement and space.
     NoteBackup = 130,
     RotateKeyOnSchedule = 131,
@@ -109,11 +117,13 @@ pub(crate) enum Tag {
     GiveUp = 140,
     RenewJob = 141,
     IsJobAging = 142,
-    // 143 to 149: keys.
+    // 143 to 146: keys.
     NumberFirstKey = 143,
     AbandonKeys = 144,
     RotateKeyPair = 145,
     ImportXWingKey = 146,
+    ReadTally = 147,
+    ReadSelector = 148,
     NoteKeyUse = 150,
     CloseKey = 151,
     ReopenKey = 152,

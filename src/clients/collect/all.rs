@@ -65,7 +65,7 @@ pub(super) async fn run(args: &Args) -> Result<()> {
     let (tasks, folder) = (Path::new(&args.source.task), args.state.folder(&args.source)?);
     ensure!(!list(tasks)?.is_empty() || !args.once, "{} has no file named *{SUFFIX}", tasks.display());
     ensure!(
-        args.skip_to.is_none() || tasks.is_file(),
+        (args.skip_to.is_none() && args.skip_to_batch.is_none()) || tasks.is_file(),
         "--skip-to is for one task: name its file in place of the folder"
     );
     let http = trusting(args.source.ca.as_deref())?;
@@ -176,6 +176,9 @@ impl Pipeline<'_> {
 
     /// Where a task starts that has no position. Its file may have come just after the folder was last read.
     fn first_bucket(&self, task: &Task, now: Time) -> Bucket {
+        if task.is_leader_selected() {
+            return Bucket(1);
+        }
         let since = self.shared.journal.scanned_at().min(now);
         let span = self.args.last.map_or(task.time_precision_secs, |span| span.as_secs());
         task.bucket_of(self.args.from.or(self.args.at).unwrap_or(since.minus(span)))

@@ -10,7 +10,7 @@ use client::{
 use dap::{Bucket, ProblemType};
 
 use super::{Args, Narrator, output, position::PositionFile, seen::SeenResults, wait_until};
-use crate::print::{self, say};
+use crate::print::say;
 
 /// The least wait between polls while the follower is blocked, which may last for days.
 const BLOCKED_GAP: Duration = Duration::from_secs(3);
@@ -29,7 +29,8 @@ pub(super) async fn run(
     let skip_to = args.skip_edge(task)?;
     let present = task.bucket_of(client::now());
     let settings = args.settings(args.source.leader_traits()?)?;
-    let first = Position::at(first.unwrap_or(Bucket(present.0.saturating_sub(1))));
+    let usual = Bucket(if task.is_leader_selected() { 1 } else { present.0.saturating_sub(1) });
+    let first = Position::at(first.unwrap_or(usual));
     let mut file = PositionFile::open(path, args.printer(task), first).await?;
     let follower = kept.insert(Follower::new(task.clone(), settings, file.position().clone()));
     if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
@@ -60,10 +61,8 @@ pub(super) async fn run(
                     backoff.pause(after).await;
                 }
                 Step::Blocked { reason, way_out } => {
-                    let edge = print::time(task.start_of(way_out));
-                    narrator.say(&format!(
-                        "{reason}; to go on without it, add `--skip-to {edge}`, or a later time"
-                    ));
+                    let option = output::skip_option(task, way_out);
+                    narrator.say(&format!("{reason}; to go on without it, add `{option}`, or a later one"));
                     is_blocked = true;
                     backoff.pause(Some(BLOCKED_GAP)).await;
                 }

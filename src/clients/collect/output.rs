@@ -10,7 +10,7 @@ use client::{
     follow::{Entry, Gap},
     metric::{Cell, Group, Metric, Percent, Quantile, Range, Row},
 };
-use dap::{Interval, NoiseScale, Task, Vdaf};
+use dap::{Bucket, Interval, NoiseScale, Task, Vdaf};
 use indicatif::HumanCount;
 
 use crate::print;
@@ -37,8 +37,24 @@ pub(super) struct Printer<'a> {
 
 /// How a message names an interval.
 pub(super) fn name(task: &Task, interval: Interval) -> String {
+    if task.is_leader_selected() {
+        return start(task, interval.start);
+    }
     let [start, end] = edges(task, interval);
     format!("the interval from {start} to {end}")
+}
+
+/// How a message names where a batch starts.
+pub(super) fn start(task: &Task, start: Bucket) -> String {
+    if task.is_leader_selected() { format!("batch {}", start.0) } else { print::time(task.start_of(start)) }
+}
+
+/// The option that has a follower go on from `edge`.
+pub(super) fn skip_option(task: &Task, edge: Bucket) -> String {
+    match task.is_leader_selected() {
+        true => format!("--skip-to-batch {}", edge.0),
+        false => format!("--skip-to {}", start(task, edge)),
+    }
 }
 
 fn edges(task: &Task, interval: Interval) -> [String; 2] {
@@ -65,6 +81,19 @@ impl<'a> Printer<'a> {
 
     /// What comes before the first batch.
     pub(super) fn header(&self) -> String {
+        let has_number = self.format == Format::Csv && self.task.is_leader_selected();
+        format!("{}{}", if has_number { "batch," } else { "" }, self.columns())
+    }
+
+    /// The times that a batch covers, and its number between `around` if it has one.
+    fn extent(&self, query: Interval, batch: &Batch, around: [&str; 2]) -> (String, [String; 2]) {
+        match self.task.is_leader_selected() {
+            true => (around.join(&query.start.0.to_string()), edges(self.task, batch.span)),
+            false => (String::new(), edges(self.task, query)),
+        }
+    }
+
+    fn columns(&self) -> String {
         let meaning = match (self.format, &self.task.options.meaning) {
             (Format::Csv, Some(meaning)) => meaning,
             (Format::Csv, None) => return "start,end,count,index,total\n".into(),
@@ -89,7 +118,8 @@ impl<'a> Printer<'a> {
     }
 
     fn csv(&self, out: &mut impl Write, query: Interval, batch: &Batch) -> io::Result<()> {
-        let head = format!("{},{}", edges(self.task, query).join(","), batch.count);
+        let (number, [start, end]) = self.extent(query, batch, ["", ","]);
+        let head = format!("{number}{start},{end},{}", batch.count);
         if self.task.options.meaning.is_none() {
             return (0..)
                 .zip(&batch.totals)
@@ -121,8 +151,13 @@ impl<'a> Printer<'a> {
     }
 
     fn table(&self, out: &mut impl Write, query: Interval, batch: &Batch) -> io::Result<()> {
-        let (task, [start, end]) = (self.task, edges(self.task, query));
-        writeln!(out, "{}, {start} to {end}: {} reports", task.name.escape_debug(), HumanCount(batch.count))?;
+        let (task, (number, [start, end])) = (self.task, self.extent(query, batch, ["batch ", ", "]));
+        writeln!(
+            out,
+            "{}, {number}{start} to {end}: {} reports",
+            task.name.escape_debug(),
+            HumanCount(batch.count)
+        )?;
         if let Some(stddev) = task.noise_scale().map(NoiseScale::stddev) {
             writeln!(out, "Each total has noise, with a standard deviation of {stddev:.1}.")?;
         }

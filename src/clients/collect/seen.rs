@@ -3,6 +3,7 @@
 //! The operators release a bucket once. If both are restored from backups they forget that, and only the collector can tell.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io::{BufRead, BufReader, Write},
     os::unix::fs::OpenOptionsExt,
@@ -12,7 +13,7 @@ use std::{
 use admin::files;
 use anyhow::{Context, Result, ensure};
 use client::Batch;
-use dap::{Interval, Task};
+use dap::{Bucket, Interval, Task};
 
 use crate::print::say;
 
@@ -33,6 +34,21 @@ impl SeenResults {
         let warn =
             |error: &_| say!("warning: results are not compared with earlier ones: {error:#}: see --state");
         Self(path.inspect_err(warn).ok())
+    }
+
+    /// The number of the first selected batch that has had no result.
+    pub(super) fn first_unseen(&self, task: &Task) -> Result<Bucket> {
+        let path = self
+            .0
+            .as_ref()
+            .context("--next needs a folder to remember batches in: see --state, or use --batch")?;
+        let text = std::io::read_to_string(open(path)?)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        let lines = text.lines().filter_map(|line| serde_json::from_str::<Line>(line).ok());
+        let seen = BTreeSet::from_iter(lines.map(|(start, ..)| start));
+        Ok(Bucket(
+            1 + (1..).take_while(|&number| seen.contains(&task.start_of(Bucket(number)).0)).count() as u64,
+        ))
     }
 
     /// Remembers the result for `query`, and fails if any of its buckets has had another.

@@ -101,8 +101,11 @@ pub(crate) enum Command {
         #[command(flatten)]
         named: Named,
         /// Any time in the batch: RFC 3339, Unix seconds or "2h ago"
-        #[arg(long, value_name = "TIME", value_parser = times::parse)]
-        at: Time,
+        #[arg(long, value_name = "TIME", value_parser = times::parse, required_unless_present = "batch")]
+        at: Option<Time>,
+        /// For a task with a batch_size: the batch's number in the ledger
+        #[arg(long, value_name = "NUMBER", conflicts_with = "at")]
+        batch: Option<u32>,
         /// Give collectors the first copy again
         #[arg(long)]
         undo: bool,
@@ -240,13 +243,15 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             admin.call(&api::CancelRequests { task: task.clone(), at }).await?;
             requests(operator, task).await
         }
-        Command::Refetch { named: Named { task }, at, undo } => {
-            operator.report(&admin.call(&api::RefetchShare { task, at, undo }).await?, |batch| {
+        Command::Refetch { named: Named { task }, at, batch, undo } => {
+            let (at, batch) = (at.unwrap_or_default(), batch.map(dap::BatchNumber));
+            operator.report(&admin.call(&api::RefetchShare { task, at, batch, undo }).await?, |batch| {
                 let copy = if undo { "its first copy" } else { "a new copy" };
                 let (start, end) = (print::time(batch.start), print::time(batch.end));
-                format!(
-                    "The batch from {start} to {end} now has {copy} of the Helper's share. Collect it again."
-                )
+                let name = batch
+                    .batch
+                    .map_or(format!("The batch from {start} to {end}"), |it| format!("Batch {}", it.0));
+                format!("{name} now has {copy} of the Helper's share. Collect it again.")
             })
         }
         Command::Recover { task, drop_reports, .. } => {
@@ -297,8 +302,10 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
 
 async fn requests(operator: &Operator, task: String) -> Result<()> {
     operator.report(&operator.admin()?.call(&api::ListRequests { task }).await?, |requests| {
-        let cells = |&api::RequestInfo { start, end, sealed }: &api::RequestInfo| {
-            [print::time(start), print::time(end), if sealed { "sealed" } else { "standing" }.into()]
+        let cells = |&api::RequestInfo { batch, start, end, sealed }: &api::RequestInfo| {
+            let [start, end] =
+                batch.map_or([start, end].map(print::time), |it| [format!("batch {}", it.0), String::new()]);
+            [start, end, if sealed { "sealed" } else { "standing" }.into()]
         };
         print::table(["start", "end", "request"], requests.iter().map(cells))
     })

@@ -72,6 +72,8 @@ pub struct TaskSpec {
     task_interval: Option<IntervalTable>,
     dialect: Option<Dialect>,
     version_tag: Option<String>,
+    /// How many valid reports make a batch, if that is no interval of time.
+    pub batch_size: Option<u64>,
     /// The parameters that were agreed by hand, if the other operator runs another implementation.
     pub(super) agreed: Option<Agreed>,
 }
@@ -251,6 +253,7 @@ impl TaskSpec {
                     .task_interval
                     .map(|IntervalTable { start, end }| TaskInterval { start, end }),
                 dialect: self.dialect,
+                batch_size: self.batch_size,
                 version_tag: self.version_tag.as_ref().map(|tag| tag.trim().to_lowercase()),
                 meaning: self.meaning().map(Box::new),
             },

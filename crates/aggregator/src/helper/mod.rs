@@ -19,6 +19,7 @@ mod job_body;
 mod keys;
 mod partner;
 mod release;
+mod selected;
 mod status;
 
 use std::sync::Arc;

@@ -13,8 +13,12 @@ pub struct Row<'a> {
     /// Set it where the rows of many tasks meet, since their names need not differ.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub task_id: Option<TaskId>,
-    start: u64,
-    end: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    batch: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    start: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    end: Option<u64>,
     #[serde(flatten)]
     result: Option<Totals<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -49,7 +53,10 @@ impl<'a> Row<'a> {
         result: Result<&'a Batch, &Gap>,
         quantiles: &[Percent],
     ) -> Self {
-        let [start, end] = [interval.start, interval.end].map(|edge| task.start_of(edge).0);
+        // Only its result shows which times a selected batch covers.
+        let batch = task.is_leader_selected().then_some(interval.start.0);
+        let span = if batch.is_some() { result.ok().map(|it| it.span) } else { Some(interval) };
+        let (start, end) = span.map(|it| (task.start_of(it.start).0, task.start_of(it.end).0)).unzip();
         let metric = Metric::of(task).ok();
         let with_quantiles = |group: Group<'a>| GroupRow {
             quantiles: quantiles.iter().filter_map(|&percent| group.quantile(percent)).collect(),
@@ -62,7 +69,15 @@ impl<'a> Row<'a> {
             unit: metric.and_then(|metric| metric.meaning().unit.as_deref()),
             groups: metric.iter().flat_map(|metric| metric.groups(batch)).map(with_quantiles).collect(),
         });
-        Self { task: &task.name, task_id: None, start, end, result: totals, skipped: result.err().copied() }
+        Self {
+            task: &task.name,
+            task_id: None,
+            batch,
+            start,
+            end,
+            result: totals,
+            skipped: result.err().copied(),
+        }
     }
 
     /// As a line of JSON.

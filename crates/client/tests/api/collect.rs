@@ -21,7 +21,7 @@ fn result(task: &Task, credential: &CollectorCredential, count: u64) -> Scripted
             crypto::hpke::seal(&credential.hpke_config(), &info, &aad, share.as_flattened()).unwrap()
         });
     let [leader_share, helper_share] = [&leader, &helper].map(|share| Ciphertext::decode(share).unwrap());
-    reply(200, Collection { count, span: HOUR, leader_share, helper_share }.encode(task))
+    reply(200, Collection { batch: None, count, span: HOUR, leader_share, helper_share }.encode(task))
 }
 
 /// A splitsum Leader's word that it has no such job.

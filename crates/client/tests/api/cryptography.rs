@@ -77,7 +77,9 @@ async fn collect(
         crypto::hpke::seal(&credential.hpke_config(), &task.aggregate_share_info(role), &aad, share).unwrap()
     });
     let [leader_share, helper_share] = [&leader, &helper].map(|share| Ciphertext::decode(share).unwrap());
-    result.set(Collection { count, span: HOUR, leader_share, helper_share }.encode(&task)).unwrap();
+    result
+        .set(Collection { batch: None, count, span: HOUR, leader_share, helper_share }.encode(&task))
+        .unwrap();
     let collector = Collector::new(task, http(), credential).unwrap();
     Ok(collector.collect(HOUR, Duration::from_secs(60)).await?.totals)
 }

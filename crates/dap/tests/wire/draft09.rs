@@ -160,8 +160,13 @@ fn collection() {
     let [leader, helper] = [LEADER_SHARE, HELPER_SHARE].map(ciphertext);
     let selector = janus::PartialBatchSelector::new_time_interval();
     let theirs = encoded(janus::Collection::new(selector, 10_001, two_hours(), leader, helper));
-    let ours =
-        Collection { count: 10_001, span: TWO_HOURS, leader_share: LEADER_SHARE, helper_share: HELPER_SHARE };
+    let ours = Collection {
+        batch: None,
+        count: 10_001,
+        span: TWO_HOURS,
+        leader_share: LEADER_SHARE,
+        helper_share: HELPER_SHARE,
+    };
     assert_eq!(ours.encode(&task()), theirs);
     assert_eq!(Collection::decode(&task(), &theirs).unwrap(), ours);
 }

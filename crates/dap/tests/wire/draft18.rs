@@ -231,8 +231,13 @@ fn a_bad_collection_request_gets_the_error_that_the_draft_names() {
 fn collection_response() {
     let count_and_interval = "0000000000002711 000000000007a037 0000000000000002";
     let layout = bytes(&[count_and_interval, LEADER_CIPHERTEXT, HELPER_CIPHERTEXT]);
-    let collection =
-        Collection { count: 10_001, span: TWO_HOURS, leader_share: LEADER_SHARE, helper_share: HELPER_SHARE };
+    let collection = Collection {
+        batch: None,
+        count: 10_001,
+        span: TWO_HOURS,
+        leader_share: LEADER_SHARE,
+        helper_share: HELPER_SHARE,
+    };
     assert_eq!(collection.encode(&task()), layout);
     assert_eq!(Collection::decode(&task(), &layout).unwrap(), collection);
 }

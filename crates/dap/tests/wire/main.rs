@@ -6,6 +6,7 @@ mod draft18;
 mod draft21;
 mod options;
 mod properties;
+mod selected;
 mod trimming;
 
 use splitsum_dap::{

@@ -25,8 +25,13 @@ fn codecs(task: &Task) -> Vec<(Recode, Vec<u8>)> {
     let init =
         Init { share: Report::decode_all(task, &report).unwrap()[0].share(Role::Helper), message: &[1] };
     let answers = [(ID, Answer::Continue(&[2])), (ID, Answer::Reject(Reason::ReportReplayed))];
-    let collection =
-        Collection { count: 5, span: TWO_HOURS, leader_share: LEADER_SHARE, helper_share: HELPER_SHARE };
+    let collection = Collection {
+        batch: None,
+        count: 5,
+        span: TWO_HOURS,
+        leader_share: LEADER_SHARE,
+        helper_share: HELPER_SHARE,
+    };
     let share_request = ShareRequest { query: TWO_HOURS, batch: TWO_HOURS, count: 5, checksum: [3; 32] };
     vec![
         (recode_upload, report.clone()),

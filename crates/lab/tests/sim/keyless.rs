@@ -12,9 +12,9 @@ use aggregator::{
     vouching::{self, Digest, Inquiry},
 };
 use crypto::{Forgery, hpke::PrivateKey};
-use dap::{Draft, Problem, Time};
+use dap::{Draft, KeyKind, Problem, Secret, Time};
 use state::{
-    control::{AbandonKeys, HelperKey, ImportKey, KeyName, NoteHelperKeys, StartTask},
+    control::{AbandonKeys, HelperKey, ImportKey, ImportXWingKey, KeyName, NoteHelperKeys, StartTask},
     shard::Commit,
 };
 use tokio::time::sleep;
@@ -25,13 +25,16 @@ const LOST_ID: u8 = 77;
 
 /// In an outage, stores three reports for a key that the Helper then lacks, and `sound` others. Returns that key.
 async fn lose_a_key(sim: &Sim, task: &Arc<TaskInfo>, time: Time, sound: usize) -> PrivateKey {
+    lose(sim, task, time, sound, PrivateKey::generate()).await
+}
+
+async fn lose(sim: &Sim, task: &Arc<TaskInfo>, time: Time, sound: usize, key: PrivateKey) -> PrivateKey {
     let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
     until("the Leader has seen the Helper's key", async || known().len() == 1).await;
     sim.store(task, time, 3).await;
     sim.drain(task).await;
     *sim.wire.link_fails.lock() = Some("refused");
     sleep(secs(15)).await;
-    let key = PrivateKey::generate();
     let new = [vec![HelperKey { name: name_of(&key.config(LOST_ID)), ..known()[0] }], known()].concat();
     assert!(sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new }).await);
     let mut reports = sim.reports(task, time, sound);
@@ -59,7 +62,11 @@ async fn restore(sim: &Sim, task: &TaskInfo, key: &PrivateKey) {
     let (settings, now) = (task.settings.clone(), sim.helper.time());
     let start = StartTask { settings, at: StartTask::NEVER_RAN_ELSEWHERE, may_expire: false, now };
     sim.helper.order(&start).await.unwrap();
-    sim.helper.order(&ImportKey { id: LOST_ID, secret: key.to_secret(), replace: false, now }).await.unwrap();
+    let import = ImportKey { id: LOST_ID, secret: key.to_secret(), replace: false, now };
+    match key.config(LOST_ID).public_key.len() {
+        32 => sim.helper.order(&import).await.unwrap(),
+        _ => sim.helper.order(&ImportXWingKey(import)).await.unwrap(),
+    }
 }
 
 fn asks_for_keys(sent: &Sent) -> bool {
@@ -91,6 +98,21 @@ fn reports_for_a_lost_key_wait_alone_and_count_once_the_helper_has_imported_it()
             assert!(!sim.leader.has_alarm(AlarmKind::ReportsHeld));
         });
     }
+}
+
+#[test]
+fn so_do_those_for_a_lost_x_wing_key_through_a_restart_of_every_node() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        let key =
+            lose(sim, task, time, 2, PrivateKey::new(KeyKind::XWing, &Secret::new([7; 32])).unwrap()).await;
+        assert_held(sim, task, 3).await;
+        restore(sim, task, &key).await;
+        for cluster in [&sim.leader, &sim.helper] {
+            cluster.ids().into_iter().for_each(|id| cluster.restart(id));
+        }
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
+    });
 }
 
 /// The Helper answers the job's next send with the verdicts that it stored while it lacked the key.

@@ -34,6 +34,7 @@ mod requests;
 mod restoring;
 mod rounds;
 mod seeds;
+mod selected;
 mod shares;
 mod starts;
 mod time;

@@ -89,7 +89,9 @@ async fn tell_of(env: Arc<Env>, setup: Setup, is_stormy: bool) {
             cluster.host(cluster.any_id(), |host| host.clock_error_secs = clock_error(&env));
         }
     }
-    let traffic = Traffic { sim: sim.clone(), start: sim.leader.time(), has_poison: env.chance(0.15) };
+    // A report that is refused in the last place of a selected batch needs an operator.
+    let has_poison = env.chance(0.15) && !sim.task(0).dap.is_leader_selected();
+    let traffic = Traffic { sim: sim.clone(), start: sim.leader.time(), has_poison };
     let mut users = JoinSet::new();
     for cluster in [&sim.leader, &sim.helper].into_iter().filter(|_| env.chance(0.9)) {
         let (cluster, wait) = (cluster.clone(), env.millis(0..25_000));
@@ -387,6 +389,14 @@ impl Traffic {
 
     async fn collect(self, task: Arc<TaskInfo>) {
         let (sim, env) = (&self.sim, &self.sim.env);
+        if task.dap.is_leader_selected() {
+            let key = dap::JobId(env.one_of([dap::selected::key_of(env.number(1..6)), env.bytes()]));
+            for _ in 0..env.number(1..8) {
+                sim.ask_with(&task, key).await;
+                sleep(env.millis(0..500)).await;
+            }
+            return;
+        }
         // Some ask for a bucket that is just growing too old to take reports.
         let aging = sim.leader.time().minus(MAX_AGE_SECS + env.number(0..3 * task.dap.time_precision_secs));
         let last = task.dap.bucket_of(if env.chance(0.15) { aging } else { self.usual_time() });
@@ -462,6 +472,30 @@ fn random_faults_break_no_promise_of_tasks_with_noise_and_a_dialect() {
     }
 }
 
+async fn story_of_selected_batches(env: Arc<Env>) {
+    fn sized<const SIZE: u64>(_: Time) -> dap::TaskOptions {
+        dap::TaskOptions { batch_size: Some(SIZE), ..Default::default() }
+    }
+    let mut setup = Setup { format: Format::LATEST, ..draw_setup(&env) };
+    for task in &mut setup.tasks {
+        (task.min_batch_size, task.options) = (1, env.one_of([sized::<1>, sized::<3>, sized::<10>]));
+    }
+    tell_of(env, setup, false).await;
+}
+
+#[test]
+fn random_faults_leave_each_selected_batch_with_exactly_its_size() {
+    for seed in seeds_or("0..30") {
+        run(seed, story_of_selected_batches).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
+fn seeds_or(default: &str) -> Range<u64> {
+    let range = std::env::var("SPLITSUM_SEEDS").unwrap_or(default.into());
+    let seeds = range.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    seeds.expect("SPLITSUM_SEEDS is a range such as 0..10000")
+}
+
 #[test]
 fn faults_while_ids_and_buckets_expire_break_no_promise() {
     let marks = |seed| run(seed, async |env| tell(env, true).await).unwrap().marks;
@@ -488,9 +522,7 @@ fn a_seed_replays_exactly() {
 #[test]
 #[ignore = "takes minutes; SPLITSUM_SEEDS=FROM..TO chooses the seeds"]
 fn many_seeds_break_no_promise_and_reach_every_mark() {
-    let range = std::env::var("SPLITSUM_SEEDS").unwrap_or("0..500".into());
-    let seeds = range.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
-    let seeds: Range<u64> = seeds.expect("SPLITSUM_SEEDS is a range such as 0..10000");
+    let seeds = seeds_or("0..500");
     let reached = run_all(seeds.clone());
     println!("seeds that reached each mark, of {seeds:?}: {reached:#?}");
     // A short range is for replaying a failure.

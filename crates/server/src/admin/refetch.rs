@@ -19,9 +19,14 @@ impl Session<'_> {
     pub(super) async fn refetch(&self, call: api::RefetchShare) -> Outcome<api::RequestInfo> {
         let (task, _) = self.led_task(&call.task)?;
         let known = self.node.task(task).await?;
-        let find = FindResult { task, bucket: known.dap().bucket_of(call.at) };
-        let no_result =
-            || ApiError(StatusCode::CONFLICT, "no collected batch holds that time (see `ledger`)".into());
+        let dated = known.dap().bucket_of(call.at);
+        let find = FindResult { task, bucket: call.batch.map_or(dated, |batch| batch.part(dated)) };
+        let no_result = || {
+            ApiError(
+                StatusCode::CONFLICT,
+                "no collected batch holds that time, or has that --batch (see `ledger`)".into(),
+            )
+        };
         let interval = self.node.read(GroupId::CONTROL, &find).await?.ok_or_else(no_result)?;
         let body = match self.node.read(GroupId::CONTROL, &ReadBatch { task, interval }).await? {
             _ if call.undo => None,
@@ -38,6 +43,6 @@ impl Session<'_> {
         };
         self.propose_as_admin(&SetSecondCopy { task, interval, body }).await?;
         let [start, end] = [interval.start, interval.end].map(|edge| known.dap().start_of(edge));
-        Ok(api::RequestInfo { start, end, sealed: true })
+        Ok(api::RequestInfo { batch: call.batch, start, end, sealed: true })
     }
 }

@@ -21,7 +21,7 @@ impl Session<'_> {
                     Ok(Some(_))
                 );
             let [start, end] = [interval.start, interval.end].map(|edge| record.settings.task.start_of(edge));
-            requests.push(api::RequestInfo { start, end, sealed });
+            requests.push(api::RequestInfo { batch: interval.start.batch(), start, end, sealed });
         }
         Ok(requests)
     }

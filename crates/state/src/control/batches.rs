@@ -378,6 +378,7 @@ impl Founded {
                 let body = self.second_copies.get(&(task, interval)).unwrap_or(&first.body).clone();
                 Ok(Some(Batch::Finished(Finished { request: first.request, body })))
             }
+            _ if let Some(cause) = self.end_of_selected(task, interval) => Err(cause),
             None if self.is_taken(task, closed, interval) => Err(BatchError::Overlap),
             _ if self.metadata.tasks[&task].has_lost(interval.start, self.metadata.identity.role) => {
                 Err(BatchError::Forgotten)

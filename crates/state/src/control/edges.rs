@@ -35,7 +35,11 @@ impl Founded {
     pub(super) fn count_results(&self, CountResults(tasks): CountResults) -> Vec<u64> {
         tasks
             .into_iter()
-            .map(|(task, it)| self.results_starting(task, it.start, it.end).count() as u64)
+            .map(|(task, it)| {
+                self.results_starting(task, it.start, it.end.min(dap::BatchNumber::BUCKETS.start)).count()
+                    as u64
+                    + self.count_selected_results(task, it)
+            })
             .collect()
     }
 

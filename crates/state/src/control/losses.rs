@@ -199,7 +199,8 @@ impl ClusterMetadata {
         let after = |time: Time| {
             // Whatever these settings say, a Helper may have released a bucket that was about to begin, but no later one.
             let now = time.plus(TaskSettings::MAX_LEAD_SECS);
-            let loss = Loss { now, lost_at: None, releases_early: settings.collect_early, keeps_last: false };
+            let loss =
+                Loss { now, lost_at: None, releases_early: settings.releases_early(), keeps_last: false };
             settings.task.start_of(loss.first_open(|time| settings.task.bucket_of(time)))
         };
         let Losses { first_era, dated, restored } = self.losses;
@@ -256,6 +257,7 @@ impl Founded {
         // Any of them may have been revoked since.
         self.metadata.grants.clear();
         self.key_holders.clear();
+        self.selections.values_mut().for_each(super::selection::Selection::forget_jobs);
         let era = self.metadata.era() + 1;
         let metadata = &mut self.metadata;
         (metadata.members, metadata.pins, metadata.last_node) = (new.members, new.pins, new.last_node);
@@ -302,7 +304,7 @@ impl Founded {
             if standing.phase == Phase::Unused {
                 standing.phase = Phase::Fixed;
             }
-            let releases_early = settings.collect_early || handshake.restores.is_early;
+            let releases_early = settings.releases_early() || handshake.restores.is_early;
             let (now, lost_at) = (now.plus(lead), lost_at.map(|at| at.plus(lead)));
             let edge = Loss { now, lost_at, releases_early, keeps_last: partner_resets && is_settled }
                 .first_open(|time| settings.task.bucket_of(time));
@@ -330,6 +332,7 @@ impl Founded {
             handshake.restores.lost = Some(Interval { start, end: edge });
             closed.expire_before(edge);
             self.batches.dissolve_where(task, |interval| interval.start < edge);
+            self.dissolve_selected(task);
         }
     }
 }

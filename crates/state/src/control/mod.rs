@@ -39,6 +39,7 @@ mod repair;
 mod requests;
 mod restores;
 mod second_copies;
+mod selection;
 mod standing;
 mod start;
 mod sweep;
@@ -104,6 +105,10 @@ pub use self::{
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     restores::{AcceptRestore, BeginEpoch, HearTestimony, ReadTimeline},
     second_copies::{FindResult, SetSecondCopy},
+    selection::{
+        AbandonBatch, AssignBatch, FindBatch, NumberBatch, Occupancy, Places, ReadPlaces, ReadSelector,
+        ReturnPlaces, TakePlaces,
+    },
     standing::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
     },
@@ -156,6 +161,7 @@ const HANDLERS: &[Handler] = &[
     requests::HANDLER,
     second_copies::HANDLER,
     restores::HANDLER,
+    selection::HANDLER,
     standing::HANDLER,
     start::HANDLER,
     tasks::HANDLER,
@@ -310,6 +316,8 @@ pub(crate) struct Founded {
     pub latest_call: Option<AdminCall>,
     pub audit: audit::Audit,
     pub timelines: restores::Timelines,
+    /// The batches of each task that has a `batch_size`, from format 6 on.
+    pub selections: BTreeMap<TaskKey, selection::Selection>,
     /// The pieces so far of the snapshot that a new cluster is being restored from.
     pub restoring: Vec<bytes::Bytes>,
     /// The index of the entry being applied.
@@ -404,6 +412,11 @@ impl Machine for Control {
                 message.answer(|query| state.map(|state| state.timeline(query)).unwrap_or_default())
             }
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
+            ReadPlaces::TAG => {
+                message.answer(|query| state.map(|state| state.occupancy(query)).unwrap_or_default())
+            }
+            FindBatch::TAG => message.answer(|query| state.and_then(|state| state.find_batch(query))),
+            ReadSelector::TAG => message.answer(|query| state.and_then(|state| state.selector(query))),
             FindResult::TAG => message.answer(|query| state.and_then(|state| state.find_result(query))),
             ReadPendingCollections::TAG => message
                 .answer(|ReadPendingCollections| state.map(Founded::pending_collections).unwrap_or_default()),
@@ -466,6 +479,7 @@ impl Control {
             latest_call: None,
             audit: Default::default(),
             timelines: Default::default(),
+            selections: BTreeMap::new(),
             restoring: Vec::new(),
             index,
         });

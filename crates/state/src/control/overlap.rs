@@ -74,6 +74,7 @@ impl Founded {
         }
         if self.metadata.format.has(Capability::LooseEdges) {
             self.batches.dissolve_where(task, |interval| interval.start < edge);
+            self.dissolve_selected(task);
         } else {
             self.batches.expire(task, edge);
         }

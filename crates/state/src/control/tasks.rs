@@ -141,10 +141,15 @@ impl TaskSettings {
         self.end_of(bucket).plus(self.expire_after_secs)
     }
 
+    /// Whether a report can be released before its bucket has ended.
+    pub fn releases_early(&self) -> bool {
+        self.collect_early || self.task.is_leader_selected()
+    }
+
     /// When `interval` may be sealed: a little after its end, so that reports in flight arrive.
     pub fn seals_at(&self, interval: Interval) -> Time {
         let end = self.task.start_of(interval.end);
-        if self.collect_early { Time(0) } else { end.plus(self.task.time_precision_secs / 60) }
+        if self.releases_early() { Time(0) } else { end.plus(self.task.time_precision_secs / 60) }
     }
 
     pub(super) fn expired_before(&self, watermark: Time) -> Bucket {
@@ -218,6 +223,8 @@ impl TaskSettings {
         new.task.check_id()?;
         if new.task.draft != self.task.draft {
             Err("dap cannot be repaired")
+        } else if role == Role::Leader && new.task.options.batch_size != self.task.options.batch_size {
+            Err("the Leader's batch_size cannot be repaired: repair the Helper's, or add a new task")
         } else if role == Role::Helper && new.verify_key.expose() != self.verify_key.expose() {
             // Prio3 is private only if the key was fixed before its chooser saw the reports.
             Err("a Helper's verify_key never changes, since the Leader has seen reports: repair the Leader's")

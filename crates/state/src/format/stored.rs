@@ -74,6 +74,7 @@ struct StoredOptions {
     #[serde(with = "As::<Option<Box<StoredLayout>>>")]
     meaning: Option<Box<Meaning>>,
     version_tag: Option<String>,
+    batch_size: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -99,7 +99,12 @@ impl Job {
 
     /// Two jobs that share the reports, or `None` if there is only one report.
     pub(super) fn halves(&self) -> Option<[Self; 2]> {
-        let middle = self.members().nth(self.count() as usize / 2).filter(|_| self.count() > 1)?;
+        self.cut(self.count() / 2)
+    }
+
+    /// A job of the `first` so many reports and one of the others, unless either would be empty.
+    pub(super) fn cut(&self, first: u64) -> Option<[Self; 2]> {
+        let middle = self.members().nth(first as usize).filter(|_| first > 0)?;
         Some([self.positions.start..middle, middle..self.positions.end].map(|positions| Self {
             skipped: self.skipped.iter().copied().filter(|position| positions.contains(position)).collect(),
             positions,

@@ -4,7 +4,7 @@
 //! - A stored report is in exactly one place: a queue's run, an open job, or a count in the ledger. Only an
 //!   expired report may be in two, since runs and jobs stay as they are until all their buckets have expired.
 //! - Only an open bucket takes reports, and none does until the lane has heard of every earlier seal.
-//! - An open job's reports never change. It ends when it is finished or split, or its last bucket expires.
+//! - A job's reports never change once it may be sent. It ends when it is finished or split, or its last bucket expires.
 //!
 //! A command that finds an invariant broken stops the replica.
 
@@ -12,6 +12,7 @@ mod job;
 mod pending;
 mod queue;
 mod section;
+mod selected;
 mod store;
 pub mod v1;
 mod work;
@@ -28,6 +29,7 @@ pub use self::{
     job::Job,
     queue::{BLOCK_BYTES, Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
+    selected::{CutJob, ReadTally, Tally},
     store::{HoldUploads, NotStarted, Store},
     work::{
         Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWaiting, ReadWork, Ready, TaskWork, Urgency,
@@ -106,7 +108,8 @@ pub struct CreateJob {
 pub struct FinishJob {
     /// The job to close.
     pub id: JobId,
-    /// The outcome in each bucket. With `retry`, this accounts for each of the job's reports.
+    /// The outcome in each bucket. With `retry`, this accounts for each of the job's reports. A [part](dap::BatchNumber::part)
+    /// of a selected batch takes only accepted ones.
     pub buckets: BTreeMap<Bucket, BucketOutcome>,
     /// The reports that are to be sent again, if any.
     pub retry: Option<Retry>,
@@ -278,6 +281,7 @@ impl Machine for Lane {
                     self.pending.job_mut(id).map(|job| job.encoding = Job::WAIVED_ENCODING).is_some()
                 })
             }),
+            CutJob::TAG => message.answer(|command| self.cut_job(command)),
             GateJob::TAG => message.answer(|command| self.gate_job(command)),
             NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),
@@ -304,6 +308,7 @@ impl Machine for Lane {
             ReadAccepted::TAG => {
                 message.answer(|ReadAccepted(task)| self.accepted.get(&task).map_or(0, |&n| n))
             }
+            ReadTally::TAG => message.answer(|query| self.tally(query)),
             ReadBacklog::TAG => message.answer(|query| self.backlog(query)),
             crate::Queries::TAG => message.decode::<crate::Queries>()?.answer(|query| self.query(query)),
             ReadFormat::TAG => message.answer(|ReadFormat| self.aggregates.format),
@@ -382,7 +387,7 @@ impl Lane {
         let retried = outcome.retry.as_ref().map_or(0, |retry| retry.positions.len());
         let buckets = job.buckets();
         job.count() == outcome.aggregated() + (outcome.rejected().count() + retried) as u64
-            && outcome.buckets.keys().all(|&bucket| buckets.contains(bucket))
+            && outcome.buckets.keys().all(|&bucket| buckets.contains(bucket.dated()))
             && outcome.retry.as_ref().is_none_or(is_sound)
     }
 
@@ -395,6 +400,12 @@ impl Lane {
         let job = self.is_finished_by(&outcome).then(|| self.pending.remove_job(outcome.id));
         let Some(job) = job.flatten() else { return Ok(false) };
         for (bucket, BucketOutcome { aggregation, rejected }) in outcome.buckets {
+            if bucket.batch().is_some()
+                && let Some(dated) = self.live_account(job.task, bucket.dated())
+            {
+                dated.hand_over(aggregation.count)?;
+                self.aggregates.account(job.task, bucket).store(aggregation.count);
+            }
             if let Some(account) = self.live_account(job.task, bucket) {
                 account.aggregate(&aggregation)?;
                 rejected.into_iter().try_for_each(|reason| account.reject(reason))?;

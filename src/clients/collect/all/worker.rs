@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use super::store::{Journal, Standing};
 use crate::{
     clients::collect::output::{self, Format, Printer},
-    print::{self, say},
+    print::say,
 };
 
 /// How many polls are under way at one Leader, and so how many connections it gets.
@@ -171,9 +171,9 @@ impl Worker {
                     after
                 }
                 Ok(Step::Blocked { reason, way_out }) => {
-                    let edge = print::time(self.follower.task().start_of(way_out));
+                    let option = output::skip_option(self.follower.task(), way_out);
                     let file = self.task_file.display();
-                    let way_out = format!("`--all {file} --once --skip-to {edge}`");
+                    let way_out = format!("`--all {file} --once {option}`");
                     if self.gives_up(&format!("{reason}; to go on without it, run once with {way_out}")) {
                         return false;
                     }
@@ -182,7 +182,7 @@ impl Worker {
                 Err(error) if self.gives_up(&format!("{error:#}")) => return false,
                 Err(_) => None,
             };
-            if is_short {
+            if is_short && !self.follower.task().is_leader_selected() {
                 // Only late reports or the next bucket can help, and polls for those would crowd out the other tasks'.
                 let tenth = Duration::from_secs(self.follower.task().time_precision_secs) / 10;
                 pause = pause.max(tenth.min(LONGEST_SHORT_PAUSE));
@@ -206,7 +206,7 @@ impl Worker {
 
     /// Tells the user what holds the task up. A run with a horizon leaves it to the next.
     fn gives_up(&mut self, cause: &str) -> bool {
-        let start = print::time(self.follower.task().start_of(self.follower.query().start));
+        let start = output::start(self.follower.task(), self.follower.query().start);
         self.say(format!("no result yet from {start} on: {cause}"));
         self.shared.horizon.is_some()
     }

@@ -14,6 +14,7 @@ use super::{
     dates::{DateTests, Hold},
     delivery::{Objection, Wait},
     lane_client::{LaneClient, Replica},
+    places::Waiters,
     ration::ResendRation,
     trial::FREE_REJECTIONS,
 };
@@ -41,6 +42,7 @@ pub(crate) struct JobContext {
     pub helper: Arc<HelperClient>,
     pub(super) contacts: Arc<Contacts>,
     pub(super) dates: DateTests,
+    pub(super) waiters: Waiters,
     pub claims: ClaimBatcher,
     pub(super) verify_limiter: VerifyLimiter,
     resends: ResendRation,
@@ -58,6 +60,7 @@ impl JobContext {
             helper: helper.clone(),
             contacts: Arc::new(Contacts::new(helper)),
             dates: DateTests::default(),
+            waiters: Waiters::default(),
             claims: ClaimBatcher::new(core, &memory),
             verify_limiter: VerifyLimiter::new(&core.settings),
             resends: ResendRation::default(),
@@ -136,6 +139,7 @@ impl Attempt {
             | Failure::BeforeStart { .. }
             | Failure::Keyless(_)
             | Failure::Mistyped { .. }
+            | Failure::NoPlace
             | Failure::OnTrial => return,
             Failure::Peer(error @ PeerError::Unavailable { .. }) => {
                 (AlarmKind::HelperUnavailable, error.to_string())
@@ -208,6 +212,8 @@ pub(super) enum Failure {
     Mistyped { latest: Bucket, made_for: String, under: Standing },
     #[error("the task is on trial")]
     OnTrial,
+    #[error("no batch has a place for its reports")]
+    NoPlace,
     /// The Helper works, but this job does not get through.
     #[error("{} ({})", advice(*.0), .1)]
     Stuck(Wait, PeerError),

@@ -10,10 +10,13 @@ use std::{
 use bytes::Bytes;
 use crypto::{Leading, Verifier, hpke::Keyring};
 use dap::{
-    Bucket, JobId, Reason, Report, ReportId, Role, Task, Time,
+    BatchNumber, Bucket, JobId, Reason, Report, ReportId, Role, Task, Time,
     job::{Answer, Init},
 };
-use state::lane::{BucketOutcome, FinishJob, Job, Retry};
+use state::{
+    control::Places,
+    lane::{BucketOutcome, FinishJob, Job, Retry},
+};
 
 use super::retry::{Filler, RetryPolicy};
 use crate::{
@@ -28,6 +31,8 @@ pub(super) struct LoadedJob {
     pub job: Job,
     pub reports: Reports,
     pub cache: Arc<MetadataCache>,
+    /// Its batch, if the Leader selects that.
+    pub places: Option<Places>,
 }
 
 /// One report of a job.
@@ -50,6 +55,7 @@ pub(super) struct PreparedJob {
     /// The ID of the [`Filler`] that ends the request, if one does.
     pub filler: Option<ReportId>,
     pub request: Bytes,
+    pub batch: Option<BatchNumber>,
     /// The [other URLs](urls_of_clients) that the reports were made for, if that is why none is sent.
     pub urls_of_clients: Option<String>,
     retries: RetryPolicy,
@@ -65,7 +71,7 @@ impl PreparedJob {
         retries: RetryPolicy,
         _memory: Arc<JobPermit>,
     ) -> Self {
-        let LoadedJob { job, reports, cache } = loaded;
+        let LoadedJob { job, reports, cache, places } = loaded;
         let all = reports.decode(task.dap());
         let buckets = Vec::from_iter(reports.buckets());
         let member = |position| {
@@ -91,10 +97,11 @@ impl PreparedJob {
             }
         }
         inits.extend(filler.as_ref().zip(inits.first().copied()).map(|(filler, model)| filler.init(model)));
-        let request = dap::job::encode_request(task.dap(), &inits).into();
+        let request = dap::job::encode_request_for(task.dap(), places.map(|it| it.id), &inits).into();
+        let batch = places.map(|it| it.batch);
         let filler = filler.map(|filler| filler.id);
         let urls_of_clients = if sent.is_empty() { urls_of_clients(task, &cache.keys, &all) } else { None };
-        Self { leading, members, sent, rejected, filler, request, urls_of_clients, retries, _memory }
+        Self { leading, members, sent, rejected, filler, request, batch, urls_of_clients, retries, _memory }
     }
 
     /// The ID and the timestamp of each report that is in the request.
@@ -125,7 +132,8 @@ impl PreparedJob {
     pub(super) fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> FinishJob {
         let mut accepted = BTreeMap::<Bucket, Vec<usize>>::new();
         for at in verdicts.accepted {
-            accepted.entry(self.members[at].bucket).or_default().push(at);
+            let dated = self.members[at].bucket;
+            accepted.entry(self.batch.map_or(dated, |batch| batch.part(dated))).or_default().push(at);
         }
         let sum = |places: Vec<_>| BucketOutcome {
             aggregation: self.leading.aggregation(&places),

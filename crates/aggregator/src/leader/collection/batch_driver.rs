@@ -31,7 +31,7 @@ use crate::{
     leader::Prober,
     leader::peer::client::{HelperClient, PeerError},
     settings::FULL_RATE_POLLERS,
-    share::{encrypt_share, read_sums, spread_seals},
+    share::{NamedRequest, encrypt_share, read_sums, spread_seals},
 };
 
 /// How long the Helper has to give its status.
@@ -327,7 +327,8 @@ impl BatchDriver {
             count: sums.aggregation.count,
             checksum: sums.aggregation.checksum,
         };
-        let source = Source { helper: &self.context.helper, task, request: &request };
+        let named = NamedRequest::of(&self.context.core, task, request).await?;
+        let source = Source { helper: &self.context.helper, task, request: &named };
         let helper_share = match self.fetcher.fetch(source).await {
             Ok(share) => share,
             Err(error) => {
@@ -344,10 +345,11 @@ impl BatchDriver {
             }
         };
         let core = &self.context.core;
-        let leader_share = encrypt_share(core, task, Role::Leader, interval, &sums).await?;
+        let leader_share = encrypt_share(core, task, Role::Leader, &named.aad(task.dap()), &sums).await?;
         let collection = Collection {
+            batch: named.selector.map(|it| it.id),
             count: request.count,
-            span: sums.span.unwrap_or(interval),
+            span: sums.span.map_or(interval, Interval::dated),
             leader_share: Ciphertext::decode(&leader_share).map_err(TransientError::local)?,
             helper_share: Ciphertext::decode(&helper_share).map_err(TransientError::local)?,
         };

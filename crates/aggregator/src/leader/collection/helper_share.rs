@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::{Ciphertext, Media, collect::ShareRequest};
+use dap::{Ciphertext, Media};
 use http::{Method, StatusCode};
 use tokio::time::{Instant, sleep};
 
@@ -15,6 +15,7 @@ use crate::{
     collector_key,
     core::metadata::KnownTask,
     leader::peer::client::{Call, HelperClient, PeerError, Receipt},
+    share::NamedRequest,
     test_job::{COLLECTOR_KEY, Description},
     vouching::Inquiry,
 };
@@ -96,7 +97,7 @@ impl ShareFetcher {
 pub(super) struct Source<'a> {
     pub helper: &'a HelperClient,
     pub task: &'a KnownTask,
-    pub request: &'a ShareRequest,
+    pub request: &'a NamedRequest,
 }
 
 impl Source<'_> {

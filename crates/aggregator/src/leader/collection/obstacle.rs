@@ -5,7 +5,7 @@ use std::time::Duration;
 use dap::{Bucket, Interval, Obstacle};
 use state::{
     Capability, GroupId,
-    control::{BatchError, ReadFirstResult},
+    control::{BatchError, Phase, ReadFirstResult},
 };
 use tokio::time::timeout;
 
@@ -45,6 +45,12 @@ async fn find(
             batch.map(|batch| Obstacle::Collected { start: time(batch.start), end: time(batch.end) })
         }
         // Control says the same of a task that it withholds, which may yet give the batch.
+        BatchError::Expired if task.dap().is_leader_selected() => {
+            let latest = core.refresh().await?;
+            let task = latest.task_by_key(task.key).filter(|it| it.standing.phase != Phase::Withdrawn);
+            task.and_then(|it| it.closed.end_of_expired(Bucket(0)))
+                .map(|end| Obstacle::Expired { until: time(end) })
+        }
         BatchError::Expired => {
             let latest = core.refresh().await?;
             let end =

@@ -12,6 +12,7 @@ use super::helper_share::{NoShare, Source};
 use crate::{
     core::metadata::KnownTask,
     leader::peer::client::{HelperClient, PeerError},
+    share::NamedRequest,
 };
 
 /// The body of `result`, with a new copy of the Helper's share. Each of the Helper's addresses has `timeout` to give it.
@@ -22,7 +23,9 @@ pub async fn refetch(
     timeout: Duration,
 ) -> Result<Bytes, NoShare> {
     let stored = Collection::decode(task.dap(), &result.body).map_err(PeerError::unavailable)?;
-    let share = Source { helper, task, request: &result.request }.ask(timeout, false).await?;
+    let request =
+        &NamedRequest::of(&helper.core, task, result.request).await.map_err(PeerError::unavailable)?;
+    let share = Source { helper, task, request }.ask(timeout, false).await?;
     let helper_share = Ciphertext::decode(&share).map_err(PeerError::unavailable)?;
     Ok(Collection { helper_share, ..stored }.encode(task.dap()).into())
 }

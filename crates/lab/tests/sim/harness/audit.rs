@@ -64,6 +64,21 @@ impl Sim {
 
     async fn finish_task(&self, task: &Arc<TaskInfo>) {
         self.drain(task).await;
+        if task.dap.is_leader_selected() {
+            self.collect_every_batch(task).await;
+        } else {
+            self.collect_every_interval(task).await;
+        }
+        let ledgers = until("the ledgers stand still", async || {
+            let before = self.drain(task).await;
+            let helpers = self.ledger(&self.helper, task).await;
+            (before == self.ledger(&self.leader, task).await).then_some([before, helpers])
+        });
+        self.check_ledgers(task, ledgers.await);
+        self.check_refusals(task).await;
+    }
+
+    async fn collect_every_interval(&self, task: &Arc<TaskInfo>) {
         // Nobody is asking now, and some have deleted their jobs.
         until("every sealed batch has a result", async || {
             let waits = |row: &LedgerRow| {
@@ -88,13 +103,6 @@ impl Sim {
             }
         }))
         .await;
-        let ledgers = until("the ledgers stand still", async || {
-            let before = self.drain(task).await;
-            let helpers = self.ledger(&self.helper, task).await;
-            (before == self.ledger(&self.leader, task).await).then_some([before, helpers])
-        });
-        self.check_ledgers(task, ledgers.await);
-        self.check_refusals(task).await;
     }
 
     /// Waits until no report of the task is pending, and returns the Leader's ledger.

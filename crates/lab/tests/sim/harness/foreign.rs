@@ -20,6 +20,8 @@ pub struct ForeignLeader {
     sim: Arc<Sim>,
     task: Arc<TaskInfo>,
     verifier: Verifier,
+    /// The batch that its jobs name, if it selects the task's.
+    pub batch: Option<dap::BatchId>,
     keys: Keyring,
 }
 
@@ -39,7 +41,7 @@ impl ForeignLeader {
     pub fn new(sim: &Arc<Sim>, task: &Arc<TaskInfo>) -> Self {
         let verifier = Verifier::new(&task.dap, &task.settings.verify_key).unwrap();
         let keys = [(1, sim.leader.key.clone())].into_iter().collect();
-        Self { sim: sim.clone(), task: task.clone(), verifier, keys }
+        Self { sim: sim.clone(), task: task.clone(), verifier, keys, batch: None }
     }
 
     pub fn job(&self, reports: &[Arc<Report>]) -> Job {
@@ -56,7 +58,8 @@ impl ForeignLeader {
             share: reports[at].share(Role::Helper),
             message: leading.message(at).unwrap(),
         };
-        let body = dap::job::encode_request(dap, &Vec::from_iter((0..reports.len()).map(init)));
+        let body =
+            dap::job::encode_request_for(dap, self.batch, &Vec::from_iter((0..reports.len()).map(init)));
         Job {
             request: self.task.create("aggregation_jobs", id, LEADER_TOKEN, (Media::JobRequest, body)),
             leading,

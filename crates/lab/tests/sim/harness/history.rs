@@ -13,9 +13,10 @@ use aggregator::{
 };
 use bytes::Bytes;
 use dap::{
-    Bucket, Draft, Interval, Reason, ReportId, Time,
+    BatchId, Bucket, Draft, Interval, JobId, Reason, ReportId, Time,
     collect::ShareRequest,
     job::{Answer, decode_request, decode_response},
+    selected::Selector,
 };
 use http::{Request, Response};
 use parking_lot::Mutex;
@@ -56,6 +57,11 @@ impl Fate {
 
     pub fn was_sent(&self) -> bool {
         self.job.is_some()
+    }
+
+    /// The selected batch that its latest job named.
+    pub fn batch(&self) -> Option<BatchId> {
+        dap::job::batch_of(&self.report.task.dap, &self.job.as_ref()?.1).unwrap()
     }
 
     pub fn is_accepted(&self) -> bool {
@@ -102,6 +108,10 @@ pub struct Record {
     pub helper_disputes: Vec<super::disputes::Dispute>,
     pub asked: BTreeSet<(TaskKey, Interval)>,
     pub results: BTreeMap<(TaskKey, Interval), Bytes>,
+    /// The Helper's share of each selected batch.
+    pub selected_shares: BTreeMap<BatchId, Bytes>,
+    /// Each key that a collector has asked with, and the result that it has had.
+    pub keys: BTreeMap<(TaskKey, JobId), Option<(BatchId, Bytes)>>,
 }
 
 impl Record {
@@ -204,7 +214,10 @@ impl History {
             _ => path.ends_with("aggregate_shares").then(|| body.clone()),
         };
         if let Some(share_request) = &share_request {
-            let ShareRequest { count, .. } = ShareRequest::decode(&task.dap, share_request).unwrap();
+            let count = match task.dap.is_leader_selected() {
+                true => Selector::decode_share_request(&task.dap, share_request).unwrap().1,
+                false => ShareRequest::decode(&task.dap, share_request).unwrap().count,
+            };
             assert!(count >= task.dap.min_batch_size, "P3: the Leader asks for a share of {count} reports");
         }
         if is_fence(&request) {
@@ -453,6 +466,9 @@ impl History {
         now: Time,
         share: Result<Bytes, &Response<Bytes>>,
     ) {
+        if task.dap.is_leader_selected() {
+            return self.record.lock().selected_share_answered(task, request, now, share);
+        }
         let ShareRequest { batch, count, .. } = ShareRequest::decode(&task.dap, request).unwrap();
         let mut record = self.record.lock();
         let overlaps =

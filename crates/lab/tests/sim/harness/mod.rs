@@ -17,6 +17,7 @@ mod marks;
 mod refusals;
 mod restoring;
 mod seams;
+mod selected;
 mod settling;
 mod task;
 mod transcript;

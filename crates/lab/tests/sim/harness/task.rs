@@ -81,7 +81,7 @@ pub struct TaskInfo {
     pub dap: Task,
     /// As the Helper holds them.
     pub settings: TaskSettings,
-    collector: hpke::PrivateKey,
+    pub(super) collector: hpke::PrivateKey,
     sharder: Mutex<Sharder>,
     made: AtomicUsize,
 }
@@ -221,7 +221,7 @@ impl TaskInfo {
     }
 
     pub fn open(&self, interval: Interval, body: &[u8]) -> client::Batch {
-        let Collection { count, span, leader_share, helper_share } =
+        let Collection { count, span, leader_share, helper_share, .. } =
             Collection::decode(&self.dap, body).unwrap();
         let leader = self.open_share(Role::Leader, interval, &leader_share);
         let helper = self.open_share(Role::Helper, interval, &helper_share);

@@ -195,7 +195,7 @@ impl Sim {
     }
 
     /// The node's reply, unless it is down or asks for the request to be sent again.
-    async fn ask_leader(&self, to: NodeId, request: Request<Bytes>) -> Option<Response<Bytes>> {
+    pub(super) async fn ask_leader(&self, to: NodeId, request: Request<Bytes>) -> Option<Response<Bytes>> {
         super::env::pass(self.env.delay()).await;
         self.leader.serve(to, request).await.filter(|reply| !reply.status().is_server_error())
     }

@@ -25,6 +25,17 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
             Stage::Short,
             Some(obstacle),
         ),
+        CollectionState::NoFullBatch { stage, has_ended } => {
+            let mut problem = batch_problem(task.dap().draft, BatchError::TooSmall);
+            problem.detail = match (has_ended, stage) {
+                (true, _) => "the task has ended, and its last reports do not fill a batch",
+                (_, Stage::Short) => "the batch does not yet have enough valid reports",
+                _ => "the batch is not full, and reports are still being verified",
+            }
+            .into();
+            problem.obstacle = has_ended.then(|| Obstacle::Ended.into());
+            with_stage(Refusal::Problem(problem).into_reply(Some(task.dap().id)), stage)
+        }
         CollectionState::HelperRefuses(cause) => {
             refusal(task, cause, ", says the Helper, which the Leader goes on asking", Stage::Closed, None)
         }

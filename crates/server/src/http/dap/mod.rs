@@ -283,12 +283,9 @@ impl DapEndpoint {
             return Ok(state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state)));
         }
         let (id, state) = leader.collection_jobs.create(task, &body, is_attended).await.map_err(refusal)?;
-        Ok(located(
-            collection::answer(task, state),
-            task.dap(),
-            Role::Leader,
-            format!("collection_jobs/{id}"),
-        ))
+        let reply = collection::answer(task, state);
+        let Some(id) = id else { return Ok(reply) };
+        Ok(located(reply, task.dap(), Role::Leader, format!("collection_jobs/{id}")))
     }
 
     async fn initialize_job<B: Content>(

@@ -57,6 +57,7 @@ impl From<ControlV5> for Founded {
             latest_call: None,
             audit: Default::default(),
             timelines: Default::default(),
+            selections: BTreeMap::new(),
             restoring: Vec::new(),
             index: stored.index,
         }

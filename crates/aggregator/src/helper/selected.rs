@@ -1,0 +1,59 @@
+//! The Helper's numbers for the batches that the Leader selects.
+
+use dap::{
+    BatchId, BatchNumber, Bucket, Interval, Problem, ProblemType,
+    collect::ShareRequest,
+    selected::{Query, Selector},
+};
+use state::{
+    GroupId,
+    control::{FindBatch, NumberBatch},
+};
+
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::{RequestError, TransientError},
+    share::NamedRequest,
+};
+
+/// The number of the batch that a job names, whose valid reports begin in the bucket `oldest`.
+pub(super) async fn number(
+    core: &Core,
+    task: &KnownTask,
+    id: BatchId,
+    oldest: Bucket,
+) -> Result<BatchNumber, TransientError> {
+    if let Some(known) = core.read(GroupId::CONTROL, &FindBatch(task.key, Query::Again(id))).await? {
+        return Ok(known);
+    }
+    let new = core.propose_idempotent(GroupId::CONTROL, &NumberBatch { task: task.key, id, oldest }).await?;
+    new.ok_or(TransientError::Busy("the task has too many batches that have not been collected"))
+}
+
+/// Decodes the Leader's request for a share, in either batch mode.
+pub(super) async fn decode_request(
+    core: &Core,
+    task: &KnownTask,
+    body: &[u8],
+) -> Result<NamedRequest, RequestError> {
+    if !task.dap().is_leader_selected() {
+        return Ok(NamedRequest { request: ShareRequest::decode(task.dap(), body)?, selector: None });
+    }
+    let (selector, count, checksum) = Selector::decode_share_request(task.dap(), body)?;
+    let number = core.read(GroupId::CONTROL, &FindBatch(task.key, Query::Again(selector.id))).await?;
+    let unknown = || Problem::new(task.dap().draft, ProblemType::BatchInvalid, "no batch has that ID");
+    let request = ShareRequest {
+        query: digest_of(&selector.key),
+        batch: number.ok_or_else(unknown)?.interval(),
+        count,
+        checksum,
+    };
+    Ok(NamedRequest { request, selector: Some(selector) })
+}
+
+/// What stands for a collector's key as the query of a stored result, which is only ever compared with a later request's.
+fn digest_of(key: &[u8]) -> Interval {
+    let hash = blake3::hash(key);
+    let [start, end] = [0, 1].map(|at| Bucket(u64::from_le_bytes(hash.as_bytes().as_chunks().0[at])));
+    Interval { start, end }
+}

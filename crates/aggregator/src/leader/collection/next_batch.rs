@@ -1,0 +1,67 @@
+//! Finds the batch for a collector's query, if the Leader selects the task's batches.
+//!
+//! A key is given a batch only once that is full. Until then its request is refused and leaves no trace, so a collector that
+//! gives up waiting takes no batch away from the next.
+
+use dap::{BatchNumber, Bucket, Interval, JobId, Problem, ProblemType, selected::Query};
+use state::{
+    GroupId,
+    control::{AssignBatch, FindBatch, ReadPlaces},
+};
+use transport::Stage;
+
+use super::{
+    census::{Censuses, last_report_at},
+    jobs::CollectionState,
+};
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::{RequestError, TransientError},
+    leader::aggregation::places::settle,
+};
+
+/// The buckets of the batch that the request in `body` has or now gets, or else why there is none. `job` is the ID that the
+/// collector has chosen, if it has.
+pub(super) async fn assign(
+    core: &Core,
+    censuses: &Censuses,
+    task: &KnownTask,
+    job: Option<JobId>,
+    body: &[u8],
+) -> Result<Result<Interval, CollectionState>, RequestError> {
+    let query = match (Query::decode(task.dap(), body)?, job) {
+        (Query::Next(_), Some(job)) => Query::Next(job.0.into()),
+        (Query::Next(key), None) if key.is_empty() => {
+            let detail = "the query needs an idempotency key, as in draft 20: without one, a request that is repeated \
+                          cannot be told from one for the next batch";
+            return Err(Problem::new(task.dap().draft, ProblemType::InvalidMessage, detail).into());
+        }
+        (query, _) => query,
+    };
+    let find = FindBatch(task.key, query.clone());
+    let mut lack = CollectionState::NoFullBatch { stage: Stage::Filling, has_ended: false };
+    if core.read(GroupId::CONTROL, &find).await?.is_none() {
+        // Each step covers all that the one before has seen: the last upload, its job's end, and the batch that this has filled.
+        let dated = Interval { start: Bucket(0), end: BatchNumber::BUCKETS.start };
+        let is_over = task.ends_at.and(core.clock.proven()) >= Some(last_report_at(task, dated));
+        let census = censuses.take(task.key, &[dated]).await?;
+        let is_drained = census.fill(dated).pending == 0 && census.check_complete(core).await.is_ok();
+        if settle_all(core, task).await? && is_drained {
+            lack = CollectionState::NoFullBatch { stage: Stage::Short, has_ended: is_over };
+        }
+        if core.read(GroupId::CONTROL, &find).await?.is_none() {
+            return Ok(Err(lack));
+        }
+    }
+    let batch = core.propose_idempotent(GroupId::CONTROL, &AssignBatch(task.key, query)).await?;
+    Ok(batch.map(BatchNumber::interval).ok_or(lack))
+}
+
+/// Takes back the places of closed jobs, and returns whether that leaves none held.
+async fn settle_all(core: &Core, task: &KnownTask) -> Result<bool, TransientError> {
+    let mut places = core.read(GroupId::CONTROL, &ReadPlaces(task.key)).await?;
+    if settle(core, task.key, &places).await? {
+        places = core.read(GroupId::CONTROL, &ReadPlaces(task.key)).await?;
+    }
+    Ok(places.held.is_empty())
+}

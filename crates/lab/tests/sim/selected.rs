@@ -1,0 +1,221 @@
+//! Batches that the Leader selects.
+
+use std::sync::Arc;
+
+use aggregator::AlarmKind;
+use crypto::Forgery;
+use dap::{
+    BatchId, Draft, Media, Obstacle, ProblemType, Reason, TaskOptions, job::Answer, selected::Selector,
+};
+use http::Method;
+use state::control::EndTask;
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+fn of_five(task: &mut TaskSpec) {
+    task.options = |_| TaskOptions { batch_size: Some(5), ..Default::default() };
+}
+
+async fn obstacle_of(sim: &Sim, task: &TaskInfo, number: u64) -> Option<Obstacle> {
+    sim.ask_for_batch(task, number).await.unwrap_err().obstacle.map(|it| *it)
+}
+
+async fn count(sim: &Sim, task: &Arc<TaskInfo>, reports: usize) -> Vec<Arc<Report>> {
+    let reports = sim.store(task, sim.leader.time(), reports).await;
+    sim.drain(task).await;
+    reports
+}
+
+#[test]
+fn a_helper_of_other_software_is_confirmed_and_fills_batches() {
+    each_draft_with(of_five, async |sim, task| {
+        sim.make_helper_foreign().await;
+        count(sim, task, 253).await;
+        assert_eq!(sim.ask_for_batch(task, 4).await.unwrap().count, 5);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn junk_that_is_held_for_a_repair_keeps_no_place() {
+    each_draft_with(of_five, async |sim, task| {
+        let junk = (0..1200).map(|_| sim.forged(task, sim.leader.time(), Forgery::LeaderUndecryptable));
+        sim.deliver(&Vec::from_iter(junk)).await;
+        until("the junk is held", async || sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+        count(sim, task, 5).await;
+        assert_eq!(sim.ask_for_batch(task, 1).await.unwrap().count, 5);
+    });
+}
+
+#[test]
+fn a_helper_counts_no_report_in_a_second_batch_and_releases_each_batch_once() {
+    each_draft_with(of_five, async |sim, task| {
+        let (mut leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, sim.leader.time(), 4));
+        let share_request = |id, key: u8, sum: &crypto::BatchAggregation| {
+            let body = Selector { id: BatchId([id; 32]), key: vec![key] }.encode_share_request(
+                &task.dap,
+                sum.count,
+                sum.checksum,
+            );
+            task.request(
+                Method::POST,
+                "aggregate_shares",
+                Some(LEADER_TOKEN),
+                Some((Media::ShareRequest, body)),
+            )
+        };
+        leader.batch = Some(BatchId([1; 32]));
+        let (_, three) = leader.aggregate(&reports[..3]).await;
+        assert!(problem(&leader.send(&share_request(9, 1, &three)).await).is(ProblemType::BatchInvalid));
+        let share = leader.send(&share_request(1, 1, &three)).await;
+        assert!(share.status().is_success());
+        assert_eq!(leader.send(&share_request(1, 1, &three)).await.body(), share.body());
+        if task.dap.draft != Draft::V09 {
+            assert!(problem(&leader.send(&share_request(1, 2, &three)).await).is(ProblemType::BatchOverlap));
+        }
+        assert_eq!(
+            leader.aggregate(&sim.reports(task, sim.leader.time(), 1)).await.0,
+            [Err(Reason::BatchCollected)]
+        );
+
+        sim.skip(secs(2 * 3600)).await;
+        leader.batch = Some(BatchId([2; 32]));
+        let (verdicts, one) = leader.aggregate(&reports[1..]).await;
+        assert_eq!(verdicts, [Err(Reason::ReportReplayed), Err(Reason::ReportReplayed), Ok(())]);
+        assert!(problem(&leader.send(&share_request(2, 2, &one)).await).is(ProblemType::InvalidBatchSize));
+    });
+}
+
+#[test]
+fn a_restore_loses_uncollected_batches_and_refuses_every_timestamp_that_may_have_counted() {
+    for restores_leader in [true, false] {
+        each_draft_with(of_five, async |sim, task| {
+            let cluster = if restores_leader { &sim.leader } else { &sim.helper };
+            count(sim, task, 12).await;
+            let first = sim.ask_for_batch(task, 1).await.unwrap();
+            let backup = cluster.back_up(&[]).await;
+            sim.skip(secs(600)).await;
+            let last = count(sim, task, 2).await;
+            let lost_at = cluster.destroy();
+            sim.restore(cluster, &backup, Some(lost_at)).await;
+            let has_heard = async || sim.leader.metadata().tasks[&task.key].handshake.restores.lost.is_some();
+            until("the Leader knows what is lost", has_heard).await;
+            assert_eq!(sim.ask_for_batch(task, 1).await.unwrap(), first);
+            for lost in [2, 3] {
+                assert_eq!(obstacle_of(sim, task, lost).await, Some(Obstacle::Lost));
+            }
+
+            sim.skip(secs(DAY_SECS + 1200)).await;
+            let doubtful = [last, sim.reports(task, lost_at.plus(DAY_SECS), 1)].concat();
+            if restores_leader {
+                for report in doubtful {
+                    let reply =
+                        sim.leader.serve(sim.leader.any_id(), task.upload_request(&[report])).await.unwrap();
+                    assert!(!reply.status().is_server_error() && !reply.body().is_empty(), "{reply:?}");
+                }
+            } else {
+                assert_eq!(
+                    ForeignLeader::new(sim, task).aggregate(&doubtful).await.0,
+                    [Err(Reason::ReportDropped); 3]
+                );
+            }
+            count(sim, task, 5).await;
+            assert_eq!(sim.ask_for_batch(task, 4).await.unwrap().count, 5);
+        });
+    }
+}
+
+#[test]
+fn a_batch_expires_with_its_oldest_report_and_the_next_one_fills() {
+    let adjust = |task: &mut TaskSpec| {
+        of_five(task);
+        short_lived(task);
+    };
+    each_draft_with(adjust, async |sim, task| {
+        count(sim, task, 12).await;
+        let first = sim.ask_for_batch(task, 1).await.unwrap();
+        sim.skip(secs(task.settings.expire_after_secs + 1200)).await;
+        count(sim, task, 5).await;
+        for expired in [2, 3] {
+            assert!(matches!(obstacle_of(sim, task, expired).await, Some(Obstacle::Expired { .. })));
+        }
+        assert_eq!(sim.ask_for_batch(task, 1).await.unwrap(), first);
+        assert_eq!(sim.ask_for_batch(task, 4).await.unwrap().count, 5);
+        for cluster in [&sim.leader, &sim.helper] {
+            let counts = sim.counts(cluster, task).await;
+            assert_eq!((counts.aggregated, counts.expired), (10, 7));
+        }
+    });
+}
+
+#[test]
+fn reports_wait_while_too_many_batches_are_uncollected() {
+    let adjust = |task: &mut TaskSpec| {
+        task.options = |_| TaskOptions { batch_size: Some(10), ..Default::default() };
+        (task.vdaf, task.max_age_secs) = (dap::Vdaf::Histogram { length: 100_000, chunk_length: 316 }, 600);
+    };
+    let mut spec = TaskSpec::new(Draft::V21);
+    adjust(&mut spec);
+    scenario(Setup::new([spec]), async |sim| {
+        let task = &sim.task(0);
+        for _ in 0..42 {
+            sim.store(task, sim.leader.time(), 1).await;
+        }
+        sleep(secs(60)).await;
+        let counts = sim.counts(&sim.leader, task).await;
+        assert_eq!((task.settings.most_uncollected(), counts.aggregated, counts.pending), (4, 40, 2));
+        sim.ask_for_batch(task, 1).await.unwrap();
+        sim.drain(task).await;
+    });
+}
+
+#[test]
+fn an_ended_task_gives_its_full_batches_and_then_says_that_it_has_no_more() {
+    each_draft_with(of_five, async |sim, task| {
+        count(sim, task, 7).await;
+        sim.leader.order(&EndTask { task: task.key, at: sim.leader.time() }).await.unwrap();
+        sleep(secs(60)).await;
+        assert_eq!(obstacle_of(sim, task, 2).await, Some(Obstacle::Ended));
+        assert_eq!(sim.ask_for_batch(task, 1).await.unwrap().count, 5);
+    });
+}
+
+#[test]
+fn a_batch_that_the_helper_calls_collected_is_given_up_and_takes_no_later_report_with_it() {
+    each_draft_with(of_five, async |sim, task| {
+        sim.make_helper_foreign().await;
+        count(sim, task, 2).await;
+        sim.wire.script(|sent| {
+            let answers = sent.reports.iter().map(|&id| (id, Answer::Reject(Reason::BatchCollected)));
+            let body = dap::job::encode_response(&sent.task.dap, answers);
+            if sent.reports.is_empty() {
+                Act::Pass
+            } else {
+                Act::Rewrite(Box::new(move |_| body.clone().into()))
+            }
+        });
+        count(sim, task, 1).await;
+        sim.wire.script(|_| Act::Pass);
+        count(sim, task, 5).await;
+        assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost));
+        assert_eq!(sim.ask_for_batch(task, 2).await.unwrap().count, 5);
+    });
+}
+
+#[test]
+fn a_job_in_doubt_keeps_its_places_and_later_reports_wait_for_it() {
+    each_draft_with(of_five, async |sim, task| {
+        count(sim, task, 3).await;
+        let stuck = sim.reports(task, sim.leader.time(), 1);
+        let id = stuck[0].id;
+        sim.wire.script(move |sent| if sent.reports.contains(&id) { Act::Lose } else { Act::Pass });
+        sim.deliver(&stuck).await;
+        sleep(secs(5)).await;
+        sim.store(task, sim.leader.time(), 8).await;
+        sleep(secs(20)).await;
+        let counts = sim.counts(&sim.leader, task).await;
+        assert_eq!((counts.aggregated, counts.pending), (4, 8));
+        sim.finish().await;
+    });
+}

@@ -1,0 +1,352 @@
+//! Batches that the Leader selects.
+//!
+//! A Leader fills one batch of a task at a time. Before a job is first sent, it takes a *place* in that batch for each of its
+//! reports. Once its lane has closed it, the places of its valid reports are used up, and the others are free again.
+//!
+//! Invariants:
+//! - A batch's valid reports and the places that are held in it never add up to more than `batch_size`.
+//! - A job keeps its places until its lane has closed it, so every send of it names one batch.
+//! - A batch is given to one collector's key at most, and only once it is full. A key keeps its batch.
+//! - A batch without a result ends when the bucket of its oldest report expires or is lost.
+//!
+//! A Helper only numbers the IDs that it is sent. Neither operator ever closes a bucket of time for a batch, so report IDs stay
+//! until they expire, and that keeps a report out of a second batch.
+
+use std::collections::BTreeMap;
+
+use dap::{
+    BatchId, BatchNumber, Bucket, Field, Interval, JobId, Role,
+    selected::{Query, Selector, number_in},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{BatchError, Founded, TaskRecord, TaskSettings};
+use crate::{GroupId, TaskKey, lane::Tally, message::requests};
+
+requests! {
+    since V6;
+    Command TakePlaces => Option<Places>;
+    Command ReturnPlaces => ();
+    Command AbandonBatch => ();
+    Command AssignBatch => Option<BatchNumber>;
+    Command NumberBatch => Option<BatchNumber>;
+    Query ReadPlaces => Occupancy;
+    Query FindBatch => Option<BatchNumber>;
+    Query ReadSelector => Option<Selector>;
+}
+
+handlers! {
+    take_places,
+    return_places,
+    abandon_batch,
+    assign_batch,
+    number_batch,
+}
+
+/// Each era's numbers start this far after the last one's. Control may have forgotten batches whose sums still exist.
+const NUMBERS_AN_ERA: u32 = 1_000_000;
+/// The most that the sums of a task's uncollected batches should take in one lane or shard.
+const UNCOLLECTED_BYTES: u64 = 64_000_000;
+/// The bounds on how many batches that allows.
+const UNCOLLECTED_BATCHES: [u64; 2] = [4, 10_000];
+
+/// Gives an open job places in the batch that is filling, unless it has some. The reply is `None` if none is free.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakePlaces {
+    /// The job's task.
+    pub task: TaskKey,
+    /// The job.
+    pub job: JobId,
+    /// The lane that has created it.
+    pub lane: GroupId,
+    /// How many reports it has.
+    pub count: u64,
+    /// The earliest of their buckets.
+    pub oldest: Bucket,
+    /// A random ID, in case this begins a batch.
+    pub new_batch: BatchId,
+}
+
+/// A job's places.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Places {
+    /// The batch that they are in.
+    pub batch: BatchNumber,
+    /// That batch's ID.
+    pub id: BatchId,
+    /// The job's lane.
+    pub lane: GroupId,
+    /// How many they are. The job must be [cut](crate::lane::CutJob) to this before it is sent.
+    pub count: u64,
+}
+
+/// Takes back the places of jobs that their lanes have closed. It is safe to repeat, and to apply late.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReturnPlaces {
+    /// The jobs' task.
+    pub task: TaskKey,
+    /// The [batch](Occupancy::batch) that was filling when the jobs were listed.
+    pub batch: BatchNumber,
+    /// What their lanes have said of it since.
+    pub tallies: Vec<(GroupId, Tally)>,
+}
+
+/// Gives up the batch that is filling, because the Helper says that it has released one with its ID.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AbandonBatch(pub TaskKey, pub BatchNumber);
+
+/// Gives a collector's query the batch that [`FindBatch`] finds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AssignBatch(pub TaskKey, pub Query);
+
+/// Gives a batch its number at the Helper, unless it has one. The reply is `None` while too many are uncollected.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NumberBatch {
+    /// The batch's task.
+    pub task: TaskKey,
+    /// The ID that the Leader has chosen.
+    pub id: BatchId,
+    /// The earliest bucket of the first job's valid reports.
+    pub oldest: Bucket,
+}
+
+/// Asks who holds a task's places.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadPlaces(pub TaskKey);
+
+/// A task's places.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Occupancy {
+    /// The batch that is filling, or zero.
+    pub batch: BatchNumber,
+    /// Those that jobs hold.
+    pub held: BTreeMap<JobId, Places>,
+    /// How many a job could take now.
+    pub free: u64,
+}
+
+/// Asks for the batch that a query has, or would be given now. A Helper asks by ID.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindBatch(pub TaskKey, pub Query);
+
+/// Asks for the names of a batch that has been given to a collector.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadSelector(pub TaskKey, pub BatchNumber);
+
+/// One task's batches.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Selection {
+    batches: BTreeMap<BatchNumber, Selected>,
+    filling: Option<Filling>,
+    held: BTreeMap<JobId, Places>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Selected {
+    id: BatchId,
+    /// The batch ends with this bucket. It is `None` if the batch was abandoned.
+    oldest: Option<Bucket>,
+    key: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Filling {
+    batch: BatchNumber,
+    /// The latest count that each lane has given. It may include reports whose places are still held.
+    aggregated: BTreeMap<GroupId, u64>,
+}
+
+impl Selected {
+    fn has_ended(&self, record: &TaskRecord) -> bool {
+        self.oldest < Some(record.closed.expired_before())
+    }
+}
+
+impl Selection {
+    fn filling(&self, record: &TaskRecord) -> Option<&Filling> {
+        self.filling.as_ref().filter(|it| !self.batches[&it.batch].has_ended(record))
+    }
+
+    /// Follows a restore, which has none of the lost cluster's lanes or jobs.
+    pub(super) fn forget_jobs(&mut self) {
+        self.held.clear();
+    }
+
+    fn with_id(&self, id: BatchId) -> Option<(&BatchNumber, &Selected)> {
+        self.batches.iter().rfind(|(_, batch)| batch.id == id)
+    }
+}
+
+impl TaskSettings {
+    /// How many selected batches may wait for a collector. Each keeps a sum in memory for every bucket that it has reports of.
+    pub fn most_uncollected(&self) -> u64 {
+        let task = &self.task;
+        let length = task.vdaf.vector().map_or(1, |(length, _)| length);
+        let sum_bytes = u64::from(length) * Field::of(task.draft, &task.vdaf).bytes() as u64;
+        let buckets = self.max_report_age_secs.saturating_add(Self::MAX_LEAD_SECS) / task.time_precision_secs;
+        let sums = buckets.saturating_add(1).min(task.options.batch_size.unwrap_or(1));
+        let [least, most] = UNCOLLECTED_BATCHES;
+        (UNCOLLECTED_BYTES / sum_bytes.saturating_mul(sums).max(1)).clamp(least, most)
+    }
+}
+
+impl Founded {
+    /// The number of a new batch, if there may be one.
+    fn next_number(&self, task: TaskKey) -> Option<BatchNumber> {
+        let record = self.metadata.tasks.get(&task)?;
+        let mut batches = self.selections.get(&task).into_iter().flat_map(|it| &it.batches);
+        let waits = |(number, batch): &(&BatchNumber, &Selected)| {
+            !batch.has_ended(record) && !record.closed.any_collected(number.interval())
+        };
+        // The Helper allows more, so that it is the Leader that waits.
+        let slack = if self.metadata.identity.role == Role::Helper { 2 } else { 1 };
+        let has_room =
+            (batches.clone().filter(waits).count() as u64) < slack * record.settings.most_uncollected();
+        let last = batches.next_back().map_or(0, |(number, _)| number.0);
+        let next = last.max(u32::from(self.metadata.era()).checked_mul(NUMBERS_AN_ERA)?) + 1;
+        Some(BatchNumber(next)).filter(|&next| has_room && next <= BatchNumber::MAX)
+    }
+
+    pub(super) fn occupancy(&self, ReadPlaces(task): ReadPlaces) -> Occupancy {
+        let Some(record) = self.metadata.tasks.get(&task) else { return Occupancy::default() };
+        let (size, selection) =
+            (record.settings.task.options.batch_size.unwrap_or(0), self.selections.get(&task));
+        let held = selection.map(|it| it.held.clone()).unwrap_or_default();
+        let Some(&Filling { batch, ref aggregated }) = selection.and_then(|it| it.filling(record)) else {
+            return Occupancy {
+                batch: BatchNumber(0),
+                held,
+                free: self.next_number(task).map_or(0, |_| size),
+            };
+        };
+        let in_batch = held.values().filter(|it| it.batch == batch).map(|it| &it.count);
+        let free = size.saturating_sub(in_batch.chain(aggregated.values()).sum());
+        Occupancy { batch, held, free }
+    }
+
+    fn take_places(&mut self, command: TakePlaces) -> Option<Places> {
+        let TakePlaces { task, job, lane, count, oldest, new_batch } = command;
+        let Occupancy { mut batch, held, free } = self.occupancy(ReadPlaces(task));
+        if held.contains_key(&job) || free == 0 {
+            return held.get(&job).copied();
+        }
+        // A report that has expired already counts nowhere, and must not end the batch.
+        let oldest = oldest.max(self.metadata.tasks.get(&task)?.closed.expired_before());
+        if batch == BatchNumber(0) {
+            batch = self.begin_batch(task, new_batch, oldest)?;
+            self.selections.get_mut(&task)?.filling = Some(Filling { batch, aggregated: BTreeMap::new() });
+        }
+        let selection = self.selections.get_mut(&task)?;
+        let selected = selection.batches.get_mut(&batch)?;
+        selected.oldest = selected.oldest.min(Some(oldest));
+        let places = Places { batch, id: selected.id, lane, count: count.min(free) };
+        selection.held.insert(job, places);
+        Some(places)
+    }
+
+    /// It is `None` if there may be no new batch, or if the `id` is in use, as when a command is applied for a second time.
+    fn begin_batch(&mut self, task: TaskKey, id: BatchId, oldest: Bucket) -> Option<BatchNumber> {
+        let number = self.next_number(task)?;
+        let selection = self.selections.entry(task).or_default();
+        selection.with_id(id).is_none().then(|| {
+            selection.batches.insert(number, Selected { id, oldest: Some(oldest), key: None });
+            number
+        })
+    }
+
+    fn return_places(&mut self, ReturnPlaces { task, batch, tallies }: ReturnPlaces) {
+        let Some((selection, record)) = self.selections.get_mut(&task).zip(self.metadata.tasks.get(&task))
+        else {
+            return;
+        };
+        let Selection { filling, held, .. } = selection;
+        let unmeasured = filling.as_ref().map(|it| it.batch).filter(|&current| current != batch);
+        for (lane, Tally { closed, aggregated }) in tallies {
+            held.retain(|job, places| !closed.contains(job) || Some(places.batch) == unmeasured);
+            if let Some(filling) = filling.as_mut().filter(|it| it.batch == batch) {
+                let known = filling.aggregated.entry(lane).or_default();
+                *known = aggregated.max(*known);
+            }
+        }
+        filling.take_if(|it| Some(it.aggregated.values().sum()) >= record.settings.task.options.batch_size);
+    }
+
+    fn abandon_batch(&mut self, AbandonBatch(task, batch): AbandonBatch) {
+        if let Some(selection) = self.selections.get_mut(&task)
+            && selection.filling.take_if(|it| it.batch == batch).is_some()
+        {
+            selection.batches.entry(batch).and_modify(|it| it.oldest = None);
+        }
+    }
+
+    fn number_batch(&mut self, NumberBatch { task, id, oldest }: NumberBatch) -> Option<BatchNumber> {
+        self.find_batch(FindBatch(task, Query::Again(id))).or_else(|| self.begin_batch(task, id, oldest))
+    }
+
+    /// A key that [has a number](number_in) gets the batch with that number, so that collectors and the ledger agree. It gets the
+    /// oldest that is left if another key has that one, or if the collector may be counting on from another cluster's batches.
+    pub(super) fn find_batch(&self, FindBatch(task, query): FindBatch) -> Option<BatchNumber> {
+        let (selection, record) = self.selections.get(&task).zip(self.metadata.tasks.get(&task))?;
+        let key = match query {
+            Query::Next(key) => key,
+            Query::Again(id) => {
+                let (&number, batch) = selection.with_id(id)?;
+                return (batch.key.is_some() || self.metadata.identity.role == Role::Helper)
+                    .then_some(number);
+            }
+        };
+        if let Some((&number, _)) = selection.batches.iter().rfind(|(_, it)| it.key.as_ref() == Some(&key)) {
+            return Some(number);
+        }
+        let is_filling = |number| selection.filling(record).is_some_and(|it| it.batch == number);
+        if let Some(number) = number_in(&key).and_then(|it| it.try_into().ok()).map(BatchNumber) {
+            match selection.batches.get(&number) {
+                Some(Selected { key: None, .. }) => return (!is_filling(number)).then_some(number),
+                None if self.metadata.era() == 0 && record.imported_at.is_none() => return None,
+                _ => {}
+            }
+        }
+        let mut left = selection.batches.iter().filter(|(_, it)| it.key.is_none() && !it.has_ended(record));
+        left.next().map(|(&number, _)| number).filter(|&number| !is_filling(number))
+    }
+
+    fn assign_batch(&mut self, AssignBatch(task, query): AssignBatch) -> Option<BatchNumber> {
+        let number = self.find_batch(FindBatch(task, query.clone()))?;
+        if let Query::Next(key) = query {
+            self.selections.get_mut(&task)?.batches.get_mut(&number)?.key = Some(key);
+        }
+        Some(number)
+    }
+
+    pub(super) fn selector(&self, ReadSelector(task, number): ReadSelector) -> Option<Selector> {
+        let Selected { id, key, .. } = self.selections.get(&task)?.batches.get(&number)?;
+        Some(Selector { id: *id, key: key.clone()? })
+    }
+
+    /// How many selected batches have a result, and their oldest report in `dated`.
+    pub(super) fn count_selected_results(&self, task: TaskKey, dated: Interval) -> u64 {
+        let Some((selection, record)) = self.selections.get(&task).zip(self.metadata.tasks.get(&task)) else {
+            return 0;
+        };
+        let within =
+            selection.batches.iter().filter(|(_, it)| it.oldest.is_some_and(|oldest| dated.contains(oldest)));
+        within.filter(|(number, _)| record.closed.any_collected(number.interval())).count() as u64
+    }
+
+    /// Why `interval` can get no result, if it is a selected batch that has ended.
+    pub(super) fn end_of_selected(&self, task: TaskKey, interval: Interval) -> Option<BatchError> {
+        let batch = self.selections.get(&task)?.batches.get(&interval.start.batch()?)?;
+        let record = self.metadata.tasks.get(&task).filter(|record| batch.has_ended(record))?;
+        let is_lost = batch.oldest.is_none_or(|oldest| record.has_lost(oldest, self.metadata.identity.role));
+        Some(if is_lost { BatchError::Forgotten } else { BatchError::Expired })
+    }
+
+    /// Stops the collection of the task's selected batches that have ended.
+    pub(super) fn dissolve_selected(&mut self, task: TaskKey) {
+        let pending = self.batches.pending_of(task);
+        let ended = Vec::from_iter(pending.filter(|&it| self.end_of_selected(task, it).is_some()));
+        if !ended.is_empty() {
+            self.batches.dissolve_where(task, |interval| ended.contains(&interval));
+        }
+    }
+}
