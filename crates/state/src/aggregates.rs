@@ -2,20 +2,23 @@
 //!
 //! An *account* holds the counts and the sum of one bucket of one task. For every account,
 //! `stored = aggregated + rejected + duplicate + expired + pending`. A sum is kept until its bucket is collected or
-//! expires, and asking for it after that is an error.
+//! expires, and asking for it after that is an error. The counts then move to the group's archive.
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use crypto::BatchAggregation;
 use dap::{BatchNumber, Bucket, Interval, Reason, Time};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same};
 
 use crate::{
-    BucketState, Closed, Format, TaskKey,
+    BucketState, Capability, Closed, Format, TaskKey,
+    archive::Kind,
     format::{StoredLayout, broken_invariant},
     message::requests,
-    refusals::{CountRefusals, Refusals},
+    past::Past,
+    refusals::{CountRefusals, ReadRefusals, RefusalReason, Refusals},
     shard::Cohorts,
     usage::ReadUsage,
 };
@@ -309,6 +312,8 @@ pub(crate) struct Aggregates {
     pub refusals: Refusals,
     /// Only shards have any.
     pub cohorts: Cohorts,
+    /// It is empty before format 6.
+    pub past: Past,
 }
 
 impl Aggregates {
@@ -386,7 +391,56 @@ impl Aggregates {
                 Arc::make_mut(account).aggregation = BatchAggregation::default();
             }
             of_task.closed.advance_to(closed);
+            if self.format.has(Capability::Archives) {
+                self.archive_final(task);
+            }
         }
+    }
+
+    /// Moves the counts of the task's collected and expired buckets to the archive.
+    fn archive_final(&mut self, task: TaskKey) {
+        let Some(TaskAggregates { closed, accounts }) = self.tasks.get_mut(&task).map(Arc::make_mut) else {
+            return;
+        };
+        let is_final = |bucket| matches!(closed.state(bucket), BucketState::Collected | BucketState::Expired);
+        for (bucket, account) in
+            accounts.extract_if(.., |&bucket, it| it.counts.pending == 0 && is_final(bucket))
+        {
+            self.past.add(task, Kind::Counts, bucket, &account.counts);
+        }
+        if accounts.is_empty() {
+            // An emptied map keeps its first node.
+            *accounts = BTreeMap::new();
+        }
+        for ((bucket, reason), count) in self.refusals.take(task, is_final) {
+            self.past.add(task, Kind::Refusals, bucket, &(reason, count));
+        }
+    }
+
+    /// The counts of each of these buckets that has any, in order.
+    fn counts(&self, task: TaskKey, buckets: Interval) -> impl Iterator<Item = (Bucket, Counts)> {
+        let of_task = self.tasks.get(&task);
+        let accounts = of_task.into_iter().flat_map(move |it| it.accounts.range(buckets.start..));
+        // A query about open buckets must not wait for the disk.
+        let has_past = buckets == BatchNumber::BUCKETS
+            || buckets.start < buckets.end && of_task.is_none_or(|it| it.closed.any_final(buckets));
+        let past = has_past.then(|| self.past.read(task, Kind::Counts, buckets.start)).into_iter().flatten();
+        past.merge_by(accounts.map(|(&bucket, it)| (bucket, it.counts.clone())), |a, b| a.0 <= b.0)
+            .take_while(move |&(bucket, _)| bucket < buckets.end)
+            .peekable()
+            .batching(|rows| {
+                let (bucket, mut sum): (_, Counts) = rows.next()?;
+                rows.peeking_take_while(|next| next.0 == bucket).for_each(|(_, counts)| sum.add(&counts));
+                Some((bucket, sum))
+            })
+    }
+
+    /// A bucket may have several counts for one reason.
+    pub(crate) fn read_refusals(&self, query: ReadRefusals) -> Vec<(Bucket, RefusalReason, u64)> {
+        let past = self.past.read(query.0, Kind::Refusals, Bucket(0));
+        past.map(|(bucket, (reason, count))| (bucket, reason, count))
+            .merge(self.refusals.read(query))
+            .collect()
     }
 
     /// Adds a node's counts of refused uploads, unless they have been added before.
@@ -429,40 +483,34 @@ impl Aggregates {
         Ok(sums)
     }
 
+    fn total(&self, task: TaskKey, buckets: Interval) -> Counts {
+        let mut sum = Counts::default();
+        self.counts(task, buckets).for_each(|(_, counts)| sum.add(&counts));
+        sum
+    }
+
     pub(crate) fn fills(&self, ReadFills { task, intervals }: ReadFills) -> Vec<Fill> {
-        let accounts = |interval: Interval| {
-            self.tasks.get(&task).into_iter().flat_map(move |it| it.accounts.range(interval.range()))
-        };
-        intervals.into_iter().map(|interval| Fill::of(accounts(interval).map(|(_, it)| &it.counts))).collect()
+        intervals.into_iter().map(|interval| Fill::of([self.total(task, interval)].iter())).collect()
     }
 
     pub(crate) fn outcomes(&self, ReadOutcomes { task, from }: ReadOutcomes) -> Outcomes {
-        let mut accounts =
-            self.tasks.get(&task).into_iter().flat_map(|of_task| of_task.accounts.range(from..));
-        let page = Outcomes::of(accounts.by_ref().take(ReadOutcomes::BUCKETS).map(|(_, it)| &it.counts));
-        Outcomes { next: accounts.next().map(|(&bucket, _)| bucket), ..page }
+        let mut counts = self.counts(task, Interval { start: from, end: Bucket(u64::MAX) });
+        let page = Vec::from_iter(counts.by_ref().take(ReadOutcomes::BUCKETS).map(|(_, counts)| counts));
+        Outcomes { next: counts.next().map(|(bucket, _)| bucket), ..Outcomes::of(page.iter()) }
     }
 
     pub(crate) fn usage(&self, ReadUsage(tasks): ReadUsage) -> Vec<Counts> {
-        let sum = |(task, Interval { start, end }): (TaskKey, _)| {
-            let mut sum = Counts::default();
-            let accounts =
-                self.tasks.get(&task).into_iter().flat_map(|it| it.accounts.range(start..end.max(start)));
-            let parts = self
-                .tasks
-                .get(&task)
-                .into_iter()
-                .flat_map(|it| it.accounts.range(BatchNumber::BUCKETS.range()));
-            let parts = parts.filter(|&(part, _)| *part >= end && (start..end).contains(&part.dated()));
-            accounts.chain(parts).for_each(|(_, account)| sum.add(&account.counts));
+        let sum = |(task, buckets): (TaskKey, Interval)| {
+            let (mut sum, parts) = (self.total(task, buckets), self.counts(task, BatchNumber::BUCKETS));
+            let parts = parts.filter(|&(part, _)| part >= buckets.end && buckets.contains(part.dated()));
+            parts.for_each(|(_, counts)| sum.add(&counts));
             sum
         };
         tasks.into_iter().map(sum).collect()
     }
 
     pub(crate) fn ledger(&self, ReadLedger { task }: ReadLedger) -> Vec<(Bucket, Counts)> {
-        let accounts = self.tasks.get(&task).into_iter().flat_map(|of_task| &of_task.accounts);
-        accounts.map(|(&bucket, account)| (bucket, account.counts.clone())).collect()
+        self.counts(task, Interval { start: Bucket(0), end: Bucket(u64::MAX) }).collect()
     }
 }
 

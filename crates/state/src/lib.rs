@@ -6,12 +6,14 @@
 #![warn(missing_docs, unreachable_pub)]
 
 pub mod aggregates;
+pub mod archive;
 mod closed;
 pub mod control;
 pub mod format;
 mod id;
 pub mod lane;
 mod message;
+mod past;
 mod purpose;
 pub mod refusals;
 pub mod shard;

@@ -105,6 +105,20 @@ impl Refusals {
         true
     }
 
+    /// Removes and returns the task's counts in each bucket that `is_over`.
+    pub(crate) fn take(
+        &mut self,
+        task: TaskKey,
+        is_over: impl Fn(Bucket) -> bool,
+    ) -> Vec<((Bucket, RefusalReason), u64)> {
+        let Some(counts) = self.tasks.get_mut(&task) else { return Vec::new() };
+        let taken = counts.extract_if(.., |&(bucket, _), _| is_over(bucket)).collect();
+        if counts.is_empty() {
+            self.tasks.remove(&task);
+        }
+        taken
+    }
+
     /// One task's counts, in the order of their buckets.
     pub(crate) fn read(&self, ReadRefusals(task): ReadRefusals) -> Vec<(Bucket, RefusalReason, u64)> {
         let counts = self.tasks.get(&task).into_iter().flatten();

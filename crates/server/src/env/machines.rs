@@ -6,16 +6,19 @@ use std::{io, path::Path};
 use bytes::Bytes;
 use multiraft::{Checkpointer, Digester, Entry};
 use replay::Index;
-use sha2::{Digest, Sha256};
 use state::{
     Commands, GroupId, GroupKind, Machine, Request,
+    archive::Archive,
     control::Finish,
     format::comparable,
     lane::Lane,
     shard::{Accounts, Shard},
 };
 
-use super::control::ControlMachine;
+use super::{
+    control::ControlMachine,
+    history::{Archived, History, Saved},
+};
 
 /// The factory from which Raft gets a group's state machine: control, a lane or a shard.
 pub struct Machines;
@@ -32,20 +35,18 @@ impl multiraft::Machines for Machines {
     ) -> io::Result<Box<dyn multiraft::Machine>> {
         Ok(match GroupId(group.0).kind() {
             GroupKind::Control => Box::new(ControlMachine::open(work_dir, from)?),
-            GroupKind::Lane => Box::new(InMemory::open(from, Lane::oldest_needed)?),
+            GroupKind::Lane => Box::new(LaneMachine::open(work_dir, from)?),
             GroupKind::Shard => Box::new(ShardMachine::open(work_dir, from)?),
         })
     }
 
     fn verify(&self, group: multiraft::GroupId, state: &[u8], files: &Path) -> io::Result<()> {
-        match GroupId(group.0).kind() {
-            GroupKind::Control => ControlMachine::verify(state, files),
-            GroupKind::Lane => Ok(()),
-            GroupKind::Shard => {
-                let (_, (ids, jobs)): ShardCheckpoint = state::load(state)?;
-                Index::verify("ids", &ids, files).and_then(|()| Index::verify("jobs", &jobs, files))
-            }
+        let saved = Saved::split(state)?;
+        if GroupId(group.0).kind() == GroupKind::Shard {
+            let (_, (ids, jobs)): ShardCheckpoint = state::load(saved.state)?;
+            Index::verify("ids", &ids, files).and_then(|()| Index::verify("jobs", &jobs, files))?;
         }
+        saved.verify(files)
     }
 
     /// Either operator records a batch's result before it lets that out. A second result would show a difference.
@@ -60,37 +61,44 @@ fn records_result(command: &[u8]) -> bool {
     Finish::is(command) || Commands::is(command) && Commands::decode(command).is_ok_and(has_one)
 }
 
-/// A machine whose whole state is in memory, so that a checkpoint is an encoded clone: a lane.
-struct InMemory<M> {
-    machine: M,
-    /// Gives the index of the oldest log entry that the machine still refers to.
-    oldest_needed: fn(&M) -> Option<u64>,
-}
+/// A lane. No command of it reads a file.
+struct LaneMachine(Lane, History);
 
-impl<M: Default + state::format::Checkpoint> InMemory<M> {
-    fn open(from: Checkpoint<'_>, oldest_needed: fn(&M) -> Option<u64>) -> io::Result<Self> {
-        let machine = from.map(|(bytes, _)| state::load(bytes)).transpose()?.unwrap_or_default();
-        Ok(Self { machine, oldest_needed })
+impl Archived for Lane {
+    fn archive(&mut self) -> Option<&mut Archive> {
+        Some(self.archive())
     }
 }
 
-impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> multiraft::Machine for InMemory<M> {
+impl LaneMachine {
+    fn open(work_dir: &Path, from: Checkpoint<'_>) -> io::Result<Self> {
+        History::open(work_dir, from).map(|(lane, history)| Self(lane, history))
+    }
+}
+
+impl multiraft::Machine for LaneMachine {
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
-        self.machine.apply(index, &entry.head).map(Bytes::from)
+        self.1.take_up(Some(self.0.archive()));
+        self.1.apply(|| self.0.apply(index, &entry.head))
     }
 
     fn query(&self, query: &[u8]) -> io::Result<Bytes> {
-        self.machine.query(query).map(Bytes::from)
+        self.1.query(&self.0, query)
+    }
+
+    fn query_at_once(&self, query: &[u8]) -> io::Result<Option<Bytes>> {
+        self.1.query_at_once(&self.0, query)
     }
 
     fn checkpoint(&mut self) -> Checkpointer {
-        let frozen = self.machine.clone();
-        Box::new(move |_| Ok(state::save(&frozen)))
+        self.1.take_up(Some(self.0.archive()));
+        self.1.checkpoint(self.0.clone(), |lane, _| Ok(state::save(&lane)))
     }
 
     fn digest(&self) -> Digester {
-        let frozen = self.machine.clone();
-        Box::new(move || Ok(hash(&comparable(frozen))))
+        let mut frozen = self.0.clone();
+        let drained = self.1.drain(&mut frozen);
+        Box::new(move || drained.hash(&comparable(frozen)))
     }
 
     fn wants_checkpoint(&self) -> bool {
@@ -98,7 +106,7 @@ impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> multiraft:
     }
 
     fn oldest_needed(&self) -> Option<u64> {
-        (self.oldest_needed)(&self.machine)
+        self.0.oldest_needed()
     }
 
     fn blocks(&self) -> bool {
@@ -107,42 +115,51 @@ impl<M: Machine + Clone + state::format::Checkpoint + Send + 'static> multiraft:
 }
 
 /// A shard, whose indexes of report IDs and jobs are in files.
-struct ShardMachine(Shard<Index>);
+struct ShardMachine(Shard<Index>, History);
 
 /// A shard's accounts, and the manifests of its IDs and its jobs.
 type ShardCheckpoint = (Accounts, (Vec<u8>, Vec<u8>));
 
+impl Archived for ShardCheckpoint {
+    fn archive(&mut self) -> Option<&mut Archive> {
+        Some(self.0.archive())
+    }
+}
+
 impl ShardMachine {
     fn open(work_dir: &Path, from: Checkpoint<'_>) -> io::Result<Self> {
-        let saved: Option<ShardCheckpoint> = from.map(|(bytes, _)| state::load(bytes)).transpose()?;
-        let (accounts, (ids, jobs)) = saved.unwrap_or_default();
+        let ((accounts, (ids, jobs)), history) = History::open::<ShardCheckpoint>(work_dir, from)?;
         let open = |name, manifest| Index::open(work_dir, name, from.map(|(_, dir)| (manifest, dir)));
-        Ok(Self(Shard::resume(accounts, open("ids", &ids[..])?, open("jobs", &jobs[..])?)))
+        Ok(Self(Shard::resume(accounts, open("ids", &ids[..])?, open("jobs", &jobs[..])?), history))
+    }
+
+    fn freeze(&self) -> ShardCheckpoint {
+        (self.0.accounts.clone(), Default::default())
     }
 }
 
 impl multiraft::Machine for ShardMachine {
     fn apply(&mut self, index: u64, entry: &Entry) -> io::Result<Bytes> {
-        self.0.apply(index, &entry.head).map(Bytes::from)
+        self.1.take_up(Some(self.0.accounts.archive()));
+        self.1.apply(|| self.0.apply(index, &entry.head))
     }
 
     fn query(&self, query: &[u8]) -> io::Result<Bytes> {
-        self.0.query(query).map(Bytes::from)
+        self.1.query(&self.0, query)
     }
 
     fn checkpoint(&mut self) -> Checkpointer {
-        let accounts = self.0.accounts.clone();
-        let ids = self.0.ids.checkpoint();
-        let jobs = self.0.jobs.checkpoint();
-        Box::new(move |dir| {
-            let checkpoint: ShardCheckpoint = (accounts, (ids(dir)?, jobs(dir)?));
-            Ok(state::save(&checkpoint))
+        self.1.take_up(Some(self.0.accounts.archive()));
+        let (ids, jobs) = (self.0.ids.checkpoint(), self.0.jobs.checkpoint());
+        self.1.checkpoint(self.freeze(), |(accounts, _), dir| {
+            Ok(state::save(&(accounts, (ids(dir)?, jobs(dir)?))))
         })
     }
 
     fn digest(&self) -> Digester {
-        let (accounts, ids, jobs) = (self.0.accounts.clone(), self.0.ids.digest(), self.0.jobs.digest());
-        Box::new(move || Ok(hash(&comparable((accounts, (ids()?, jobs()?))))))
+        let (mut frozen, ids, jobs) = (self.freeze(), self.0.ids.digest(), self.0.jobs.digest());
+        let drained = self.1.drain(&mut frozen);
+        Box::new(move || drained.hash(&comparable((frozen.0, (ids()?, jobs()?)))))
     }
 
     fn wants_checkpoint(&self) -> bool {
@@ -156,10 +173,6 @@ impl multiraft::Machine for ShardMachine {
     fn blocks(&self) -> bool {
         true
     }
-}
-
-pub(super) fn hash(state: &[u8]) -> u64 {
-    u64::from_le_bytes(*Sha256::digest(state).first_chunk().expect("a hash is longer than that"))
 }
 
 #[cfg(test)]

@@ -3,8 +3,8 @@
 
 mod control;
 pub(crate) mod groups;
+mod history;
 mod machines;
-mod packs;
 pub(crate) mod peer;
 pub(crate) mod platform;
 

@@ -2,16 +2,11 @@
 //!
 //! A backup is a [snapshot](ReadSnapshot) without the results, followed by the results. [`losses`](super::losses) restores it.
 
-use std::ops::Bound::{Excluded, Unbounded};
-
 use bytes::Bytes;
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Batch, Bearer, ClusterMetadata, Control, Declined, Founded, KeyState, PartnerKey, ResultKey,
-    RotateKeyAvoiding,
-};
+use super::{Bearer, ClusterMetadata, Control, Declined, Founded, KeyState, PartnerKey, RotateKeyAvoiding};
 use crate::{TaskKey, message::requests};
 
 requests! {
@@ -19,7 +14,6 @@ requests! {
     Command NoteBackup => Result<(), Declined>;
     Command RotateKeyOnSchedule => Result<(), Declined>;
     Query ReadSnapshot => Option<(Coverage, Bytes)>;
-    Query ListResults => Vec<ResultKey>;
     Query IsBackupOutdated => bool;
 }
 
@@ -93,15 +87,6 @@ pub struct ReadSnapshot {
     pub now: Time,
 }
 
-/// Asks for the next few batches that have results, in order.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ListResults {
-    /// The last that the asker has.
-    pub after: Option<ResultKey>,
-    /// The most to list.
-    pub limit: usize,
-}
-
 impl ClusterMetadata {
     /// Whether a Helper may release a batch of this task before its end. A restore opens the buckets that had not ended when
     /// the cluster was lost, unless its backup says that they may have been released.
@@ -124,18 +109,9 @@ impl Founded {
             key_ids: self.metadata.keys.iter().map(|key| key.id).collect(),
         };
         let mut copy = self.clone();
-        copy.batches.batches.retain(|_, batch| !matches!(batch, Batch::Finished(_)));
+        copy.archive.loose.clear();
         copy.metadata.backups.latest = Some(coverage.clone());
         (coverage, crate::save(&Control(Some(copy))).into())
-    }
-
-    pub(super) fn list_results(&self, ListResults { after, limit }: ListResults) -> Vec<ResultKey> {
-        let later = self.batches.batches.range((after.map_or(Unbounded, Excluded), Unbounded));
-        later
-            .filter(|(_, batch)| matches!(batch, Batch::Finished(_)))
-            .map(|(&key, _)| key)
-            .take(limit)
-            .collect()
     }
 
     /// A restore makes a new admin token, so no backup needs the present one.

@@ -201,16 +201,6 @@ pub type PendingCollections = BTreeSet<(TaskKey, Interval)>;
 pub type ResultKey = (TaskKey, Interval);
 
 impl super::Control {
-    /// The body of every result. Storage may empty one that it keeps elsewhere, since no command looks at it. It puts
-    /// that back into the replies to [`Finish`], [`ReadBatch`] and [`ReadProgress`], so no other reply may hold a body.
-    pub fn bodies(&mut self) -> impl Iterator<Item = (ResultKey, &mut Bytes)> {
-        let batches = self.0.iter_mut().flat_map(|state| &mut state.batches.batches);
-        batches.filter_map(|(&key, batch)| match batch {
-            Batch::Finished(result) => Some((key, &mut result.body)),
-            _ => None,
-        })
-    }
-
     /// The cluster's secret, once it has been founded.
     pub fn secret(&self) -> Option<&dap::Secret> {
         self.0.as_ref().map(|state| &state.metadata.identity.secret)
@@ -293,6 +283,7 @@ pub enum BatchError {
 /// Every task's batches and collection jobs.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Batches {
+    /// Those that have no [result](super::results) yet.
     pub batches: BTreeMap<(TaskKey, Interval), Batch>,
     pub jobs: BTreeMap<TaskKey, CollectionJobs>,
     pub pending: PendingCollections,
@@ -318,10 +309,13 @@ impl Batches {
         self.set_job_intervals(self.job_intervals());
     }
 
-    pub(crate) fn expire(&mut self, task: TaskKey, before: Bucket) {
+    pub(crate) fn expire(&mut self, task: TaskKey, before: Bucket, released: &BTreeSet<Interval>) {
         self.dismiss_where(task, |interval| interval.start < before);
-        let is_gone =
-            |interval: Interval| interval.start < before && !self.batches.contains_key(&(task, interval));
+        let is_gone = |interval: Interval| {
+            interval.start < before
+                && !self.batches.contains_key(&(task, interval))
+                && !released.contains(&interval)
+        };
         self.jobs.entry(task).or_default().remove_intervals(is_gone);
     }
 
@@ -373,11 +367,10 @@ impl Founded {
 
     pub(super) fn batch(&self, ReadBatch { task, interval }: ReadBatch) -> Result<Option<Batch>, BatchError> {
         let closed = &self.metadata.tasks.get(&task).ok_or(BatchError::Expired)?.closed;
+        if let Some(result) = self.result(task, interval) {
+            return result.map(|result| Some(Batch::Finished(result)));
+        }
         match self.batches.batches.get(&(task, interval)) {
-            Some(Batch::Finished(first)) => {
-                let body = self.second_copies.get(&(task, interval)).unwrap_or(&first.body).clone();
-                Ok(Some(Batch::Finished(Finished { request: first.request, body })))
-            }
             _ if let Some(cause) = self.end_of_selected(task, interval) => Err(cause),
             None if self.is_taken(task, closed, interval) => Err(BatchError::Overlap),
             _ if self.metadata.tasks[&task].has_lost(interval.start, self.metadata.identity.role) => {
@@ -511,7 +504,9 @@ impl Founded {
     }
 
     pub(super) fn ask_helper(&mut self, AskHelper { task, interval }: AskHelper) -> bool {
-        let Some(batch) = self.batches.batches.get_mut(&(task, interval)) else { return false };
+        let Some(batch) = self.batches.batches.get_mut(&(task, interval)) else {
+            return self.release(task, interval).is_some();
+        };
         if let Batch::Sealed { lanes, failure: None } = batch {
             *batch = Batch::Asked { lanes: std::mem::take(lanes), share: None };
         }
@@ -526,7 +521,8 @@ impl Founded {
         if result.request.count < self.metadata.tasks[&task].settings.task.min_batch_size {
             return Err(BatchError::TooSmall);
         }
-        self.batches.batches.insert((task, interval), Batch::Finished(result.clone()));
+        self.batches.batches.remove(&(task, interval));
+        self.store_result(task, result.request, Some(result.body.clone()));
         self.batches.dismiss(task, interval, JobState::Answered);
         self.closed(task).collect(interval);
         if self.metadata.format.has(Capability::LooseEdges) {

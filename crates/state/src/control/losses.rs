@@ -18,8 +18,7 @@ use dap::{Bucket, Interval, Role, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Batch, Blank, ClusterMetadata, Control, Declined, Finished, Founded, Past, Phase, TaskRecord,
-    TaskSettings,
+    Blank, ClusterMetadata, Control, Declined, Finished, Founded, Past, Phase, TaskRecord, TaskSettings,
 };
 use crate::{Capability, TaskKey, format::damaged, message::requests};
 
@@ -275,7 +274,9 @@ impl Founded {
         let interval = result.request.batch;
         match self.metadata.tasks.get(&task) {
             Some(record) if record.closed.any_collected(interval) => {
-                self.batches.batches.insert((task, interval), Batch::Finished(result));
+                if self.release(task, interval).is_none() {
+                    self.store_result(task, result.request, Some(result.body));
+                }
             }
             _ => _ = self.finish(super::Finish { task, result }),
         }

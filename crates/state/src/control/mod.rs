@@ -18,7 +18,6 @@ mod batches;
 mod collection_jobs;
 mod condition;
 mod demands;
-mod edges;
 mod era;
 mod feed;
 mod forgotten;
@@ -38,6 +37,7 @@ mod put;
 mod repair;
 mod requests;
 mod restores;
+mod results;
 mod second_copies;
 mod selection;
 mod standing;
@@ -67,9 +67,7 @@ pub use self::{
     audit::{
         AuditEntry, AuditPage, EarlierCollector, ReadAudit, ReadEarlierCollectors, RecordCall, RecordOutcome,
     },
-    backups::{
-        Backups, Coverage, IsBackupOutdated, ListResults, NoteBackup, ReadSnapshot, RotateKeyOnSchedule,
-    },
+    backups::{Backups, Coverage, IsBackupOutdated, NoteBackup, ReadSnapshot, RotateKeyOnSchedule},
     batches::{
         AskHelper, Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished,
         GiveUp, IsJobAging, KeepShare, NoteSpoiled, PendingCollections, Progress, ReadBatch,
@@ -77,7 +75,6 @@ pub use self::{
     },
     condition::IfUnchanged,
     demands::{Confirmation, Demands, IsDemanded, NoteDemand, ReadDemands},
-    edges::ReadFirstResult,
     era::{BeginEra, split_version},
     feed::{MetadataChanges, ReadChanges},
     forgotten::{Blank, HearOfPast, Past},
@@ -104,6 +101,7 @@ pub use self::{
     put::{Put, PutTask},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     restores::{AcceptRestore, BeginEpoch, HearTestimony, ReadTimeline},
+    results::{ListResults, ReadFirstResult},
     second_copies::{FindResult, SetSecondCopy},
     selection::{
         AbandonBatch, AssignBatch, FindBatch, NumberBatch, Occupancy, Places, ReadPlaces, ReadSelector,
@@ -122,6 +120,7 @@ pub use self::{
 };
 use crate::{
     Format, Machine, NodeId, Request, Step, TaskKey,
+    archive::Archive,
     format::{StoredLayout, damaged, unsupported},
     message::{Message, requests},
 };
@@ -297,6 +296,8 @@ pub struct Control(pub(crate) Option<Founded>);
 pub(crate) struct Founded {
     pub metadata: ClusterMetadata,
     pub batches: Batches,
+    /// Holds the [results].
+    pub archive: Archive,
     /// The bodies that collectors get in place of these results' own, from format 6 on.
     pub second_copies: BTreeMap<ResultKey, bytes::Bytes>,
     pub invitations: BTreeMap<TokenHash, Time>,
@@ -467,6 +468,7 @@ impl Control {
         self.0 = Some(Founded {
             metadata,
             batches: Default::default(),
+            archive: Archive::default(),
             second_copies: BTreeMap::new(),
             invitations: BTreeMap::new(),
             rotated_at: BTreeMap::new(),

@@ -53,17 +53,11 @@ impl Founded {
             return closed.any_sealed(interval);
         }
         let key = |start| (task, Interval { start, end: Bucket(0) });
-        let earlier = self.batches.batches.range(key(Bucket(0))..key(interval.end)).rev();
-        for (&(_, other), batch) in earlier {
-            match batch {
-                // No batch overlaps this one, so those before it end before it.
-                Batch::Finished(_) => return other.overlaps(&interval),
-                Batch::Sealed { failure: Some(_), .. } => {}
-                Batch::Sealed { .. } | Batch::Asked { .. } if other.overlaps(&interval) => return true,
-                Batch::Sealed { .. } | Batch::Asked { .. } => {}
-            }
-        }
-        false
+        let mut earlier = self.batches.batches.range(key(Bucket(0))..key(interval.end));
+        closed.any_collected(interval)
+            || earlier.any(|((_, other), batch)| {
+                other.overlaps(&interval) && !matches!(batch, Batch::Sealed { failure: Some(_), .. })
+            })
     }
 
     /// Expires the task's buckets before `edge`, as far as they may be. The caller tells the nodes.
@@ -76,7 +70,8 @@ impl Founded {
             self.batches.dissolve_where(task, |interval| interval.start < edge);
             self.dissolve_selected(task);
         } else {
-            self.batches.expire(task, edge);
+            let released = self.released_from(task, Bucket(0)).collect();
+            self.batches.expire(task, edge, &released);
         }
     }
 
@@ -84,7 +79,7 @@ impl Founded {
     /// Helper had been asked for, so it may have released any.
     pub(super) fn loosen_edges(&mut self) {
         let Batches { batches, pending, .. } = &mut self.batches;
-        batches.retain(|key, batch| matches!(batch, Batch::Finished(_)) || pending.contains(key));
+        batches.retain(|key, _| pending.contains(key));
         for batch in batches.values_mut() {
             if let Batch::Sealed { lanes, failure: None } = batch {
                 *batch = Batch::Asked { lanes: std::mem::take(lanes), share: None };

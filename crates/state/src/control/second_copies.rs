@@ -6,7 +6,7 @@ use bytes::Bytes;
 use dap::{Bucket, Interval};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, Founded};
+use super::Founded;
 use crate::{TaskKey, message::requests};
 
 requests! {
@@ -41,14 +41,11 @@ pub struct SetSecondCopy {
 
 impl Founded {
     pub(super) fn find_result(&self, FindResult { task, bucket }: FindResult) -> Option<Interval> {
-        let key = |start| (task, Interval { start, end: Bucket(0) });
-        let mut earlier = self.batches.batches.range(key(Bucket(0))..key(bucket.next())).rev();
-        let (&(_, interval), _) = earlier.find(|(_, batch)| matches!(batch, Batch::Finished(_)))?;
-        interval.contains(bucket).then_some(interval)
+        self.released_from(task, bucket).next().filter(|it| it.contains(bucket))
     }
 
     fn set_second_copy(&mut self, SetSecondCopy { task, interval, body }: SetSecondCopy) {
-        let has_result = matches!(self.batches.batches.get(&(task, interval)), Some(Batch::Finished(_)));
+        let has_result = self.release(task, interval).is_some();
         match body.filter(|_| has_result) {
             Some(body) => self.second_copies.insert((task, interval), body),
             None => self.second_copies.remove(&(task, interval)),

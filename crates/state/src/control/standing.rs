@@ -219,14 +219,10 @@ impl Founded {
     }
 
     pub(super) fn withdraw_task(&mut self, WithdrawTask { task, now }: WithdrawTask) -> Result<(), Declined> {
-        if self.metadata.format.has(Capability::HelperEnds)
-            && self
-                .batches
-                .batches
-                .range((task, dap::Interval::of(dap::Bucket(0)))..)
-                .next()
-                .is_some_and(|(&(of, _), _)| of == task)
-        {
+        let mut unfinished = self.batches.batches.range((task, dap::Interval::of(dap::Bucket(0)))..);
+        let has_batch = unfinished.next().is_some_and(|(&(of, _), _)| of == task)
+            || self.released_from(task, dap::Bucket(0)).next().is_some();
+        if self.metadata.format.has(Capability::HelperEnds) && has_batch {
             return Err(Declined("a batch of it has been closed for collection: use `task end`".into()));
         }
         self.change_standing(task, |old| Standing { phase: Phase::Withdrawn, is_paused: false, ..old })?;

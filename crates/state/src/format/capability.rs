@@ -46,6 +46,8 @@ capabilities! {
     Demands: V6,
     /// Tasks have revisions, and nodes and groups are told only of those that have changed.
     TaskTable: V6,
+    /// Groups keep their history in an archive, which leaves memory and can be deleted.
+    Archives: V6,
     /// Every group answers many queries in one message, and control applies many commands in one entry.
     Bundles: V6,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.

@@ -10,7 +10,7 @@ use super::{
     v2::{aggregates::AggregatesV2, lane::LaneV2},
     v3::control::ControlV3,
     v4::{control::ControlV4, lane::LaneV4, shard::AccountsV4},
-    v5::{control::ControlV5, lane::LaneV5},
+    v5::{aggregates::AccountsV5, control::ControlV5, lane::LaneV5},
 };
 use crate::{control::Control, lane::Lane, shard::Accounts};
 
@@ -165,7 +165,7 @@ impl Checkpoint for Accounts {
     type V2 = AggregatesV2;
     type V3 = Self::V4;
     type V4 = AccountsV4;
-    type V5 = Self;
+    type V5 = AccountsV5;
 
     fn format(&self) -> Format {
         self.0.format
@@ -184,15 +184,15 @@ impl Checkpoint for Accounts {
     }
 
     fn v4_to_v5(stored: Self::V4) -> Self::V5 {
-        stored.0.into()
+        AccountsV5(stored.0, Default::default())
     }
 
     fn from_v5(stored: Self::V5) -> Self {
-        stored
+        Self(stored.0.into(), stored.1)
     }
 
     fn to_v5(&self) -> Self::V5 {
-        self.clone()
+        AccountsV5(self.0.clone().into(), self.1.clone())
     }
 }
 

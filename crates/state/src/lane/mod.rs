@@ -316,7 +316,7 @@ impl Machine for Lane {
             ReadResets::TAG => message.answer(|ReadResets(task)| self.aggregates.resets(task)),
             ReadRevisionsOf::TAG => message.answer(|query| self.aggregates.revisions_of(query)),
             ReadSums::TAG => message.answer(|query| self.aggregates.sums(query)),
-            ReadRefusals::TAG => message.answer(|query| self.aggregates.refusals.read(query)),
+            ReadRefusals::TAG => message.answer(|query| self.aggregates.read_refusals(query)),
             ReadFills::TAG => message.answer(|query| self.aggregates.fills(query)),
             ReadOutcomes::TAG => message.answer(|query| self.aggregates.outcomes(query)),
             ReadUsage::TAG => message.answer(|query| self.aggregates.usage(query)),
@@ -332,6 +332,11 @@ fn require(holds: bool, otherwise: &str) -> io::Result<()> {
 }
 
 impl Lane {
+    /// The lane's history.
+    pub fn archive(&mut self) -> &mut crate::archive::Archive {
+        &mut self.aggregates.past.archive
+    }
+
     /// A bucket's account, unless it has expired. Its pending reports were counted as expired then.
     fn live_account(&mut self, task: TaskKey, bucket: Bucket) -> Option<&mut Account> {
         (self.aggregates.state(task, bucket) != BucketState::Expired)

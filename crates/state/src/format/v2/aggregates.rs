@@ -8,7 +8,8 @@ use serde::Deserialize;
 
 use crate::{
     Closed, Format, TaskKey,
-    aggregates::{Account, Aggregates, Counts, TaskAggregates},
+    aggregates::{Account, Counts, TaskAggregates},
+    format::v5::aggregates::AggregatesV5,
     refusals::Refusals,
 };
 
@@ -26,7 +27,7 @@ pub(crate) struct TaskAggregatesV2 {
     accounts: BTreeMap<Bucket, (Counts, BatchAggregation)>,
 }
 
-impl From<AggregatesV2> for Aggregates {
+impl From<AggregatesV2> for AggregatesV5 {
     fn from(AggregatesV2 { format, tasks, watermark, refusals }: AggregatesV2) -> Self {
         let account = |(bucket, (counts, aggregation))| (bucket, Arc::new(Account { counts, aggregation }));
         let of_task = |(task, TaskAggregatesV2 { closed, accounts })| {

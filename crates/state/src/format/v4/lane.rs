@@ -5,12 +5,16 @@ use std::collections::BTreeMap;
 use dap::Bucket;
 use serde::Deserialize;
 
-use crate::{TaskKey, aggregates::Aggregates, format::v5::lane::LaneV5, lane::PendingReports};
+use crate::{
+    TaskKey,
+    format::v5::{aggregates::AggregatesV5, lane::LaneV5},
+    lane::PendingReports,
+};
 
 /// It holds no uploads back.
 #[derive(Deserialize)]
 pub struct LaneV4 {
-    pub(crate) aggregates: Aggregates,
+    pub(crate) aggregates: AggregatesV5,
     pub(crate) pending: PendingReports,
     pub(crate) accepted: BTreeMap<TaskKey, u64>,
     pub(crate) written: u64,

@@ -2,8 +2,8 @@
 
 use serde::Deserialize;
 
-use crate::aggregates::Aggregates;
+use crate::format::v5::aggregates::AggregatesV5;
 
 /// It keeps no IDs of collected batches.
 #[derive(Deserialize)]
-pub struct AccountsV4(pub(crate) Aggregates);
+pub struct AccountsV4(pub(crate) AggregatesV5);

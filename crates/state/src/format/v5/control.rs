@@ -7,13 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     NodeId, TaskKey,
-    control::{Batches, Bearer, ClusterMetadata, Founded, TokenHash, Try},
+    control::{Batch, Batches, Bearer, ClusterMetadata, Founded, TokenHash, Try},
 };
 
 /// The metadata names its own layout.
 #[derive(Serialize, Deserialize)]
 pub struct ControlV5 {
     pub(crate) metadata: ClusterMetadata,
+    /// With the results among them.
     pub(crate) batches: Batches,
     pub(crate) invitations: BTreeMap<TokenHash, Time>,
     pub(crate) rotated_at: BTreeMap<Bearer, u64>,
@@ -25,7 +26,11 @@ pub struct ControlV5 {
 }
 
 impl From<Founded> for ControlV5 {
-    fn from(live: Founded) -> Self {
+    fn from(mut live: Founded) -> Self {
+        let results =
+            live.results(None, true).map(|(task, it)| ((task, it.request.batch), Batch::Finished(it)));
+        let results = Vec::from_iter(results);
+        live.batches.batches.extend(results);
         Self {
             metadata: live.metadata,
             batches: live.batches,
@@ -42,9 +47,10 @@ impl From<Founded> for ControlV5 {
 
 impl From<ControlV5> for Founded {
     fn from(stored: ControlV5) -> Self {
-        Self {
+        let mut live = Self {
             metadata: stored.metadata,
             batches: stored.batches,
+            archive: Default::default(),
             second_copies: BTreeMap::new(),
             invitations: stored.invitations,
             rotated_at: stored.rotated_at,
@@ -60,6 +66,13 @@ impl From<ControlV5> for Founded {
             selections: BTreeMap::new(),
             restoring: Vec::new(),
             index: stored.index,
+        };
+        for (key, batch) in std::mem::take(&mut live.batches.batches) {
+            match batch {
+                Batch::Finished(result) => live.store_result(key.0, result.request, Some(result.body)),
+                batch => _ = live.batches.batches.insert(key, batch),
+            }
         }
+        live
     }
 }

@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 use dap::{Bucket, Time};
 use serde::{Deserialize, Serialize};
 
+use super::aggregates::AggregatesV5;
 use crate::{
     TaskKey,
-    aggregates::Aggregates,
     lane::{Lane, PendingReports},
 };
 
 #[derive(Serialize, Deserialize)]
 pub struct LaneV5 {
-    pub(crate) aggregates: Aggregates,
+    pub(crate) aggregates: AggregatesV5,
     pub(crate) pending: PendingReports,
     pub(crate) accepted: BTreeMap<TaskKey, u64>,
     pub(crate) written: u64,
@@ -25,7 +25,7 @@ pub struct LaneV5 {
 impl From<Lane> for LaneV5 {
     fn from(live: Lane) -> Self {
         Self {
-            aggregates: live.aggregates,
+            aggregates: live.aggregates.into(),
             pending: live.pending,
             accepted: live.accepted,
             written: live.written,
@@ -39,7 +39,7 @@ impl From<Lane> for LaneV5 {
 impl From<LaneV5> for Lane {
     fn from(stored: LaneV5) -> Self {
         Self {
-            aggregates: stored.aggregates,
+            aggregates: stored.aggregates.into(),
             pending: stored.pending,
             accepted: stored.accepted,
             written: stored.written,

@@ -2,6 +2,7 @@
 //!
 //! A type that has not changed since is used as it is. Before changing one, copy it into this folder.
 
+pub(super) mod aggregates;
 pub(super) mod control;
 pub(super) mod key;
 pub(super) mod lane;

@@ -1,0 +1,160 @@
+//! The batches that have been released, which control keeps in its [archive](crate::archive).
+//!
+//! Each is two rows, filed under the batch's end: its release, which stays for good, and its body. No two overlap, so they are
+//! in the order of their starts too.
+
+use bytes::Bytes;
+use dap::{Bucket, Interval, collect::ShareRequest};
+use serde::{Deserialize, Serialize};
+use serde_with::As;
+
+use super::{BatchError, Control, Finished, Founded, ResultKey};
+use crate::{
+    Capability, TaskKey,
+    archive::{Archive, Key, Kind},
+    format::StoredLayout,
+    message::requests,
+    usage::CountResults,
+};
+
+requests! {
+    since V6;
+    Query ReadFirstResult => Option<Interval>;
+    Query ListResults => Vec<(TaskKey, Finished)>;
+}
+
+/// Asks for the earliest batch that has been released and overlaps an interval.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadFirstResult {
+    /// The batch's task.
+    pub task: TaskKey,
+    /// The buckets that a collector has asked for.
+    pub interval: Interval,
+}
+
+/// Asks for the next few batches that have been released, in order. The body of one that has been deleted is empty.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListResults {
+    /// The last that the asker has.
+    pub after: Option<ResultKey>,
+    /// Without this, every body is empty.
+    pub with_bodies: bool,
+}
+
+impl ListResults {
+    /// The most batches in one reply.
+    const MOST: usize = 4096;
+    /// A reply ends with the body that takes it past this size.
+    const ENOUGH_BYTES: usize = 4 << 20;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Release(#[serde(with = "As::<StoredLayout>")] ShareRequest);
+
+impl Key {
+    /// The key of a body that was stored before format 6.
+    pub fn of_undated_body((task, interval): ResultKey) -> Self {
+        Self { task, kind: Kind::Body, at: interval.end.0, stamp: 0 }
+    }
+}
+
+impl Control {
+    /// Its history, once it has been founded.
+    pub fn archive(&mut self) -> Option<&mut Archive> {
+        self.0.as_mut().map(|state| &mut state.archive)
+    }
+
+    /// Every batch that has been released.
+    pub fn released(&self) -> impl Iterator<Item = ResultKey> {
+        let all = self.0.iter().flat_map(|state| state.results(None, false));
+        all.map(|(task, result)| (task, result.request.batch))
+    }
+}
+
+impl Founded {
+    /// Records a batch that has no release yet.
+    pub(crate) fn store_result(&mut self, task: TaskKey, request: ShareRequest, body: Option<Bytes>) {
+        let at = request.batch.end.0;
+        self.archive.put(Key { task, kind: Kind::Release, at, stamp: 0 }, &Release(request));
+        let now = self.metadata.watermark.filter(|_| self.metadata.format.has(Capability::Archives));
+        let key = Key { task, kind: Kind::Body, at, stamp: now.unwrap_or_default().0 };
+        self.archive.loose.extend(body.map(|body| (key, body)));
+    }
+
+    /// The release of exactly this interval.
+    pub(super) fn release(&self, task: TaskKey, interval: Interval) -> Option<ShareRequest> {
+        // Most requests are about a batch that is still open, and must not wait for the disk.
+        if self.metadata.tasks.get(&task).is_some_and(|record| !record.closed.any_collected(interval)) {
+            return None;
+        }
+        let Release(request) = Archive::decode(&self.archive.find(task, Kind::Release, interval.end.0)?);
+        (request.batch == interval).then_some(request)
+    }
+
+    /// The result of exactly this interval, as collectors get it.
+    pub(super) fn result(&self, task: TaskKey, interval: Interval) -> Option<Result<Finished, BatchError>> {
+        let request = self.release(task, interval)?;
+        let second_copy = self.second_copies.get(&(task, interval)).cloned();
+        let body = second_copy.or_else(|| self.archive.find(task, Kind::Body, interval.end.0));
+        Some(body.map(|body| Finished { request, body }).ok_or(BatchError::Forgotten))
+    }
+
+    /// The task's released batches that hold `bucket` or a later one, in order.
+    pub(super) fn released_from(&self, task: TaskKey, bucket: Bucket) -> impl Iterator<Item = Interval> {
+        let releases = self.archive.read_from(task, Kind::Release, bucket.0.saturating_add(1));
+        releases.map(|(_, Release(request))| request.batch)
+    }
+
+    /// The results that follow one, each with the first copy of its body.
+    pub(crate) fn results(
+        &self,
+        after: Option<ResultKey>,
+        with_bodies: bool,
+    ) -> impl Iterator<Item = (TaskKey, Finished)> {
+        let (task, at) = after.map_or((TaskKey(0), 0), |(task, it)| (task, it.end.0.saturating_add(1)));
+        let first = Key { task, kind: Kind::Release, at, stamp: 0 }.min(*Key::ALL.end());
+        let next_task =
+            move |from: Key| self.archive.rows(from..=*Key::ALL.end()).next().map(|(key, _)| key.task);
+        let beyond = move |task: &TaskKey| next_task(Key { task: TaskKey(task.0 + 1), ..*Key::ALL.start() });
+        std::iter::successors(next_task(first), beyond).flat_map(move |task| {
+            let at = if task == first.task { first.at } else { 0 };
+            let of_task = Key { task, kind: Kind::Body, at, stamp: 0 };
+            let bodies = with_bodies.then(|| self.archive.rows(of_task..=Key { at: u64::MAX, ..of_task }));
+            let mut bodies = bodies.into_iter().flatten().peekable();
+            self.archive.read_from(task, Kind::Release, at).map(move |(at, Release(request))| {
+                let body = bodies.next_if(|(key, _)| key.at == at).map(|(_, body)| body).unwrap_or_default();
+                (task, Finished { request, body })
+            })
+        })
+    }
+
+    pub(super) fn list_results(
+        &self,
+        ListResults { after, with_bodies }: ListResults,
+    ) -> Vec<(TaskKey, Finished)> {
+        let mut bytes = 0;
+        let has_room = |(_, result): &(_, Finished)| {
+            let before = bytes;
+            bytes += result.body.len();
+            before < ListResults::ENOUGH_BYTES
+        };
+        self.results(after, with_bodies).take(ListResults::MOST).take_while(has_room).collect()
+    }
+
+    pub(super) fn count_results(&self, CountResults(tasks): CountResults) -> Vec<u64> {
+        let count = |(task, within): (_, Interval)| {
+            let starts = self.released_from(task, within.start).map(|it| it.start);
+            let dated = starts.take_while(|&start| start < within.end && start.batch().is_none());
+            dated.filter(|&start| start >= within.start).count() as u64
+                + self.count_selected_results(task, within)
+        };
+        tasks.into_iter().map(count).collect()
+    }
+
+    pub(super) fn first_result(
+        &self,
+        ReadFirstResult { task, interval }: ReadFirstResult,
+    ) -> Option<Interval> {
+        self.released_from(task, interval.start).next().filter(|it| it.overlaps(&interval))
+    }
+}
