@@ -241,7 +241,9 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
             Some(key) => CollectorPlan::Public(key.clone()),
             None => CollectorPlan::Credential(credential(spec)),
         };
-        proposals.push(setup::propose(&admin, spec, &helper, &args.out, &collector, Terms::default()).await?);
+        let proposal = setup::propose(&admin, spec, &helper, &args.out, &collector, Terms::default()).await?;
+        spec.set_keep_results(&admin, proposal.task.id).await?;
+        proposals.push(proposal);
     }
     if public.is_none() {
         print::say!(
@@ -340,6 +342,7 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
             imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
         let public = setup::write_task_file(&out, &spec, &task, &collector, role)?;
         print::say!("imported {}, and wrote {} for its clients and collector", task.name, public.display());
+        spec.set_keep_results(&admin, task.id).await?;
         ids.push(task.id);
     }
     tell_starts(&admin, &ids).await?;

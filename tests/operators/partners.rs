@@ -157,3 +157,58 @@ async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
         assert_eq!(reply.unwrap().status(), 401, "{call}");
     }
 }
+
+#[tokio::test]
+async fn a_leader_deletes_a_task_at_both_operators_once_nothing_would_be_lost_and_its_bill_stays() {
+    let clusters = Clusters::up().await;
+    let (dir, leader, helper) = (clusters.dir(), &clusters.local.leader, &clusters.local.helper);
+    clusters.agree("a", "--min-batch-size 10").await;
+    let apply = format!("task apply tasks.toml --out a {LEADER}");
+    let write = |kept| {
+        fs::write(dir.join("tasks.toml"), format!("{}keep_results = \"{kept}\"", sum_task("t", 18))).unwrap()
+    };
+    write("1h");
+    fails(dir, &apply, &["keep_results", "at least a day"]).await;
+    write("30d");
+    succeeds(dir, &apply).await;
+    assert_eq!(clusters.json(helper, "task list --partner a").await[0]["keep_results_secs"], 30 * 86_400);
+    fails(dir, &format!("task keep-results t 2d {LEADER}"), &["task apply"]).await;
+    for (how_long, secs) in [("2d", json!(172_800)), ("--forever", Value::Null)] {
+        assert_eq!(
+            clusters.json(helper, &format!("task keep-results sums {how_long}")).await[0]["keep_results_secs"],
+            secs
+        );
+    }
+
+    succeeds(dir, &clusters.uploading("a/t", 1)).await;
+    let delete = format!("task delete t {LEADER}");
+    fails(dir, &delete, &["task end", "--drop-reports"]).await;
+    succeeds(dir, &format!("task end t {LEADER}")).await;
+    fails(dir, &delete, &["not yet collected (10)", "--drop-reports"]).await;
+    assert_eq!(clusters.total("a", "t").await, 10);
+    let id = clusters.json(leader, "task delete t").await["deleted"].take();
+    clusters.json(leader, &format!("task delete {}", id.as_str().unwrap())).await;
+    let is_gone = async || clusters.json(helper, "task list --partner a").await == json!([]);
+    crate::eventually("the Helper deletes the task", is_gone).await;
+    fails(dir, &apply, &["has deleted it", "nothing has changed"]).await;
+    for operator in [leader, helper] {
+        let rows = clusters.json(operator, "partner usage a --from 2020-01-01 --by-task").await;
+        assert_eq!(json!([rows[0]["task"], rows[0]["reports"], rows[0]["batches"]]), json!(["t", 10, 1]));
+    }
+
+    // A task without an agreement goes from one operator at a time, here while its reports wait.
+    let client = clusters.local.client("sums").unwrap();
+    clusters.upload(&client, 1).await;
+    fails(dir, &format!("task delete sums {HELPER}"), &["--drop-reports"]).await;
+    clusters.json(helper, "task delete sums --drop-reports").await;
+    clusters.upload(&client, 1).await;
+    let is_healthy = async |operator| clusters.json(operator, "status").await["healthy"] == true;
+    crate::eventually("the Leader raises an alarm", async || !is_healthy(leader).await).await;
+    clusters.json(leader, "task delete sums --drop-reports").await;
+    let is_clean = async || {
+        is_healthy(leader).await
+            && is_healthy(helper).await
+            && succeeds(dir, &format!("status {LEADER}")).await.contains("backlog  0 reports")
+    };
+    crate::eventually("nothing is left of the task", is_clean).await;
+}

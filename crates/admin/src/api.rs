@@ -85,6 +85,8 @@ calls! {
     "link-task": LinkTask => ();
     "pause-task": PauseTask => ();
     "withdraw-task": WithdrawTask => ();
+    "delete-task": DeleteTask => ();
+    "keep-results": KeepResults => ();
     "end-task": EndTask => ();
     "recover-tasks": RecoverTasks => Vec<String>;
     "list-jobs": ListJobs => Vec<JobInfo>;
@@ -256,6 +258,9 @@ pub struct TaskInfo {
     pub starts_at: Option<Time>,
     /// The time that [`EndTask`] set, if any.
     pub ends_at: Option<Time>,
+    /// How long each result is kept, unless that is for good.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keep_results_secs: Option<u64>,
     /// Whether an operator has [paused](PauseTask) it.
     pub paused: bool,
     /// The name of its partner, if that has an agreement.
@@ -477,6 +482,24 @@ pub struct WithdrawTask {
     pub task: String,
     /// Do so even if reports are waiting. They are rejected.
     pub drop_reports: bool,
+}
+
+/// Deletes a task with its secrets, reports and results. Its ID is never taken again.
+#[derive(Serialize, Deserialize)]
+pub struct DeleteTask {
+    /// The task's name or ID.
+    pub task: String,
+    /// Do so even if it runs, or has reports that are not yet collected.
+    pub drop_reports: bool,
+}
+
+/// Sets how long the results of a task without an agreement are kept.
+#[derive(Serialize, Deserialize)]
+pub struct KeepResults {
+    /// The task's name or ID.
+    pub task: String,
+    /// `None` is for good.
+    pub secs: Option<u64>,
 }
 
 /// Moves every group off some members, so that they can be removed.

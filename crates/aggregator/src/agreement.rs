@@ -1,7 +1,7 @@
 //! What two splitsum operators tell each other under a standing [agreement](state::control::Agreement).
 //!
 //! The Leader posts a `Request` to the Helper's [`RESOURCE`], with the partner's bearer token. One request is about many tasks:
-//! it launches them, or carries their [status exchange](crate::status). Its body and the reply's each end with a MAC under the
+//! it launches or deletes them, or carries their [status exchange](crate::status). Its body and the reply's each end with a MAC under the
 //! agreement's secret, so a proxy can lose or repeat them, but never change them.
 //!
 //! No secret is sent. Both operators derive a task's ID from its parameters, and its verify key from its ID. So a launch that is
@@ -102,6 +102,8 @@ pub(crate) enum Question {
     },
     /// The reply is [`Changes`].
     Changes(Box<ChangesAsk>),
+    /// This Leader has deleted these tasks. The reply is empty.
+    Delete(LeaderId, Vec<TaskId>),
 }
 
 /// What a Helper makes of a launch.
@@ -132,6 +134,8 @@ pub(crate) struct ChangesAsk {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Changes {
+    /// Those of the tasks that were asked about which the Helper has deleted.
+    pub deleted: Vec<TaskId>,
     /// Where to go on from.
     pub cursor: Cursor,
     /// The first tasks that have changed. `None` means that any may have, or be gone.

@@ -86,6 +86,9 @@ pub enum Gap {
     /// An operator has lost them.
     #[error("has been lost by an operator")]
     Lost,
+    /// Their result has outlived the task's `keep_results`.
+    #[error("was collected, and its result has since been deleted")]
+    Deleted,
     /// Their sum may have passed the field's modulus.
     #[error("has a sum that may have passed 64 bits")]
     Overflow,
@@ -240,7 +243,10 @@ impl Follower {
             }
             Answer::Waiting { reason, after, .. } => Step::Wait { reason, after },
             Answer::Refused(problem, stage) => {
-                let proven = problem.obstacle.as_deref().and_then(|&obstacle| self.pass(obstacle, now));
+                let proven = problem
+                    .obstacle
+                    .as_deref()
+                    .and_then(|&obstacle| self.pass(obstacle, problem.status, now));
                 proven.unwrap_or_else(|| self.bear(&problem, stage, now))
             }
             Answer::Denied => Step::Blocked {
@@ -254,14 +260,16 @@ impl Follower {
     }
 
     /// Goes past what the Leader has named. It is `None` if that does not help, or does not fit the request.
-    fn pass(&mut self, obstacle: Obstacle, now: Time) -> Option<Step> {
+    fn pass(&mut self, obstacle: Obstacle, status: u16, now: Time) -> Option<Step> {
         let query @ Interval { start, end } = self.query();
         let (edge, gap) = match obstacle {
             Obstacle::Expired { .. } if self.task.is_leader_selected() => (end, Gap::Expired),
             Obstacle::Collected { .. } if self.task.is_leader_selected() => return None,
             Obstacle::Collected { start: from, end: to } => {
                 let batch = Interval { start: self.edge(from)?, end: self.edge(to)? };
-                if batch == query || !batch.overlaps(&query) {
+                if batch == query && status == http::StatusCode::GONE {
+                    return Some(Step::Record(self.advance(end, Err(Gap::Deleted))));
+                } else if batch == query || !batch.overlaps(&query) {
                     return None;
                 } else if batch.start >= start {
                     return Some(self.end_at(if batch.start == start { batch.end } else { batch.start }));

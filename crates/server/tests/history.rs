@@ -378,3 +378,75 @@ fn a_lanes_counts_and_refusals_leave_memory_and_only_queries_for_them_wait_for_t
     let [old, open] = [0, 10_000].map(|number| pair.machine.query_at_once(&fills(number)).unwrap());
     assert!(old.is_none() && open.is_some() && !pair.machine.blocks());
 }
+
+fn pass_minutes(pair: &mut Pair, minutes: u64, step_secs: u64) {
+    let from = pair.ask(&ReadMetadata { known: 0 }).unwrap().watermark.unwrap();
+    (1..=minutes).for_each(|minute| pair.run(&Advance { now: from.plus(minute * step_secs) }));
+}
+
+#[test]
+fn old_results_and_a_deleted_tasks_leave_the_disk_but_none_before_its_time() {
+    let mut pair = Pair::control(Format::V6);
+    pair.collect(100..200, 10_000);
+    pair.run(&KeepResults(TASK, Some(3600))).unwrap();
+    // The watermark catches up by ten hours.
+    pass_minutes(&mut pair, 60, 600);
+    assert!(pair.collect(200..300, 10_000).history_bytes() > 2_000_000);
+    pair.assert_holds(100..300, 10_000);
+    pair.run(&SetSecondCopy { task: TASK, interval: batch(100), body: Some("second".into()) });
+    // An early batch that is released late.
+    pair.run(&result(99, 1)).unwrap();
+    pass_minutes(&mut pair, 1, 60);
+    assert_eq!(pair.run(&result(100, 1)), Err(BatchError::Deleted));
+    assert!(pair.run(&result(99, 2)) == Ok(result(99, 1).result));
+    let digest = pair.machine.digest()().unwrap();
+    assert!(pair.checkpoint().unwrap().history_bytes() < 1_100_000);
+    pair.restart().unwrap();
+    assert_eq!(pair.machine.digest()().unwrap(), digest);
+    assert!(pair.run(&result(200, 1)) == Ok(result(200, 10_000).result));
+
+    let metadata = pair.ask(&ReadMetadata { known: 0 }).unwrap();
+    pair.run(&DeleteTasks(vec![TASK]));
+    let saved = pair.checkpoint().unwrap();
+    assert!(saved.history_bytes() + (saved.state.len() as u64) < 20_000);
+    pair.restart().unwrap();
+    assert_eq!(pair.ask(&CountResults(vec![(TASK, ALL)])), [201]);
+    assert_eq!(pair.run(&result(300, 1)), Err(BatchError::Expired));
+    let again = pair.run(&AddTask(metadata.settings_of(&metadata.tasks[&TASK])));
+    assert!(again.unwrap_err().0.contains("has been deleted"));
+}
+
+#[test]
+fn a_deleted_tasks_counts_are_kept_for_120_days_and_a_late_job_adds_nothing() {
+    let mut pair = shard();
+    fill(&mut pair, commit);
+    pair.run(&Close { tasks: vec![(TASK, state::Closed::of_deleted_task())], watermark: None });
+    commit(&mut pair, batch(10_000).start);
+    for (days, stored) in [(119, 10_000), (120, 0)] {
+        pair.run(&Close { tasks: Vec::new(), watermark: Some(NOW.plus(days * 86_400)) });
+        assert_eq!(pair.ask(&ReadUsage(vec![(TASK, ALL)]))[0].stored, stored);
+    }
+    assert_eq!(pair.checkpoint().unwrap().history_bytes(), 0);
+}
+
+#[test]
+fn among_many_tasks_each_keeps_only_its_share_of_the_jobs_that_were_answered_hours_ago() {
+    let mut pair = Pair::control(Format::V6);
+    let metadata = pair.ask(&ReadMetadata { known: 0 }).unwrap();
+    let mut settings = metadata.settings_of(&metadata.tasks[&TASK]);
+    for number in 1..1000u32 {
+        settings.task.name = number.to_string();
+        settings.task.id.0[1..5].copy_from_slice(&number.to_le_bytes());
+        pair.run(&AddTask(settings.clone())).unwrap();
+    }
+    pair.collect(0..300, 1);
+    pair.assert_holds(0..300, 1);
+    let has = |pair: &Pair, number: u128| {
+        pair.ask(&ReadProgress { task: TASK, job: JobId(number.to_le_bytes()) }).is_some()
+    };
+    for first_kept in [0, 200] {
+        pass_minutes(&mut pair, 60, 60);
+        assert!((0..300).filter(|&number| has(&pair, number)).eq(first_kept..300));
+    }
+    pair.assert_holds(0..300, 1);
+}

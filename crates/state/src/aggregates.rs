@@ -4,7 +4,11 @@
 //! `stored = aggregated + rejected + duplicate + expired + pending`. A sum is kept until its bucket is collected or
 //! expires, and asking for it after that is an error. The counts then move to the group's archive.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, LazyLock},
+};
 
 use crypto::BatchAggregation;
 use dap::{BatchNumber, Bucket, Interval, Reason, Time};
@@ -317,6 +321,16 @@ pub(crate) struct Aggregates {
 }
 
 impl Aggregates {
+    fn of(&self, task: TaskKey) -> Option<&TaskAggregates> {
+        static DELETED: LazyLock<TaskAggregates> =
+            LazyLock::new(|| TaskAggregates { closed: Closed::of_deleted_task(), accounts: BTreeMap::new() });
+        self.tasks.get(&task).map(|it| &**it).or_else(|| self.is_deleted(task).then(|| &*DELETED))
+    }
+
+    pub(crate) fn is_deleted(&self, task: TaskKey) -> bool {
+        self.past.deleted.contains(&task)
+    }
+
     /// Notes the version of a command that is about to be applied. The first of a new version switches the group.
     pub(crate) fn note_format(&mut self, format: Format) {
         self.format = self.format.max(format);
@@ -328,12 +342,12 @@ impl Aggregates {
     }
 
     pub(crate) fn state(&self, task: TaskKey, bucket: Bucket) -> BucketState {
-        self.tasks.get(&task).map_or(BucketState::Open, |of_task| of_task.closed.state(bucket))
+        self.of(task).map_or(BucketState::Open, |of_task| of_task.closed.state(bucket))
     }
 
     /// The state in which an upload finds `bucket`. Once its task has ended, none is open.
     pub(crate) fn state_for_upload(&self, task: TaskKey, bucket: Bucket) -> BucketState {
-        let Some(closed) = self.tasks.get(&task).map(|of_task| &of_task.closed) else {
+        let Some(closed) = self.of(task).map(|of_task| &of_task.closed) else {
             return BucketState::Open;
         };
         match closed.state(bucket) {
@@ -347,19 +361,18 @@ impl Aggregates {
         if buckets == Interval::of(buckets.start) {
             return self.state(task, buckets.start) == BucketState::Expired;
         }
-        self.tasks.get(&task).is_some_and(|of_task| buckets.end <= of_task.closed.expired_before())
+        self.of(task).is_some_and(|of_task| buckets.end <= of_task.closed.expired_before())
     }
 
     /// How many reports of a bucket are pending.
     pub(crate) fn pending(&self, task: TaskKey, bucket: Bucket) -> u64 {
-        let account = self.tasks.get(&task).and_then(|of_task| of_task.accounts.get(&bucket));
+        let account = self.of(task).and_then(|of_task| of_task.accounts.get(&bucket));
         account.map_or(0, |account| account.counts.pending)
     }
 
     /// Each bucket that has pending reports, with their number, in order.
     pub(crate) fn pending_by_bucket(&self, task: TaskKey) -> impl Iterator<Item = (Bucket, u64)> {
-        let live =
-            self.tasks.get(&task).map(|of_task| of_task.accounts.range(of_task.closed.expired_before()..));
+        let live = self.of(task).map(|of_task| of_task.accounts.range(of_task.closed.expired_before()..));
         let counts = live.into_iter().flatten().map(|(&bucket, account)| (bucket, account.counts.pending));
         counts.filter(|&(_, pending)| pending > 0)
     }
@@ -371,7 +384,12 @@ impl Aggregates {
 
     pub(crate) fn close(&mut self, command: Close) {
         self.watermark = self.watermark.max(command.watermark);
+        let watermark = self.watermark.unwrap_or_default();
+        self.past.advance(watermark);
         for (task, closed) in command.tasks {
+            if self.is_deleted(task) {
+                continue;
+            }
             let of_task = self.tasks.entry(task).or_default();
             if closed.revision() <= of_task.closed.revision() {
                 continue;
@@ -393,6 +411,10 @@ impl Aggregates {
             of_task.closed.advance_to(closed);
             if self.format.has(Capability::Archives) {
                 self.archive_final(task);
+                if self.revision(task) == Closed::DELETED {
+                    self.tasks.remove(&task);
+                    self.past.delete(task, watermark);
+                }
             }
         }
     }
@@ -419,7 +441,7 @@ impl Aggregates {
 
     /// The counts of each of these buckets that has any, in order.
     fn counts(&self, task: TaskKey, buckets: Interval) -> impl Iterator<Item = (Bucket, Counts)> {
-        let of_task = self.tasks.get(&task);
+        let of_task = self.of(task);
         let accounts = of_task.into_iter().flat_map(move |it| it.accounts.range(buckets.start..));
         // A query about open buckets must not wait for the disk.
         let has_past = buckets == BatchNumber::BUCKETS
@@ -444,22 +466,25 @@ impl Aggregates {
     }
 
     /// Adds a node's counts of refused uploads, unless they have been added before.
-    pub(crate) fn count_refusals(&mut self, update: CountRefusals) -> bool {
+    pub(crate) fn count_refusals(&mut self, mut update: CountRefusals) -> bool {
+        update.counts.retain(|&(task, ..), _| !self.is_deleted(task));
         self.refusals.count(update, self.watermark.unwrap_or_default())
     }
 
     /// The [`Closed::revision`] that the group holds for a task.
     pub(crate) fn revision(&self, task: TaskKey) -> u64 {
-        self.tasks.get(&task).map_or(0, |of_task| of_task.closed.revision())
+        self.of(task).map_or(0, |of_task| of_task.closed.revision())
     }
 
     /// The [`Closed::resets`] that the group has made for a task.
     pub(crate) fn resets(&self, task: TaskKey) -> u8 {
-        self.tasks.get(&task).map_or(0, |of_task| of_task.closed.resets())
+        self.of(task).map_or(0, |of_task| of_task.closed.resets())
     }
 
     pub(crate) fn revisions(&self, _: ReadRevisions) -> Revisions {
-        let tasks = self.tasks.iter().map(|(&task, of_task)| (task, of_task.closed.revision())).collect();
+        let tasks = self.tasks.iter().map(|(&task, of_task)| (task, of_task.closed.revision()));
+        let deleted = self.past.deleted.iter().flat_map(|keys| keys.start.0..keys.end.0);
+        let tasks = tasks.chain(deleted.map(|key| (TaskKey(key), Closed::DELETED))).collect();
         Revisions { tasks, watermark: self.watermark }
     }
 
@@ -469,7 +494,7 @@ impl Aggregates {
     }
 
     pub(crate) fn sums(&self, ReadSums { task, interval }: ReadSums) -> Result<Sums, Gone> {
-        let Some(of_task) = self.tasks.get(&task) else {
+        let Some(of_task) = self.of(task) else {
             return Ok(Sums { may_change: true, ..Sums::default() });
         };
         if of_task.closed.any_final(interval) {

@@ -118,6 +118,23 @@ impl Archive {
         self.loose.insert(key, append(value, Vec::new()).into_boxed_slice().into());
     }
 
+    /// Deletes a task's rows of one kind that have a lower stamp than `floor`.
+    pub(crate) fn delete_before(&mut self, task: TaskKey, kind: Kind, floor: u64) {
+        let held = self.floors.entry((task, kind)).or_default();
+        *held = floor.max(*held);
+        self.loose
+            .extract_if(Key::range(task, kind, 0..=u64::MAX), |key, _| key.stamp < floor)
+            .for_each(drop);
+    }
+
+    /// Deletes all of a task's rows.
+    pub(crate) fn erase(&mut self, task: TaskKey) {
+        let next = TaskKey(task.0 + 1);
+        self.erased.insert(task..next);
+        let [first, end] = [task, next].map(|task| Key { task, ..*Key::ALL.start() });
+        self.loose.extract_if(first..end, |_, _| true).for_each(drop);
+    }
+
     pub(crate) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
         decode(value).expect("storage gives a row as it was put, or not at all")
     }

@@ -38,6 +38,14 @@ pub struct Closed {
 }
 
 impl Closed {
+    /// The [revision](Self::revision) of a task that has been deleted. None is later.
+    pub const DELETED: u64 = u64::MAX;
+
+    /// What a group is told of a task that has been deleted: it has ended, and every bucket has expired.
+    pub fn of_deleted_task() -> Self {
+        Self { revision: Self::DELETED, expired_before: Bucket(u64::MAX), ..Self::default() }
+    }
+
     /// The state of one bucket. One that was collected stays so, however old it grows.
     pub fn state(&self, bucket: Bucket) -> BucketState {
         if self.collected.overlaps(&Interval::of(bucket).range()) {

@@ -84,6 +84,8 @@ pub(crate) enum Tag {
     ReadRevisionsOf = 94,
     Commands = 95,
     Queries = 96,
+    DeleteTasks = 97,
+    KeepResults = 98,
     ReadFirstResult = 99,
     CreateJob = 100,
     FinishJob = 101,

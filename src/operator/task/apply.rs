@@ -54,6 +54,7 @@ fn describe(it: &Applied) -> String {
         (verb("launched", "to launch"), it.launched.clone()),
         (verb("retired", "to retire"), it.retired.clone()),
         (verb("given an end", "to give an end"), it.ending.clone()),
+        ("kept otherwise", it.keeping.clone()),
         ("already ended", it.ended.clone()),
         (
             "starting later",

@@ -66,6 +66,28 @@ pub(crate) enum Command {
         #[arg(long)]
         drop_reports: bool,
     },
+    /// Delete a task for good, with its secrets, reports and results. Its ID is never taken again.
+    ///
+    /// Under an agreement, the Leader's command deletes it at the Helper too. `partner usage` shows its reports for 120 days more.
+    Delete {
+        #[command(flatten)]
+        named: Named,
+        /// Do so even if it has not ended, or has reports that are not yet collected. A Helper always needs this
+        #[arg(long)]
+        drop_reports: bool,
+    },
+    /// Delete each of a task's results some time after its release. Its interval stays closed.
+    #[command(group = clap::ArgGroup::new("how_long").required(true))]
+    KeepResults {
+        #[command(flatten)]
+        named: Named,
+        /// How long to keep each, such as "90d". It is at least a day, and applies to the stored results too
+        #[arg(group = "how_long", value_parser = files::duration::parse)]
+        span: Option<Duration>,
+        /// Delete no more of them
+        #[arg(long, group = "how_long")]
+        forever: bool,
+    },
     /// As the Leader, list the intervals that collectors have asked for, and that have no result yet.
     Requests(Named),
     /// As the Leader, cancel collectors' requests, so that they close nothing. A collector that still runs asks again.
@@ -237,6 +259,17 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             let task = super::find(&tasks, &task)?.map_or(task, |held| held.task.id.to_string());
             admin.call(&api::WithdrawTask { task, drop_reports }).await?;
             operator.report(&super::filter::oldest(&admin).await?, |_| "The task has been withdrawn.".into())
+        }
+        Command::Delete { named: Named { task }, drop_reports } => {
+            // The same goes for this call, which must also succeed when it is repeated.
+            let tasks = admin.describe(api::TaskFilter::word(&task)).await?.tasks;
+            let task = super::find(&tasks, &task)?.map_or(task, |held| held.task.id.to_string());
+            admin.call(&api::DeleteTask { task: task.clone(), drop_reports }).await?;
+            operator.report(&serde_json::json!({ "deleted": task }), |_| "The task has been deleted.".into())
+        }
+        Command::KeepResults { named: Named { task }, span, forever: _ } => {
+            admin.call(&api::KeepResults { task: task.clone(), secs: span.map(|it| it.as_secs()) }).await?;
+            show(operator, &task).await
         }
         Command::Requests(Named { task }) => requests(operator, task).await,
         Command::Cancel { named: Named { task }, at, all: _ } => {

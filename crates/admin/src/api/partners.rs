@@ -96,6 +96,8 @@ pub struct PartnerTask {
     pub has_ended: bool,
     /// How long it is until the earlier of those ends, by cluster time.
     pub ends_in_secs: Option<u64>,
+    /// How long each of its results is kept, unless that is for good.
+    pub keep_results_secs: Option<u64>,
     /// The later of their starts, if that is still to come.
     pub starts_at: Option<Time>,
 }

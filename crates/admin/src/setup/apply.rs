@@ -59,6 +59,8 @@ pub struct Applied {
     pub ending: Vec<String>,
     /// Those of the file's tasks with an `ends_after` that have ended, and so stay as they are.
     pub ended: Vec<String>,
+    /// Those of the known tasks whose `keep_results` changes.
+    pub keeping: Vec<String>,
     /// How many of the file's tasks were running already.
     pub running: usize,
     /// How many go on although the file lacks them.
@@ -103,7 +105,9 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
                 let cause = format!("{} is another task's: delete it, or give another --out", file.display());
                 report.refused.insert(name, cause);
             }
-            Verdict::Known(_) => report.running += 1,
+            Verdict::Known(_) => {
+                report.running += usize::from(held.get(&name).is_none_or(|it| !it.has_ended))
+            }
             Verdict::New(_) => match room.take() {
                 Ok(()) => report.launched.push(name),
                 Err(cause) => _ = report.refused.insert(name, cause.0),
@@ -169,8 +173,14 @@ fn sift<'a>(
     let mut sent = Vec::new();
     for spec in specs {
         let name = || spec.name.clone();
+        let keeps_otherwise =
+            held.get(&spec.name).is_some_and(|it| it.keep_results_secs != spec.keep_results_secs());
+        report.keeping.extend(keeps_otherwise.then(name));
         match held.get(&spec.name) {
-            Some(task) if task.has_ended && spec.ends_after.is_some() => report.ended.push(name()),
+            Some(task) if task.has_ended && spec.ends_after.is_some() => {
+                report.ended.push(name());
+                sent.extend(keeps_otherwise.then_some(spec));
+            }
             Some(task) if task.has_ended => {
                 let cause =
                     "it has ended, and never runs again: drop it from the file, or give it a new name";
@@ -200,6 +210,7 @@ fn launch_of(spec: &TaskSpec, partner: &PartnerInfo, collector: &HpkeConfig) -> 
         expire_after_secs: spec.expire_after.as_secs(),
         collect_early: spec.collect_early,
         ends_after_secs: spec.ends_after.map(|span| span.as_secs()),
+        keep_results_secs: spec.keep_results_secs(),
     }
 }
 

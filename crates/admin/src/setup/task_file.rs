@@ -67,6 +67,9 @@ pub struct TaskSpec {
     /// How long after `task apply` has first seen this the task ends.
     #[serde(default, deserialize_with = "read_some_duration")]
     pub ends_after: Option<Duration>,
+    /// How long after its release each result is deleted.
+    #[serde(default, deserialize_with = "read_some_duration")]
+    pub keep_results: Option<Duration>,
     privacy: Option<Privacy>,
     task_info: Option<Opaque>,
     task_interval: Option<IntervalTable>,
@@ -193,6 +196,7 @@ impl TaskSpec {
             "expire_after: it is {} days, and must be at least a day longer than max_report_age",
             self.expire_after.as_secs() / 86_400
         );
+        state::control::KeepResults::check(self.keep_results_secs())?;
         match self.meaning() {
             Some(meaning) => meaning.check(self.dap, &self.vdaf())?,
             None => {
@@ -226,6 +230,18 @@ impl TaskSpec {
     fn vdaf(&self) -> Vdaf {
         let implied = || self.meaning().unwrap_or_default().vdaf(self.dap, crypto::default_chunk_length);
         self.vdaf.map_or_else(implied, |VdafSpec(vdaf)| vdaf)
+    }
+
+    pub(super) fn keep_results_secs(&self) -> Option<u64> {
+        self.keep_results.map(|span| span.as_secs())
+    }
+
+    /// Gives the task with this ID the file's `keep_results`, if it has any.
+    pub async fn set_keep_results(&self, admin: &crate::Admin, id: TaskId) -> Result<()> {
+        match self.keep_results_secs() {
+            None => Ok(()),
+            secs => admin.call(&crate::api::KeepResults { task: id.to_string(), secs }).await,
+        }
     }
 
     /// Refuses `ends_after`, for a command that would ignore it.

@@ -176,6 +176,15 @@ impl Alarms {
         }
     }
 
+    /// Ends every symptom of these tasks.
+    pub(super) fn clear_tasks(&self, tasks: &BTreeSet<String>) {
+        for of_kind in self.0.lock().values_mut() {
+            let theirs =
+                of_kind.causes.keys().filter(|(task, _)| task.as_ref().is_some_and(|it| tasks.contains(it)));
+            Vec::from_iter(theirs.cloned()).iter().for_each(|symptom| _ = of_kind.end(symptom));
+        }
+    }
+
     /// How many alarms of this kind are raised.
     pub fn count(&self, kind: AlarmKind) -> usize {
         self.0.lock().get(&kind).map_or(0, |of_kind| of_kind.details.len())

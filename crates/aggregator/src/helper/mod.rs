@@ -146,7 +146,9 @@ impl Helper {
             Inquiry::Share(request) => {
                 let named_key: Option<String> = Inquiry::rider(settings, body);
                 match self.aggregate_share(task, &request, named_key.as_deref()).await {
-                    Err(RequestError::Batch(BatchError::Forgotten)) => seal(settings, name, &Bytes::new()),
+                    Err(RequestError::Batch(BatchError::Forgotten | BatchError::Deleted)) => {
+                        seal(settings, name, &Bytes::new())
+                    }
                     share => seal(settings, name, &share?.body),
                 }
             }

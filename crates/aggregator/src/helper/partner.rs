@@ -7,7 +7,10 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use state::{
     GroupId,
-    control::{Agreement, AgreementId, ClusterMetadata, Declined, Launch, LaunchTasks, PartnerKey},
+    control::{
+        Agreement, AgreementId, ClusterMetadata, Declined, DeleteTasks, Launch, LaunchTasks, LeaderId,
+        PartnerKey,
+    },
 };
 
 use super::{keys, status};
@@ -56,6 +59,9 @@ impl Partners {
             Question::Changes(ask) if ask.tasks.len() <= MAX_TASKS => {
                 agreement::seal(agreement, digest, &self.changes(partner, *ask).await?)
             }
+            Question::Delete(leader, ids) if ids.len() <= MAX_TASKS => {
+                agreement::seal(agreement, digest, &self.delete(partner, leader, &ids).await?)
+            }
             _ => {
                 return Err(
                     Problem::plain(413, format!("a request is about at most {MAX_TASKS} tasks")).into()
@@ -76,8 +82,10 @@ impl Partners {
         let (mut verdicts, mut places, mut new) = (Vec::new(), Vec::new(), Vec::new());
         for (place, text) in tasks.iter().enumerate() {
             verdicts.push(judge(&cache.metadata, id, text).and_then(|(launch, held)| {
-                if held.is_none() && !is_trial {
-                    room.take()?;
+                let record = held.and_then(|id| cache.metadata.tasks.with_id(&id));
+                if !is_trial && record.is_none_or(|(_, it)| it.keep_results_secs != launch.keep_results_secs)
+                {
+                    held.map_or_else(|| room.take(), |_| Ok(()))?;
                     places.push(place);
                     new.push(launch);
                 }
@@ -99,6 +107,23 @@ impl Partners {
             tasks: verdicts.into_iter().map(|it| it.map_err(|Declined(why)| why)).collect(),
             room,
         })
+    }
+
+    /// A task that has moved to another Leader stays.
+    async fn delete(
+        &self,
+        partner: PartnerKey,
+        leader: LeaderId,
+        ids: &[TaskId],
+    ) -> Result<(), TransientError> {
+        let tasks = &self.core.refresh().await?.metadata.tasks;
+        let is_own =
+            |key: &_| tasks[key].partner == partner && tasks[key].handshake.end_for(Some(leader)).is_none();
+        let own = Vec::from_iter(ids.iter().filter_map(|id| tasks.key_of(id)).filter(is_own));
+        if own.is_empty() {
+            return Ok(());
+        }
+        self.core.propose_idempotent(GroupId::CONTROL, &DeleteTasks(own)).await
     }
 
     /// The Leader acts on this for all its nodes, so it never comes from a stale cache.
@@ -123,7 +148,10 @@ impl Partners {
         let hearing = Hearing::begin(core, partner).await?;
         let testimony = hearing.testimony();
         hearing.end(core, ask.testimony).await?;
-        Ok(Changes { cursor, changed, tasks, keys, testimony })
+        let is_deleted =
+            |id: &TaskId| cache.metadata.deleted.with_id(id).is_some_and(|it| it.partner == partner);
+        let deleted = ask.tasks.iter().map(|&(id, _)| id).filter(is_deleted).collect();
+        Ok(Changes { deleted, cursor, changed, tasks, keys, testimony })
     }
 }
 
@@ -147,13 +175,21 @@ fn changed_since(
 ) -> (Cursor, Option<Vec<TaskId>>) {
     let origin = (leader_id(&metadata.identity), metadata.restored_at(), metadata.era());
     let latest = metadata.tasks.of_partner_since(partner, 0).next_back().map_or(0, |(revision, ..)| revision);
+    let latest = metadata.deleted.of_partner_since(partner, latest).next_back().map_or(latest, |it| it.0);
     let Some(mut cursor) = since.filter(|it| it.origin == origin && it.revision <= latest) else {
         return (Cursor { origin, revision: latest }, None);
     };
     let mut changed = Vec::new();
-    for (revision, _, record) in metadata.tasks.of_partner_since(partner, cursor.revision).take(MAX_TASKS) {
+    let held = metadata
+        .tasks
+        .of_partner_since(partner, cursor.revision)
+        .map(|(at, _, it)| (at, it.settings.task.id));
+    let deleted = metadata.deleted.of_partner_since(partner, cursor.revision);
+    for (revision, id) in
+        BTreeMap::from_iter(held.take(MAX_TASKS).chain(deleted.take(MAX_TASKS))).into_iter().take(MAX_TASKS)
+    {
         cursor.revision = revision;
-        changed.push(record.settings.task.id);
+        changed.push(id);
     }
     (cursor, Some(changed))
 }

@@ -122,6 +122,9 @@ fn a_lost_bucket_takes_no_other_with_it() {
     let mut follower = asking(10, 12);
     assert!(matches!(follower.hear(told(Obstacle::Lost), NOW), Step::Reshaped(_)));
     assert_eq!(follower.hear(told(Obstacle::Lost), NOW), skipped(10, 11, Gap::Lost));
+    let Answer::Refused(mut gone, _) = collected(11, 12) else { unreachable!() };
+    gone.status = 410;
+    assert_eq!(follower.hear(Answer::Refused(gone, None), NOW), skipped(11, 12, Gap::Deleted));
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod abandoned;
 mod agreements;
 mod collection;
 mod collector_key;
+mod deleting;
 mod draft21;
 mod edges;
 mod ending;

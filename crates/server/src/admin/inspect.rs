@@ -77,6 +77,7 @@ impl Session<'_> {
                 !record.handshake.is_end_agreed
                     && record.ends_at.is_none_or(|own| asked < own && Some(own) > self.node.now())
             }),
+            keep_results_secs: record.keep_results_secs,
             paused: record.standing.is_paused,
             partner: metadata.partners[&record.partner].name.clone(),
             partner_software: metadata.partners[&record.partner].software,

@@ -57,7 +57,8 @@ impl Session<'_> {
     pub(super) async fn settle(&self, api::SettleJob { task, job }: api::SettleJob) -> Outcome<bool> {
         let (task, _) = self.led_task(&task)?;
         let Some(info) = self.find_job(task, job).await? else { return Ok(false) };
-        let revision = self.confirm_admin().await?.metadata.tasks[&task].closed.revision();
+        let revision =
+            super::tasks::record_of(&self.confirm_admin().await?.metadata, task)?.closed.revision();
         let is_open = self.node.propose(info.lane, &lane::WaiveProof { id: job, task, revision }).await?;
         Ok(is_open.ok_or(TransientError::Busy("the task has just changed"))?)
     }
@@ -86,7 +87,8 @@ impl Session<'_> {
         let halves = [(); 2].map(|()| JobId(rand::random()));
         let split = lane::SplitJob { id: job, halves, even_in_doubt: accept_risk };
         // A lane knows no tokens, and the steps above may have taken seconds.
-        let revision = self.confirm_admin().await?.metadata.tasks[&task].closed.revision();
+        let revision =
+            super::tasks::record_of(&self.confirm_admin().await?.metadata, task)?.closed.revision();
         let order = lane::SplitJobUnlessRevised { split, task, revision };
         let is_halved = self
             .node

@@ -8,6 +8,7 @@ mod audit;
 mod backups;
 mod change;
 mod check;
+mod deletion;
 mod inspect;
 mod jobs;
 mod keys;
@@ -250,6 +251,8 @@ impl<'a> Session<'a> {
             api::RemoveMember::NAME => answer(body, |call| self.remove(call)).await,
             api::PauseTask::NAME => answer(body, |call| self.pause_task(call)).await,
             api::WithdrawTask::NAME => answer(body, |call| self.withdraw_task(call)).await,
+            api::DeleteTask::NAME => answer(body, |call| self.delete_task(call)).await,
+            api::KeepResults::NAME => answer(body, |call| self.keep_results(call)).await,
             api::RepairTask::NAME => answer(body, |call| self.repair_task(call)).await,
             api::LinkTask::NAME => answer(body, |call| self.link_task(call)).await,
             api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,

@@ -132,6 +132,7 @@ impl Session<'_> {
             id: record.settings.task.id,
             name: record.settings.task.name.clone(),
             has_ended: has_ended(record, now),
+            keep_results_secs: record.keep_results_secs,
             ends_in_secs: record.first_end().map(|end| end.minus(now.0).0),
             starts_at: record.starts_at.max(record.standing.helper_starts_at).filter(|&start| start > now),
         });

@@ -74,7 +74,7 @@ impl Session<'_> {
     pub(super) async fn link_task(&self, call: api::LinkTask) -> Outcome<()> {
         let (task, _) = self.led_task(&call.task)?;
         let relink = |metadata: &ClusterMetadata| {
-            let settings = metadata.settings_of(&metadata.tasks[&task]);
+            let settings = metadata.settings_of(record_of(metadata, task)?);
             let old = settings.helper.as_ref().expect("a Leader's tasks keep their keys and have links");
             // An agreement's link serves tasks of every draft.
             let agreement = metadata.partner_of(task).and_then(|partner| partner.agreement.as_ref());
@@ -402,6 +402,14 @@ impl Session<'_> {
         self.node.check_repair(&repair(&self.cache.metadata)?.settings).await??;
         Ok(self.decide(repair).await?.map(drop)?)
     }
+}
+
+/// A task in later metadata than it was found in.
+pub(super) fn record_of(metadata: &ClusterMetadata, task: TaskKey) -> Outcome<&TaskRecord> {
+    metadata
+        .tasks
+        .get(&task)
+        .ok_or_else(|| ApiError(StatusCode::NOT_FOUND, "the task has just been deleted".into()))
 }
 
 /// The link to the Helper at `helper_url`, once `call` has changed it.

@@ -292,7 +292,7 @@ impl Founded {
     }
 
     /// Removes a partner whose Leader, if it is one, is this `bearer`.
-    fn remove_partner(&mut self, key: PartnerKey, bearer: Bearer) {
+    pub(super) fn remove_partner(&mut self, key: PartnerKey, bearer: Bearer) {
         self.timelines.forget(key);
         let metadata = self.change_metadata();
         metadata.partners.remove(&key);

@@ -53,6 +53,7 @@ pub struct Coverage {
     pub at: Time,
     version: u64,
     next_task: TaskKey,
+    deleted_tasks: usize,
     last_partner: Option<PartnerKey>,
     key_ids: Vec<u8>,
 }
@@ -105,6 +106,7 @@ impl Founded {
             at: now,
             version: self.metadata.version,
             next_task: self.metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)),
+            deleted_tasks: self.metadata.deleted.len(),
             last_partner: self.metadata.partners.last_key_used(),
             key_ids: self.metadata.keys.iter().map(|key| key.id).collect(),
         };
@@ -120,6 +122,7 @@ impl Founded {
         *are_in_use
             && latest.as_ref().is_none_or(|latest| {
                 self.metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)) > latest.next_task
+                    || self.metadata.deleted.len() > latest.deleted_tasks
                     || self.metadata.partners.last_key_used() > latest.last_partner
                     || self.metadata.keys.iter().any(|key| !latest.key_ids.contains(&key.id))
                     || self.rotated_at.iter().any(|(&who, &at)| who != Bearer::Admin && at > latest.version)
@@ -177,6 +180,6 @@ impl Founded {
     }
 }
 
-/// Asks whether backups are in use, and a task, a key or a token is newer than the latest.
+/// Asks whether backups are in use, and a task, a deletion, a key or a token is newer than the latest.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct IsBackupOutdated;

@@ -278,6 +278,11 @@ pub enum BatchError {
     /// recorded only from format 5 on.
     #[error("the batch is closed, and `restore` or `recover` has lost any result that it had")]
     Forgotten,
+    /// It has been released, and its result has since outlived `keep_results`. That happens only from format 6 on.
+    #[error(
+        "the batch was collected, and its result has since been deleted, as the task's keep_results says"
+    )]
+    Deleted,
 }
 
 /// Every task's batches and collection jobs.

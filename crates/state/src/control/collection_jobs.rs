@@ -50,7 +50,7 @@ pub(super) enum JobState {
 
 /// A job's place in its pool's order of use.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Sequence(u64);
+pub(super) struct Sequence(u64);
 
 /// Jobs that share one limit, in their order of use.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -178,6 +178,24 @@ impl CollectionJobs {
         let sequences = self.waiting.by_interval.get(&interval).into_iter().flatten();
         for id in Vec::from_iter(sequences.map(|sequence| self.waiting.by_age[sequence])) {
             self.insert(id, interval, state);
+        }
+    }
+
+    /// How many jobs have their answer.
+    pub(super) fn answered(&self) -> usize {
+        self.answered.by_age.len()
+    }
+
+    /// The place of the next job to get its answer.
+    pub(super) fn next_answer(&self) -> Sequence {
+        self.answered.next
+    }
+
+    /// Evicts the oldest jobs that were answered before `end`, until only `kept` answered jobs are left.
+    pub(super) fn evict_answered_before(&mut self, end: Sequence, kept: usize) {
+        let old = self.answered.by_age.range(..end).take(self.answered().saturating_sub(kept));
+        for id in Vec::from_iter(old.map(|(_, &id)| id)) {
+            self.remove(id);
         }
     }
 

@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Changes, ClusterMetadata, Followed, Partner, PartnerKey, ReadMetadata, Table, TaskRecord};
+use super::{
+    Changes, ClusterMetadata, DeletedTask, Followed, Partner, PartnerKey, ReadMetadata, Table, TaskRecord,
+};
 use crate::{Capability, TaskKey, message::requests};
 
 /// A page takes rows of each table until they come to this. Control does nothing else while it writes one.
@@ -22,6 +24,7 @@ pub struct ReadChanges {
     /// The copy's [`ClusterMetadata::version`], or zero between two pages.
     pub version: u64,
     tasks: u64,
+    deleted: u64,
     partners: u64,
 }
 
@@ -30,6 +33,7 @@ pub struct ReadChanges {
 pub struct MetadataChanges {
     head: ClusterMetadata,
     tasks: Changes<TaskKey, TaskRecord>,
+    deleted: Changes<TaskKey, DeletedTask>,
     partners: Changes<PartnerKey, Partner>,
 }
 
@@ -45,25 +49,34 @@ impl ClusterMetadata {
         ReadChanges {
             version: self.version,
             tasks: self.tasks.revision(),
+            deleted: self.deleted.revision(),
             partners: self.partners.revision(),
         }
     }
 
     /// The answer to another copy's question.
-    pub fn changes(&self, ReadChanges { version, tasks, partners }: ReadChanges) -> Option<MetadataChanges> {
+    pub fn changes(
+        &self,
+        ReadChanges { version, tasks, deleted, partners }: ReadChanges,
+    ) -> Option<MetadataChanges> {
         (version != self.version).then(|| MetadataChanges {
             head: self.head(),
             tasks: self.tasks.changes_since(tasks, PAGE_BYTES),
+            deleted: self.deleted.changes_since(deleted, PAGE_BYTES),
             partners: self.partners.changes_since(partners, PAGE_BYTES),
         })
     }
 
     /// Takes the answer to [`Self::next_changes`]. A copy that has gone astray begins again with no rows.
-    pub fn follow(&mut self, MetadataChanges { head, tasks, partners }: MetadataChanges) -> Followed {
+    pub fn follow(
+        &mut self,
+        MetadataChanges { head, tasks, deleted, partners }: MetadataChanges,
+    ) -> Followed {
         let mut old = std::mem::replace(self, head);
-        let followed = old.tasks.follow(tasks).max(old.partners.follow(partners));
+        let followed =
+            old.tasks.follow(tasks).max(old.partners.follow(partners)).max(old.deleted.follow(deleted));
         if followed != Followed::Astray {
-            (self.tasks, self.partners) = (old.tasks, old.partners);
+            (self.tasks, self.deleted, self.partners) = (old.tasks, old.deleted, old.partners);
         }
         if followed != Followed::Current {
             self.version = 0;
@@ -84,6 +97,11 @@ impl ClusterMetadata {
     }
 
     fn head(&self) -> Self {
-        Self { tasks: Table::default(), partners: Table::default(), ..self.clone() }
+        Self {
+            tasks: Table::default(),
+            deleted: Table::default(),
+            partners: Table::default(),
+            ..self.clone()
+        }
     }
 }

@@ -7,13 +7,16 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 use super::{
-    AgreementId, ClusterMetadata, Declined, EndTask, EndTaskNow, Founded, Limits, Policy, TaskSettings,
+    AgreementId, ClusterMetadata, Declined, EndTask, EndTaskNow, Founded, KeepResults, Limits, Policy,
+    TaskSettings,
 };
 use crate::{TaskKey, format::StoredLayout, message::requests};
 
 /// A task that has ended still takes room until it is deleted. So a Helper holds at most this many times a partner's
 /// [`Limits::max_tasks`].
 const HELD_PER_RUNNING: usize = 10;
+/// What stays of so many deleted tasks counts as one that is held.
+const DELETED_PER_HELD: usize = 10;
 
 requests! {
     since V6;
@@ -43,6 +46,8 @@ pub struct Launch {
     pub collect_early: bool,
     /// The Leader ends it this long from now, unless it ends sooner already.
     pub ends_after_secs: Option<u64>,
+    /// See [`TaskRecord::keep_results_secs`](super::TaskRecord::keep_results_secs). Each launch sets it anew.
+    pub keep_results_secs: Option<u64>,
 }
 
 /// Adds those of the tasks that the agreement allows, and says of each whether the cluster now has it.
@@ -113,6 +118,7 @@ impl ClusterMetadata {
         let (partner, agreement) =
             self.agreement(id).ok_or_else(|| Declined("there is no such agreement".into()))?;
         let task = &launch.task;
+        KeepResults::check(launch.keep_results_secs)?;
         if let Some(key) = self.namesake(Some(partner), task) {
             let role = self.identity.role;
             let cause = format_args!(
@@ -134,6 +140,13 @@ impl ClusterMetadata {
         )?;
         let settings = launch.settings(Secret::new([]));
         settings.check_parameters().and(Task::check_name(&task.name)).map_err(|it| Declined(it.into()))?;
+        Declined::unless(
+            !self.deleted.has_had(partner, task),
+            format_args!(
+                "the {} has deleted it, and it never runs again: drop it from the file, or give it a new name",
+                self.identity.role
+            ),
+        )?;
         let shape = Shape::new(task.draft, &task.vdaf).map_err(|error| Declined(error.to_string()))?;
         Declined::unless(
             agreement.has_operators_of(task),
@@ -158,7 +171,8 @@ impl ClusterMetadata {
             return Room::UNLIMITED;
         };
         let most = i64::from(limits.max_tasks);
-        let all = Room { running: most, held: most * HELD_PER_RUNNING as i64 };
+        let deleted = self.deleted.of_partner_since(partner, 0).count() / DELETED_PER_HELD;
+        let all = Room { running: most, held: most * HELD_PER_RUNNING as i64 - deleted as i64 };
         self.tasks.of_partner(partner).fold(all, |room, (_, record)| Room {
             running: room.running - i64::from(record.ends_at.is_none()),
             held: room.held - 1,
@@ -187,7 +201,7 @@ impl Room {
         )?;
         Declined::unless(
             self.held > 0,
-            "the Helper holds too many of this partner's ended tasks: ask it to delete some, or for a higher --max-tasks",
+            "the Helper holds too many of this partner's ended tasks: delete some, or ask for a higher --max-tasks",
         )?;
         (self.running, self.held) = (self.running - 1, self.held - 1);
         Ok(())
@@ -248,6 +262,7 @@ impl Founded {
                 key
             }
         };
+        self.keep_results(KeepResults(task, launch.keep_results_secs))?;
         match end.filter(|&at| self.metadata.tasks[&task].ends_at.is_none_or(|held| at < held)) {
             Some(at) => self.end_task(EndTask { task, at }),
             None => Ok(()),

@@ -272,13 +272,14 @@ impl Founded {
     /// Results are read after the snapshot, so one may be of a batch, or even a task, that the snapshot lacks.
     fn restore_result(&mut self, task: TaskKey, result: Finished) {
         let interval = result.request.batch;
-        match self.metadata.tasks.get(&task) {
-            Some(record) if record.closed.any_collected(interval) => {
-                if self.release(task, interval).is_none() {
-                    self.store_result(task, result.request, Some(result.body));
-                }
-            }
-            _ => _ = self.finish(super::Finish { task, result }),
+        let is_known = self.metadata.deleted.contains_key(&task)
+            || self.metadata.tasks.get(&task).is_some_and(|record| record.closed.any_collected(interval));
+        // A backup has an empty body for a result that was deleted.
+        let has_body = !result.body.is_empty();
+        if is_known && self.release(task, interval).is_none() {
+            self.store_result(task, result.request, has_body.then_some(result.body));
+        } else if !is_known && has_body {
+            _ = self.finish(super::Finish { task, result });
         }
     }
 

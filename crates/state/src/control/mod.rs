@@ -11,12 +11,14 @@ macro_rules! handlers {
     };
 }
 
+mod ages;
 mod agreements;
 mod audit;
 mod backups;
 mod batches;
 mod collection_jobs;
 mod condition;
+mod deletion;
 mod demands;
 mod era;
 mod feed;
@@ -61,6 +63,7 @@ use serde_with::As;
 
 pub(crate) use self::batches::Batches;
 pub use self::{
+    ages::KeepResults,
     agreements::{
         AddPartner, Agreement, AgreementId, ChangePartner, Collector, Limits, MoveTask, PartnerChange,
     },
@@ -74,6 +77,7 @@ pub use self::{
         ReadPendingCollections, ReadProgress, RenewJob, ResultKey, Seal,
     },
     condition::IfUnchanged,
+    deletion::{DeleteTasks, DeletedIndexes, DeletedTask, DeletedTasks, TaskLabel},
     demands::{Confirmation, Demands, IsDemanded, NoteDemand, ReadDemands},
     era::{BeginEra, split_version},
     feed::{MetadataChanges, ReadChanges},
@@ -139,10 +143,12 @@ requests! {
 type Handler = fn(&mut Founded, &Message<'_>) -> Option<io::Result<Vec<u8>>>;
 
 const HANDLERS: &[Handler] = &[
+    ages::HANDLER,
     agreements::HANDLER,
     audit::HANDLER,
     backups::HANDLER,
     batches::HANDLER,
+    deletion::HANDLER,
     demands::HANDLER,
     era::HANDLER,
     forgotten::HANDLER,
@@ -269,6 +275,8 @@ pub struct ClusterMetadata {
     pub placement: Placement,
     /// Every task, with its closed buckets.
     pub tasks: Tasks,
+    /// What stays of those that have been deleted.
+    pub deleted: DeletedTasks,
     /// The other operator of each task.
     pub partners: Table<PartnerKey, Partner>,
     /// The HPKE keys, the oldest first.
@@ -298,6 +306,7 @@ pub(crate) struct Founded {
     pub batches: Batches,
     /// Holds the [results].
     pub archive: Archive,
+    pub ages: ages::Ages,
     /// The bodies that collectors get in place of these results' own, from format 6 on.
     pub second_copies: BTreeMap<ResultKey, bytes::Bytes>,
     pub invitations: BTreeMap<TokenHash, Time>,
@@ -449,6 +458,7 @@ impl Control {
             last_node: first,
             placement: Placement::new(first),
             tasks: Table::default(),
+            deleted: Table::default(),
             partners: Table::default(),
             keys: vec![Key {
                 id: 1,
@@ -469,6 +479,7 @@ impl Control {
             metadata,
             batches: Default::default(),
             archive: Archive::default(),
+            ages: Default::default(),
             second_copies: BTreeMap::new(),
             invitations: BTreeMap::new(),
             rotated_at: BTreeMap::new(),

@@ -10,7 +10,7 @@ use serde_with::As;
 
 use super::{BatchError, Control, Finished, Founded, ResultKey};
 use crate::{
-    Capability, TaskKey,
+    TaskKey,
     archive::{Archive, Key, Kind},
     format::StoredLayout,
     message::requests,
@@ -76,8 +76,7 @@ impl Founded {
     pub(crate) fn store_result(&mut self, task: TaskKey, request: ShareRequest, body: Option<Bytes>) {
         let at = request.batch.end.0;
         self.archive.put(Key { task, kind: Kind::Release, at, stamp: 0 }, &Release(request));
-        let now = self.metadata.watermark.filter(|_| self.metadata.format.has(Capability::Archives));
-        let key = Key { task, kind: Kind::Body, at, stamp: now.unwrap_or_default().0 };
+        let key = Key { task, kind: Kind::Body, at, stamp: self.ages.secs };
         self.archive.loose.extend(body.map(|body| (key, body)));
     }
 
@@ -96,7 +95,7 @@ impl Founded {
         let request = self.release(task, interval)?;
         let second_copy = self.second_copies.get(&(task, interval)).cloned();
         let body = second_copy.or_else(|| self.archive.find(task, Kind::Body, interval.end.0));
-        Some(body.map(|body| Finished { request, body }).ok_or(BatchError::Forgotten))
+        Some(body.map(|body| Finished { request, body }).ok_or(BatchError::Deleted))
     }
 
     /// The task's released batches that hold `bucket` or a later one, in order.

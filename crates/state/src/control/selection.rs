@@ -167,7 +167,7 @@ impl Selection {
         self.filling.as_ref().filter(|it| !self.batches[&it.batch].has_ended(record))
     }
 
-    /// Follows a restore, which has none of the lost cluster's lanes or jobs.
+    /// Follows a restore or a deletion, which leaves no job.
     pub(super) fn forget_jobs(&mut self) {
         self.held.clear();
     }
@@ -325,12 +325,10 @@ impl Founded {
 
     /// How many selected batches have a result, and their oldest report in `dated`.
     pub(super) fn count_selected_results(&self, task: TaskKey, dated: Interval) -> u64 {
-        let Some((selection, record)) = self.selections.get(&task).zip(self.metadata.tasks.get(&task)) else {
-            return 0;
-        };
+        let Some(selection) = self.selections.get(&task) else { return 0 };
         let within =
             selection.batches.iter().filter(|(_, it)| it.oldest.is_some_and(|oldest| dated.contains(oldest)));
-        within.filter(|(number, _)| record.closed.any_collected(number.interval())).count() as u64
+        within.filter(|(number, _)| self.release(task, number.interval()).is_some()).count() as u64
     }
 
     /// Why `interval` can get no result, if it is a selected batch that has ended.

@@ -1,4 +1,4 @@
-//! Expires the buckets that the watermark has passed, a share of the tasks at each step.
+//! Expires the buckets that the watermark has passed, and deletes [what is old](super::ages), a share of the tasks at each step.
 //!
 //! Expiry changes a task's record, which every node and group must then hear of. Buckets' edges fall together, so all tasks
 //! would change at once. Expiring late only keeps sums for longer: keys are kept for a day more than any bucket needs them.
@@ -19,14 +19,18 @@ impl Founded {
             false => usize::MAX,
         };
         let mut unswept = tasks.range(self.sweeps_from..);
-        let edges = Vec::from_iter(unswept.by_ref().take(count).filter_map(|(&key, record)| {
+        let swept = Vec::from_iter(unswept.by_ref().take(count).map(|(&key, record)| {
             let edge = record.settings.expired_before(watermark);
-            (edge > record.closed.expired_before()).then_some((key, edge))
+            (key, (edge > record.closed.expired_before()).then_some(edge), record.keep_results_secs)
         }));
         self.sweeps_from = unswept.next().map_or(TaskKey(0), |(&key, _)| key);
         drop(unswept);
-        for (key, edge) in edges {
-            self.expire_buckets(key, edge);
+        for (key, edge, keep_secs) in swept {
+            edge.into_iter().for_each(|edge| self.expire_buckets(key, edge));
+            keep_secs.into_iter().for_each(|secs| self.delete_results_older_than(key, secs));
+            if self.metadata.format.has(Capability::Archives) {
+                self.evict_old_jobs(key);
+            }
         }
     }
 }

@@ -262,6 +262,8 @@ pub struct TaskRecord {
     pub standing: Standing,
     /// What the operators have told each other of it.
     pub handshake: Handshake,
+    /// How long after its release each result is deleted. With `None` it stays for good.
+    pub keep_results_secs: Option<u64>,
 }
 
 impl TaskRecord {
@@ -328,6 +330,10 @@ impl Founded {
                 "the cluster takes tasks once three nodes have joined and caught up".into(),
             ));
         };
+        Declined::unless(
+            self.metadata.deleted.with_id(&settings.task.id).is_none(),
+            "a task with that ID has been deleted, and an ID is never used twice",
+        )?;
         let tasks = &self.metadata.tasks;
         let known = tasks.key_of(&settings.task.id);
         let namesake =
@@ -378,6 +384,7 @@ impl Founded {
                 helper_ends_at: None,
                 spoiled: Vec::new(),
                 imported_at: None,
+                keep_results_secs: None,
                 standing,
             },
         );
@@ -476,7 +483,8 @@ impl Founded {
         // The first step is free: no task exists before it, so nothing can expire.
         let watermark =
             metadata.watermark.map_or(now, |last| now.clamp(last, last.plus(Advance::MAX_STEP_SECS)));
-        metadata.watermark = Some(watermark);
+        let last = metadata.watermark.replace(watermark).unwrap_or(watermark);
+        self.grow_older(watermark.0 - last.0);
         self.age_keys(watermark, now);
         self.lapse_tokens(now);
         self.sweep(watermark);

@@ -511,6 +511,12 @@ impl Lane {
                 let sealed = buckets.filter(|&bucket| aggregates.state(task, bucket) == BucketState::Sealed);
                 self.sealed.insert(task, sealed.collect());
             }
+            if aggregates.is_deleted(task) {
+                self.accepted.remove(&task);
+                self.newest.remove(&task);
+                self.sealed.remove(&task);
+                self.held.remove(&task);
+            }
         }
         Ok(())
     }

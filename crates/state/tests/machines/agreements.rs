@@ -58,6 +58,7 @@ fn launch(
         expire_after_secs: EXPIRE_AFTER_SECS,
         collect_early: false,
         ends_after_secs: None,
+        keep_results_secs: None,
     };
     change(&mut launch);
     let (agreement, tasks) = (AgreementId([partner; 16]), vec![(launch, verify_key)]);

@@ -61,6 +61,9 @@ async fn find(
         }
         BatchError::ExpiredAtHelper => Some(first_bucket_expired(task, interval)),
         BatchError::Forgotten => Some(Obstacle::Lost),
+        BatchError::Deleted => {
+            Some(Obstacle::Collected { start: time(interval.start), end: time(interval.end) })
+        }
         _ => None,
     })
 }

@@ -5,7 +5,6 @@
 //! pause a task. A node that restarts asks again.
 
 use std::{
-    collections::BTreeMap,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -39,7 +38,7 @@ const RETEST_AFTER: Duration = Duration::from_secs(5);
 /// This node's [`Contact`] for each task.
 pub(crate) struct Contacts {
     client: Arc<HelperClient>,
-    by_task: Mutex<BTreeMap<TaskKey, Arc<Contact>>>,
+    by_task: crate::core::deletions::ByTask<Arc<Contact>>,
 }
 
 /// What is known of one task's Helper. It holds for one set of parameters and one link.
@@ -85,7 +84,7 @@ impl Knowledge {
 
 impl Contacts {
     pub(crate) fn new(client: &Arc<HelperClient>) -> Self {
-        Self { client: client.clone(), by_task: Mutex::default() }
+        Self { client: client.clone(), by_task: client.core.by_task() }
     }
 
     /// The most reports that reach the task's Helper in one request, while it is known to have a limit.
@@ -283,7 +282,7 @@ impl Contact {
     /// Tests again until the alarms end, since this node may get no other job of the task.
     async fn watch(self: Arc<Self>) {
         let Some(contacts) = self.contacts.upgrade() else { return };
-        loop {
+        while self.client.core.cache().is_none_or(|it| !it.metadata.deleted.contains_key(&self.task.key)) {
             sleep(RETEST_AFTER).await;
             let (Ok(task), Some(now)) = (self.client.core.task(self.task.key).await, self.client.core.now())
             else {

@@ -22,7 +22,7 @@ use super::{
     watch::{POLL_EVERY, TIMEOUT, closing_time},
 };
 use crate::{
-    agreement::{Changes, ChangesAsk, Cursor, Question},
+    agreement::{Changes, ChangesAsk, Cursor, MAX_TASKS, Question},
     core::{alarms::AlarmKind, metadata::MetadataCache},
     limits::patience::Patience,
     restores::Hearing,
@@ -37,6 +37,8 @@ pub(super) struct PartnerWatcher {
     /// The metadata whose changes the agenda has taken in.
     followed: Option<Arc<MetadataCache>>,
     cursor: Option<Cursor>,
+    /// The revision of the last deletion that the Helper has been told of.
+    told_deletion: u64,
     patience: Patience,
     /// Since when every exchange has failed, and how many have.
     outage: Option<(Instant, u32)>,
@@ -45,14 +47,17 @@ pub(super) struct PartnerWatcher {
 impl PartnerWatcher {
     pub(super) fn new(client: &Arc<HelperClient>, partner: PartnerKey) -> Self {
         let (agenda, followed, cursor, patience, outage) = Default::default();
-        Self { client: client.clone(), partner, agenda, followed, cursor, patience, outage }
+        Self { client: client.clone(), partner, agenda, followed, cursor, told_deletion: 0, patience, outage }
     }
 
     pub(super) async fn run(mut self) {
         let core = self.client.core.clone();
         while let Some(cache) = core.cache() {
             self.follow(&cache);
-            let mut outcome = self.exchange(&cache.metadata).await;
+            let mut outcome = match self.tell_deletions(&cache.metadata).await {
+                Ok(()) => self.exchange(&cache.metadata).await,
+                Err(error) => Err(error),
+            };
             _ = self.end_ripe_tasks(&cache.metadata).await;
             let (since, failures) = self.outage.unwrap_or((Instant::now(), 0));
             self.outage = outcome.is_err().then_some((since, failures + 1));
@@ -77,6 +82,28 @@ impl PartnerWatcher {
                 false => self.agenda.forget(task),
             }
         }
+    }
+
+    /// Has the Helper delete the next few of the tasks that have been deleted here.
+    async fn tell_deletions(&mut self, metadata: &ClusterMetadata) -> Result<()> {
+        let untold = metadata.deleted.of_partner_since(self.partner, self.told_deletion);
+        let (revisions, ids): (Vec<_>, _) = untold.take(MAX_TASKS).unzip();
+        if let Some((&last, partner)) = revisions.last().zip(metadata.partners.get(&self.partner)) {
+            self.client
+                .ask_partner::<()>(
+                    partner,
+                    Question::Delete(leader_id(&metadata.identity), ids),
+                    self.timeout(),
+                )
+                .await?;
+            self.told_deletion = last;
+        }
+        Ok(())
+    }
+
+    /// Timeouts grow only so far that the end of an outage is soon seen.
+    fn timeout(&self) -> std::time::Duration {
+        self.patience.timeout(Instant::now(), TIMEOUT, self.outage.map_or(0, |(_, failures)| failures % 4))
     }
 
     /// Makes one exchange, and tells control what it has shown. Returns whether that has settled the tasks that it was about.
@@ -105,11 +132,8 @@ impl PartnerWatcher {
             testimony: hearing.testimony(),
         };
         let began = Instant::now();
-        // Timeouts grow only so far that the end of an outage is soon seen.
-        let timeout =
-            self.patience.timeout(began, TIMEOUT, self.outage.map_or(0, |(_, failures)| failures % 4));
         let changes: Changes =
-            self.client.ask_partner(partner, Question::Changes(ask.into()), timeout).await?;
+            self.client.ask_partner(partner, Question::Changes(ask.into()), self.timeout()).await?;
         self.patience.note_answer(Instant::now(), began.elapsed());
         ensure!(changes.tasks.len() == tasks.len(), "it answers for other tasks than it was asked about");
         hearing.end(core, changes.testimony).await?;
@@ -140,6 +164,15 @@ impl PartnerWatcher {
             core.refresh().await?;
         }
 
+        // A Helper can end a task, but its word deletes nothing here.
+        let gone = tasks
+            .iter()
+            .filter(|(_, it)| !it.closed.has_ended() && changes.deleted.contains(&it.settings.task.id));
+        let retire = RetireTasks { tasks: gone.map(|&(key, _)| key).collect(), now: core.time_bounds()?.now };
+        if !retire.tasks.is_empty() {
+            core.propose_idempotent(GroupId::CONTROL, &retire).await?;
+        }
+
         let mut is_settled = true;
         for (key, record, finding) in findings {
             let waits = (is_blocked && record.handshake.awaits_helper)
@@ -157,7 +190,12 @@ impl PartnerWatcher {
             }
             None => self.agenda.note_changes(metadata.tasks.of_partner(self.partner).map(|(key, _)| key)),
         }
-        self.cursor = Some(changes.cursor);
+        // The Helper has gone back in time, and may hold deleted tasks again.
+        let has_gone_back =
+            |old: Cursor| old.origin != changes.cursor.origin || old.revision > changes.cursor.revision;
+        if self.cursor.replace(changes.cursor).is_some_and(has_gone_back) {
+            self.told_deletion = 0;
+        }
         Ok(is_settled)
     }
 

@@ -82,6 +82,7 @@ impl Sim {
             expire_after_secs: spec.expire_after_secs,
             collect_early: spec.collect_early,
             ends_after_secs: None,
+            keep_results_secs: None,
         }
     }
 

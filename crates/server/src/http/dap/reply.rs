@@ -136,7 +136,7 @@ pub(super) fn batch_problem(draft: Draft, error: BatchError) -> Problem {
         BatchError::Overlap => ProblemType::BatchOverlap,
         BatchError::Expired | BatchError::ExpiredAtHelper => ProblemType::BatchInvalid,
         // DAP has no type for this, and collectors take `batchInvalid` for an expiry.
-        BatchError::Forgotten => return Problem::plain(410, error.to_string()),
+        BatchError::Forgotten | BatchError::Deleted => return Problem::plain(410, error.to_string()),
         BatchError::TooSmall => ProblemType::InvalidBatchSize,
         BatchError::Mismatch => ProblemType::BatchMismatch,
         BatchError::OtherInterval | BatchError::TooManyRequests => {

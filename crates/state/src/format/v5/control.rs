@@ -51,6 +51,7 @@ impl From<ControlV5> for Founded {
             metadata: stored.metadata,
             batches: stored.batches,
             archive: Default::default(),
+            ages: Default::default(),
             second_copies: BTreeMap::new(),
             invitations: stored.invitations,
             rotated_at: stored.rotated_at,

@@ -81,6 +81,7 @@ impl From<MetadataV5> for ClusterMetadata {
             last_node: stored.last_node,
             placement: stored.placement,
             tasks: tasks.into_iter().collect(),
+            deleted: Default::default(),
             partners: partners.into_iter().collect(),
             keys: stored.keys,
             founded_at: None,
@@ -142,6 +143,7 @@ impl TaskRecordV5 {
             imported_at: self.imported_at,
             standing: self.standing,
             handshake: Default::default(),
+            keep_results_secs: None,
         };
         (record, partner)
     }

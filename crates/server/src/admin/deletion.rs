@@ -1,0 +1,62 @@
+//! The calls that delete a task, or its old results.
+
+use admin::api;
+use dap::Role;
+use state::{
+    BucketState, Capability, Format, TaskKey,
+    control::{Declined, DeleteTasks, EndTask, EndTaskNow, KeepResults},
+};
+
+use super::{Outcome, Session};
+
+impl Session<'_> {
+    pub(super) async fn delete_task(&self, call: api::DeleteTask) -> Outcome<()> {
+        if call.task.parse().is_ok_and(|id| self.cache.metadata.deleted.with_id(&id).is_some()) {
+            return Ok(());
+        }
+        let (task, record) = self.task(&call.task)?;
+        if !self.node.can(Capability::Archives) {
+            return Err(aggregator::TransientError::NotRaised(Format::V6).into());
+        }
+        if !call.drop_reports {
+            Declined::unless(
+                self.cache.role() == Role::Leader,
+                "any reports that wait at the Leader would be lost, and a Helper cannot see them: give --drop-reports",
+            )?;
+            let at = self.node.time_bounds()?.earliest;
+            Declined::unless(
+                record.closed.has_ended() || record.first_end().is_some_and(|end| end <= at),
+                "it still takes reports: run `task end` and collect what is left, or give --drop-reports",
+            )?;
+            self.check_is_collected(task).await?;
+            // Until every lane has heard of the end, a node that is behind can still store an upload.
+            self.propose_as_admin(&EndTaskNow(EndTask { task, at })).await??;
+            self.node.close_lanes(&[task]).await?;
+            self.check_is_collected(task).await?;
+        }
+        self.propose_as_admin(&DeleteTasks(vec![task])).await
+    }
+
+    async fn check_is_collected(&self, task: TaskKey) -> Outcome<()> {
+        let ledger = self.node.ledger(task).await?;
+        let open = ledger.iter().filter(|row| matches!(row.state, BucketState::Open | BucketState::Sealed));
+        let left: u64 = open.map(|row| row.counts.pending + row.counts.aggregated).sum();
+        let cause = format_args!(
+            "its reports that are not yet collected ({left}) would be lost: collect them, or give --drop-reports"
+        );
+        Ok(Declined::unless(left == 0, cause)?)
+    }
+
+    pub(super) async fn keep_results(
+        &self,
+        api::KeepResults { task, secs }: api::KeepResults,
+    ) -> Outcome<()> {
+        let (task, record) = self.task(&task)?;
+        KeepResults::check(secs)?;
+        Declined::unless(
+            !record.partner.has_agreement(),
+            "the task is under an agreement, so the Leader's task file says this: set keep_results there, and run `task apply`",
+        )?;
+        Ok(self.propose_as_admin(&KeepResults(task, secs)).await??)
+    }
+}
