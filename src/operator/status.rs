@@ -9,13 +9,20 @@ use anyhow::{Result, ensure};
 use serde::Serialize;
 use state::GroupKind;
 
-use crate::{operator::Operator, print};
+use crate::{
+    operator::{Operator, task::filter::Conditions},
+    print,
+};
 
 /// Show a cluster's nodes, groups, backlog and alarms.
+///
+/// With conditions on tasks, it leaves out the other tasks, and the alarms that concern only those.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
     operator: Operator,
+    #[command(flatten)]
+    tasks: Conditions,
     /// Exit with 1 unless the cluster is healthy
     #[arg(long)]
     check: bool,
@@ -31,9 +38,15 @@ struct Report {
     forecast: Option<Forecast>,
 }
 
-pub(crate) async fn run(Args { operator, check }: Args) -> Result<()> {
+pub(crate) async fn run(Args { operator, tasks, check }: Args) -> Result<()> {
     let admin = operator.admin()?;
-    let status = Status::gather(&admin).await?;
+    let tasks = tasks.into_filter();
+    let status = Status::gather_about(&admin, tasks.clone()).await?;
+    // A mistyped name would hide every task's alarms.
+    ensure!(
+        tasks.is_none() || !status.tasks.is_empty(),
+        "no task meets these conditions: see `splitsum task list`"
+    );
     let forecast = Forecast::measure(&admin, &status).await?;
     let is_healthy = status.healthy;
     operator.report(&Report { status, forecast }, describe)?;

@@ -2,7 +2,7 @@
 //! [`manage`].
 
 mod apply;
-mod filter;
+pub(super) mod filter;
 mod manage;
 mod public_url;
 

@@ -28,6 +28,8 @@ async fn many_uneven_tasks_are_collected_at_once_and_commands_show_those_that_ar
     let list = run(dir, "task list --profile leader/admin.toml").await;
     assert!(String::from_utf8_lossy(&list.stderr).contains("100 more tasks are left out"));
     assert!(succeeds(dir, "status --profile leader/admin.toml").await.contains("metric-20 and 1080 more"));
+    assert_eq!(clusters.json(leader, "status --state paused").await["tasks"][0]["name"], "metric-1050");
+    fails(dir, "status metirc --profile leader/admin.toml", &["no task meets"]).await;
     for (from, rows) in [(clusters.time.minus(60), 1), (clusters.time.plus(1), 0)] {
         let ledger = clusters.json(leader, &format!("ledger metric-1 --from {}", from.0)).await;
         assert_eq!(ledger.as_array().unwrap().len(), rows);

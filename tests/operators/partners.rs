@@ -204,6 +204,12 @@ async fn a_leader_deletes_a_task_at_both_operators_once_nothing_would_be_lost_an
     clusters.upload(&client, 1).await;
     let is_healthy = async |operator| clusters.json(operator, "status").await["healthy"] == true;
     crate::eventually("the Leader raises an alarm", async || !is_healthy(leader).await).await;
+    fs::write(dir.join("tasks.toml"), sum_task("z", 18)).unwrap();
+    succeeds(dir, &apply).await;
+    for (filter, is_named) in [("sums", true), ("--partner a", false)] {
+        let alarms = clusters.json(leader, &format!("status {filter}")).await["alarms"].to_string();
+        assert_eq!(alarms.contains("\"sums\""), is_named, "{alarms}");
+    }
     clusters.json(leader, "task delete sums --drop-reports").await;
     let is_clean = async || {
         is_healthy(leader).await

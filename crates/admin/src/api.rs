@@ -151,9 +151,9 @@ pub struct Cluster {
     /// How many more there are beyond the limit, unless that is zero. A node of 0.5.0 does not say.
     #[serde(default)]
     pub more_tasks: Option<usize>,
-    /// The number of the first of those.
+    /// Where each further page of as many tasks begins, so that all can be asked for at once.
     #[serde(default)]
-    pub next_task: Option<u32>,
+    pub next_pages: Vec<u32>,
     /// Its HPKE keys, the oldest first.
     pub keys: Vec<KeyInfo>,
     /// The period of scheduled key rotation, if that is on.

@@ -109,11 +109,19 @@ impl api::Call for ReadOverview {
 impl Status {
     /// Asks one node to describe the cluster, and then every member about itself.
     pub async fn gather(admin: &Admin) -> Result<Self> {
-        let tasks = api::TaskFilter::first(api::TaskFilter::USUAL_LIMIT);
-        let mut cluster = admin.describe_by_any_node(&api::DescribeWith { tasks }).await?;
-        let members = std::mem::take(&mut cluster.members);
+        Self::gather_about(admin, None).await
+    }
+
+    /// The same, with only these `tasks` and the alarms that may concern them.
+    pub async fn gather_about(admin: &Admin, tasks: Option<api::TaskFilter>) -> Result<Self> {
+        let listed = api::TaskFilter {
+            limit: Some(api::TaskFilter::USUAL_LIMIT),
+            ..tasks.clone().unwrap_or_default()
+        };
+        let mut cluster = admin.describe_by_any_node(&api::DescribeWith { tasks: listed }).await?;
+        let (members, call) = (std::mem::take(&mut cluster.members), api::ReadHealthOf { tasks });
         let (nodes, backlog) =
-            join(NodeStatus::ask_all(admin, members), admin.call(&api::ReadBacklog {})).await;
+            join(NodeStatus::ask_each(admin, members, &call), admin.call(&api::ReadBacklog {})).await;
         Ok(Self::new(cluster, nodes, backlog?))
     }
 
@@ -231,12 +239,15 @@ fn note_on_format(format: Format, nodes: &[NodeStatus]) -> Option<String> {
 impl NodeStatus {
     /// Asks each member for its health, once. A member that does not answer gets an `error`.
     pub async fn ask_all(admin: &Admin, members: Vec<MemberInfo>) -> Vec<Self> {
+        Self::ask_each(admin, members, &api::ReadHealthOf::default()).await
+    }
+
+    async fn ask_each(admin: &Admin, members: Vec<MemberInfo>, call: &api::ReadHealthOf) -> Vec<Self> {
         let ask = |info: MemberInfo| async move {
-            let health =
-                admin.call_node(&info.member.admin_url, &api::ReadHealth {}).await.and_then(|health| {
-                    anyhow::ensure!(health.node == info.id, "its admin address is not reachable from here");
-                    Ok(health)
-                });
+            let health = admin.call_node(&info.member.admin_url, call).await.and_then(|health| {
+                anyhow::ensure!(health.node == info.id, "its admin address is not reachable from here");
+                Ok(health)
+            });
             NodeStatus { info, error: health.as_ref().err().map(ToString::to_string), health: health.ok() }
         };
         stream::iter(members).map(ask).buffered(NODES_AT_ONCE).collect().await

@@ -1,21 +1,22 @@
-//! Which tasks `task list` shows.
+//! Which tasks `task list` and `status` show.
 
 use admin::{
     Admin,
-    api::{TaskFilter, TaskInfo, TaskState},
+    api::{Cluster, TaskFilter, TaskInfo, TaskState},
 };
 use anyhow::Result;
+use futures::{StreamExt, stream};
 
 use crate::{
     operator::{Operator, describe},
     print,
 };
 
-/// How many tasks are asked for at a time. Even with long labels they fit in a reply.
-const PAGE_TASKS: usize = 5000;
+/// How many pages are asked for at once, so that some are read while the node writes the next.
+const PAGES_AT_ONCE: usize = 6;
 
 #[derive(Default, clap::Args)]
-pub(crate) struct Args {
+pub(crate) struct Conditions {
     /// Only the tasks whose name contains this, or the one with this ID
     #[arg(allow_hyphen_values = true)]
     text: Option<String>,
@@ -25,31 +26,48 @@ pub(crate) struct Args {
     /// Only those that are running, unconfirmed, paused or ended
     #[arg(long)]
     state: Option<TaskState>,
+}
+
+#[derive(Default, clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    conditions: Conditions,
     /// Do not stop after the oldest 1,000. As JSON it never does
     #[arg(long)]
     all: bool,
 }
 
+impl Conditions {
+    /// It is `None` if no condition is given.
+    pub(crate) fn into_filter(self) -> Option<TaskFilter> {
+        let Self { mut text, partner, state } = self;
+        (text.is_some() || partner.is_some() || state.is_some()).then(|| {
+            let words = text.take_if(|text| text.parse::<dap::TaskId>().is_ok()).map(|id| vec![id]);
+            TaskFilter { words, containing: text, partner, state, ..Default::default() }
+        })
+    }
+}
+
 impl Args {
     pub(super) async fn fetch(self, operator: &Operator) -> Result<Vec<TaskInfo>> {
-        let Self { mut text, partner, state, all } = self;
-        let (admin, wants_all) = (operator.admin()?, all || operator.json);
-        let words = text.take_if(|text| text.parse::<dap::TaskId>().is_ok()).map(|id| vec![id]);
-        let limit = Some(if wants_all { PAGE_TASKS } else { TaskFilter::USUAL_LIMIT });
-        let mut filter = TaskFilter { words, containing: text, partner, state, limit, ..Default::default() };
-        let mut tasks = Vec::new();
-        loop {
-            let page = describe(&admin, filter.clone()).await?;
-            tasks.extend(page.tasks);
-            match page.next_task.zip(page.more_tasks) {
-                Some((next, _)) if wants_all => filter.from = next,
-                Some((_, more)) => {
-                    print::say!("{more} more tasks are left out: give part of a name, or --all");
-                    return Ok(tasks);
-                }
-                None => return Ok(tasks),
-            }
+        let (admin, wants_all) = (operator.admin()?, self.all || operator.json);
+        let limit = Some(TaskFilter::USUAL_LIMIT);
+        let filter = TaskFilter { limit, ..self.conditions.into_filter().unwrap_or_default() };
+        let Cluster { mut tasks, next_pages, more_tasks, .. } = describe(&admin, filter.clone()).await?;
+        if let Some(more @ 1..) = more_tasks.filter(|_| !wants_all) {
+            print::say!("{more} more tasks are left out: give part of a name, or --all");
+            return Ok(tasks);
         }
+        let pages = stream::iter(0..next_pages.len()).map(|at| {
+            let (from, before) = (next_pages[at], next_pages.get(at + 1).copied());
+            let (admin, page) = (admin.clone(), TaskFilter { from, before, limit: None, ..filter.clone() });
+            tokio::spawn(async move { admin.describe_even_in_an_outage(page).await })
+        });
+        let mut pages = pages.buffered(PAGES_AT_ONCE);
+        while let Some(page) = pages.next().await {
+            tasks.extend(page??.tasks);
+        }
+        Ok(tasks)
     }
 }
 

@@ -3,7 +3,7 @@
 use dap::{HpkeConfig, Task, TaskId};
 use serde::{Deserialize, Serialize};
 
-use super::{Call, Cluster, Describe, TaskInfo};
+use super::{Call, Cluster, Describe, Health, ReadHealth, TaskInfo};
 use crate::setup::task_name;
 
 /// A [`Describe`] whose reply has only some tasks. A node of 0.5.0 gives them all, which [`Cluster::narrowed`] mends.
@@ -23,6 +23,19 @@ impl Call for DescribeWith {
     }
 }
 
+/// A [`ReadHealth`] that leaves out the alarms which concern only other tasks or their Helpers.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ReadHealthOf {
+    /// Which tasks. Its limit is ignored.
+    #[serde(default)]
+    pub tasks: Option<TaskFilter>,
+}
+
+impl Call for ReadHealthOf {
+    const NAME: &str = ReadHealth::NAME;
+    type Reply = Health;
+}
+
 /// The tasks that meet every condition that is given, the oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -39,8 +52,10 @@ pub struct TaskFilter {
     pub collector: Option<HpkeConfig>,
     /// It is in this state.
     pub state: Option<TaskState>,
-    /// The [`Cluster::next_task`] of an earlier reply, to go on from there.
+    /// One of an earlier reply's [`Cluster::next_pages`], to go on from there.
     pub from: u32,
+    /// A later one of them, to stop there.
+    pub before: Option<u32>,
     /// The most tasks to give.
     pub limit: Option<usize>,
 }

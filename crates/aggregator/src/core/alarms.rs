@@ -192,6 +192,11 @@ impl Alarms {
 
     /// The alarms that are raised, by kind. If a kind has very many, one stands for the rest.
     pub fn list(&self) -> Vec<Alarm> {
+        self.list_where(|_, _| true)
+    }
+
+    /// The same, as if only the symptoms were there whose task and peer are wanted.
+    pub fn list_where(&self, is_wanted: impl Fn(Option<&str>, Option<&str>) -> bool) -> Vec<Alarm> {
         let mut list = Vec::new();
         for (&kind, of_kind) in &*self.0.lock() {
             let bare = |detail| Alarm {
@@ -202,8 +207,15 @@ impl Alarms {
                 other_tasks: Vec::new(),
                 task_count: 0,
             };
-            for (cause, symptoms) in of_kind.details.iter().take(MOST_SHOWN) {
-                let mut tasks = Vec::from_iter(symptoms.keys().filter_map(|(task, _)| task.as_ref()));
+            let causes = of_kind.details.iter().map(|(cause, symptoms)| {
+                let wanted = symptoms
+                    .iter()
+                    .filter(|((task, _), _)| is_wanted(task.as_deref(), cause.peer.as_deref()));
+                (cause, Vec::from_iter(wanted))
+            });
+            let mut causes = causes.filter(|(_, symptoms)| !symptoms.is_empty());
+            for (cause, symptoms) in causes.by_ref().take(MOST_SHOWN) {
+                let mut tasks = Vec::from_iter(symptoms.iter().filter_map(|((task, _), _)| task.as_ref()));
                 tasks.dedup();
                 let example = symptoms.iter().find(|((task, _), _)| task.as_ref() == tasks.first().copied());
                 list.extend(example.map(|((task, _), detail)| Alarm {
@@ -211,10 +223,10 @@ impl Alarms {
                     peer: cause.peer.clone(),
                     task_count: tasks.len(),
                     other_tasks: tasks.into_iter().take(Alarm::MOST_NAMED).skip(1).cloned().collect(),
-                    ..bare(detail.clone())
+                    ..bare(detail.to_string())
                 }));
             }
-            if let more @ 1.. = of_kind.details.len().saturating_sub(MOST_SHOWN) {
+            if let more @ 1.. = causes.count() {
                 list.push(bare(format!("and {more} more of this kind")));
             }
         }

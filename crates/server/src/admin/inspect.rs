@@ -1,6 +1,6 @@
 //! The calls that read the cluster's state: its metadata, a node's health, the backlog and the ledger.
 
-use std::time::Duration;
+use std::{cell::LazyCell, collections::BTreeSet, time::Duration};
 
 use admin::{api, setup::fingerprint};
 use futures::future::join_all;
@@ -17,6 +17,37 @@ use super::{Outcome, Session};
 const LANE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Session<'_> {
+    fn tasks_passing(&self, filter: &api::TaskFilter) -> impl Iterator<Item = (&TaskKey, &TaskRecord)> {
+        let (metadata, passes, now) = (&self.cache.metadata, filter.test(), self.node.now());
+        let later = metadata.tasks.range(TaskKey(filter.from)..);
+        later.take_while(|(key, _)| filter.before.is_none_or(|end| key.0 < end)).filter(move |(_, record)| {
+            let TaskRecord { settings, standing, handshake, .. } = record;
+            let has_ended = record.first_end().is_some_and(|end| Some(end) <= now);
+            let state = api::TaskState::of(standing.is_paused, has_ended, handshake.awaits_helper);
+            let partner = metadata.partners[&record.partner].name.as_deref();
+            standing.phase != Phase::Withdrawn
+                && self.sees(record.partner)
+                && passes(&settings.task, partner, Some(&settings.collector), state)
+        })
+    }
+
+    fn alarms_about(&self, filter: &api::TaskFilter) -> Vec<aggregator::Alarm> {
+        // Most nodes have no alarm, and then visit no task.
+        let wanted = LazyCell::new(|| -> (BTreeSet<_>, BTreeSet<_>) {
+            let tasks = self.tasks_passing(filter);
+            tasks
+                .filter_map(|(&key, it)| {
+                    Some((self.cache.metadata.title_of(key)?, &it.settings.task.helper_url))
+                })
+                .unzip()
+        });
+        self.node.alarms_where(|task, peer| match (task, peer) {
+            (Some(task), _) => wanted.0.contains(task),
+            (None, Some(peer)) => wanted.1.iter().any(|url| url.split('/').nth(2) == Some(peer)),
+            (None, None) => true,
+        })
+    }
+
     pub(super) async fn describe(
         &self,
         api::DescribeWith { tasks: filter }: api::DescribeWith,
@@ -48,18 +79,9 @@ impl Session<'_> {
                 dormant: group.dormant,
             }
         });
-        let (passes, now) = (filter.test(), self.node.now());
-        let is_wanted = |record: &TaskRecord| {
-            let TaskRecord { settings, standing, handshake, .. } = record;
-            let has_ended = record.first_end().is_some_and(|end| Some(end) <= now);
-            let state = api::TaskState::of(standing.is_paused, has_ended, handshake.awaits_helper);
-            let partner = metadata.partners[&record.partner].name.as_deref();
-            standing.phase != Phase::Withdrawn
-                && self.sees(record.partner)
-                && passes(&settings.task, partner, Some(&settings.collector), state)
-        };
-        let candidates = metadata.tasks.range(TaskKey(filter.from)..).take_while(|_| filter.limit != Some(0));
-        let wanted = Vec::from_iter(candidates.filter(|(_, record)| is_wanted(record)));
+        let wanted = Vec::from_iter(
+            (filter.limit != Some(0)).then(|| self.tasks_passing(&filter)).into_iter().flatten(),
+        );
         let (given, more) = wanted.split_at(wanted.len().min(filter.limit.unwrap_or(usize::MAX)));
         let tasks = given.iter().map(|(_, record)| api::TaskInfo {
             task: record.settings.task.clone(),
@@ -94,7 +116,7 @@ impl Session<'_> {
             groups: groups.filter(|_| self.own_partner().is_none()).collect(),
             tasks: tasks.collect(),
             more_tasks: Some(more.len()),
-            next_task: more.first().map(|(key, _)| key.0),
+            next_pages: more.iter().step_by(given.len().max(1)).map(|(key, _)| key.0).collect(),
             keys: metadata.keys.iter().map(Into::into).collect(),
             rotation_waits_for: super::keys::rotation_waits_for(metadata),
             policy: metadata.policy,
@@ -102,7 +124,7 @@ impl Session<'_> {
         })
     }
 
-    pub(super) async fn health(&self, _: api::ReadHealth) -> Outcome<api::Health> {
+    pub(super) async fn health(&self, call: api::ReadHealthOf) -> Outcome<api::Health> {
         Ok(api::Health {
             node: self.node.id,
             version: env!("CARGO_PKG_VERSION").into(),
@@ -112,7 +134,7 @@ impl Session<'_> {
             full_mark_dir: self.endpoint.host.full_mark_dir().map(|dir| dir.display().to_string()),
             room_bytes: Some(self.endpoint.host.room_bytes()),
             replicas: self.endpoint.host.replicas(),
-            alarms: self.node.alarms(),
+            alarms: call.tasks.map_or_else(|| self.node.alarms(), |filter| self.alarms_about(&filter)),
             keys_share_data_device: self.endpoint.keys_share_data_device,
             crashed_before: self.endpoint.crashed_before,
             holds_refusals: self.node.leader().is_some_and(|leader| leader.uploads.refusals.is_behind()),
