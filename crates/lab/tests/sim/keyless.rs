@@ -12,7 +12,7 @@ use aggregator::{
     vouching::{self, Digest, Inquiry},
 };
 use crypto::{Forgery, hpke::PrivateKey};
-use dap::{Draft, KeyKind, Problem, Secret, Time};
+use dap::{Draft, KeyKind, Problem, Reason, Secret, Time};
 use state::{
     control::{AbandonKeys, HelperKey, ImportKey, ImportXWingKey, KeyName, NoteHelperKeys, StartTask},
     shard::Commit,
@@ -213,6 +213,11 @@ fn so_do_those_whose_two_sends_overlap_across_the_import() {
 
 /// Makes the answers to inquiries those of 0.5.0, which sees no rider.
 fn answer_as_the_last_release(sent: &Sent) -> Act {
+    answer_as_v5(sent, false)
+}
+
+/// With `has_every_key`, they are those of the cluster that is about to be lost.
+fn answer_as_v5(sent: &Sent, has_every_key: bool) -> Act {
     let (task, body) = (sent.task.clone(), sent.request.body());
     let Some(inquiry) = Inquiry::decode(body) else { return Act::Pass };
     let name = (Digest::of(body), dap::job::decode_request(&task.dap, body).unwrap()[0].share.metadata.id);
@@ -228,8 +233,9 @@ fn answer_as_the_last_release(sent: &Sent) -> Act {
             vouching::seal(&task.settings, name, &(5..message.len()).find_map(read).unwrap()).into()
         }
         Inquiry::Keys(_) => {
-            let (lost, mut advertised): (Vec<KeyName>, Vec<KeyName>) =
+            let (mut lost, mut advertised): (Vec<KeyName>, Vec<KeyName>) =
                 vouching::open(&task.settings, name.0, &reply).unwrap();
+            lost.retain(|_| !has_every_key);
             advertised.drain(..advertised.len() - 1);
             vouching::seal(&task.settings, name, &(lost, advertised)).into()
         }
@@ -237,15 +243,69 @@ fn answer_as_the_last_release(sent: &Sent) -> Act {
     }))
 }
 
-/// Such a Helper would claim their IDs at a send after the import, and never release them. So there must be no second send.
+async fn meet_the_last_release(sim: &Sim) {
+    sim.wire.proxy(answer_as_the_last_release);
+    // They have already met today's Helper.
+    sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+    sleep(secs(10)).await;
+}
+
+/// A proxy repeats every job just after the import. 0.5.0 then owns the IDs that it had rejected, and calls them replays for good.
+#[test]
+fn so_do_those_whose_job_a_proxy_would_repeat_to_a_helper_of_the_last_release() {
+    for (sound, is_recorded) in [(2, true), (2, false), (0, false)] {
+        each_draft(async |sim, task| {
+            meet_the_last_release(sim).await;
+            let (time, batch) = sim.past(task);
+            let key = lose_a_key(sim, task, time, sound).await;
+            let _record = (!is_recorded).then(|| sim.leader.hold::<NoteHelperKeys>(Leg::Request, None));
+            let (keyless, import) =
+                (sim.history.record.lock().keyless.clone(), Arc::new(AtomicBool::new(false)));
+            let (is_imported, mut are_spoiled) = (import.clone(), false);
+            sim.wire.proxy(move |sent| {
+                if sent.reports.iter().any(|id| keyless.contains(id)) {
+                    if !is_imported.load(Relaxed) {
+                        are_spoiled = true;
+                    } else if are_spoiled {
+                        return Act::RejectAs(Reason::ReportReplayed);
+                    }
+                }
+                answer_as_the_last_release(sent)
+            });
+            sleep(secs(600)).await;
+            assert!(!is_recorded || sim.leader.has_alarm(AlarmKind::ReportsHeld));
+            restore(sim, task, &key).await;
+            import.store(true, Relaxed);
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 6 + sound as u64);
+        });
+    }
+}
+
+#[test]
+fn sound_reports_that_wait_with_them_at_the_last_release_go_before_they_expire() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = &sim.task(0);
+        meet_the_last_release(sim).await;
+        let (time, batch) = sim.past(task);
+        let key = lose_a_key(sim, task, time, 2).await;
+        sleep(secs(60)).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.pending, 5);
+        let end = task.settings.admits_until(task.dap.bucket_of(time));
+        sim.skip(secs(end.0 - sim.leader.time().0 + 3600)).await;
+        sleep(secs(300)).await;
+        assert_eq!(sim.counts(&sim.leader, task).await.pending, 3);
+        restore(sim, task, &key).await;
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
+    });
+}
+
+/// The Helper is replaced just as their job leaves. It would claim their IDs at a send after the import, and never release them.
+/// So there must be no second send.
 #[test]
 fn so_do_those_that_a_helper_of_the_last_release_rejected_before_the_import() {
     for is_judged in [true, false] {
         each_draft(async |sim, task| {
-            sim.wire.proxy(answer_as_the_last_release);
-            // They have already met today's Helper.
-            sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
-            sleep(secs(10)).await;
+            meet_the_last_release(sim).await;
             let (time, batch) = sim.past(task);
             let key = lose_a_key(sim, task, time, 2).await;
             let _record = sim.leader.hold::<NoteHelperKeys>(Leg::Request, None);
@@ -257,7 +317,7 @@ fn so_do_those_that_a_helper_of_the_last_release_rejected_before_the_import() {
                     return if is_judged { Act::LoseReply } else { Act::Close };
                 }
                 let is_cut = sends.load(Relaxed) > 0 && is_judged && !is_imported.load(Relaxed);
-                if is_cut { Act::Close } else { answer_as_the_last_release(sent) }
+                if is_cut { Act::Close } else { answer_as_v5(sent, sends.load(Relaxed) == 0) }
             });
             sleep(secs(60)).await;
             assert!(sends.load(Relaxed) > 0);

@@ -3,19 +3,18 @@
 //! A job of such reports is not sent. It waits until the key is back or abandoned, or its IDs expire. A loss takes a moment to
 //! be recorded, and a job may have other reports too. So a splitsum Helper's verdict on a report for a lost key is not final,
 //! and that report goes into a [successor](super::retry). Other software may never judge a report again, so there the whole
-//! job waits.
+//! job waits. So it does at a Helper of 0.5.0, but only until one of its other reports is about to expire.
 //!
 //! Nor does it help that the Helper holds the key when its verdict arrives, since it may have imported it just before. So the
 //! verdict is final only if the Helper made that key itself, or said that it held it before the job's only send.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dap::{Bucket, JobId, Reason};
+use dap::{JobId, Reason, Time};
 use state::{TaskKey, control::Phase, lane::TaskWork};
 
 use super::{
     attempt::{Attempt, Failure},
-    held::is_too_old,
     prepare::{PreparedJob, Verdicts},
 };
 use crate::{
@@ -30,23 +29,46 @@ use crate::{
 pub(super) struct Wait {
     /// The ID of a lost key.
     pub key: u8,
-    /// The latest bucket of the job's reports for that key.
-    latest: Bucket,
+    /// The watermark at which it goes without that key.
+    until: Time,
+}
+
+impl Wait {
+    /// The wait of a job, given the ID of each report's key and its timestamp. Its end may have passed.
+    pub(super) fn of(
+        task: &KnownTask,
+        is_awaited: impl Fn(u8) -> bool,
+        reports: impl Iterator<Item = (u8, Time)> + Clone,
+        is_v5: bool,
+    ) -> Option<Self> {
+        let (key, last) =
+            reports.clone().filter(|&(key, _)| is_awaited(key)).max_by_key(|&(_, time)| time)?;
+        let first_other = reports.filter(|&(key, _)| !is_awaited(key)).map(|(_, time)| time).min();
+        let until = match first_other.filter(|_| task.partner.is_splitsum()) {
+            None => task.settings.remembers_until(task.dap().bucket_of(last)),
+            Some(first) if is_v5 => task.takes_uploads_until(task.dap().bucket_of(first)),
+            Some(_) => return None,
+        };
+        Some(Self { key, until })
+    }
+
+    pub(super) fn is_over(&self, cache: &MetadataCache) -> bool {
+        cache.metadata.watermark >= Some(self.until)
+    }
 }
 
 /// What a job of these `reports` must wait for, if anything.
 pub(super) fn wait_of<'a>(
-    cache: &MetadataCache,
+    attempt: &Attempt,
     task: TaskKey,
-    mut reports: impl Iterator<Item = &'a Head> + Clone,
+    reports: impl Iterator<Item = &'a Head> + Clone,
 ) -> Option<Wait> {
+    let cache = attempt.core.cache()?;
     let task = cache.task_by_key(task)?;
-    let awaited = task.partner.awaited_keys();
-    let is_keyless = |head: &Head| awaited.contains(&head.helper_key_id);
-    let last = reports.clone().filter(|head| is_keyless(head)).max_by_key(|head| head.time)?;
-    let wait = Wait { key: last.helper_key_id, latest: task.dap().bucket_of(last.time) };
-    let may_go = task.partner.is_splitsum() && !reports.all(is_keyless);
-    (!may_go && !is_too_old(cache, task.key, wait.latest)).then_some(wait)
+    let awaited = Some(task.partner.awaited_keys()).filter(|keys| !keys.is_empty())?;
+    let is_v5 = attempt.context.contacts.of(task).is_v5() == Some(true);
+    let reports = reports.map(|head| (head.helper_key_id, head.time));
+    Wait::of(task, |key| awaited.contains(&key), reports, is_v5).filter(|wait| !wait.is_over(&cache))
 }
 
 /// Asks a splitsum Helper which keys it lacks. The answer's `advertised` keys are ones that it has never lacked.
@@ -106,9 +128,7 @@ impl KeylessJobs {
             let Some((task, work)) = cache.task_by_key(key).zip(work.get_mut(&key)) else { return false };
             let awaited = task.partner.awaited_keys();
             let may_count = task.standing.phase != Phase::Withdrawn;
-            jobs.retain(|_, wait| {
-                may_count && awaited.contains(&wait.key) && !is_too_old(cache, key, wait.latest)
-            });
+            jobs.retain(|_, wait| may_count && awaited.contains(&wait.key) && !wait.is_over(cache));
             let held = work.jobs.extract_if(.., |job| jobs.contains_key(&job.id));
             *jobs = held.map(|job| (job.id, jobs[&job.id])).collect();
             !jobs.is_empty()

@@ -69,8 +69,8 @@ struct Knowledge {
     /// Which side to mend, once the waiting reports have shown it.
     remedy: Remedy,
     is_clock_wrong: bool,
-    /// The Helper's last status had its time, which that of 0.5.0 never has.
-    is_past_v5: bool,
+    /// Whether the Helper's last status lacked its time, as that of 0.5.0 does.
+    is_v5: Option<bool>,
     /// A task is running that tests again until the alarms end.
     is_watched: bool,
 }
@@ -192,9 +192,9 @@ impl Contact {
         }
     }
 
-    /// Whether a splitsum Helper may run 0.5.0.
-    pub(crate) fn may_be_v5(&self) -> bool {
-        !self.knowledge.lock().is_past_v5
+    /// Whether a splitsum Helper runs 0.5.0, if this node has heard from it.
+    pub(crate) fn is_v5(&self) -> Option<bool> {
+        self.knowledge.lock().is_v5
     }
 
     /// Whether this node knows that the Helper has accepted a report, and so can no longer be repaired.
@@ -221,7 +221,7 @@ impl Contact {
 
     fn record(self: &Arc<Self>, outcome: Result<Finding, PeerError>) {
         if let Ok(Finding { status: Some(status), .. }) = &outcome {
-            self.knowledge.lock().is_past_v5 = status.time.is_some();
+            self.knowledge.lock().is_v5 = Some(status.time.is_none());
         }
         let alarm = match &outcome {
             Ok(Finding { agreement: Agreement::Differs(difference), .. }) if self.pauses_for(difference) => {
