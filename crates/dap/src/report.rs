@@ -102,6 +102,12 @@ impl<'a> Report<'a> {
         Ok(())
     }
 
+    /// Where the Leader's encapsulated key starts in [`Self::bytes`].
+    pub fn leader_enc_offset(&self) -> usize {
+        // Two lengths and the key's ID come before it too.
+        self.metadata.bytes.len() + 4 + self.public_share.len() + 1 + 2
+    }
+
     /// The report without the other aggregator's ciphertext.
     pub fn share(&self, role: Role) -> ReportShare<'a> {
         let ciphertext = match role {

@@ -9,14 +9,14 @@ use aws_lc_rs::hkdf::{HKDF_SHA256, Salt};
 use dap::{HpkeConfig, KeyKind, Secret};
 use zeroize::Zeroizing;
 
-use super::memo::Memo;
+use super::wrapped::Wrapper;
 use super::x25519::{self, KeyPair, Peer};
 use super::{Error, x_wing};
 use crate::simd::Backend;
 
 /// A private key. Clones share one copy, which is wiped with the last of them.
 #[derive(Clone)]
-pub struct PrivateKey(Arc<Private>);
+pub struct PrivateKey(Arc<Private>, Arc<OnceLock<Wrapper>>);
 
 pub(super) enum Private {
     X25519(KeyPair),
@@ -44,16 +44,20 @@ impl Seed {
 impl PrivateKey {
     /// Draws a new X25519 key from the system's randomness.
     pub fn generate() -> Self {
-        Self(Arc::new(Private::X25519(KeyPair::generate())))
+        Self::of(Private::X25519(KeyPair::generate()))
+    }
+
+    fn of(key: Private) -> Self {
+        Self(Arc::new(key), Arc::default())
     }
 
     /// Reads a stored key, which is any 32 bytes.
     pub fn new(kind: KeyKind, secret: &Secret) -> Result<Self, Error> {
         let secret = secret.expose().try_into().map_err(|_| Error::BadPrivateKey)?;
-        Ok(Self(Arc::new(match kind {
+        Ok(Self::of(match kind {
             KeyKind::X25519 => Private::X25519(KeyPair::from_secret(secret)),
             KeyKind::XWing => Private::XWing(Seed(Zeroizing::new(*secret), OnceLock::new())),
-        })))
+        }))
     }
 
     /// The X25519 key that follows from two secrets by HKDF-SHA256, for the use that `label` names. It takes both to know it.
@@ -63,7 +67,7 @@ impl PrivateKey {
         prk.expand(&[label], HKDF_SHA256)
             .and_then(|okm| okm.fill(&mut *secret))
             .expect("it is one digest long");
-        Self(Arc::new(Private::X25519(KeyPair::from_secret(&secret))))
+        Self::of(Private::X25519(KeyPair::from_secret(&secret)))
     }
 
     /// The key's 32 bytes, for storing.
@@ -91,7 +95,6 @@ impl fmt::Debug for PrivateKey {
 pub struct Keyring {
     keys: BTreeMap<u8, PrivateKey>,
     used: Arc<[AtomicBool; 256]>,
-    pub(super) memo: Arc<Memo>,
 }
 
 impl Default for Keyring {
@@ -107,10 +110,9 @@ impl Keyring {
     }
 
     /// Makes this keyring record the use of keys in the same place as the `earlier` one that it replaces, so that
-    /// decryptions which are still running with that one are not missed. They also share the ciphers of tried messages.
+    /// decryptions which are still running with that one are not missed.
     pub fn succeeding(self, earlier: Option<&Self>) -> Self {
-        let Self { used, memo, .. } = earlier.unwrap_or(&self);
-        Self { used: used.clone(), memo: memo.clone(), keys: self.keys }
+        Self { used: earlier.unwrap_or(&self).used.clone(), keys: self.keys }
     }
 
     /// The IDs of the keys that have decrypted something since the last call.
@@ -126,6 +128,10 @@ impl Keyring {
         }
     }
 
+    pub(super) fn wrapper(&self, id: u8) -> Option<&Wrapper> {
+        self.keys.get(&id).map(|PrivateKey(key, wrapper)| wrapper.get_or_init(|| Wrapper::of(key)))
+    }
+
     pub(super) fn get(&self, id: u8) -> Option<&Private> {
         self.keys.get(&id).map(|key| &*key.0)
     }
@@ -133,11 +139,7 @@ impl Keyring {
 
 impl FromIterator<(u8, PrivateKey)> for Keyring {
     fn from_iter<I: IntoIterator<Item = (u8, PrivateKey)>>(keys: I) -> Self {
-        Self {
-            keys: keys.into_iter().collect(),
-            used: Arc::new([const { AtomicBool::new(false) }; 256]),
-            memo: Arc::default(),
-        }
+        Self { keys: keys.into_iter().collect(), used: Arc::new([const { AtomicBool::new(false) }; 256]) }
     }
 }
 

@@ -60,6 +60,8 @@ capabilities! {
     ResultEdges: V6,
     /// A key's use, and its wait for silent members, go by cluster time and not by the watermark.
     KeyTimes: V5,
+    /// A stored report may hold a wrapped cipher in place of the Leader's encapsulated key.
+    WrappedCiphers: V6,
     /// Control knows when a new cluster could first take tasks.
     FoundingTime: V6,
     /// The collector's key can be repaired while its task is in use.

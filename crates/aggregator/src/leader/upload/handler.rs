@@ -6,13 +6,14 @@
 //! Every upload takes three steps: it is checked, its reports are submitted, and it is concluded. [`Uploads::upload`] takes
 //! them for one request. A server's worker takes them for all the small uploads of a cycle, with no future for each.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use crypto::Verifier;
 use dap::{Bucket, Dialect, Malformed, Reason, Report, ReportId, Time};
 use smallvec::SmallVec;
 use state::{
-    BucketState, TaskKey,
+    BucketState, Capability, TaskKey,
     control::{Phase, TaskSettings},
     lane::QueueKey,
     refusals::RefusalReason,
@@ -113,28 +114,38 @@ impl CheckedUpload {
     /// Refuses the admitted reports that may be for an earlier server's keys and are not for ours, so that their clients fetch
     /// those. Each of the `uploads` must have been checked by `cache`, and comes with bytes that start with its body.
     ///
-    /// Key exchanges are much cheaper in batches, so all of a task's are made together.
-    pub fn try_keys<'a>(cache: &MetadataCache, uploads: impl IntoIterator<Item = (&'a mut Self, &'a [u8])>) {
-        let mut by_task = BTreeMap::<_, (Vec<&mut CheckedReport>, Vec<_>)>::new();
-        let task_of = |key| cache.task_by_key(key).expect("the upload was checked by this cache");
-        for (upload, bytes) in uploads {
-            if std::mem::take(&mut upload.has_untried_keys) {
-                let body = &bytes[..upload.reports.iter().map(|report| report.bytes).sum()];
-                let (checked, reports) = by_task.entry(upload.task).or_default();
-                reports.extend(
-                    dap::upload::reports(task_of(upload.task).dap(), body).expect("the body was checked"),
-                );
-                checked.extend(&mut upload.reports);
+    /// Key exchanges are much cheaper in batches, so all are made together. Their results are written into the bodies, which
+    /// spares the reports' jobs that work.
+    pub fn try_keys<'a>(
+        cache: &MetadataCache,
+        uploads: impl IntoIterator<Item = (&'a mut Self, &'a mut [u8])>,
+    ) {
+        let mut uploads = Vec::from_iter(uploads.into_iter().filter(|(upload, _)| upload.has_untried_keys));
+        let (mut shares, mut offsets) = (Vec::new(), Vec::new());
+        for (upload, bytes) in &uploads {
+            let task = cache.task_by_key(upload.task).expect("the upload was checked by this cache");
+            let body = &bytes[..upload.reports.iter().map(|report| report.bytes).sum()];
+            let reports = dap::upload::reports(task.dap(), body).expect("the body was checked");
+            for report in reports {
+                shares.push((&task.verifier, report.leader_share));
+                offsets.push(report.leader_enc_offset());
             }
         }
-        for (task, (checked, reports)) in by_task {
-            for (report, is_ours) in
-                checked.into_iter().zip(task_of(task).verifier.are_for_keys(&cache.keys, &reports))
-            {
-                if let (Ok(queue), false) = (report.fate, is_ours) {
-                    report.fate = Err((Reason::OutdatedConfig, queue.bucket));
+        let mut tried = Verifier::try_keys(&cache.keys, &shares).into_iter().zip(offsets);
+        let may_wrap = cache.metadata.format.has(Capability::WrappedCiphers);
+        for (upload, body) in &mut uploads {
+            let mut start = 0;
+            for (report, (wrapped, offset)) in upload.reports.iter_mut().zip(&mut tried) {
+                match (report.fate, wrapped) {
+                    (Ok(queue), None) => report.fate = Err((Reason::OutdatedConfig, queue.bucket)),
+                    (Ok(_), Some(wrapped)) if may_wrap => {
+                        body[start + offset..][..wrapped.len()].copy_from_slice(&wrapped)
+                    }
+                    _ => {}
                 }
+                start += report.bytes;
             }
+            upload.has_untried_keys = false;
         }
     }
 }
@@ -230,8 +241,8 @@ impl Uploads {
             Box::pin(self.await_confirmation(task, body.len())).await;
         }
         let _turn = self.turns.take(body.len()).await;
-        let upload = match self.check_afresh(task, &body, reports.clone()).await {
-            Ok(upload) => upload,
+        let (upload, cache) = match self.check_afresh(task, reports.clone()).await {
+            Ok(checked) => checked,
             Err(error) => {
                 for report in reports {
                     self.refusals.count(task, Some(report.metadata.time), RefusalReason::Unavailable);
@@ -239,6 +250,8 @@ impl Uploads {
                 return Ok(UploadOutcome::Unknown(error));
             }
         };
+        drop(reports);
+        let (upload, body) = self.try_keys(cache, upload, body).await;
         let write = PendingWrite(self.writer.submit(&body, upload.reports(&body), source));
         self.wait_for(&write).await;
         Ok(self.conclude(&upload, &write))
@@ -260,9 +273,8 @@ impl Uploads {
     async fn check_afresh<'a>(
         &self,
         task: &KnownTask,
-        body: &Bytes,
         reports: impl Iterator<Item = Report<'a>> + Clone,
-    ) -> Result<CheckedUpload, TransientError> {
+    ) -> Result<(CheckedUpload, Arc<MetadataCache>), TransientError> {
         self.core.catch_up_with(reports.clone().map(|report| report.metadata.time)).await?;
         let check_by = |cache: Arc<MetadataCache>| {
             let task = cache.task_by_key(task.key).ok_or(TransientError::Starting)?;
@@ -271,20 +283,30 @@ impl Uploads {
             Ok((reasons.any(|reason| may_be_lifted(task, reason)), (upload, cache.clone())))
         };
         let cache = self.core.cache().ok_or(TransientError::Starting)?;
-        let (mut upload, cache) = match check_by(cache)? {
+        Ok(match check_by(cache)? {
             // Boxed, because this is rare and every request's future would carry it.
             (true, _) => check_by(Box::pin(self.core.refresh()).await?)?.1,
             (false, checked) => checked,
-        };
+        })
+    }
+
+    /// [`CheckedUpload::try_keys`] for one upload.
+    async fn try_keys(
+        &self,
+        cache: Arc<MetadataCache>,
+        mut upload: CheckedUpload,
+        body: Bytes,
+    ) -> (CheckedUpload, Bytes) {
         if !upload.has_untried_keys {
-            return Ok(upload);
+            return (upload, body);
         }
-        let (body, is_short) = (body.clone(), upload.reports.len() <= MAX_KEYS_TRIED_IN_PLACE);
+        let is_short = upload.reports.len() <= MAX_KEYS_TRIED_IN_PLACE;
         let try_keys = move || {
-            CheckedUpload::try_keys(&cache, [(&mut upload, &body[..])]);
-            upload
+            let mut body = BytesMut::from(body);
+            CheckedUpload::try_keys(&cache, [(&mut upload, &mut body[..])]);
+            (upload, body.freeze())
         };
-        Ok(if is_short { try_keys() } else { Box::pin(self.core.compute(try_keys)).await })
+        if is_short { try_keys() } else { Box::pin(self.core.compute(try_keys)).await }
     }
 
     /// Checks an upload that needs no [credit](Self::await_credit), if all of its reports pass. It refuses nothing, so
