@@ -1,12 +1,14 @@
-//! Multiples of one public point, worked out ahead: 64 additions then stand in for 255 ladder steps.
+//! Multiples of one public point, worked out ahead: 42 additions then stand in for 255 ladder steps.
 //!
 //! The points are on the Edwards curve -x² + y² = 1 + dx²y², which maps to Curve25519 by
 //! u = (1 + y) / (1 - y). Its addition law has no exceptions, so points outside the prime-order subgroup
 //! need no care. (Hisil, Wong, Carter and Dawson, *Twisted Edwards Curves Revisited*, 2008.)
 
+use std::array::from_fn;
+
 use super::field::{Factor, Product, Words, invert_all};
 use super::multiply::load;
-use crate::simd::{Backend, Kernel, Lanes, outline};
+use crate::simd::{Backend, Kernel, Kind, Lanes, outline, unroll};
 
 const D: [u64; 4] = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
 const HALF: [u64; 4] = [0xfffffffffffffff7, 0xffffffffffffffff, 0xffffffffffffffff, 0x3fffffffffffffff];
@@ -14,32 +16,41 @@ const SQRT_MINUS_ONE: [u64; 4] =
     [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
 const ONE: [u64; 4] = [1, 0, 0, 0];
 
-/// The words of (y + x) / 2, (y - x) / 2 and dxy.
-type Entry = [[u64; 4]; 3];
+/// A clamped scalar's bits from 3 to 254 are taken in windows of six.
+const WINDOWS: usize = 42;
+/// A window's value less 31.5 is a half of an odd number, of either sign. So it takes only this many multiples, and none is zero.
+const MULTIPLES: usize = 32;
 
-const IDENTITY: Entry = [HALF, HALF, [0; 4]];
+/// The words of (y + x) / 2, (y - x) / 2 and dxy, each as [`Lanes::look_up`] reads it: every multiple's word with IFMA, and
+/// otherwise every low half and then every high half.
+#[repr(align(64))]
+struct Row([[[u64; MULTIPLES]; 4]; 3]);
 
-/// Row `i` holds 1 to 8 times `16^i` times the point: 48 KB in all.
-pub(super) struct Table(Vec<[Entry; 8]>);
+/// It takes 129 KB, and serves one kind of back end.
+pub(super) struct Table {
+    /// The words of x, y, z and t of 2^254 - 4 times the point, which makes up for each window's 31.5.
+    start: [[u64; 4]; 4],
+    /// Row `i` holds the odd multiples of `4 * 64^i` times the point.
+    rows: Vec<Row>,
+}
 
 impl Table {
     /// Gives `None` if `u` is on the curve's twist, which has no Edwards form of this shape.
-    pub(super) fn new(u: &[u8; 32]) -> Option<Self> {
-        Backend::PORTABLE.run(Build(u))
+    pub(super) fn new(u: &[u8; 32], kind: Kind) -> Option<Self> {
+        Backend::PORTABLE.run(Build(u, kind))
     }
 
-    /// Multiplies by a scalar below 2^255, in digits from -7 to 8. Returns u as a fraction.
+    /// Multiplies by a clamped scalar. Returns u as a fraction.
     pub(super) fn multiply<L: Lanes>(&self, scalar: &Words<L>) -> (Factor<L>, Factor<L>) {
         outline!(L, {
-            let (zero, one) = (Product::constant([0; 4]), Product::constant(ONE));
-            let mut sum = Point { x: zero, y: one, z: one, t: zero };
-            let mut carry = L::zero();
-            for (position, row) in self.0.iter().enumerate() {
-                let digit = ((scalar[position / 16] >> (position % 16 * 4) as u32) & L::splat(15)) + carry;
-                carry = (digit + L::splat(7)) >> 4;
-                let negative = L::zero() - carry;
-                let entry = look_up(row, negative.select(L::splat(16) - digit, digit));
-                sum = sum.add(entry, sum.z, negative);
+            let ([x, y, z, t], part) = (self.start, Product::constant);
+            let mut sum = Point { x: part(x), y: part(y), z: part(z), t: part(t) };
+            let words = [scalar[0], scalar[1], scalar[2], scalar[3], L::zero()];
+            for (position, row) in (3..).step_by(6).zip(&self.rows) {
+                let (word, shift) = (position as usize / 64, position % 64);
+                let window = words[word] >> shift | words[word + 1] << (64 - shift);
+                let negative = (window >> 5 & L::splat(1)) - L::splat(1);
+                sum = sum.add(look_up(row, (window ^ negative) & L::splat(31)), sum.z, negative);
             }
             (sum.z + sum.y, sum.z - sum.y)
         })
@@ -48,17 +59,15 @@ impl Table {
 
 /// Reads the whole row, whatever the lanes want from it.
 #[inline(always)]
-fn look_up<L: Lanes>(row: &[Entry; 8], multiple: L) -> [Factor<L>; 3] {
+fn look_up<L: Lanes>(row: &Row, multiple: L) -> [Factor<L>; 3] {
     let mut words = [[L::zero(); 4]; 3];
-    for (word, value) in words.as_flattened_mut().iter_mut().zip(IDENTITY.as_flattened()) {
-        *word = L::splat(*value);
-    }
-    for (index, entry) in row.iter().enumerate() {
-        let wanted = multiple.equals(L::splat(index as u64 + 1));
-        for (word, value) in words.as_flattened_mut().iter_mut().zip(entry.as_flattened()) {
-            *word = wanted.select(L::splat(*value), *word);
-        }
-    }
+    unroll!(part in 3 => { unroll!(word in 4 => {
+        let all = &row.0[part][word];
+        words[part][word] = match L::KIND {
+            Kind::Ifma => multiple.look_up(all),
+            _ => multiple.look_up(all) & L::splat(0xffff_ffff) | multiple.look_up(&all[MULTIPLES / 2..]) << 32,
+        };
+    }) });
     [Factor::from_words(words[0]), Factor::from_words(words[1]), Factor::from_words(words[2])]
 }
 
@@ -113,7 +122,7 @@ impl<L: Lanes> Point<L> {
 }
 
 /// Works in the first lane only, and on public values.
-struct Build<'a>(&'a [u8; 32]);
+struct Build<'a>(&'a [u8; 32], Kind);
 
 impl Kernel for Build<'_> {
     type Output = Option<Table>;
@@ -122,16 +131,30 @@ impl Kernel for Build<'_> {
     fn run<L: Lanes>(self) -> Option<Table> {
         let mut unit = Point::<L>::from_montgomery(Product::from_words(load(&[self.0])))?;
         let mut points = Vec::new();
-        for _ in 0..64 {
-            points.extend(std::iter::successors(Some(unit), |point| Some(point.plus(&unit))).take(8));
-            let eightfold = &points[points.len() - 1];
-            unit = eightfold.plus(eightfold);
+        let double = |point: Point<L>| point.plus(&point);
+        unit = double(double(unit));
+        for _ in 0..WINDOWS {
+            let step = double(unit);
+            points.extend(std::iter::successors(Some(unit), |point| Some(point.plus(&step))).take(MULTIPLES));
+            unit = unit.plus(&points[points.len() - 1]);
         }
+        let start =
+            points.chunks(MULTIPLES).map(|row| row[MULTIPLES - 1]).reduce(|sum, last| sum.plus(&last))?;
         let mut inverses = Vec::from_iter(points.iter().map(|point| point.z.factor()));
         let mut scratch = inverses.clone();
         invert_all(&mut inverses, &mut scratch);
         let words = |part: Factor<L>| part.to_words().map(|word| word.to_array()[0]);
         let entries = points.iter().zip(&inverses).map(|(point, inverse)| point.entry(inverse).map(words));
-        Some(Table(Vec::from_iter(entries).as_chunks().0.into()))
+        let row = |entries: &[[[u64; 4]; 3]]| {
+            Row(from_fn(|part| from_fn(|word| arrange(self.1, from_fn(|at| entries[at][part][word])))))
+        };
+        let rows = Vec::from_iter(entries).chunks(MULTIPLES).map(row).collect();
+        Some(Table { start: [start.x, start.y, start.z, start.t].map(|part| words(part.factor())), rows })
     }
+}
+
+/// See [`Row`].
+fn arrange(kind: Kind, words: [u64; MULTIPLES]) -> [u64; MULTIPLES] {
+    let half = |at: usize| words[at % MULTIPLES] >> (at / MULTIPLES * 32) & 0xffff_ffff;
+    if kind == Kind::Ifma { words } else { from_fn(|at| half(2 * at) | half(2 * at + 1) << 32) }
 }

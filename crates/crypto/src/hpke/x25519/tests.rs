@@ -107,11 +107,15 @@ fn generated_keys_have_the_librarys_public_keys() {
 }
 
 #[test]
-fn every_digit_and_run_of_carries_matches_the_library_in_a_table() {
+fn every_window_matches_the_library_in_a_table() {
     let scalars = Vec::from_iter((0..=255).map(|byte| [byte; 32]).chain(edge_values()));
     let expected = Vec::from_iter(scalars.iter().map(|scalar| *KeyPair::from_secret(scalar).public()));
     for backend in Backend::available() {
-        assert_eq!(multiply(backend, &scalars, Points::Fixed(&BASE)), expected, "{backend:?}");
+        assert_eq!(
+            multiply(backend, &scalars, Points::Fixed(BASE.table(backend).unwrap())),
+            expected,
+            "{backend:?}"
+        );
     }
 }
 
@@ -123,7 +127,7 @@ fn any_peer_agrees_as_in_the_library_with_or_without_a_table() {
     for public in edge_values().into_iter().take(200).chain(low_order_points()) {
         let u = BigUint::from_bytes_le(&public) % two_to(255);
         let on_curve = (u.pow(3) + u.pow(2) * 486_662u32 + &u).modpow(&(&p >> 1), &p) != &p - 1u8;
-        assert_eq!(Table::new(&public).is_some(), on_curve, "{u}");
+        assert_eq!(Table::new(&public, Kind::Ifma).is_some(), on_curve, "{u}");
         let expected = Vec::from_iter(keys.iter().map(|key| library(key.secret(), &public)));
         let peer = Peer::new(public);
         Backend::available()
@@ -152,9 +156,9 @@ fn compare_random(seeds: Range<u64>) {
         let (scalars, points): (Vec<_>, Vec<_>) = (0..size).map(|_| (value(), value())).unzip();
         compare_ladders(&scalars, &points);
         let point = value();
-        if let Some(table) = Table::new(&point) {
-            let expected = Vec::from_iter(scalars.iter().map(|scalar| library(scalar, &point)));
-            for backend in Backend::available() {
+        let expected = Vec::from_iter(scalars.iter().map(|scalar| library(scalar, &point)));
+        for backend in Backend::available() {
+            if let Some(table) = Table::new(&point, backend.kind()) {
                 assert_eq!(multiply(backend, &scalars, Points::Fixed(&table)), expected, "seed {seed}");
             }
         }
