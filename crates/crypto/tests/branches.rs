@@ -18,7 +18,7 @@ use nix::sys::{
 };
 use splitsum_crypto::{
     Measurement, Sharder, Verifier, ecdsa,
-    hpke::{Keyring, PrivateKey},
+    hpke::{Keyring, PrivateKey, x25519},
     mlkem,
     simd::Backend,
 };
@@ -67,7 +67,7 @@ fn compare_in_pairs(test: &'static str, runs: usize) {
     }
 }
 
-/// Decrypts, verifies and adds eight reports under fresh keys, between two stops.
+/// Tries, decrypts, verifies and adds eight reports under fresh keys, between two stops.
 fn aggregate(vdaf: Vdaf, measurement: Measurement) {
     let task = Task {
         id: TaskId([1; 32]),
@@ -90,7 +90,14 @@ fn aggregate(vdaf: Vdaf, measurement: Measurement) {
 
     ptrace::traceme().unwrap();
     raise(SIGSTOP).unwrap();
-    let leading = verifier.lead(&leader, &Vec::from_iter(reports.iter().map(|it| it.share(Role::Leader))));
+    let tried =
+        Verifier::try_keys(&leader, &Vec::from_iter(reports.iter().map(|it| (&verifier, it.leader_share))));
+    let mut shares = Vec::from_iter(reports.iter().map(|it| it.share(Role::Leader)));
+    shares
+        .iter_mut()
+        .zip(&tried)
+        .for_each(|(share, wrapped)| share.ciphertext.enc = wrapped.as_ref().unwrap());
+    let leading = verifier.lead(&leader, &shares);
     let init =
         |at: usize| Init { share: reports[at].share(Role::Helper), message: leading.message(at).unwrap() };
     let verified = verifier.help(&helper, &Vec::from_iter(all.iter().copied().map(init)));
@@ -98,11 +105,17 @@ fn aggregate(vdaf: Vdaf, measurement: Measurement) {
     raise(SIGSTOP).unwrap();
 }
 
-/// Encapsulates to eight fixed keys, and signs eight digests under a fresh key, between two stops.
+/// Encapsulates to eight fixed keys, makes eight X25519 keys, and signs eight digests under a fresh key, between two stops.
 fn shake_hands(backend: Backend) {
     let keys = [1, 2, 3, 4, 5, 6, 7, 8].map(|byte| [byte; _]);
     let (signer, digests) = (ecdsa::Key::new(&rand::random()).unwrap(), rand::random::<[[u8; 32]; 8]>());
-    let run = || black_box((mlkem::encapsulate(backend, &keys.each_ref()), signer.sign(backend, &digests)));
+    let run = || {
+        black_box((
+            mlkem::encapsulate(backend, &keys.each_ref()),
+            signer.sign(backend, &digests),
+            x25519::generate(backend, 8),
+        ))
+    };
     // The first call builds a table, and seeds the generator.
     assert!(run().0.iter().all(Option::is_some));
 

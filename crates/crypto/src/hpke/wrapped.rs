@@ -144,6 +144,12 @@ mod tests {
         let cipher = Cipher::from_bytes(&std::array::from_fn(|at| if at < 28 { at as u8 } else { 0 }));
         let message = Ciphertext { config_id: 7, enc: &[], payload: &[] };
         let wrap = |kind| hex::encode(key(kind, 1).1.wrap(&[message], &[cipher.as_ref()])[0].unwrap());
-        assert_eq!([KeyKind::X25519, KeyKind::XWing].map(wrap), ["AAA", "BBB"]);
+        assert_eq!(
+            [KeyKind::X25519, KeyKind::XWing].map(wrap),
+            [
+                "47b049db36ffca0042df290cb9d032d21667a9e3ffb5f69e8529a0332afc98c2",
+                "2dbe17463d6d1f0beef450e3a71b2f9aec078a62936faa66da3c33508e5808b3"
+            ]
+        );
     }
 }

@@ -1,16 +1,61 @@
 //! Whole reports, from the client to the result.
 
 use aws_lc_rs::digest;
-use dap::{Draft, Reason, ReportId, ReportShare, Role, Vdaf, job::Init};
+use dap::{Draft, Reason, ReportId, ReportShare, Role, Secret, Vdaf, job::Init};
 use rand::{SeedableRng, rngs::StdRng};
-use splitsum_crypto::{BatchAggregation, Forgery, Measurement, hpke};
+use splitsum_crypto::{BatchAggregation, Forgery, Measurement, Verifier, hpke};
 
-use crate::pair::{Pair, TIME, types};
+use crate::pair::{Pair, TIME, task, types};
 
 const HISTOGRAM: Vdaf = Vdaf::Histogram { length: 32, chunk_length: 6 };
 
 fn rng() -> StdRng {
     StdRng::seed_from_u64(1)
+}
+
+#[test]
+fn jobs_of_many_tasks_give_the_same_together_as_alone_and_after_their_keys_were_tried() {
+    let pair = Pair::new(Draft::V18, Vdaf::Count);
+    let [leader, helper] = &pair.keys;
+    let tasks = Vec::from_iter(types().map(|(draft, vdaf)| task(draft, vdaf)));
+    let verifiers = Vec::from_iter(tasks.iter().map(|task| {
+        let key = Secret::new(vec![9; splitsum_crypto::verify_key_len(task.draft, &task.vdaf)]);
+        Verifier::new(task, &key).unwrap()
+    }));
+    // The second report of each task has a wrong tag.
+    let sent = Vec::from_iter(tasks.iter().map(|task| {
+        let sharder = pair.sharder.for_task(task).unwrap();
+        let valid = |id| sharder.any_valid_report(ReportId([id; 16]), TIME);
+        [valid(1), sharder.forge(ReportId([2; 16]), TIME, Forgery::LeaderUndecryptable).unwrap(), valid(3)]
+    }));
+    let decode = |at: usize, bytes| dap::Report::decode_all(&tasks[at], bytes).unwrap().remove(0);
+    let reports = Vec::from_iter((0..tasks.len()).map(|at| [0, 1, 2].map(|n| decode(at, &sent[at][n]))));
+    let shares = verifiers
+        .iter()
+        .zip(&reports)
+        .flat_map(|(verifier, three)| three.iter().map(move |it| (verifier, it.leader_share)));
+    let mut stored = sent.clone();
+    let tried = Verifier::try_keys(leader, &Vec::from_iter(shares));
+    for ((bytes, report), wrapped) in stored.iter_mut().flatten().zip(reports.as_flattened()).zip(tried) {
+        bytes[report.leader_enc_offset()..][..32].copy_from_slice(&wrapped.unwrap());
+    }
+    let shares = |at: usize| [0, 1, 2].map(|n| decode(at, &stored[at][n]).share(Role::Leader));
+    let shares = Vec::from_iter((0..tasks.len()).map(shares));
+    let led =
+        Verifier::lead_many(leader, &Vec::from_iter(verifiers.iter().zip(shares.iter().map(|it| &it[..]))));
+    let init = |at: usize, n: usize| Init {
+        share: reports[at][n].share(Role::Helper),
+        message: led[at].message(n).unwrap(),
+    };
+    let inits = Vec::from_iter((0..tasks.len()).map(|at| [init(at, 0), init(at, 2)]));
+    let helped =
+        Verifier::help_many(helper, &Vec::from_iter(verifiers.iter().zip(inits.iter().map(|it| &it[..]))));
+    for (at, verifier) in verifiers.iter().enumerate() {
+        let alone = verifier.lead(leader, &reports[at].each_ref().map(|it| it.share(Role::Leader)));
+        assert_eq!([0, 1, 2].map(|n| led[at].message(n)), [0, 1, 2].map(|n| alone.message(n)));
+        assert_eq!(led[at].message(1), Err(Reason::HpkeDecryptError));
+        assert_eq!(helped[at].aggregation(&[0, 1]), verifier.help(helper, &inits[at]).aggregation(&[0, 1]));
+    }
 }
 
 #[test]

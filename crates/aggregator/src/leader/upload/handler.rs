@@ -127,7 +127,7 @@ impl CheckedUpload {
             let body = &bytes[..upload.reports.iter().map(|report| report.bytes).sum()];
             let reports = dap::upload::reports(task.dap(), body).expect("the body was checked");
             for report in reports {
-                shares.push((&task.verifier, report.leader_share));
+                shares.push((&**task.verifier, report.leader_share));
                 offsets.push(report.leader_enc_offset());
             }
         }
