@@ -36,6 +36,12 @@ needs no clock and no memory. Junk under any other key gets a second try, so the
 A send after the import may also have claimed the reports' IDs. The Helper now releases those just as it does for reports that were
 too early, which replaced two special cases. 0.5.0 never does, so the Leader cancels such a job there instead of sending it again.
 
+That did not stop a proxy from sending it again. With a real 0.5.0 Helper, one that repeated each job after the import cost 60 of 240
+reports. No request makes 0.5.0 release the IDs of a job that has verdicts, so the Leader must keep it from judging them. It now
+asks such a Helper for its keys before every send, at the price of one small request a job, and the whole job waits. Two cases are
+left, and both need such a proxy too: a Helper that is replaced between the answer and the job, and an import just as a job
+goes because its other reports would expire.
+
 Held reports keep their batch from being released. No timer can tell whether a key will return, so `key abandon` says that it will not.
 
 ## A new Leader
