@@ -10,6 +10,7 @@ use dap::{
     Problem, Reason, ReportId, Role, Secret, Shape, Task, Trimmer,
     collect::{Collection, share_aad},
     job::{self, Answer},
+    selected::{Query, Selector, key_of},
 };
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -110,4 +111,29 @@ fn the_words_in_a_problem_s_title_are_shown_if_it_has_no_detail() {
     let uri = "urn:ietf:params:ppm:dap:error:batchOverlap".into();
     let problem = Problem { uri, title: title.into(), ..Problem::default() };
     assert_eq!(problem.to_string(), format!("batchOverlap: {title}"));
+}
+
+/// The requests are ones that it has answered, as the Helper and as the Leader.
+#[test]
+fn its_shares_of_a_leader_selected_batch_open_under_the_collector_s_key() {
+    let key = PrivateKey::new(dap::KeyKind::X25519, &recorded("/selected/private_key")).unwrap();
+    let task: Task = recorded("/selected/helper/task");
+    let [sent, request, share] =
+        ["job", "request", "response"].map(|it| bytes(&format!("/selected/helper/{it}")));
+    let selector = Selector { id: job::batch_of(&task, &sent).unwrap().unwrap(), key: key_of(1).into() };
+    let open = |task: &Task, role, share| {
+        hpke::open(&key, &task.aggregate_share_info(role), &selector.share_aad(task), &share).unwrap()
+    };
+    assert_eq!(
+        job::encode_request_for(&task, Some(selector.id), &job::decode_request(&task, &sent).unwrap()),
+        sent
+    );
+    assert_eq!(selector.encode_share_request(&task, 1, *request.last_chunk().unwrap()), request);
+    open(&task, Role::Helper, dap::Ciphertext::decode(&share).unwrap());
+
+    let (task, body): (Task, _) = (recorded("/selected/leader/task"), bytes("/selected/leader/response"));
+    assert_eq!(Query::Next(key_of(1).into()).encode(&task), bytes("/selected/leader/request"));
+    let Collection { count, leader_share, helper_share, .. } = Collection::decode(&task, &body).unwrap();
+    let shares = [open(&task, Role::Leader, leader_share), open(&task, Role::Helper, helper_share)];
+    assert_eq!(crypto::unshard(&task, [&shares[0], &shares[1]], count), Ok(vec![0, 0, 1, 0]));
 }
