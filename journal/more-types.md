@@ -46,6 +46,7 @@ We expected the lanes' buffers to be the trouble. But reports of 4 MB were alrea
 | In one bucket | 395 MB | 172 MB |
 | Over 144 buckets | 902 MB | 1,058 MB |
 | 1,500 over 16 buckets, near the limit below | 668 MB | 692 MB |
+| 960 over 20 buckets, at that limit, with 16 shards, at 10 a second | 541 MB | 544 MB |
 
 Anybody can spread reports over all open buckets. Sums on disk would lift the limit, at the price of a second store
 beside the checkpoints. Instead such a task is refused, with the three settings that would make it fit. Tasks of up to

@@ -34,7 +34,8 @@ an interval of buckets beyond any date: its number in the high bits, and the rep
 noise, spans and backups then work unchanged, and no lane's or shard's layout changes. Real buckets are never collected, so IDs
 stay until they expire without a new rule. A hash of the batch's ID would not fit those bits, so a Helper's control numbers IDs.
 
-A batch ends with its oldest report's bucket. That one rule covers expiry, both operators' restores, and `task recover`.
+A batch ends with its oldest valid report's bucket. That covers expiry, both operators' restores, and `task recover`. We first took
+that bucket from each job before it was cut or verified, and two random seeds lost batches early. The lanes now report it.
 
 ## Collectors
 

@@ -485,7 +485,8 @@ async fn story_of_selected_batches(env: Arc<Env>) {
 
 #[test]
 fn random_faults_leave_each_selected_batch_with_exactly_its_size() {
-    for seed in seeds_or("0..30") {
+    // The last two once found batches that expired early.
+    for seed in seeds_or("0..30").chain([32, 218]) {
         run(seed, story_of_selected_batches).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
 }

@@ -5,10 +5,16 @@ use std::sync::Arc;
 use aggregator::AlarmKind;
 use crypto::Forgery;
 use dap::{
-    BatchId, Draft, Media, Obstacle, ProblemType, Reason, TaskOptions, job::Answer, selected::Selector,
+    BatchId, Bucket, Draft, Interval, Media, Obstacle, ProblemType, Reason, TaskOptions, job::Answer,
+    selected::Selector,
 };
 use http::Method;
-use state::control::EndTask;
+use state::{
+    BucketState, GroupId,
+    aggregates::ReadLedger,
+    control::EndTask,
+    usage::{CountResults, ReadUsage},
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -25,6 +31,57 @@ async fn count(sim: &Sim, task: &Arc<TaskInfo>, reports: usize) -> Vec<Arc<Repor
     let reports = sim.store(task, sim.leader.time(), reports).await;
     sim.drain(task).await;
     reports
+}
+
+#[test]
+fn reports_in_every_lane_fill_exact_batches_around_forgeries_and_replays() {
+    for mut spec in Draft::ALL.map(TaskSpec::new) {
+        of_five(&mut spec);
+        scenario(Setup::new([spec]), async |sim| {
+            let (task, mut all) = (&sim.task(0), Vec::new());
+            for (node, age) in sim.leader.ids().into_iter().zip([0, 300, 7200]) {
+                let time = sim.leader.time().minus(age);
+                let forged = Forgery::ALL
+                    .map(|it| sim.forged(task, time, it))
+                    .into_iter()
+                    .filter(|it| it.forgery.is_some());
+                let reports = Vec::from_iter(forged.chain(sim.reports(task, time, 4)));
+                assert!(sim.upload(node, &reports).await.iter().all(|&it| it == Upload::Stored));
+                all.extend(reports);
+            }
+            sim.drain(task).await;
+            assert_eq!(obstacle_of(sim, task, 70).await, None, "a wrong number takes no batch");
+            let first = sim.ask_for_batch(task, 1).await.unwrap();
+            // No ID is forgotten for being in a collected batch.
+            sim.skip(secs(2 * 3600)).await;
+            sim.deliver(&all).await;
+            let ledger = sim.drain(task).await;
+            let size_of = |number, state| -> u64 {
+                let parts = ledger.iter().flat_map(|row| &row.batches);
+                parts.filter(|it| (it.batch.0, it.state) == (number, state)).map(|it| it.aggregated).sum()
+            };
+            assert_eq!(
+                [
+                    size_of(1, BucketState::Collected),
+                    size_of(2, BucketState::Open),
+                    size_of(3, BucketState::Open)
+                ],
+                [5, 5, 2]
+            );
+            assert_eq!(obstacle_of(sim, task, 3).await, None);
+            let (node, so_far) = (
+                sim.helper.any_node().unwrap(),
+                vec![(task.key, Interval { start: Bucket(0), end: Bucket(1 << 32) })],
+            );
+            let shard = sim.helper.metadata().placement.shards[0];
+            let parts = sim.helper.group(shard, |group| group.ask(&ReadLedger { task: task.key }));
+            let usage = node.read(shard, &ReadUsage(so_far.clone())).await.unwrap();
+            assert_eq!(usage[0].aggregated, parts.iter().map(|(_, it)| it.aggregated).sum::<u64>());
+            assert_eq!(node.read(GroupId::CONTROL, &CountResults(so_far)).await.unwrap(), [1]);
+            assert_eq!(sim.ask_for_batch(task, 1).await.unwrap(), first);
+            sim.finish().await;
+        });
+    }
 }
 
 #[test]
@@ -217,5 +274,21 @@ fn a_job_in_doubt_keeps_its_places_and_later_reports_wait_for_it() {
         let counts = sim.counts(&sim.leader, task).await;
         assert_eq!((counts.aggregated, counts.pending), (4, 8));
         sim.finish().await;
+    });
+}
+
+#[test]
+fn an_old_report_that_is_invalid_does_not_shorten_its_batch_s_life() {
+    let adjust = |task: &mut TaskSpec| {
+        of_five(task);
+        short_lived(task);
+    };
+    each_draft_with(adjust, async |sim, task| {
+        count(sim, task, 1).await;
+        sim.deliver(&[sim.forged(task, sim.leader.time().minus(3500), Forgery::LeaderUndecryptable)]).await;
+        sim.drain(task).await;
+        count(sim, task, 4).await;
+        sim.skip(secs(task.settings.expire_after_secs - 1200)).await;
+        assert_eq!(sim.ask_for_batch(task, 1).await.unwrap().count, 5);
     });
 }

@@ -7,7 +7,8 @@
 //! - A batch's valid reports and the places that are held in it never add up to more than `batch_size`.
 //! - A job keeps its places until its lane has closed it, so every send of it names one batch.
 //! - A batch is given to one collector's key at most, and only once it is full. A key keeps its batch.
-//! - A batch without a result ends when the bucket of its oldest report expires or is lost.
+//! - A batch without a result ends when the bucket of its oldest valid report expires or is lost. One that is filling also ends
+//!   with the [first report](Places::first) of a job that still holds places in it.
 //!
 //! A Helper only numbers the IDs that it is sent. Neither operator ever closes a bucket of time for a batch, so report IDs stay
 //! until they expire, and that keeps a report out of a second batch.
@@ -61,8 +62,8 @@ pub struct TakePlaces {
     pub lane: GroupId,
     /// How many reports it has.
     pub count: u64,
-    /// The earliest of their buckets.
-    pub oldest: Bucket,
+    /// See [`Places::first`].
+    pub first: Bucket,
     /// A random ID, in case this begins a batch.
     pub new_batch: BatchId,
 }
@@ -78,6 +79,8 @@ pub struct Places {
     pub lane: GroupId,
     /// How many they are. The job must be [cut](crate::lane::CutJob) to this before it is sent.
     pub count: u64,
+    /// The bucket of the job's first report. If that expires, the job may be dropped although the Helper has counted it.
+    pub first: Bucket,
 }
 
 /// Takes back the places of jobs that their lanes have closed. It is safe to repeat, and to apply late.
@@ -157,6 +160,10 @@ struct Filling {
 }
 
 impl Selected {
+    fn include(&mut self, bucket: Bucket) {
+        self.oldest = self.oldest.min(Some(bucket));
+    }
+
     fn has_ended(&self, record: &TaskRecord) -> bool {
         self.oldest < Some(record.closed.expired_before())
     }
@@ -167,9 +174,16 @@ impl Selection {
         self.filling.as_ref().filter(|it| !self.batches[&it.batch].has_ended(record))
     }
 
-    /// Follows a restore or a deletion, which leaves no job.
+    /// Follows a restore or a deletion, which leaves no job. The lost cluster may have gone on filling its batch.
     pub(super) fn forget_jobs(&mut self) {
         self.held.clear();
+        self.abandon();
+    }
+
+    fn abandon(&mut self) {
+        if let Some(Filling { batch, .. }) = self.filling.take() {
+            self.batches.entry(batch).and_modify(|it| it.oldest = None);
+        }
     }
 
     fn with_id(&self, id: BatchId) -> Option<(&BatchNumber, &Selected)> {
@@ -225,21 +239,20 @@ impl Founded {
     }
 
     fn take_places(&mut self, command: TakePlaces) -> Option<Places> {
-        let TakePlaces { task, job, lane, count, oldest, new_batch } = command;
+        let TakePlaces { task, job, lane, count, first, new_batch } = command;
         let Occupancy { mut batch, held, free } = self.occupancy(ReadPlaces(task));
         if held.contains_key(&job) || free == 0 {
             return held.get(&job).copied();
         }
-        // A report that has expired already counts nowhere, and must not end the batch.
-        let oldest = oldest.max(self.metadata.tasks.get(&task)?.closed.expired_before());
+
         if batch == BatchNumber(0) {
-            batch = self.begin_batch(task, new_batch, oldest)?;
+            batch = self.begin_batch(task, new_batch, Bucket(u64::MAX))?;
             self.selections.get_mut(&task)?.filling = Some(Filling { batch, aggregated: BTreeMap::new() });
         }
         let selection = self.selections.get_mut(&task)?;
-        let selected = selection.batches.get_mut(&batch)?;
-        selected.oldest = selected.oldest.min(Some(oldest));
-        let places = Places { batch, id: selected.id, lane, count: count.min(free) };
+
+        let places =
+            Places { batch, id: selection.batches.get(&batch)?.id, lane, count: count.min(free), first };
         selection.held.insert(job, places);
         Some(places)
     }
@@ -259,13 +272,17 @@ impl Founded {
         else {
             return;
         };
-        let Selection { filling, held, .. } = selection;
+        let Selection { filling, held, batches } = selection;
         let unmeasured = filling.as_ref().map(|it| it.batch).filter(|&current| current != batch);
-        for (lane, Tally { closed, aggregated }) in tallies {
+        for (lane, Tally { closed, aggregated, oldest }) in tallies {
             held.retain(|job, places| !closed.contains(job) || Some(places.batch) == unmeasured);
             if let Some(filling) = filling.as_mut().filter(|it| it.batch == batch) {
                 let known = filling.aggregated.entry(lane).or_default();
                 *known = aggregated.max(*known);
+                oldest
+                    .into_iter()
+                    .zip(batches.get_mut(&batch))
+                    .for_each(|(oldest, batch)| batch.include(oldest));
             }
         }
         filling.take_if(|it| Some(it.aggregated.values().sum()) >= record.settings.task.options.batch_size);
@@ -273,9 +290,9 @@ impl Founded {
 
     fn abandon_batch(&mut self, AbandonBatch(task, batch): AbandonBatch) {
         if let Some(selection) = self.selections.get_mut(&task)
-            && selection.filling.take_if(|it| it.batch == batch).is_some()
+            && selection.filling.as_ref().is_some_and(|it| it.batch == batch)
         {
-            selection.batches.entry(batch).and_modify(|it| it.oldest = None);
+            selection.abandon();
         }
     }
 
@@ -341,6 +358,14 @@ impl Founded {
 
     /// Stops the collection of the task's selected batches that have ended.
     pub(super) fn dissolve_selected(&mut self, task: TaskKey) {
+        let Some((selection, record)) = self.selections.get_mut(&task).zip(self.metadata.tasks.get(&task))
+        else {
+            return;
+        };
+        let (filling, edge) = (selection.filling.as_ref().map(|it| it.batch), record.closed.expired_before());
+        for places in selection.held.values().filter(|it| Some(it.batch) == filling && it.first < edge) {
+            selection.batches.entry(places.batch).and_modify(|it| it.include(places.first));
+        }
         let pending = self.batches.pending_of(task);
         let ended = Vec::from_iter(pending.filter(|&it| self.end_of_selected(task, it).is_some()));
         if !ended.is_empty() {

@@ -405,11 +405,12 @@ impl Lane {
         let job = self.is_finished_by(&outcome).then(|| self.pending.remove_job(outcome.id));
         let Some(job) = job.flatten() else { return Ok(false) };
         for (bucket, BucketOutcome { aggregation, rejected }) in outcome.buckets {
-            if bucket.batch().is_some()
-                && let Some(dated) = self.live_account(job.task, bucket.dated())
-            {
-                dated.hand_over(aggregation.count)?;
-                self.aggregates.account(job.task, bucket).store(aggregation.count);
+            if bucket.batch().is_some() {
+                let dated = self.live_account(job.task, bucket.dated());
+                let moved =
+                    dated.map_or(Ok(0), |it| it.hand_over(aggregation.count).map(|()| aggregation.count))?;
+                // The account is made even if its reports have expired, since that ends the batch.
+                self.aggregates.account(job.task, bucket).store(moved);
             }
             if let Some(account) = self.live_account(job.task, bucket) {
                 account.aggregate(&aggregation)?;

@@ -1,6 +1,6 @@
 //! What a lane does for a task whose batches the Leader [selects](crate::control::TakePlaces).
 
-use dap::{BatchNumber, JobId};
+use dap::{BatchNumber, Bucket, JobId};
 use serde::{Deserialize, Serialize};
 
 use super::{Job, Lane};
@@ -42,6 +42,8 @@ pub struct Tally {
     pub closed: Vec<JobId>,
     /// The lane's reports in the batch, which include all that those jobs have added.
     pub aggregated: u64,
+    /// The earliest bucket of any report that the Helper has accepted for it, even if that has expired.
+    pub oldest: Option<Bucket>,
 }
 
 impl Lane {
@@ -56,6 +58,11 @@ impl Lane {
     pub(super) fn tally(&self, ReadTally { task, batch, mut jobs }: ReadTally) -> Tally {
         jobs.retain(|id| !self.pending.jobs().contains_key(id));
         let fills = self.aggregates.fills(ReadFills { task, intervals: vec![batch.interval()] });
-        Tally { closed: jobs, aggregated: fills[0].aggregated }
+        let first = self
+            .aggregates
+            .tasks
+            .get(&task)
+            .and_then(|it| it.accounts.range(batch.interval().range()).next());
+        Tally { closed: jobs, aggregated: fills[0].aggregated, oldest: first.map(|(part, _)| part.dated()) }
     }
 }

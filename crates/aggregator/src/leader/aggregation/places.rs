@@ -75,10 +75,14 @@ pub(super) async fn wait(attempt: &Attempt) -> Result<(), Failure> {
 pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Option<Places>, Failure> {
     let Attempt { ref core, task, lane, id, .. } = *attempt;
     let random = || core.env.platform.random();
-    let buckets = Vec::from_iter(loaded.reports.buckets());
-    let oldest = loaded.job.members().map(|at| buckets[at as usize]).min().expect("a job has a report");
+    let first = loaded
+        .job
+        .members()
+        .next()
+        .and_then(|at| loaded.reports.buckets().nth(at as usize))
+        .expect("a job has a report");
     let new_batch = BatchId([random(), random()].as_flattened().try_into().expect("each half has 16 bytes"));
-    let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), oldest, new_batch };
+    let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch };
     let places = core.propose_idempotent(GroupId::CONTROL, &command).await?.ok_or(Failure::NoPlace)?;
     if places.count < loaded.job.count() {
         let cut = CutJob { id, keep: places.count, rest: JobId(random()) };
