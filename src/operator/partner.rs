@@ -21,10 +21,10 @@ use crate::print;
 
 pub(crate) type Args = CommandGroup<Command>;
 
-/// Agree with another operator once, so that `task apply` needs no step at the Helper.
+/// Agree with another operator once, and limit, suspend and bill it.
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
-    /// List the partners that have an agreement. This is the default.
+    /// List the partners. This is the default.
     List,
     /// Show one partner.
     Show(Named),
@@ -52,6 +52,13 @@ pub(crate) enum Command {
         file: PathBuf,
         /// What to call the Leader here
         #[arg(long)]
+        name: String,
+        #[command(flatten)]
+        limits: LimitArgs,
+    },
+    /// Add a partner that makes no agreement, as for other software. `task import --partner` and `task move` give it tasks.
+    Add {
+        /// What to call it here
         name: String,
         #[command(flatten)]
         limits: LimitArgs,
@@ -188,6 +195,14 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             setup::accept_partner(&operator.admin()?, &offer, &name, limits.or_defaults()).await?;
             name
         }
+        Command::Add { name, limits } => {
+            let admin = operator.admin()?;
+            let is_helper = admin.describe(api::TaskFilter::none()).await?.role == dap::Role::Helper;
+            let limits = (is_helper || limits.changes().next().is_some()).then(|| limits.or_defaults());
+            let call = api::AddPartner { name, agreement: None, limits, link: None, leader_token: None };
+            admin.call(&call).await?;
+            call.name
+        }
         Command::Policy { named: Named { name }, limits } => {
             for one in limits.changes() {
                 change(&name, one).await?;
@@ -240,9 +255,17 @@ async fn list(operator: &Operator) -> Result<()> {
     operator.report(&partners, |partners| {
         let rows = partners.iter().map(|it| {
             let url = if role == dap::Role::Leader { &it.helper_url } else { &it.leader_url };
-            [title(it), url.clone(), it.running.to_string(), it.tasks.to_string(), it.fingerprint.clone()]
+            let kind = format!("{:?}", it.kind).to_lowercase();
+            [
+                title(it),
+                kind,
+                url.clone(),
+                it.running.to_string(),
+                it.tasks.to_string(),
+                it.fingerprint.clone(),
+            ]
         });
-        print::table(["name", "url", "running tasks", "all tasks", "fingerprint"], rows)
+        print::table(["name", "kind", "url", "running tasks", "all tasks", "fingerprint"], rows)
     })
 }
 
@@ -250,6 +273,7 @@ async fn show(operator: &Operator, name: String) -> Result<()> {
     let mut partners = operator.admin()?.call(&api::ListPartners { name: Some(name) }).await?.partners;
     operator.report(&partners.pop().context("the cluster lists no such partner")?, |it| {
         let mut lines = shared_lines(&it.fingerprint, [&it.leader_url, &it.helper_url], &it.collectors);
+        lines.retain(|(_, value)| !value.is_empty());
         if let Some(Limits { min_batch_size, max_epsilon, max_tasks, max_report_bytes, max_rate, .. }) =
             it.limits
         {

@@ -53,6 +53,8 @@ pub(crate) enum Command {
         /// take their reports at once. It can be given later too
         #[arg(long)]
         never_ran_elsewhere: bool,
+        #[command(flatten)]
+        group: Group,
     },
     /// Add tasks whose parameters were agreed with another implementation.
     Import(Import),
@@ -80,6 +82,20 @@ pub(crate) struct Floor {
 }
 
 #[derive(clap::Args)]
+pub(crate) struct Group {
+    /// Give the tasks to this partner from `partner add`, within its limits
+    #[arg(long, value_name = "NAME")]
+    partner: Option<String>,
+}
+
+impl Group {
+    async fn find(self, operator: &Operator) -> Result<Option<state::control::PartnerKey>> {
+        let name @ Some(_) = self.partner else { return Ok(None) };
+        Ok(operator.admin()?.call(&api::ListPartners { name }).await?.partners.first().map(|it| it.number))
+    }
+}
+
+#[derive(clap::Args)]
 pub(crate) struct Import {
     /// A task file with a [task.agreed] table for each task. Each starts at its next bucket's edge, unless
     /// `starts_at` there is later
@@ -98,6 +114,8 @@ pub(crate) struct Import {
     out: PathBuf,
     #[command(flatten)]
     floor: Floor,
+    #[command(flatten)]
+    group: Group,
 }
 
 #[derive(clap::Args)]
@@ -127,11 +145,12 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::Apply(args) => apply::run(&operator, args).await,
         Command::Propose(args) => propose(&operator, args).await,
         Command::Review { offers } => review(&operator, &read_offers(&offers)?),
-        Command::Accept { offers, floor, allow_unbound, never_ran_elsewhere } => {
+        Command::Accept { offers, floor, allow_unbound, never_ran_elsewhere, group } => {
+            let group = group.find(&operator).await?;
             accept(
                 &operator,
                 &read_offers(&offers)?,
-                Terms { floor: floor.floor, allow_unbound, never_ran_elsewhere, ..Terms::default() },
+                Terms { floor: floor.floor, allow_unbound, never_ran_elsewhere, group, ..Terms::default() },
             )
             .await
         }
@@ -320,8 +339,10 @@ async fn accept(operator: &Operator, offers: &[Offer], terms: Terms) -> Result<(
 }
 
 async fn import(operator: &Operator, args: Import) -> Result<()> {
-    let Import { file, expire_earlier, never_ran_elsewhere, accept_risk, out, floor: Floor { floor } } = args;
-    let terms = Terms { floor, never_ran_elsewhere, accept_risk, ..Terms::default() };
+    let Import { file, expire_earlier, never_ran_elsewhere, accept_risk, out, floor: Floor { floor }, group } =
+        args;
+    let group = group.find(operator).await?;
+    let terms = Terms { floor, never_ran_elsewhere, accept_risk, group, ..Terms::default() };
     let folder = file.parent().unwrap_or(&file);
     let admin = operator.admin()?;
     let role = admin.describe(api::TaskFilter::none()).await?.role;

@@ -218,3 +218,49 @@ async fn a_leader_deletes_a_task_at_both_operators_once_nothing_would_be_lost_an
     };
     crate::eventually("nothing is left of the task", is_clean).await;
 }
+
+#[tokio::test]
+async fn tasks_without_an_agreement_are_limited_suspended_and_billed_as_one_partner() {
+    let clusters = Clusters::up().await;
+    let (dir, helper) = (clusters.dir(), &clusters.local.helper);
+    fs::write(dir.join("tasks.toml"), sum_task("one", 9) + &sum_task("two", 18)).unwrap();
+    let way = format!("--helper-url {} --helper-ca helper/ca.pem", helper.url);
+    succeeds(dir, "key new-collector c.json").await;
+    succeeds(dir, &format!("task propose tasks.toml {way} --collector-key c.pub.json --out c {LEADER}"))
+        .await;
+    for _ in 0..2 {
+        succeeds(dir, &format!("partner add c --max-tasks 2 {HELPER}")).await;
+        succeeds(dir, &format!("partner add c {LEADER}")).await;
+    }
+    for profile in [LEADER, HELPER] {
+        succeeds(dir, &format!("task move sums --to c {profile}")).await;
+    }
+    let accept = |name| format!("task accept c/{name}.offer.json --floor 10 --partner c {HELPER}");
+    fails(dir, &accept("one"), &["below the floor of 100"]).await;
+    succeeds(dir, &format!("partner policy c --min-batch-size 10 {HELPER}")).await;
+    for _ in 0..2 {
+        succeeds(dir, &accept("one")).await;
+    }
+    fails(dir, &accept("two"), &["--max-tasks"]).await;
+    fails(dir, &format!("partner remove c {HELPER}"), &["still has tasks"]).await;
+    let is_confirmed = async || crate::run(dir, &clusters.uploading("c/one", 2)).await.status.success();
+    crate::eventually("the task takes uploads", is_confirmed).await;
+    assert_eq!(clusters.total("c", "one").await, 20);
+
+    succeeds(dir, &format!("partner suspend c {HELPER}")).await;
+    for task in ["one", "c/sums"] {
+        let is_told = async || {
+            let said = crate::run(dir, &format!("task check {task} {LEADER}")).await.stdout;
+            String::from_utf8_lossy(&said).contains("suspended")
+        };
+        crate::eventually("the Leader is told of the suspension", is_told).await;
+    }
+    clusters.upload(&clusters.local.client("sums").unwrap(), 3).await;
+    succeeds(dir, &format!("partner resume c {HELPER}")).await;
+    assert_eq!(clusters.collect().await, (10, 30));
+    let usage = clusters.json(helper, "partner usage --from 2020-01-01").await;
+    assert_eq!(
+        [&usage[0]["partner"], &usage[0]["reports"], &usage[0]["batches"]],
+        [&json!("c"), &json!(20), &json!(2)]
+    );
+}

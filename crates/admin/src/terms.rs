@@ -20,6 +20,9 @@ pub struct Terms {
     /// On a Leader, take a task whose buckets [one crafted report](dap::Vdaf::is_open_to_false_joint_randomness) can spoil.
     #[serde(default)]
     pub accept_risk: bool,
+    /// The partner to give the task to, which must have no agreement.
+    #[serde(default)]
+    pub group: Option<state::control::PartnerKey>,
     /// Takes any task, and leaves a known one's tokens and link as they are. This is for `local up`, where one person is both operators.
     pub waive_all: bool,
 }

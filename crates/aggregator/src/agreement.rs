@@ -194,8 +194,8 @@ mod tests {
 
     fn agreement(byte: u8) -> Agreement {
         let secret = Secret::new([byte; 32]);
-        let (leader_url, helper_url, collectors, limits) = Default::default();
-        Agreement { id: id_of(&secret), secret, leader_url, helper_url, collectors, limits }
+        let (leader_url, helper_url, collectors, is_taskprov) = Default::default();
+        Agreement { id: id_of(&secret), secret, leader_url, helper_url, collectors, is_taskprov }
     }
 
     #[test]

@@ -39,6 +39,7 @@ pub(crate) enum Tag {
     RetireTasks = 45,
     ReadUsage = 46,
     CountResults = 47,
+    PutTaskIn = 48,
     Found = 50,
     ReadMetadata = 51,
     Invite = 55,

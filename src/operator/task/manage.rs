@@ -21,7 +21,7 @@ pub(crate) enum Command {
         #[command(flatten)]
         changes: LinkChanges,
     },
-    /// Give a task to a partner that has an agreement. Both operators run this, and its reports wait in between.
+    /// Give a task to a partner. If that has an agreement, both operators run this, and its reports wait in between.
     Move {
         #[command(flatten)]
         named: Named,

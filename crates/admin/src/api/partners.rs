@@ -22,7 +22,7 @@ calls! {
     "move-task": MoveTask => ();
 }
 
-/// Asks for the partners that have an agreement.
+/// Asks for the partners that have a name.
 #[derive(Serialize, Deserialize)]
 pub struct ListPartners {
     /// Only the one with this name, which must exist.
@@ -40,11 +40,27 @@ pub struct Partners {
     pub partners: Vec<PartnerInfo>,
 }
 
+/// How a partner's tasks come about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum PartnerKind {
+    /// A splitsum Leader launches them.
+    Agreement,
+    /// Its Leader names each in the header of a job.
+    Taskprov,
+    /// The operator accepts or imports each. It has no fingerprint, URLs or collectors of its own.
+    Group,
+}
+
 /// One partner, without its secrets.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PartnerInfo {
     /// What this cluster's operator calls it.
     pub name: String,
+    /// The number by which control knows it.
+    pub number: state::control::PartnerKey,
+    /// How its tasks come about.
+    pub kind: PartnerKind,
     /// The hash that the two operators compare to know that they hold the same agreement.
     pub fingerprint: String,
     /// The URL of the Leader's cluster.

@@ -148,6 +148,7 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
 
 async fn find_partner(admin: &Admin, name: Option<String>) -> Result<PartnerInfo> {
     let api::Partners { role, mut partners, .. } = admin.call(&api::ListPartners { name }).await?;
+    partners.retain(|it| it.kind == api::PartnerKind::Agreement);
     ensure!(role == Role::Leader, "this profile is a Helper's, and only the Leader applies a task file");
     ensure!(partners.len() < 2, "the cluster has several agreements, so name this file's with --partner");
     partners.pop().context("the cluster has no agreement yet: make one with `splitsum partner propose`")

@@ -99,7 +99,7 @@ impl PartnerOffer {
                 .iter()
                 .map(|key| Collector { key: key.clone(), token: None })
                 .collect(),
-            limits: None,
+            is_taskprov: false,
         }
     }
 
@@ -162,7 +162,11 @@ pub async fn propose_partner(
     files::write_json(&staged, &offer, Access::Private)?;
     let call = api::AddPartner {
         name: name.into(),
-        agreement: Agreement { collectors: collectors.iter().map(Into::into).collect(), ..offer.agreement() },
+        agreement: Some(Agreement {
+            collectors: collectors.iter().map(Into::into).collect(),
+            ..offer.agreement()
+        }),
+        limits: None,
         link: Some(HelperLink { token: offer.aggregator_token.clone(), urls, ca_pem: helper.ca_pem.clone() }),
         leader_token: None,
     };
@@ -175,7 +179,8 @@ pub async fn propose_partner(
 pub async fn accept_partner(admin: &Admin, offer: &PartnerOffer, name: &str, limits: Limits) -> Result<()> {
     let call = api::AddPartner {
         name: name.into(),
-        agreement: Agreement { limits: Some(limits), ..offer.agreement() },
+        agreement: Some(offer.agreement()),
+        limits: Some(limits),
         link: None,
         leader_token: Some(token_hash(offer.aggregator_token.expose())),
     };

@@ -66,7 +66,7 @@ impl KnownTasks {
         let changed = match last {
             Some((last, _)) => {
                 let partners = metadata.partners.differences(&last.partners);
-                let of_partners = partners.flat_map(|partner| tasks.of_partner(partner)).map(|(key, _)| key);
+                let of_partners = partners.flat_map(|partner| tasks.owned_by(partner)).map(|(key, _)| key);
                 BTreeSet::from_iter(tasks.differences(&last.tasks).chain(of_partners))
             }
             None => tasks.keys().copied().collect(),

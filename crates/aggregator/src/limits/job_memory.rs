@@ -14,17 +14,17 @@ use super::{
 /// The most bytes that a partner may hold for each that it leaves free.
 const HELD_PER_FREE: u64 = 3;
 
-/// A partner, as far as memory goes. The tasks without an agreement count as one for each Helper's host and port.
+/// A partner, as far as memory goes. The tasks without a named one count as one for each Helper's host and port.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Holder {
-    Agreement(PartnerKey),
+    Named(PartnerKey),
     Host(String),
 }
 
 impl Holder {
     pub(crate) fn of(task: &TaskRecord) -> Self {
-        if task.partner.has_agreement() {
-            return Self::Agreement(task.partner);
+        if task.owner().is_named() {
+            return Self::Named(task.owner());
         }
         Self::Host(task.settings.task.helper_url.split('/').nth(2).unwrap_or_default().into())
     }
@@ -69,7 +69,7 @@ mod tests {
     use super::*;
 
     fn fill(memory: &JobMemory, partner: usize, is_alone: bool) -> Vec<JobPermit> {
-        let holder = Holder::Agreement(PartnerKey(partner as u32));
+        let holder = Holder::Named(PartnerKey(partner as u32));
         std::iter::from_fn(|| memory.try_take(&holder, is_alone, 1)).collect()
     }
 

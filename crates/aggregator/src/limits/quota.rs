@@ -29,7 +29,7 @@ const BURST_SECS: f64 = 30.0;
 
 /// Fails while the partner is suspended.
 pub(crate) fn check_not_suspended(partner: &Partner) -> Result<(), TransientError> {
-    match partner.limits().is_some_and(|limits| limits.is_suspended) {
+    match partner.limits.is_some_and(|limits| limits.is_suspended) {
         true => Err(TransientError::Busy("the Helper's operator has suspended this partner")),
         false => Ok(()),
     }
@@ -47,12 +47,12 @@ impl Quotas {
         task: &KnownTask,
         reports: usize,
     ) -> Result<(), TransientError> {
-        check_not_suspended(&task.partner)?;
-        let Some(rate) = task.partner.limits().and_then(|limits| limits.max_rate) else { return Ok(()) };
-        let charge = (task.partner_key, rate, reports);
+        check_not_suspended(&task.owner)?;
+        let Some(rate) = task.owner.limits.and_then(|limits| limits.max_rate) else { return Ok(()) };
+        let charge = (task.owner_key, rate, reports);
         let cache = core.cache().ok_or(TransientError::Starting)?;
         let members = &cache.metadata.members;
-        let keepers = members.keys().cycle().skip(task.partner_key.0 as usize % members.len());
+        let keepers = members.keys().cycle().skip(task.owner_key.0 as usize % members.len());
         let mut answer = None;
         for &keeper in keepers.take(KEEPERS_TRIED) {
             if keeper == core.id || answer.is_some() {

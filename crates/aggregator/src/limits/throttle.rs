@@ -34,7 +34,7 @@ pub(crate) struct Throttles(Mutex<BTreeMap<Option<PartnerKey>, Arc<Throttle>>>);
 
 impl Throttles {
     pub(crate) fn of(&self, partner: PartnerKey) -> Arc<Throttle> {
-        self.0.lock().entry(partner.has_agreement().then_some(partner)).or_default().clone()
+        self.0.lock().entry(partner.is_named().then_some(partner)).or_default().clone()
     }
 }
 

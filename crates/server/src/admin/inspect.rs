@@ -24,9 +24,9 @@ impl Session<'_> {
             let TaskRecord { settings, standing, handshake, .. } = record;
             let has_ended = record.first_end().is_some_and(|end| Some(end) <= now);
             let state = api::TaskState::of(standing.is_paused, has_ended, handshake.awaits_helper);
-            let partner = metadata.partners[&record.partner].name.as_deref();
+            let partner = metadata.partners[&record.owner()].name.as_deref();
             standing.phase != Phase::Withdrawn
-                && self.sees(record.partner)
+                && self.sees(record.owner())
                 && passes(&settings.task, partner, Some(&settings.collector), state)
         })
     }
@@ -101,7 +101,7 @@ impl Session<'_> {
             }),
             keep_results_secs: record.keep_results_secs,
             paused: record.standing.is_paused,
-            partner: metadata.partners[&record.partner].name.clone(),
+            partner: metadata.partners[&record.owner()].name.clone(),
             partner_software: metadata.partners[&record.partner].software,
         });
         Ok(api::Cluster {

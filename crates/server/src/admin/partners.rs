@@ -25,6 +25,16 @@ fn check_keys(collectors: &[control::Collector]) -> Result<(), control::Declined
     control::Declined::unless(are_usable, "a collector's key is not a usable key of a standard cipher suite")
 }
 
+fn check_agreement(new: &control::Agreement) -> Outcome<()> {
+    for url in [&new.leader_url, &new.helper_url] {
+        let is_normal = base_url(url).map_err(ApiError::invalid)? == *url;
+        control::Declined::unless(is_normal, format_args!("{url:?} must end with a slash"))?;
+    }
+    control::Declined::unless(new.id == agreement::id_of(&new.secret), "the ID is not that of the secret")?;
+    check_keys(&new.collectors)?;
+    Ok(())
+}
+
 impl Session<'_> {
     pub(super) fn partner(&self, name: &str) -> Outcome<(PartnerKey, &Partner)> {
         self.require_fresh()?;
@@ -33,16 +43,7 @@ impl Session<'_> {
     }
 
     pub(super) async fn add_partner(&self, call: api::AddPartner) -> Outcome<()> {
-        let new = &call.agreement;
-        for url in [&new.leader_url, &new.helper_url] {
-            let is_normal = base_url(url).map_err(ApiError::invalid)? == *url;
-            control::Declined::unless(is_normal, format_args!("{url:?} must end with a slash"))?;
-        }
-        control::Declined::unless(
-            new.id == agreement::id_of(&new.secret),
-            "the ID is not that of the secret",
-        )?;
-        check_keys(&new.collectors)?;
+        call.agreement.as_ref().map_or(Ok(()), check_agreement)?;
         call.link.as_ref().map_or(Ok(()), check_link).map_err(ApiError::invalid)?;
         self.propose_as_admin(&call).await??;
         // Control takes a known agreement for a repeat, and keeps what it has.
@@ -54,8 +55,8 @@ impl Session<'_> {
             "the cluster has this agreement with other addresses or another authority: `partner link` changes those",
         )?;
         Ok(control::Declined::unless(
-            held.limits() == new.limits,
-            "the cluster has this agreement with other limits: `partner policy` changes those",
+            held.limits == call.limits,
+            "the cluster has this partner with other limits: `partner policy` changes those",
         )?)
     }
 
@@ -77,7 +78,8 @@ impl Session<'_> {
         let relink = |metadata: &ClusterMetadata| {
             let (_, partner) = metadata.partner_named(&call.partner)?;
             let parts = partner.link.as_ref().zip(partner.agreement.as_ref());
-            let (old, agreement) = parts.ok_or_else(|| ApiError::invalid("only the Leader has a link"))?;
+            let (old, agreement) = parts
+                .ok_or_else(|| ApiError::invalid("only a Leader's agreement has a link: see `task link`"))?;
             let change = PartnerChange::Link(changed_link(old, &agreement.helper_url, &call.link)?);
             Ok(control::ChangePartner { partner: call.partner.clone(), change })
         };
@@ -93,20 +95,26 @@ impl Session<'_> {
         let (metadata, now) = (&self.cache.metadata, self.now()?);
         let wanted = call.name.map(|name| self.partner(&name)).transpose()?;
         let describe = |(key, partner): (_, &Partner)| {
-            let agreement = partner.agreement.as_ref().filter(|_| wanted.is_none_or(|(it, _)| it == key))?;
+            let agreement = partner.agreement.as_ref();
             let mut info = api::PartnerInfo {
-                name: partner.name.clone()?,
-                fingerprint: agreement_fingerprint(agreement),
-                leader_url: agreement.leader_url.clone(),
-                helper_url: agreement.helper_url.clone(),
-                collectors: agreement.collectors.iter().map(|it| it.key.clone()).collect(),
-                limits: agreement.limits,
+                name: partner.name.clone().filter(|_| wanted.is_none_or(|(it, _)| it == key))?,
+                number: key,
+                kind: match agreement {
+                    None => api::PartnerKind::Group,
+                    Some(agreement) if agreement.is_taskprov => api::PartnerKind::Taskprov,
+                    Some(_) => api::PartnerKind::Agreement,
+                },
+                fingerprint: agreement.map(agreement_fingerprint).unwrap_or_default(),
+                leader_url: agreement.map(|it| it.leader_url.clone()).unwrap_or_default(),
+                helper_url: agreement.map(|it| it.helper_url.clone()).unwrap_or_default(),
+                collectors: agreement.iter().flat_map(|it| &it.collectors).map(|it| it.key.clone()).collect(),
+                limits: partner.limits,
                 tasks: 0,
                 running: 0,
                 unconfirmed: 0,
                 untold_ends: 0,
             };
-            for (_, record) in metadata.tasks.of_partner(key) {
+            for (_, record) in metadata.tasks.owned_by(key) {
                 let is_running = !has_ended(record, now);
                 info.tasks += 1;
                 info.running += usize::from(is_running);
@@ -122,7 +130,7 @@ impl Session<'_> {
 
     pub(super) async fn partner_tasks(&self, call: api::ListPartnerTasks) -> Outcome<Vec<api::PartnerTask>> {
         let (partner, now) = (self.partner(&call.partner)?.0, self.now()?);
-        let all = self.cache.metadata.tasks.of_partner(partner);
+        let all = self.cache.metadata.tasks.owned_by(partner);
         let mut later = Vec::from_iter(
             all.filter(|(key, it)| key.0 > call.after && it.standing.phase != Phase::Withdrawn),
         );
@@ -147,6 +155,7 @@ impl Session<'_> {
         let api::LaunchTasks { partner: name, tasks } = call;
         let leader = self.node.leader().ok_or_else(|| ApiError::invalid("only the Leader launches tasks"))?;
         let (_, partner) = self.partner(&name)?;
+        control::Declined::unless(partner.agreement.is_some(), "the partner has no agreement")?;
         if tasks.len() > agreement::MAX_TASKS {
             return Err(ApiError::invalid(format!("a call launches at most {} tasks", agreement::MAX_TASKS)));
         }
@@ -187,7 +196,7 @@ impl Session<'_> {
         }
         let (partner, all) = (self.partner(&call.partner)?.0, &self.cache.metadata.tasks);
         let tasks =
-            call.tasks.iter().filter_map(|id| all.key_of(id)).filter(|key| all[key].partner == partner);
+            call.tasks.iter().filter_map(|id| all.key_of(id)).filter(|key| all[key].owner() == partner);
         let retire = control::RetireTasks { tasks: tasks.collect(), now: self.undisputed_time().await? };
         self.propose_as_admin(&retire).await?;
         match tokio::time::timeout(LANES_PATIENCE, self.node.close_lanes(&retire.tasks)).await {

@@ -12,8 +12,8 @@ use http::StatusCode;
 use state::{
     Capability, TaskKey,
     control::{
-        self, ClusterMetadata, HelperLink, Phase, Put, PutTask, Software, Start, StartTask, TaskRecord,
-        TaskSettings,
+        self, ClusterMetadata, HelperLink, Phase, Put, PutTask, PutTaskIn, Software, Start, StartTask,
+        TaskRecord, TaskSettings,
     },
     lane::HoldUploads,
 };
@@ -35,7 +35,7 @@ impl Session<'_> {
     /// The tasks that the caller sees, but for the withdrawn ones, which have given up their names.
     pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, &TaskRecord)> {
         let all = self.cache.metadata.tasks.iter().map(|(&key, record)| (key, record));
-        all.filter(|(_, record)| record.standing.phase != Phase::Withdrawn && self.sees(record.partner))
+        all.filter(|(_, record)| record.standing.phase != Phase::Withdrawn && self.sees(record.owner()))
     }
 
     /// Finds a task by its ID or, failing that, its name, which may follow its partner's and a slash.
@@ -43,9 +43,9 @@ impl Session<'_> {
         let known = word.parse().ok().and_then(|id| self.cache.task(&id));
         let by_id = known.map(|task| (task.key, &self.cache.metadata.tasks[&task.key]));
         let partners = &self.cache.metadata.partners;
-        let found = match by_id.filter(|(_, record)| self.sees(record.partner)) {
+        let found = match by_id.filter(|(_, record)| self.sees(record.owner())) {
             None => task_name::find(word, self.tasks(), |(_, it)| {
-                (&it.settings.task, partners[&it.partner].name.as_deref())
+                (&it.settings.task, partners[&it.owner()].name.as_deref())
             }),
             found => Ok(found),
         };
@@ -232,7 +232,12 @@ impl Session<'_> {
         // Only splitsum writes and accepts offers.
         let software = Software::Splitsum;
         if !task.terms.never_ran_elsewhere && !self.cache.metadata.needs_start(&task.settings.task) {
-            let add = || PutTask { settings: task.settings.clone(), software, how: Put::Add };
+            let add = || {
+                PutTaskIn(
+                    task.terms.group,
+                    PutTask { settings: task.settings.clone(), software, how: Put::Add },
+                )
+            };
             let added = self.decide(|metadata| check(metadata).map(|()| add())).await?;
             // Control declines it too if a key has been imported meanwhile.
             if added.is_ok() || !self.node.refresh().await?.metadata.needs_start(&task.settings.task) {
@@ -345,7 +350,7 @@ impl Session<'_> {
             }
             Put::Import { start, now }
         };
-        let put = || PutTask { settings: settings.clone(), software, how };
+        let put = || PutTaskIn(terms.group, PutTask { settings: settings.clone(), software, how });
         self.decide(|metadata| check(metadata).map(|()| put())).await??;
         if let Some(leader) = self.node.leader()
             && let Some(task) = self.node.refresh().await?.task(&id)

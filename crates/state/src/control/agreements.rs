@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 use super::{
-    Bearer, ClusterMetadata, Declined, Founded, HelperLink, Partner, PartnerKey, Policy, Software, TokenHash,
+    Bearer, ClusterMetadata, Declined, Founded, HelperLink, Identity, Partner, PartnerKey, Policy, Software,
+    TokenHash,
 };
 use crate::{TaskKey, format::StoredLayout, message::requests};
 
@@ -43,8 +44,8 @@ pub struct Agreement {
     pub helper_url: String,
     /// Those to whom a new task's results may be encrypted.
     pub collectors: Vec<Collector>,
-    /// On the Helper only.
-    pub limits: Option<Limits>,
+    /// Its Leader launches tasks by [`dap::taskprov`], and not by splitsum's own messages.
+    pub is_taskprov: bool,
 }
 
 /// One of an agreement's collectors.
@@ -88,13 +89,15 @@ impl Default for Limits {
     }
 }
 
-/// Adds a partner that has an agreement. Asking again changes nothing, whatever has been changed since.
+/// Adds a partner that has a name. Asking again changes nothing, whatever has been changed since.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AddPartner {
     /// What this cluster's operator calls it.
     pub name: String,
-    /// What the two have agreed.
-    pub agreement: Agreement,
+    /// What the two have agreed. Without that, the partner is a [group](super::PutTaskIn).
+    pub agreement: Option<Agreement>,
+    /// On the Helper only.
+    pub limits: Option<Limits>,
     /// On the Leader, how to reach the Helper.
     pub link: Option<HelperLink>,
     /// On the Helper, the token that the Leader shows.
@@ -134,7 +137,7 @@ pub enum PartnerChange {
     Remove,
 }
 
-/// Gives a task to the partner that has this name. That partner's link or tokens then apply to it.
+/// Gives a task to the partner that has this name. If that has an agreement, its link or tokens then apply to the task.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MoveTask {
     /// The task.
@@ -155,11 +158,6 @@ impl Agreement {
 }
 
 impl Partner {
-    /// Its limits, if it is a Leader with an agreement.
-    pub fn limits(&self) -> Option<Limits> {
-        self.agreement.as_ref()?.limits
-    }
-
     /// The refusal of a name that no partner has.
     pub fn unknown(name: &str) -> Declined {
         Declined(format!("no partner is named {name:?}: see `splitsum partner list`"))
@@ -201,8 +199,34 @@ impl ClusterMetadata {
 
     /// A task's name, after its partner's and a slash if that has one.
     pub fn title_of(&self, task: TaskKey) -> Option<String> {
-        let name = &self.tasks.get(&task)?.settings.task.name;
-        Some(self.partner_of(task)?.name.as_ref().map_or(name.clone(), |partner| format!("{partner}/{name}")))
+        let record = self.tasks.get(&task)?;
+        let name = &record.settings.task.name;
+        Some(
+            self.partners
+                .get(&record.owner())?
+                .name
+                .as_ref()
+                .map_or(name.clone(), |partner| format!("{partner}/{name}")),
+        )
+    }
+
+    fn check_agreement(&self, agreement: &Agreement) -> Result<(), Declined> {
+        let Identity { role, url: own_url, .. } = &self.identity;
+        check_collectors(&agreement.collectors, *role)?;
+        let url = if *role == Role::Leader { &agreement.leader_url } else { &agreement.helper_url };
+        Declined::unless(
+            url == own_url,
+            format_args!("the agreement names {url}, but this cluster is {own_url}"),
+        )?;
+        // Such a task's ID follows from its public parameters, so only the URL keeps one partner from taking another's.
+        let mut others = self.named_partners().filter_map(|(_, it)| it.agreement.as_ref());
+        let is_rival = |other: &Agreement| {
+            other.is_taskprov && other.leader_url == agreement.leader_url && other.id != agreement.id
+        };
+        Declined::unless(
+            !agreement.is_taskprov || !others.any(is_rival),
+            "another taskprov partner has that leader_url",
+        )
     }
 
     /// The agreement that has this ID, and whose it is.
@@ -214,25 +238,24 @@ impl ClusterMetadata {
 
 impl Founded {
     fn add_partner(&mut self, command: AddPartner) -> Result<PartnerKey, Declined> {
-        let AddPartner { name, agreement, link, leader_token } = command;
-        let identity = &self.metadata.identity;
-        let leads = identity.role == Role::Leader;
+        let AddPartner { name, agreement, limits, link, leader_token } = command;
+        let (leads, is_agreed) = (self.metadata.identity.role == Role::Leader, agreement.is_some());
         Partner::check_name(&name)?;
         Declined::unless(
-            [link.is_some(), leader_token.is_none(), agreement.limits.is_none()] == [leads; 3],
-            "this agreement was made for the other operator",
-        )?;
-        check_collectors(&agreement.collectors, identity.role)?;
-        let url = if leads { &agreement.leader_url } else { &agreement.helper_url };
-        Declined::unless(
-            *url == identity.url,
-            format_args!("the agreement names {url}, but this cluster is {}", identity.url),
+            [link.is_some(), leader_token.is_some(), limits.is_some()]
+                == [leads && is_agreed, !leads && is_agreed, !leads],
+            "this is for the other operator: only a Helper has limits, and only a Leader has a link",
         )?;
         let namesake = self.metadata.partner_named(&name).ok().map(|(key, _)| key);
-        if let Some((key, _)) = self.metadata.agreement(agreement.id) {
-            let held = self.metadata.partners[&key].name.as_deref().unwrap_or_default();
-            let cause = format!("the cluster already has this agreement, with the partner {held:?}");
-            return Declined::unless(namesake == Some(key), cause).map(|()| key);
+        if let Some(agreement) = &agreement {
+            self.metadata.check_agreement(agreement)?;
+            if let Some((key, _)) = self.metadata.agreement(agreement.id) {
+                let held = self.metadata.partners[&key].name.as_deref().unwrap_or_default();
+                let cause = format!("the cluster already has this agreement, with the partner {held:?}");
+                return Declined::unless(namesake == Some(key), cause).map(|()| key);
+            }
+        } else if let Some(key) = namesake.filter(|key| self.metadata.partners[key].agreement.is_none()) {
+            return Ok(key);
         }
         Declined::unless(namesake.is_none(), format_args!("another partner is named {name:?}"))?;
         let next = self.metadata.partners.last_key_used().map_or(Some(0), |last| last.0.checked_add(1));
@@ -240,8 +263,12 @@ impl Founded {
         let key = PartnerKey(next).max(PartnerKey::FIRST_AGREED);
         let partner = Partner {
             name: Some(name),
-            agreement: Some(agreement),
-            software: Software::Splitsum,
+            software: match &agreement {
+                Some(agreement) if !agreement.is_taskprov => Software::Splitsum,
+                _ => Software::Other,
+            },
+            agreement,
+            limits,
             link,
             leader_tokens: Vec::from_iter(leader_token),
             ..Partner::default()
@@ -253,8 +280,10 @@ impl Founded {
     fn change_partner(&mut self, ChangePartner { partner, change }: ChangePartner) -> Result<(), Declined> {
         let (key, partner) = self.metadata.partner_named(&partner)?;
         let mut partner = partner.clone();
-        let agreement = partner.agreement.as_mut().expect("a partner with a name has an agreement");
-        let limits = agreement.limits.as_mut().ok_or_else(|| Declined("only the Helper sets limits".into()));
+        let agreement = partner.agreement.as_mut();
+        let agreement =
+            agreement.ok_or_else(|| Declined("it has no agreement, so each of its tasks has its own".into()));
+        let limits = partner.limits.as_mut().ok_or_else(|| Declined("only the Helper sets limits".into()));
         match change {
             PartnerChange::MinBatchSize(least) => limits?.min_batch_size = least,
             PartnerChange::MaxEpsilon(most) => limits?.max_epsilon = most,
@@ -264,13 +293,18 @@ impl Founded {
             PartnerChange::Suspended(is_suspended) => limits?.is_suspended = is_suspended,
             PartnerChange::Collectors(collectors) => {
                 check_collectors(&collectors, self.metadata.identity.role)?;
+                let agreement = agreement?;
+                Declined::unless(
+                    !agreement.is_taskprov || collectors.len() == 1,
+                    "taskprov has one collector",
+                )?;
                 agreement.collectors = collectors;
             }
             PartnerChange::Link(link) => {
                 *partner.link.as_mut().ok_or_else(|| Declined("only the Leader has a link".into()))? = link;
             }
             PartnerChange::Remove => {
-                let is_unused = self.metadata.tasks.of_partner(key).next().is_none();
+                let is_unused = self.metadata.tasks.owned_by(key).next().is_none();
                 Declined::unless(is_unused, "the partner still has tasks")?;
                 self.remove_partner(key, Bearer::Partner(key));
                 return Ok(());
@@ -309,6 +343,10 @@ impl Founded {
         let (from, old) = (record.partner, &self.metadata.partners[&record.partner]);
         if from == key {
             return Ok(());
+        } else if new.agreement.is_none() {
+            record.check_may_be_grouped()?;
+            self.change_task(task).group = Some(key);
+            return Ok(());
         }
         Declined::unless(
             new.agreement.as_ref().is_some_and(|it| it.has_operators_of(&record.settings.task)),
@@ -333,7 +371,8 @@ impl Founded {
             self.remove_partner(from, Bearer::Task(task));
         }
         self.change_metadata().partners.insert(key, new);
-        self.change_task(task).partner = key;
+        let record = self.change_task(task);
+        (record.partner, record.group) = (key, None);
         Ok(())
     }
 }

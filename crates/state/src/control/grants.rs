@@ -47,7 +47,7 @@ impl ClusterMetadata {
             return self.admin_tokens.contains(&token);
         };
         let Some(command) = command else { return true };
-        let owns = |task: &TaskKey| self.tasks.get(task).is_some_and(|record| record.partner == partner);
+        let owns = |task: &TaskKey| self.tasks.get(task).is_some_and(|record| record.owner() == partner);
         let has = |agreement| self.agreement(agreement).is_some_and(|(owner, _)| owner == partner);
         LaunchTasks::decode(command).is_ok_and(|it| has(it.agreement))
             || RetireTasks::decode(command).is_ok_and(|it| it.tasks.iter().all(owns))

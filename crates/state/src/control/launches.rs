@@ -94,16 +94,24 @@ impl Launch {
     }
 }
 
+fn shape_of(task: &Task) -> Result<Shape, Declined> {
+    Shape::of_task(task).map_err(|error| Declined(error.to_string()))
+}
+
 impl Limits {
-    fn check(&self, cluster: Policy, settings: &TaskSettings, report_bytes: usize) -> Result<(), Declined> {
-        Declined::unless(!self.is_suspended, "the Helper's operator has suspended this partner")?;
-        let policy = Policy {
+    /// The stricter of these limits and the `cluster`'s.
+    pub fn within(&self, cluster: Policy) -> Policy {
+        Policy {
             min_batch_size: cluster.min_batch_size.max(Some(self.min_batch_size)),
             max_epsilon: cluster.max_epsilon.into_iter().chain(self.max_epsilon).min(),
             ..cluster
-        };
-        policy.check(settings)?;
-        let most = self.max_report_bytes;
+        }
+    }
+
+    pub(super) fn check(&self, cluster: Policy, settings: &TaskSettings) -> Result<(), Declined> {
+        Declined::unless(!self.is_suspended, "the Helper's operator has suspended this partner")?;
+        self.within(cluster).check(settings)?;
+        let (most, report_bytes) = (self.max_report_bytes, shape_of(&settings.task)?.report_bytes());
         Declined::unless(
             report_bytes <= most as usize,
             format_args!("vdaf: a report would have {report_bytes} bytes, and the Helper takes up to {most}"),
@@ -147,7 +155,7 @@ impl ClusterMetadata {
                 self.identity.role
             ),
         )?;
-        let shape = Shape::new(task.draft, &task.vdaf).map_err(|error| Declined(error.to_string()))?;
+        shape_of(task)?;
         Declined::unless(
             agreement.has_operators_of(task),
             "it names another Leader or Helper than the agreement does",
@@ -159,22 +167,24 @@ impl ClusterMetadata {
                 self.identity.role
             ),
         )?;
-        agreement
-            .limits
-            .map_or(Ok(()), |limits| limits.check(self.policy, &settings, shape.report_bytes()))?;
+        self.partners[&partner].limits.map_or(Ok(()), |limits| limits.check(self.policy, &settings))?;
         Ok(None)
     }
 
     /// How many more of a partner's tasks this cluster takes.
     pub fn room_for_tasks(&self, id: AgreementId) -> Room {
-        let Some((partner, limits)) = self.agreement(id).and_then(|(key, it)| Some((key, it.limits?))) else {
-            return Room::UNLIMITED;
-        };
+        self.agreement(id).map_or(Room::UNLIMITED, |(partner, _)| self.room_of(partner))
+    }
+
+    pub(super) fn room_of(&self, partner: super::PartnerKey) -> Room {
+        let Some(limits) = self.partners[&partner].limits else { return Room::UNLIMITED };
+        let is_over =
+            |task: &Task| task.options.task_interval.is_some_and(|it| Some(it.end) <= self.watermark);
         let most = i64::from(limits.max_tasks);
         let deleted = self.deleted.of_partner_since(partner, 0).count() / DELETED_PER_HELD;
         let all = Room { running: most, held: most * HELD_PER_RUNNING as i64 - deleted as i64 };
-        self.tasks.of_partner(partner).fold(all, |room, (_, record)| Room {
-            running: room.running - i64::from(record.ends_at.is_none()),
+        self.tasks.owned_by(partner).fold(all, |room, (_, record)| Room {
+            running: room.running - i64::from(record.ends_at.is_none() && !is_over(&record.settings.task)),
             held: room.held - 1,
         })
     }

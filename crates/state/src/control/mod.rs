@@ -24,6 +24,7 @@ mod era;
 mod feed;
 mod forgotten;
 mod grants;
+mod groups;
 mod guard;
 mod handshake;
 mod helper_keys;
@@ -83,6 +84,7 @@ pub use self::{
     feed::{MetadataChanges, ReadChanges},
     forgotten::{Blank, HearOfPast, Past},
     grants::{ChangeGrants, Grant},
+    groups::PutTaskIn,
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
     handshake::{
         AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, LeaderId, NoteDifference, NoteNamed, NoteSuccessor,
@@ -153,6 +155,7 @@ const HANDLERS: &[Handler] = &[
     era::HANDLER,
     forgotten::HANDLER,
     grants::HANDLER,
+    groups::HANDLER,
     handshake::HANDLER,
     helper_keys::HANDLER,
     keys::HANDLER,

@@ -2,7 +2,7 @@
 //!
 //! Every task belongs to one partner, whose record holds what is true of that operator and not of any one task. A Leader can
 //! write any URL in an offer, so nothing groups tasks by itself: a task that is offered or imported gets a partner of its
-//! own. Only a partner with an [agreement](super::agreements) has a name, and many tasks.
+//! own. A partner with a name has many tasks: under an [agreement](super::agreements), or as a [group](super::groups).
 //!
 //! Format 5 keeps the same facts in each task's record, and `format::v5` converts between the two.
 
@@ -39,12 +39,17 @@ handlers! {
 pub struct PartnerKey(pub u32);
 
 impl PartnerKey {
-    /// The partners that have an agreement are numbered from here on, beyond every task's key.
+    /// The partners that have a name are numbered from here on, beyond every task's key.
     pub const FIRST_AGREED: Self = Self(u32::MAX - (1 << 20));
 
-    /// Whether the partner has an agreement.
-    pub fn has_agreement(self) -> bool {
+    /// Whether the partner has a name.
+    pub fn is_named(self) -> bool {
         self >= Self::FIRST_AGREED
+    }
+
+    /// Whether a task's [own partner](TaskRecord::partner), which is never a group, has an agreement.
+    pub fn has_agreement(self) -> bool {
+        self.is_named()
     }
 
     /// The key of the partner that is made together with this task.
@@ -81,10 +86,12 @@ impl std::str::FromStr for Software {
 /// What this cluster knows of another operator.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Partner {
-    /// What this cluster's operator calls it, if it has an agreement.
+    /// What this cluster's operator calls it, unless it was made for one task.
     pub name: Option<String>,
     /// What the two have settled for all their tasks.
     pub agreement: Option<Agreement>,
+    /// On a Helper, the limits of one that has a name.
+    pub limits: Option<super::Limits>,
     /// What it runs.
     pub software: Software,
     /// On a Leader, how to reach this Helper.
@@ -158,7 +165,7 @@ impl ClusterMetadata {
     pub fn partner_title(&self, record: &TaskRecord) -> String {
         let task = &record.settings.task;
         let url = if self.identity.role == Role::Leader { &task.helper_url } else { &task.leader_url };
-        self.partners[&record.partner].name.clone().unwrap_or_else(|| task.cluster_of(url).into())
+        self.partners[&record.owner()].name.clone().unwrap_or_else(|| task.cluster_of(url).into())
     }
 
     pub(super) fn partner_of_mut(&mut self, task: TaskKey) -> Option<&mut Partner> {

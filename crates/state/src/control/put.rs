@@ -54,7 +54,10 @@ pub enum Put {
 }
 
 impl Founded {
-    fn put_task(&mut self, PutTask { settings, software, how }: PutTask) -> Result<TaskKey, Declined> {
+    pub(super) fn put_task(
+        &mut self,
+        PutTask { settings, software, how }: PutTask,
+    ) -> Result<TaskKey, Declined> {
         let id = settings.task.id;
         let find = |state: &Self| state.metadata.tasks.key_of(&id);
         // No other change can make the Helper reject a report that it would have counted.

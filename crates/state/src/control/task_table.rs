@@ -21,6 +21,7 @@ pub struct TaskIndexes {
     by_name: OrdSet<(Arc<str>, TaskKey)>,
     /// By partner, and then by revision.
     by_partner: OrdMap<(PartnerKey, u64), TaskKey>,
+    by_group: OrdSet<(PartnerKey, TaskKey)>,
     /// How many tasks have each pair of the Leader's and the Helper's URLs.
     urls: OrdMap<[Arc<str>; 2], usize>,
 }
@@ -29,9 +30,11 @@ impl Indexes<TaskKey, TaskRecord> for TaskIndexes {
     fn update(&mut self, key: TaskKey, old: Option<(u64, &TaskRecord)>, new: Option<(u64, &TaskRecord)>) {
         if let Some((revision, record)) = old {
             self.by_partner.remove(&(record.partner, revision));
+            record.group.and_then(|group| self.by_group.remove(&(group, key)));
         }
         if let Some((revision, record)) = new {
             self.by_partner.insert((record.partner, revision), key);
+            self.by_group.extend(record.group.map(|group| (group, key)));
         }
         let [old, new] = [old, new].map(|side| side.map(|(_, record)| &record.settings.task));
         if old == new {
@@ -82,6 +85,12 @@ impl Tasks {
     /// The URLs by which tasks name the operator in this role.
     pub fn urls(&self, role: Role) -> impl Iterator<Item = &str> {
         self.indexes().urls.keys().map(move |urls| &*urls[usize::from(role == Role::Helper)])
+    }
+
+    /// A partner's own tasks, and those that are grouped under it.
+    pub fn owned_by(&self, owner: PartnerKey) -> impl Iterator<Item = (TaskKey, &TaskRecord)> {
+        let grouped = self.indexes().by_group.range((owner, TaskKey(0))..=(owner, TaskKey(u32::MAX)));
+        self.of_partner(owner).chain(grouped.map(|&(_, key)| (key, &self[&key])))
     }
 
     /// A partner's tasks, the one that changed longest ago first.

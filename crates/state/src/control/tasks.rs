@@ -246,6 +246,8 @@ pub struct TaskRecord {
     pub settings: TaskSettings,
     /// The other operator.
     pub partner: PartnerKey,
+    /// The named partner that the operator has [grouped](super::PutTaskIn) it under, if its own has no name.
+    pub group: Option<PartnerKey>,
     /// The buckets that take no more reports.
     pub closed: Closed,
     /// When it starts, if it may have run elsewhere. Reports of a bucket that begins earlier are refused.
@@ -377,6 +379,7 @@ impl Founded {
             TaskRecord {
                 settings,
                 partner,
+                group: None,
                 handshake,
                 closed,
                 starts_at,

@@ -31,11 +31,12 @@ fn acceptance(number: u8) -> AddPartner {
         leader_url: "leader/".into(),
         helper_url: String::new(),
         collectors: vec![Collector { key: HpkeConfig::x25519(1, [9; 32]), token: None }],
-        limits: Some(LIMITS),
+        is_taskprov: false,
     };
     AddPartner {
         name: number.to_string(),
-        agreement,
+        agreement: Some(agreement),
+        limits: Some(LIMITS),
         link: None,
         leader_token: Some(TokenHash([number; 32])),
     }

@@ -107,7 +107,7 @@ impl Attempt {
             self.context.resends.renew(self.lane, self.task);
             let waited =
                 self.waiting_since.zip(self.core.now()).map_or(0, |(since, now)| now.minus(since.0).0);
-            self.context.throttles.of(task.partner_key).note_verdicts(waited);
+            self.context.throttles.of(task.owner_key).note_verdicts(waited);
         }
         Ok(())
     }

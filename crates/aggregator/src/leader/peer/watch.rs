@@ -90,7 +90,7 @@ pub(crate) async fn watch_helpers(client: Arc<HelperClient>) {
         client.core.rest(POLL_EVERY).await;
         let Some(cache) = client.core.cache() else { continue };
         of_partners.retain(|partner, _| cache.metadata.partners.contains_key(partner));
-        for (partner, _) in cache.metadata.named_partners() {
+        for (partner, _) in cache.metadata.named_partners().filter(|(_, it)| it.agreement.is_some()) {
             let start = || AbortOnDropHandle::new(tokio::spawn(PartnerWatcher::new(&client, partner).run()));
             of_partners.entry(partner).or_insert_with(start);
         }

@@ -189,7 +189,7 @@ impl Uploads {
         let is_bulk =
             (max_report_bytes(task) as u64 + 1..=Self::max_body_bytes(task) as u64).contains(&bytes);
         if is_bulk {
-            Box::pin(self.throttles.of(task.partner_key).admit(bytes as u32)).await
+            Box::pin(self.throttles.of(task.owner_key).admit(bytes as u32)).await
         } else {
             Ok(UploadCredit::default())
         }

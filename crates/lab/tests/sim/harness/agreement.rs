@@ -40,7 +40,8 @@ impl Partnership {
         let collectors = vec![Collector { token: None, ..self.agreement.collectors[0].clone() }];
         AddPartner {
             name: self.name.clone(),
-            agreement: Agreement { collectors, limits: Some(limits), ..self.agreement.clone() },
+            agreement: Some(Agreement { collectors, ..self.agreement.clone() }),
+            limits: Some(limits),
             link: None,
             leader_token: Some(token_hash(self.token.as_bytes())),
         }
@@ -58,13 +59,18 @@ impl Sim {
             leader_url: self.leader.metadata().identity.url,
             helper_url: self.helper.metadata().identity.url,
             collectors: vec![Collector { key: collector.config(7), token }],
-            limits: None,
+            is_taskprov: false,
         };
         let (name, token) = (name.to_owned(), format!("{name}-token"));
         let urls = self.helper.ids().into_iter().map(|id| self.helper.url(id)).collect();
         let link = Some(HelperLink { token: Secret::new(&*token), urls, ca_pem: None });
-        let proposal =
-            AddPartner { name: name.clone(), agreement: agreement.clone(), link, leader_token: None };
+        let proposal = AddPartner {
+            name: name.clone(),
+            agreement: Some(agreement.clone()),
+            limits: None,
+            link,
+            leader_token: None,
+        };
         self.leader.order(&proposal).await.unwrap();
         let partnership = Partnership { name, agreement, token, collector: collector.to_secret() };
         self.helper.order(&partnership.acceptance(limits)).await.unwrap();

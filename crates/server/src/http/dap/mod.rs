@@ -276,7 +276,7 @@ impl DapEndpoint {
         let task = request.task;
         let refusal = |error| Refusal::of(task.dap().draft, error);
         let (body, _memory) = self
-            .read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized(task.partner_key))
+            .read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized(task.owner_key))
             .await?;
         if let Some(id) = id {
             let state = leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
@@ -395,7 +395,7 @@ impl DapEndpoint {
         limit: usize,
     ) -> Result<(Bytes, Digest, BodyPermit), Refusal> {
         let headers = request.headers;
-        let sender = Sender::Authorized(request.task.partner_key);
+        let sender = Sender::Authorized(request.task.owner_key);
         let (body, memory) = self.read(request, media, limit, sender).await?;
         let digest = Digest::of(&body);
         check_digest(digest, headers)?;
@@ -415,7 +415,7 @@ impl DapEndpoint {
             &self.bodies,
             request.body,
             limit,
-            Sender::Authorized(request.task.partner_key),
+            Sender::Authorized(request.task.owner_key),
             trims,
         )
         .await?;

@@ -135,6 +135,7 @@ impl TaskRecordV5 {
         let record = TaskRecord {
             settings,
             partner: PartnerKey::made_for(key),
+            group: None,
             closed: self.closed,
             starts_at: self.starts_at,
             ends_at: self.ends_at,
