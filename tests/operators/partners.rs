@@ -258,6 +258,16 @@ async fn tasks_without_an_agreement_are_limited_suspended_and_billed_as_one_part
     clusters.upload(&clusters.local.client("sums").unwrap(), 3).await;
     succeeds(dir, &format!("partner resume c {HELPER}")).await;
     assert_eq!(clusters.collect().await, (10, 30));
+    let mut counted = 0;
+    for node in &helper.nodes {
+        let request = http::Request::get(&node.metrics_url).body("".into()).unwrap();
+        let page =
+            crate::common::http(&clusters.local).send(request, crate::PATIENCE).await.unwrap().into_body();
+        let series = "splitsum_partner_reports_aggregated_total{partner=\"c\"} ";
+        let values = str::from_utf8(&page).unwrap().lines().filter_map(|line| line.strip_prefix(series));
+        counted += values.map(|value| value.parse::<u64>().unwrap()).sum::<u64>();
+    }
+    assert!(counted >= 20, "{counted}");
     let usage = clusters.json(helper, "partner usage --from 2020-01-01").await;
     assert_eq!(
         [&usage[0]["partner"], &usage[0]["reports"], &usage[0]["batches"]],

@@ -40,6 +40,7 @@ pub(crate) enum Tag {
     ReadUsage = 46,
     CountResults = 47,
     PutTaskIn = 48,
+    ReadBacklogBytes = 49,
     Found = 50,
     ReadMetadata = 51,
     Invite = 55,

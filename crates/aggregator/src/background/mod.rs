@@ -42,6 +42,7 @@ pub(crate) fn start(core: &Arc<Core>) {
     core.spawn(watch::watch_starts(core.clone()));
     core.spawn(crate::restores::watch(core.clone()));
     core.spawn(crate::backups::watch(core.clone()));
+    core.spawn(crate::limits::disk_share::watch(core.clone()));
     core.spawn(watch::watch_losses(core.clone()));
 }
 

@@ -1,4 +1,4 @@
-//! Prometheus metrics. No label comes from a client or names a task, so the number of series is fixed.
+//! Prometheus metrics. No label comes from a client or names a task, so the number of series is bounded.
 
 use dap::Time;
 use prometheus::{
@@ -9,6 +9,21 @@ use state::refusals::RefusalReason;
 
 /// The upper bounds of the histogram of upload latency.
 const UPLOAD_BUCKETS_SECS: [f64; 12] = [0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0];
+
+/// How many partners get series of their own on one node.
+const MAX_PARTNER_LABELS: usize = 500;
+
+/// The names of the first partners that a node has counted anything for.
+#[derive(Default)]
+pub(super) struct PartnerLabels(parking_lot::Mutex<std::collections::BTreeSet<String>>);
+
+impl PartnerLabels {
+    /// Whether this name may be a label.
+    pub(super) fn admit(&self, name: &str) -> bool {
+        let mut names = self.0.lock();
+        names.contains(name) || names.len() < MAX_PARTNER_LABELS && names.insert(name.into())
+    }
+}
 
 /// The counters that the aggregator keeps, from the node's start.
 pub struct Metrics {
@@ -38,6 +53,10 @@ pub struct Metrics {
     pub batches_finished: IntCounter,
     /// For each log entry of uploads, how long its first report waited for an outcome.
     pub upload_entry_seconds: Histogram,
+    pub(super) partner_aggregated: IntCounterVec,
+    pub(super) partner_rejected: IntCounterVec,
+    pub(super) partner_limited: IntCounterVec,
+    pub(super) partner_labels: PartnerLabels,
     /// The registry that holds all of these. The server adds its own metrics to it.
     pub series: Series,
 }
@@ -51,7 +70,15 @@ impl Default for Metrics {
             "For each log entry of uploads, how long its first report waited for an outcome",
         );
         let refusal_reasons = Vec::from_iter(RefusalReason::all().map(RefusalReason::name));
+        let by_partner = |name, help| series.counters(name, help, "partner", &[]);
         Self {
+            partner_aggregated: by_partner("partner_reports_aggregated", "Each partner's accepted reports"),
+            partner_rejected: by_partner("partner_reports_rejected", "Each partner's rejected reports"),
+            partner_limited: by_partner(
+                "partner_jobs_limited",
+                "Jobs that got 503 for a quota or a suspension",
+            ),
+            partner_labels: PartnerLabels::default(),
             refusals: series.counters(
                 "refusals",
                 "Uploads that were turned away",
@@ -124,4 +151,16 @@ pub struct Waiting {
     pub bytes: u64,
     /// When the oldest arrived, if there is any.
     pub since: Option<Time>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_partners_get_labels_and_they_keep_them() {
+        let labels = PartnerLabels::default();
+        assert_eq!((0..5000).filter(|number| labels.admit(&number.to_string())).count(), MAX_PARTNER_LABELS);
+        assert!(labels.admit("0"));
+    }
 }

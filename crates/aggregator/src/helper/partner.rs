@@ -147,6 +147,7 @@ impl Partners {
         let keys = keys::answer(core, &cache, &ask.keys, Default::default()).await?;
         let hearing = Hearing::begin(core, partner).await?;
         let testimony = hearing.testimony();
+        let _turn = core.partners_in_control.take(partner).await;
         hearing.end(core, ask.testimony).await?;
         let is_deleted =
             |id: &TaskId| cache.metadata.deleted.with_id(id).is_some_and(|it| it.partner == partner);

@@ -63,6 +63,7 @@ pub(super) async fn answer(
     let (description, status) = describe(core, record, &ask);
     let hearing = Hearing::begin(core, record.partner).await?;
     let testimony = hearing.testimony();
+    let _turn = core.partners_in_control.take(record.owner()).await;
     hearing.end(core, ask.testimony).await?;
     Ok((description, status, testimony))
 }
@@ -107,6 +108,7 @@ pub(super) async fn heed(
         Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
     let is_raised = cache.metadata.format.has(Capability::Partners);
 
+    let _turn = core.partners_in_control.take(record.owner()).await;
     let freezes = freezes && record.standing.is_open_to_repair();
     let fix = FixTask { task, repairs: record.standing.repairs };
     if freezes && !core.propose_idempotent(GroupId::CONTROL, &fix).await? {

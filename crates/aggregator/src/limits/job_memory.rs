@@ -12,10 +12,10 @@ use super::{
 };
 
 /// The most bytes that a partner may hold for each that it leaves free.
-const HELD_PER_FREE: u64 = 3;
+pub(super) const HELD_PER_FREE: u64 = 3;
 
-/// A partner, as far as memory goes. The tasks without a named one count as one for each Helper's host and port.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+/// A partner, as far as memory and disks go. The tasks without a named one count as one for each Helper's host and port.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Holder {
     Named(PartnerKey),
     Host(String),

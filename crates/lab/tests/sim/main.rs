@@ -21,6 +21,7 @@ mod harness;
 mod helper;
 mod hourly;
 mod ids;
+mod isolation;
 mod jobs;
 mod keyless;
 mod keys;

@@ -32,8 +32,8 @@ pub use self::{
     selected::{CutJob, ReadTally, Tally},
     store::{HoldUploads, NotStarted, Store},
     work::{
-        Backlog, OpenJob, ReadBacklog, ReadJob, ReadOldest, ReadWaiting, ReadWork, Ready, TaskWork, Urgency,
-        Waiting, join_touching,
+        Backlog, OpenJob, ReadBacklog, ReadBacklogBytes, ReadJob, ReadOldest, ReadWaiting, ReadWork, Ready,
+        TaskWork, Urgency, Waiting, join_touching,
     },
 };
 use crate::{
@@ -84,6 +84,7 @@ requests! {
 
 requests! {
     since V6;
+    Query ReadBacklogBytes => std::collections::BTreeMap<TaskKey, u64>;
     Command WaiveProof => Option<bool>;
 }
 
@@ -309,6 +310,7 @@ impl Machine for Lane {
                 message.answer(|ReadAccepted(task)| self.accepted.get(&task).map_or(0, |&n| n))
             }
             ReadTally::TAG => message.answer(|query| self.tally(query)),
+            ReadBacklogBytes::TAG => message.answer(|ReadBacklogBytes| self.backlog_bytes()),
             ReadBacklog::TAG => message.answer(|query| self.backlog(query)),
             crate::Queries::TAG => message.decode::<crate::Queries>()?.answer(|query| self.query(query)),
             ReadFormat::TAG => message.answer(|ReadFormat| self.aggregates.format),

@@ -100,7 +100,7 @@ impl Attempt {
     /// metrics miss no job, and count one twice only if it is retried.
     pub(super) async fn finish(&self, task: &KnownTask, outcome: FinishJob) -> Result<(), Failure> {
         self.core.metrics.jobs_finished.inc();
-        self.core.losses.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
+        self.core.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
         let has_verdicts = outcome.aggregated() > 0 || outcome.rejected().next().is_some();
         let outcome = state::Stamped { resets: task.closed.resets(), command: outcome };
         if self.context.lanes.finish_job(self.lane, &outcome).await? && has_verdicts {

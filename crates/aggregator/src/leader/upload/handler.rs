@@ -420,6 +420,7 @@ fn check<'a>(
     reports: impl Iterator<Item = Report<'a>>,
 ) -> Result<CheckedUpload, TransientError> {
     crate::restores::check(task)?;
+    crate::limits::disk_share::check(cache, task.key)?;
     let (mut latest_admitted, mut has_untried_keys) = (None, false);
     let check = |report: Report<'_>| {
         let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);

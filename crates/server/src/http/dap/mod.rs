@@ -68,6 +68,8 @@ pub struct DapEndpoint {
     /// The node that does the work.
     pub node: Arc<Node>,
     bodies: BodyBudget,
+    /// A Helper's requests under way. A connection that waits for a reply is never evicted, so each partner has only so many.
+    under_way: Option<aggregator::Shares<state::control::PartnerKey>>,
     /// Answers the requests that the gateway has decrypted. Its memory is its own, since each of those requests already
     /// holds some of this endpoint's, and they would otherwise wait for each other.
     behind_gateway: Option<Box<Self>>,
@@ -98,8 +100,8 @@ impl DapEndpoint {
     /// An endpoint whose request bodies share the memory that the node's settings allow them.
     pub fn new(node: Arc<Node>) -> Self {
         let bodies = || BodyBudget::megabytes(node.settings.requests_memory_mb);
-        let target = Self { node: node.clone(), bodies: bodies(), behind_gateway: None };
-        Self { bodies: bodies(), behind_gateway: Some(target.into()), node }
+        let target = Self { node: node.clone(), bodies: bodies(), under_way: None, behind_gateway: None };
+        Self { bodies: bodies(), under_way: None, behind_gateway: Some(target.into()), node }
     }
 
     /// Answers one request.
@@ -203,6 +205,7 @@ impl DapEndpoint {
                 Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
             return Err(problem.with_status(401).into());
         }
+        let _place = (action.role() == Role::Helper).then(|| self.place_for(task.owner_key)).transpose()?;
         let request =
             TaskRequest { task, headers, body, is_patient: head.extensions.get::<Patient>().is_some() };
         let leader = || self.node.leader().expect("the node has the action's role");

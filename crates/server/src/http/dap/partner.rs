@@ -1,9 +1,10 @@
 //! The resource at which a Helper answers a partner under their [agreement](aggregator::agreement).
 
-use aggregator::{MetadataCache, agreement::MAX_BODY_BYTES, token_hash};
+use aggregator::{MetadataCache, Shares, TransientError, agreement::MAX_BODY_BYTES, token_hash};
 use dap::{Draft, Media, Problem};
 use http::{HeaderValue, Method, StatusCode, header::CACHE_CONTROL, request::Parts};
-use state::control::{AgreementId, Bearer};
+use state::control::{AgreementId, Bearer, PartnerKey};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::{
     Content, DapEndpoint, Refusal, Reply,
@@ -12,7 +13,24 @@ use super::{
     token,
 };
 
+/// One partner's requests hold at most one in this many of a Helper's connections.
+const CONNECTIONS_PER_PLACE: usize = 4;
+
 impl DapEndpoint {
+    /// Shares a port that takes this many connections among partners.
+    pub fn with_connections(self, connections: usize) -> Self {
+        Self { under_way: Some(Shares::new(connections.div_ceil(CONNECTIONS_PER_PLACE))), ..self }
+    }
+
+    /// Counts a request of this partner as under way, until the result is dropped.
+    pub(super) fn place_for(
+        &self,
+        partner: PartnerKey,
+    ) -> Result<Option<OwnedSemaphorePermit>, TransientError> {
+        const CROWDED: TransientError = TransientError::Busy("this partner has too many requests under way");
+        self.under_way.as_ref().map(|places| places.try_take(partner, 1).ok_or(CROWDED)).transpose()
+    }
+
     /// A caller without the token cannot tell which agreements exist.
     pub(super) async fn serve_partner<B: Content>(
         &self,
@@ -33,6 +51,7 @@ impl DapEndpoint {
         let is_allowed = is_allowed(&cache)?;
         let found = cache.metadata.agreement(id).zip(self.node.helper()).filter(|_| is_allowed);
         let ((partner, agreement), helper) = found.ok_or_else(refusal)?;
+        let _place = self.place_for(partner)?;
         let (body, _memory) =
             body::read(&self.bodies, body, MAX_BODY_BYTES, Sender::Authorized(partner)).await?;
         let answer = helper.partners.answer(partner, agreement, &body).await;

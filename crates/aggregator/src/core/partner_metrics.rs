@@ -1,0 +1,53 @@
+//! The metrics that tell partners apart.
+
+use std::collections::BTreeMap;
+
+use state::{GroupKind, TaskKey, control::PartnerKey};
+
+use super::Core;
+use crate::limits::{disk_share::add_backlog, job_memory::Holder};
+
+/// The label of every partner that has none of its own. No name has brackets.
+const OTHERS: &str = "(other)";
+
+impl Core {
+    fn partner_label(&self, partner: Option<PartnerKey>) -> String {
+        let name = self.cache().and_then(|cache| cache.metadata.partners.get(&partner?)?.name.clone());
+        name.filter(|name| self.metrics.partner_labels.admit(name)).unwrap_or(OTHERS.into())
+    }
+
+    /// Notes the verdicts of a job that this node has finished.
+    pub(crate) fn note_verdicts(
+        &self,
+        task: TaskKey,
+        aggregated: u64,
+        rejected: impl IntoIterator<Item = dap::Reason>,
+    ) {
+        let label =
+            self.partner_label(self.cache().and_then(|it| Some(it.metadata.tasks.get(&task)?.owner())));
+        let rejections = self.metrics.partner_rejected.with_label_values(&[&label]);
+        self.metrics.partner_aggregated.with_label_values(&[&label]).inc_by(aggregated);
+        self.losses.note_verdicts(task, aggregated, rejected.into_iter().inspect(|_| rejections.inc()));
+    }
+
+    /// Notes that a job has got 503 for its partner's quota or suspension.
+    pub(crate) fn note_limited(&self, partner: PartnerKey) {
+        self.metrics.partner_limited.with_label_values(&[&self.partner_label(Some(partner))]).inc();
+    }
+
+    /// The bytes that wait in the lanes which this node leads, by the label of their partner.
+    pub async fn backlog_by_partner(&self) -> BTreeMap<String, u64> {
+        let (mut held, mut labelled) = (BTreeMap::new(), BTreeMap::new());
+        let Some(cache) = self.cache().filter(|it| it.metadata.named_partners().next().is_some()) else {
+            return labelled;
+        };
+        for lane in self.env.groups.leading().into_iter().filter(|group| group.kind() == GroupKind::Lane) {
+            add_backlog(self, &cache, lane, &mut held).await;
+        }
+        for (holder, bytes) in held {
+            let partner = if let Holder::Named(partner) = holder { Some(partner) } else { None };
+            *labelled.entry(self.partner_label(partner)).or_default() += bytes;
+        }
+        labelled
+    }
+}

@@ -1,0 +1,114 @@
+//! Shares a Leader's disks among its partners, by the rule of [`job_memory`](super::job_memory).
+//!
+//! Each node judges its own disk. A lane needs room on most of its disks, so a node defers a partner's uploads while most of
+//! its lanes' nodes say that the partner is over its share. No answer counts as no, so a fault never stops a partner.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::RwLock;
+use state::{Capability, GroupId, TaskKey, format, lane::ReadBacklogBytes};
+
+use super::job_memory::{HELD_PER_FREE, Holder};
+use crate::{
+    core::{Core, metadata::MetadataCache},
+    error::TransientError,
+};
+
+/// The first byte of a [call](crate::env::Groups::call) for a node's verdict.
+pub(crate) const CALL_TAG: u8 = b'F';
+/// How often the verdicts are asked for, and how long a node has to give its own.
+const JUDGE_EVERY: Duration = Duration::from_secs(1);
+
+/// The partners whose uploads this node defers.
+#[derive(Default)]
+pub(crate) struct OverShare {
+    /// Spares nearly every upload the lock.
+    is_any: AtomicBool,
+    holders: RwLock<BTreeSet<Holder>>,
+}
+
+/// Fails while the task's partner is over its share.
+#[inline]
+pub(crate) fn check(cache: &MetadataCache, task: TaskKey) -> Result<(), TransientError> {
+    let OverShare { is_any, holders } = &*cache.over_share;
+    if is_any.load(Relaxed)
+        && cache.metadata.tasks.get(&task).is_some_and(|it| holders.read().contains(&Holder::of(it)))
+    {
+        return Err(TransientError::Busy(
+            "the reports that wait for this task's Helper fill its share of the disks",
+        ));
+    }
+    Ok(())
+}
+
+/// The encoded list of the partners that are over their share of this node's disk.
+pub(crate) async fn verdict(core: &Core) -> Option<Bytes> {
+    let (cache, mut held) = (core.cache()?, BTreeMap::<_, u64>::new());
+    // A disk with no room takes nobody's uploads, and those must stay free to go to other lanes.
+    let most = Some(core.env.platform.room_bytes().saturating_mul(HELD_PER_FREE)).filter(|&most| most > 0)?;
+    if cache.lanes.iter().map(|&lane| core.env.groups.log_bytes_from(lane, 0)).sum::<u64>() <= most {
+        return None;
+    }
+    for &lane in &cache.lanes {
+        add_backlog(core, &cache, lane, &mut held).await;
+    }
+    held.retain(|_, bytes| *bytes > most);
+    Some(format::append(&Vec::from_iter(held.into_keys()), Vec::new()).into())
+}
+
+/// Adds the bytes that wait in this node's replica of a lane to each partner's.
+pub(crate) async fn add_backlog(
+    core: &Core,
+    cache: &MetadataCache,
+    lane: GroupId,
+    held: &mut BTreeMap<Holder, u64>,
+) {
+    for (task, bytes) in core.read_stale(lane, &ReadBacklogBytes).await.unwrap_or_default() {
+        if let Some(record) = cache.metadata.tasks.get(&task) {
+            *held.entry(Holder::of(record)).or_default() += bytes;
+        }
+    }
+}
+
+/// Keeps [`OverShare`] up to date. It runs on every node.
+pub(crate) async fn watch(core: Arc<Core>) {
+    loop {
+        core.rest(JUDGE_EVERY).await;
+        let Some(cache) = core.cache().filter(|cache| cache.role() == dap::Role::Leader) else { continue };
+        let mut over = BTreeSet::new();
+        if core.can(Capability::Partners) && cache.has_several_partners() {
+            let nodes = BTreeSet::from_iter(
+                cache.lanes.iter().flat_map(|&lane| cache.metadata.placement.nodes(lane)),
+            );
+            let core = &*core;
+            let ask = |node| async move {
+                let verdict = match node == core.id {
+                    true => verdict(core).await,
+                    false => core.env.groups.call(node, vec![CALL_TAG].into(), JUDGE_EVERY).await,
+                };
+                format::decode::<Vec<Holder>>(&verdict?).ok()
+            };
+            let named = Vec::from_iter(
+                join_all(Vec::from_iter(nodes.iter().copied().map(ask)))
+                    .await
+                    .into_iter()
+                    .flatten()
+                    .flatten(),
+            );
+            let is_named_by_most =
+                |one: &&Holder| 2 * named.iter().filter(|other| other == one).count() > nodes.len();
+            over.extend(named.iter().filter(is_named_by_most).cloned());
+        }
+        cache.over_share.is_any.store(!over.is_empty(), Relaxed);
+        *cache.over_share.holders.write() = over;
+    }
+}

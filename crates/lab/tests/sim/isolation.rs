@@ -1,0 +1,74 @@
+//! What one partner cannot take from the others.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use dap::Draft;
+use futures::FutureExt;
+use http_body_util::StreamBody;
+use state::{NodeId, control::Limits};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+async fn task_of(sim: &Sim, partner: &str, limits: Limits) -> Arc<TaskInfo> {
+    let partner = sim.agree(partner, limits).await;
+    sim.launch(&partner, sim.launch_of(&partner, "task", &TaskSpec::new(Draft::V18))).await
+}
+
+/// Node 4 is a spare, and holds no lane.
+#[test]
+fn a_partner_whose_backlog_fills_its_share_of_most_disks_is_deferred_alone_until_that_drains() {
+    scenario(Setup { nodes: [4, 3], ..Setup::new([]) }, async |sim| {
+        let (stuck, other) = (task_of(sim, "a", LIMITS).await, task_of(sim, "b", LIMITS).await);
+        let (time, batch) = sim.past(&stuck);
+        sim.wire.script(|_| Act::Lose);
+        sim.store(&stuck, time, 100).await;
+        sim.store(&other, time, 2).await;
+        let room = 20 * dap::Shape::of_task(&stuck.dap).unwrap().report_bytes() as u64;
+        let all_answer = async |task, answer: Upload| {
+            sleep(secs(3)).await;
+            for id in sim.leader.ids() {
+                assert_eq!(sim.upload(id, &sim.reports(task, time, 1)).await[0], answer, "at {id:?}");
+            }
+        };
+        sim.leader.host(NodeId(1), |host| host.room_bytes = Some(room));
+        all_answer(&stuck, Upload::Stored).await;
+        sim.leader.host(NodeId(2), |host| host.room_bytes = Some(room));
+        all_answer(&stuck, Upload::Unknown).await;
+        all_answer(&other, Upload::Stored).await;
+        let mut waiting = 0;
+        for node in sim.leader.nodes() {
+            waiting += node.backlog_by_partner().await.get("a").unwrap_or(&0);
+        }
+        assert!((5 * room..6 * room).contains(&waiting), "{waiting}");
+        sim.wire.heal();
+        sim.drain(&stuck).await;
+        all_answer(&stuck, Upload::Stored).await;
+        assert_eq!(sim.collect(&stuck, batch).await.unwrap().count, 108);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_partner_holds_a_quarter_of_a_helpers_connections_at_most() {
+    scenario(Setup::new([]), async |sim| {
+        let (greedy, other) = (task_of(sim, "a", LIMITS).await, task_of(sim, "b", LIMITS).await);
+        let node = sim.helper.any_node().unwrap();
+        node.refresh().await.unwrap();
+        let endpoint = server::DapEndpoint::new(node).with_connections(8);
+        let stall = |task: &TaskInfo, partner: &str| {
+            let body = StreamBody::new(futures::stream::pending::<Result<_, std::convert::Infallible>>());
+            let request = http::Request::post(format!("/v18/tasks/{}/aggregation_jobs", task.dap.id))
+                .header("authorization", format!("Bearer {partner}-token"))
+                .header("content-type", dap::Media::JobRequest.name(Draft::V18));
+            let reply = endpoint.handle(request.body(body).unwrap());
+            reply.map(|reply: http::Response<Bytes>| reply.status().as_u16()).boxed_local()
+        };
+        let mut held =
+            [(&greedy, "a"), (&greedy, "a"), (&greedy, "a"), (&other, "b")].map(|(task, of)| stall(task, of));
+        assert_eq!(held.each_mut().map(FutureExt::now_or_never), [None, None, Some(503), None]);
+        drop(held);
+        assert_eq!(stall(&greedy, "a").now_or_never(), None);
+    });
+}
