@@ -23,6 +23,21 @@ const ID_CAPITALS: usize = 5;
 /// The number after one of these words names a cause.
 const NAMED_BY_NUMBER: [&str; 2] = ["HTTP", "key"];
 
+/// Why a Helper gives no usable answer. One outage shows as many different errors, so their words cannot tell causes apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    /// It cannot be reached, is slow, or fails.
+    #[default]
+    Outage,
+    /// It answers, but the reply is malformed or has a wrong MAC.
+    UnsoundReply,
+    /// Its operator has suspended this partner.
+    Suspension,
+    /// This partner is over its quota.
+    Quota,
+}
+
 /// An alarm that is raised, as the admin API lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alarm {
@@ -35,6 +50,9 @@ pub struct Alarm {
     /// The host of the Helper that it concerns, if any.
     #[serde(default)]
     pub peer: Option<String>,
+    /// What tells it from other alarms of the kind [`AlarmKind::HelperUnavailable`].
+    #[serde(default)]
+    pub trouble: Trouble,
     /// The names of a few more of its tasks.
     #[serde(default)]
     pub other_tasks: Vec<String>,
@@ -49,7 +67,7 @@ impl Alarm {
 
     /// What it shares with other nodes' alarms about the same thing.
     pub fn cause(&self) -> Cause {
-        Cause::new(self.kind, self.peer.clone(), &self.detail)
+        Cause { trouble: self.trouble, ..Cause::new(self.kind, self.peer.clone(), &self.detail) }
     }
 }
 
@@ -58,6 +76,7 @@ impl Alarm {
 pub struct Cause {
     kind: AlarmKind,
     peer: Option<String>,
+    trouble: Trouble,
     /// The detail without its counts, times and IDs.
     gist: String,
 }
@@ -68,13 +87,12 @@ impl Cause {
         let telling =
             words.filter(|(word, before)| !is_number_or_id(word) || NAMED_BY_NUMBER.contains(before));
         let gist = match kind {
-            // One outage shows as many different errors.
             AlarmKind::HelperUnavailable | AlarmKind::HelperClock | AlarmKind::ControlUnreadable => {
                 String::new()
             }
             _ => telling.map(|(word, _)| word).collect(),
         };
-        Self { kind, peer, gist }
+        Self { kind, peer, gist, trouble: Trouble::default() }
     }
 }
 
@@ -150,11 +168,24 @@ impl Alarms {
         source: &str,
         detail: impl ToString,
     ) {
+        self.raise_with(helper_url, (kind, Trouble::default()), task, source, detail);
+    }
+
+    /// The same, with the [`Trouble`] behind it.
+    pub(crate) fn raise_with(
+        &self,
+        helper_url: Option<&str>,
+        (kind, trouble): (AlarmKind, Trouble),
+        task: Option<&str>,
+        source: &str,
+        detail: impl ToString,
+    ) {
         // A peer wrote part of the detail, and may have written a great deal.
         let detail: String = detail.to_string().chars().take(MAX_DETAIL_CHARS).collect();
         // One Helper has a path for each draft.
         let peer = helper_url.and_then(|url| Some(url.parse::<http::Uri>().ok()?.authority()?.to_string()));
-        let (symptom, cause) = ((task.map(Into::into), source.into()), Cause::new(kind, peer, &detail));
+        let (symptom, cause) =
+            ((task.map(Into::into), source.into()), Cause { trouble, ..Cause::new(kind, peer, &detail) });
         let mut alarms = self.0.lock();
         if alarms.entry(kind).or_default().add(symptom, cause.clone(), detail.clone()) {
             tracing::warn!(?kind, peer = cause.peer, task, detail, advice = kind.words().1, "alarm");
@@ -204,6 +235,7 @@ impl Alarms {
                 task: None,
                 detail,
                 peer: None,
+                trouble: Trouble::default(),
                 other_tasks: Vec::new(),
                 task_count: 0,
             };
@@ -221,6 +253,7 @@ impl Alarms {
                 list.extend(example.map(|((task, _), detail)| Alarm {
                     task: task.clone(),
                     peer: cause.peer.clone(),
+                    trouble: cause.trouble,
                     task_count: tasks.len(),
                     other_tasks: tasks.into_iter().take(Alarm::MOST_NAMED).skip(1).cloned().collect(),
                     ..bare(detail.to_string())

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use state::TaskKey;
 
-use super::{Core, alarms::AlarmKind};
+use super::{
+    Core,
+    alarms::{AlarmKind, Trouble},
+};
 
 /// The title under which each such alarm was raised.
 pub(super) type Titles = Mutex<BTreeMap<(AlarmKind, TaskKey), String>>;
@@ -13,6 +16,16 @@ pub(super) type Titles = Mutex<BTreeMap<(AlarmKind, TaskKey), String>>;
 impl Core {
     /// Raises an alarm about a task, or updates its detail.
     pub(crate) fn raise_alarm(&self, kind: AlarmKind, task: TaskKey, detail: impl ToString) {
+        self.raise_alarm_with((kind, Trouble::default()), task, detail);
+    }
+
+    /// The same, with the [`Trouble`] behind it.
+    pub(crate) fn raise_alarm_with(
+        &self,
+        (kind, trouble): (AlarmKind, Trouble),
+        task: TaskKey,
+        detail: impl ToString,
+    ) {
         let Some(cache) = self.cache() else { return };
         let metadata = &cache.metadata;
         let Some(title) = metadata.title_of(task) else { return };
@@ -24,9 +37,9 @@ impl Core {
                 | AlarmKind::JobAbandoned
         );
         let mut titles = self.alarm_titles.lock();
-        self.alarms.raise_about(
+        self.alarms.raise_with(
             (!is_ours).then(|| &*metadata.tasks[&task].settings.task.helper_url),
-            kind,
+            (kind, trouble),
             Some(titles.entry((kind, task)).or_insert(title)),
             &task.0.to_string(),
             detail,

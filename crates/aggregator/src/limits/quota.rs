@@ -27,10 +27,15 @@ const KEEPERS_TRIED: usize = 2;
 /// For how long a partner can save its quota up. A Leader that backs off for less than this loses none of it.
 const BURST_SECS: f64 = 30.0;
 
+/// The detail of a suspended partner's 503. A Leader's alarms go by these very words.
+pub(crate) const SUSPENDED: &str = "the Helper's operator has suspended this partner";
+/// The same for a quota.
+pub(crate) const OVER_QUOTA: &str = "this partner has used up its quota of reports for now";
+
 /// Fails while the partner is suspended.
 pub(crate) fn check_not_suspended(partner: &Partner) -> Result<(), TransientError> {
     match partner.limits.is_some_and(|limits| limits.is_suspended) {
-        true => Err(TransientError::Busy("the Helper's operator has suspended this partner")),
+        true => Err(TransientError::Busy(SUSPENDED)),
         false => Ok(()),
     }
 }
@@ -68,7 +73,7 @@ impl Quotas {
         }
         match answer.unwrap_or_else(|| self.charge(charge)) {
             true => Ok(()),
-            false => Err(TransientError::Busy("this partner has used up its quota of reports for now")),
+            false => Err(TransientError::Busy(OVER_QUOTA)),
         }
     }
 

@@ -72,3 +72,30 @@ fn a_partner_holds_a_quarter_of_a_helpers_connections_at_most() {
         assert_eq!(stall(&greedy, "a").now_or_never(), None);
     });
 }
+
+#[test]
+fn one_tasks_lasting_outage_hides_no_other_cause_at_the_same_helper() {
+    scenario(Setup::new([]), async |sim| {
+        let failing = task_of(sim, "a", LIMITS).await;
+        let limited = task_of(sim, "b", Limits { max_rate: 1.try_into().ok(), ..LIMITS }).await;
+        let (key, time) = (failing.key, sim.past(&failing).0);
+        sim.wire.script(move |sent| if sent.task.key == key { Act::Unreachable } else { Act::Pass });
+        sim.store(&limited, time, 500).await;
+        sleep(secs(10)).await;
+        let lane_leader = sim.leader.leader_of(sim.leader.lanes()[0]);
+        for task in [&failing, &limited] {
+            sim.upload(lane_leader, &sim.reports(task, time, 3)).await;
+        }
+        until("one node shows both causes", async || {
+            sim.leader.nodes().iter().any(|node| {
+                let troubles =
+                    Vec::from_iter(node.alarms().into_iter().map(|alarm| (alarm.trouble, alarm.task)));
+                [(aggregator::Trouble::Outage, "a/task"), (aggregator::Trouble::Quota, "b/task")]
+                    .into_iter()
+                    .all(|(trouble, task)| troubles.contains(&(trouble, Some(task.into()))))
+            })
+        })
+        .await;
+        sim.wire.heal();
+    });
+}

@@ -153,7 +153,12 @@ impl Attempt {
         } else {
             ""
         };
-        self.core.raise_alarm(kind, task.key, format!("job {} of {}: {cause}{way_out}", self.id, self.lane));
+        let trouble = if let Failure::Peer(error) = failure { error.trouble() } else { Default::default() };
+        self.core.raise_alarm_with(
+            (kind, trouble),
+            task.key,
+            format!("job {} of {}: {cause}{way_out}", self.id, self.lane),
+        );
     }
 
     pub(super) fn timeout(&self) -> Duration {

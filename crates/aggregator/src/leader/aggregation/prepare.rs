@@ -226,7 +226,7 @@ pub(super) fn read_verdicts(
     filler: Option<ReportId>,
     response: &[u8],
 ) -> Result<(Verdicts, Faults), PeerError> {
-    let mut answers = dap::job::decode_response(task, response).map_err(PeerError::unavailable)?;
+    let mut answers = dap::job::decode_response(task, response).map_err(PeerError::unsound)?;
     if let Some(filler) = filler {
         // Its rejection is expected. Any other answer for it counts as an extra one.
         answers.retain(|(id, answer)| {
@@ -236,7 +236,7 @@ pub(super) fn read_verdicts(
     let is_in_order = answers.iter().map(|(id, _)| id).eq(sent.iter().map(|(_, id)| id));
     let by_id: Option<HashMap<_, _>> = (!is_in_order).then(|| answers.iter().copied().collect());
     if by_id.as_ref().is_some_and(|by_id| !sent.iter().any(|(_, id)| by_id.contains_key(id))) {
-        return Err(PeerError::unavailable("its reply names none of the job's reports"));
+        return Err(PeerError::unsound("its reply names none of the job's reports"));
     }
     let mut verdicts = Verdicts::default();
     let mut faults = Faults { count: answers.len().saturating_sub(sent.len()), unanswered: Vec::new() };

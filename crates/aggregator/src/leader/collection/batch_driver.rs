@@ -272,10 +272,16 @@ impl BatchDriver {
     }
 
     fn report(&mut self, task: &KnownTask, error: &NoShare) {
-        if let NoShare::Peer(PeerError::Unavailable { .. }) = error {
+        if let NoShare::Peer(PeerError::Unavailable { trouble, .. }) = error {
             let (url, source) = (Some(&*task.dap().helper_url), self.outage_source());
             let detail = format!("the Helper gives no share of a batch of {}: {error}", task.dap().name);
-            self.context.core.alarms.raise_about(url, AlarmKind::HelperUnavailable, None, &source, detail);
+            self.context.core.alarms.raise_with(
+                url,
+                (AlarmKind::HelperUnavailable, *trouble),
+                None,
+                &source,
+                detail,
+            );
             self.has_outage = true;
         } else {
             self.end_outage();

@@ -143,7 +143,7 @@ pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: Ne
 }
 
 fn unreadable() -> PeerError {
-    PeerError::unavailable("its status cannot be read")
+    PeerError::unsound("its status cannot be read")
 }
 
 /// What the Helper's answer shows of a task that has these settings here.

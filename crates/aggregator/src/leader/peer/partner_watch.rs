@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::{
     agenda::Agenda,
     client::HelperClient,
+    client::PeerError,
     dealings::ALARM_AFTER,
     exchange::{self, News},
     keys,
@@ -217,7 +218,9 @@ impl PartnerWatcher {
     fn judge_alarms(&self, metadata: &ClusterMetadata, outage: Option<anyhow::Error>) {
         let partner = metadata.partners.get(&self.partner);
         let name = partner.and_then(|partner| partner.name.as_deref()).unwrap_or_default();
-        let silent = outage.map(|error| format!("the Helper {name} does not give its status: {error}"));
+        let silent = outage.map(|error| {
+            (PeerError::trouble_in(&error), format!("the Helper {name} does not give its status: {error}"))
+        });
         let amiss = self.agenda.amiss.first().map(|first| {
             format!(
                 "the Helper {name} lacks {} of its tasks, such as {:?}, or holds them otherwise: run `splitsum task \
@@ -230,11 +233,19 @@ impl PartnerWatcher {
         self.set_alarms(any_task.map(|(_, record)| &*record.settings.task.helper_url), silent, amiss);
     }
 
-    fn set_alarms(&self, helper_url: Option<&str>, silent: Option<String>, amiss: Option<String>) {
+    fn set_alarms(
+        &self,
+        helper_url: Option<&str>,
+        silent: Option<(crate::Trouble, String)>,
+        amiss: Option<String>,
+    ) {
         let (alarms, source) = (&self.client.core.alarms, format!("{:?}", self.partner));
+        let amiss = amiss.map(|detail| (Default::default(), detail));
         for (kind, detail) in [(AlarmKind::HelperUnavailable, silent), (AlarmKind::TaskUnconfirmed, amiss)] {
             match detail {
-                Some(detail) => alarms.raise_about(helper_url, kind, None, &source, detail),
+                Some((trouble, detail)) => {
+                    alarms.raise_with(helper_url, (kind, trouble), None, &source, detail)
+                }
                 None => alarms.clear_for(kind, None, &source),
             }
         }

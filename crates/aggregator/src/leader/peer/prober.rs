@@ -229,7 +229,7 @@ impl Prober<'_> {
                 Err(PeerError::unavailable("it does not know the task's verification key by the ID 0"))
             }
             Ok(&[(id, _)]) if id == job.report => Ok(Ok(())),
-            _ => Err(PeerError::unavailable("its reply does not answer the test job")),
+            _ => Err(PeerError::unsound("its reply does not answer the test job")),
         }
     }
 

@@ -125,7 +125,7 @@ struct Watcher {
     polled: Polled,
     digest: Option<HeaderValue>,
     tasks: BTreeMap<TaskKey, Watched>,
-    questions: JoinSet<(TaskKey, Circumstances, Result<Finding, String>)>,
+    questions: JoinSet<(TaskKey, Circumstances, anyhow::Result<Finding>)>,
     turns: Arc<Semaphore>,
 }
 
@@ -134,6 +134,8 @@ struct Watched {
     dealings: Dealings,
     /// The last review of its keys that has ended.
     reviewed: Option<Review>,
+    /// What is behind the last failure.
+    trouble: crate::Trouble,
     alarm: Option<RaisedAlarm>,
 }
 
@@ -219,6 +221,7 @@ impl Watcher {
                 outdated => Watched {
                     dealings: Dealings::new(under.clone()),
                     reviewed: None,
+                    trouble: Default::default(),
                     alarm: outdated.and_then(|it| it.alarm),
                 },
             };
@@ -229,7 +232,7 @@ impl Watcher {
                 self.questions.spawn(async move {
                     let _turn = turns.acquire().await;
                     let outcome = ask(&client, &task, timeout, tells_end).await;
-                    (task.key, under, outcome.map_err(|error| error.to_string()))
+                    (task.key, under, outcome)
                 });
             }
             self.tasks.insert(task.key, watched);
@@ -242,7 +245,8 @@ impl Watcher {
             timeout_at(deadline, self.questions.join_next()).await
         {
             if let Some(watched) = self.tasks.get_mut(&task).filter(|it| it.dealings.under == under) {
-                watched.dealings.note(outcome, Instant::now());
+                watched.trouble = outcome.as_ref().err().map(PeerError::trouble_in).unwrap_or_default();
+                watched.dealings.note(outcome.map_err(|error| error.to_string()), Instant::now());
             }
         }
     }
@@ -250,7 +254,9 @@ impl Watcher {
     /// Does what the last answer calls for. If control cannot be told, the next round tries again.
     async fn act(&mut self, task: &KnownTask, is_live: bool) {
         let core = &self.client.core;
-        let Some(Watched { dealings, reviewed, alarm }) = self.tasks.get_mut(&task.key) else { return };
+        let Some(Watched { dealings, reviewed, trouble, alarm }) = self.tasks.get_mut(&task.key) else {
+            return;
+        };
         let awaits_helper = task.handshake.awaits_helper;
         // Until its keys have been reviewed, the task would take uploads for one that the Helper has lost.
         if awaits_helper && dealings.agrees() && reviewed.is_some() {
@@ -269,7 +275,13 @@ impl Watcher {
             .take_if(|raised| wanted.as_ref().is_none_or(|(kind, _)| raised.1 != *kind || raised.2 != *name));
         if let Some((kind, detail)) = wanted {
             alarm.get_or_insert_with(|| RaisedAlarm(core.clone(), kind, name.clone()));
-            core.alarms.raise_about(Some(&task.dap().helper_url), kind, Some(name), ALARM_SOURCE, detail);
+            core.alarms.raise_with(
+                Some(&task.dap().helper_url),
+                (kind, *trouble),
+                Some(name),
+                ALARM_SOURCE,
+                detail,
+            );
         }
     }
 

@@ -31,6 +31,6 @@ pub(super) async fn send(
         Call::job(task, attempt.id, body.into(), attempt.timeout()).send(&attempt.context.helper).await?;
     match decode_response(task.dap(), reply.body()).as_deref() {
         Ok(&[(id, _)]) if id == report => Ok(()),
-        _ => Err(PeerError::unavailable("its reply does not answer the job's fence")),
+        _ => Err(PeerError::unsound("its reply does not answer the job's fence")),
     }
 }
