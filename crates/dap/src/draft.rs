@@ -281,6 +281,7 @@ const DAP_18: Rules = Rules {
         ProblemType::InvalidAggregationParameter,
         ProblemType::UnsupportedExtension,
         ProblemType::InvalidExtension,
+        ProblemType::InvalidTask,
     ],
     reason_codes: &[
         (Reason::BatchCollected, 1),

@@ -111,6 +111,8 @@ pub enum ProblemType {
     UnsupportedExtension,
     /// The request's list of extensions is badly formed.
     InvalidExtension,
+    /// The Helper opts out of a task that [taskprov](crate::taskprov) describes.
+    InvalidTask,
 }
 
 impl ProblemType {
@@ -144,6 +146,7 @@ impl ProblemType {
             Self::InvalidAggregationParameter => "invalidAggregationParameter",
             Self::UnsupportedExtension => "unsupportedExtension",
             Self::InvalidExtension => "invalidExtension",
+            Self::InvalidTask => "invalidTask",
         }
     }
 }

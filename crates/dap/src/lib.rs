@@ -33,6 +33,7 @@ mod secret;
 pub mod selected;
 mod shape;
 mod task;
+pub mod taskprov;
 mod time;
 mod totals;
 mod trim;

@@ -2,7 +2,7 @@
 //!
 //! # Extensions
 //! A report can carry extensions in two places: public ones in its [`Metadata`], where the draft has them, and private
-//! ones inside each encrypted share. None is supported, and both drafts make an unknown extension an error. To add one:
+//! ones inside each encrypted share. Only [taskprov's](crate::taskprov) is supported, and both drafts make an unknown extension an error. To add one:
 //!
 //! | Kind | The client writes it in | An aggregator reads it in |
 //! |---|---|---|

@@ -50,6 +50,7 @@ impl Trimmer {
     pub fn new(task: &Task, shape: &Shape) -> Self {
         let rules = task.rules();
         let batch_id_bytes = if task.is_leader_selected() { size_of::<BatchId>() } else { 0 };
+        let extensions = if task.is_from_taskprov() { crate::taskprov::TASKBIND.len() } else { 0 };
         let head = [
             rules.has_verify_key_id.then_some(Piece::Fixed(1)),
             Some(Piece::Leaders(4)), // The aggregation parameter.
@@ -59,11 +60,11 @@ impl Trimmer {
         ];
         let report = [
             Some(Piece::Fixed(ID_AND_TIME_BYTES)),
-            rules.has_public_extensions.then_some(Piece::Clients { width: 2, most: 0 }),
+            rules.has_public_extensions.then_some(Piece::Clients { width: 2, most: extensions }),
             Some(Piece::Clients { width: 4, most: shape.public_share_bytes() }),
             Some(Piece::Fixed(1)), // The ID of the Helper's key.
             Some(Piece::Clients { width: 2, most: ENC_BYTES }),
-            Some(Piece::Payload { most: shape.payload_bytes(Role::Helper) }),
+            Some(Piece::Payload { most: shape.payload_bytes(Role::Helper) + extensions }),
             Some(Piece::Leaders(4)), // The ping-pong message.
         ];
         Self {

@@ -7,6 +7,7 @@ mod draft21;
 mod options;
 mod properties;
 mod selected;
+mod taskprov;
 mod trimming;
 
 use splitsum_dap::{
