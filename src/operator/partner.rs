@@ -60,6 +60,9 @@ pub(crate) enum Command {
     Add {
         /// What to call it here
         name: String,
+        /// As the Helper, let it add its own tasks by taskprov, with the secrets in this file
+        #[arg(long, value_name = "FILE")]
+        taskprov: Option<PathBuf>,
         #[command(flatten)]
         limits: LimitArgs,
     },
@@ -195,7 +198,11 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             setup::accept_partner(&operator.admin()?, &offer, &name, limits.or_defaults()).await?;
             name
         }
-        Command::Add { name, limits } => {
+        Command::Add { name, taskprov: Some(file), limits } => {
+            setup::add_taskprov_partner(&operator.admin()?, &name, &file, limits.or_defaults()).await?;
+            name
+        }
+        Command::Add { name, taskprov: None, limits } => {
             let admin = operator.admin()?;
             let is_helper = admin.describe(api::TaskFilter::none()).await?.role == dap::Role::Helper;
             let limits = (is_helper || limits.changes().next().is_some()).then(|| limits.or_defaults());

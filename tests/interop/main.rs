@@ -8,6 +8,7 @@ mod janus;
 mod janus_0_9;
 mod oblivious;
 mod relay;
+mod taskprov;
 
 use std::time::Duration;
 

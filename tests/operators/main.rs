@@ -27,6 +27,7 @@ mod rotation;
 mod seeing;
 mod selected;
 mod suites;
+mod taskprov;
 mod tasks;
 mod upgrade;
 

@@ -117,3 +117,11 @@ pub(super) fn read_or_make(path: &Path) -> Result<CollectorCredential> {
     }
     files::read_json(path).context("the collector's credential")
 }
+
+/// Reads a key that other implementations have encoded.
+pub(super) fn decode_collector(encoded: &[u8]) -> Result<HpkeConfig> {
+    let list = [&(encoded.len() as u16).to_be_bytes(), encoded].concat();
+    let configs = HpkeConfig::decode_list(&list).ok().and_then(|configs| <[_; 1]>::try_from(configs).ok());
+    let [key] = configs.context("it is not one encoded HpkeConfig")?;
+    Ok(key)
+}

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
-use dap::{HpkeConfig, Role, Task};
+use dap::{Role, Task};
 use state::control::Start;
 
 use super::{
@@ -66,10 +66,8 @@ async fn prepare(
         .agreed
         .clone()
         .context("it has no [task.agreed]: for a new task, use `splitsum task propose`")?;
-    let encoded = agreed.collector_hpke_config.expose();
-    let list = [&(encoded.len() as u16).to_be_bytes(), encoded].concat();
-    let collector = HpkeConfig::decode_list(&list).ok().and_then(|configs| <[_; 1]>::try_from(configs).ok());
-    let [collector] = collector.context("agreed.collector_hpke_config: it is not one encoded HpkeConfig")?;
+    let collector = super::collector::decode_collector(agreed.collector_hpke_config.expose())
+        .context("agreed.collector_hpke_config")?;
     let task = spec.task(agreed.id, agreed.leader_url, agreed.helper_url);
     let offer = Offer::new(spec, task, agreed.verify_key, collector, agreed.aggregator_token.0);
 

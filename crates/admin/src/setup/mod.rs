@@ -18,6 +18,7 @@ mod partner;
 mod secrets;
 mod task_file;
 pub mod task_name;
+mod taskprov;
 
 pub use self::{
     apply::{Applied, ApplyPlan, apply},
@@ -32,6 +33,7 @@ pub use self::{
     partner::{PartnerOffer, accept_partner, agreement_fingerprint, propose_partner},
     secrets::new_token,
     task_file::{TaskSpec, VdafSpec, check_sum_fits, check_task},
+    taskprov::add_taskprov_partner,
 };
 pub use crate::{
     terms::Terms,

@@ -9,7 +9,7 @@
 //! 4. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
 //! 5. `keys` tells the Leader which keys were an earlier Helper's.
 //! 6. `status` tells it how the task stands here, and hears how it stands there.
-//! 7. `partner` admits tasks under an agreement, and answers for many of them at once.
+//! 7. `partner` admits tasks under an agreement, and answers for many of them at once. `taskprov` admits those of other software.
 
 mod abandoned;
 mod aggregate_share;
@@ -21,6 +21,7 @@ mod partner;
 mod release;
 mod selected;
 mod status;
+mod taskprov;
 
 use std::sync::Arc;
 

@@ -28,7 +28,7 @@ use crate::{
 
 /// Answers the requests of partners that have an agreement.
 pub struct Partners {
-    core: Arc<Core>,
+    pub(super) core: Arc<Core>,
     deriver: Deriver,
     /// Held during a partner's launch, so that it gets no larger a share of the node by sending many at once.
     launching: Mutex<BTreeMap<PartnerKey, Arc<tokio::sync::Mutex<()>>>>,
@@ -37,6 +37,10 @@ pub struct Partners {
 impl Partners {
     pub(super) fn new(core: &Arc<Core>) -> Self {
         Self { core: core.clone(), deriver: Deriver::new(core), launching: Mutex::default() }
+    }
+
+    pub(super) fn turn_to_launch(&self, partner: PartnerKey) -> Arc<tokio::sync::Mutex<()>> {
+        self.launching.lock().entry(partner).or_default().clone()
     }
 
     /// The body of the reply to a request that has come with this `partner`'s token.
@@ -51,7 +55,7 @@ impl Partners {
         let digest = Some(Digest::of(body));
         Ok(match question {
             Question::Launch { tasks, is_trial } if tasks.len() <= MAX_TASKS => {
-                let turn = self.launching.lock().entry(partner).or_default().clone();
+                let turn = self.turn_to_launch(partner);
                 let _turn =
                     turn.try_lock().map_err(|_| TransientError::Busy("another launch is under way"))?;
                 agreement::seal(agreement, digest, &self.launch(agreement, &tasks, is_trial).await?)

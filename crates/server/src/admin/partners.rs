@@ -54,6 +54,13 @@ impl Session<'_> {
             held.link.as_ref().map(way) == call.link.as_ref().map(way),
             "the cluster has this agreement with other addresses or another authority: `partner link` changes those",
         )?;
+        if let Some(new) = call.agreement.as_ref().filter(|it| it.is_taskprov) {
+            control::Declined::unless(
+                held.agreement.as_ref().map(agreement_fingerprint) == Some(agreement_fingerprint(new))
+                    && held.leader_tokens.last() == call.leader_token.as_ref(),
+                "the cluster has this partner with another URL, collector or token: see `partner collectors` and `key rotate-peer`",
+            )?;
+        }
         Ok(control::Declined::unless(
             held.limits == call.limits,
             "the cluster has this partner with other limits: `partner policy` changes those",

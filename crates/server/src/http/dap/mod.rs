@@ -11,6 +11,7 @@ pub(crate) mod min_rate;
 mod partner;
 mod reply;
 mod route;
+mod taskprov;
 mod upload;
 
 use std::sync::Arc;
@@ -194,7 +195,14 @@ impl DapEndpoint {
         let suffices = |cache: &MetadataCache| {
             cache.task(&id).is_some_and(|task| matches!(is_allowed(cache, task), Ok(true)))
         };
-        let cache = self.node.cache_with(suffices).await?;
+        let mut cache = self.node.cache_with(suffices).await?;
+        if let (Action::Job(_) | Action::Share, Some(helper)) = (action, self.node.helper())
+            && headers.contains_key(dap::taskprov::HEADER)
+            && cache.task(&id).is_none()
+        {
+            Box::pin(self.provision(helper, &cache, id, headers)).await?;
+            cache = self.node.cache_with(suffices).await?;
+        }
         let task = find_task(&cache, route.draft, id)?;
         if cache.role() != action.role() {
             let detail = format!("this is a {}, which has no such resource", cache.role());

@@ -44,8 +44,10 @@ impl DapEndpoint {
         let refusal = || Problem::plain(401, "there is no such agreement, or the token is missing or wrong");
         let token = token_hash(token(&head.headers).ok_or_else(refusal)?);
         let is_allowed = |cache: &MetadataCache| match cache.metadata.agreement(id) {
-            Some((partner, _)) => self.node.accepts_token(cache, Bearer::Partner(partner), token),
-            None => Ok(false),
+            Some((partner, it)) if !it.is_taskprov => {
+                self.node.accepts_token(cache, Bearer::Partner(partner), token)
+            }
+            _ => Ok(false),
         };
         let cache = self.node.cache_with(|cache| matches!(is_allowed(cache), Ok(true))).await?;
         let is_allowed = is_allowed(&cache)?;
