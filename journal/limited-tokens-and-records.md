@@ -27,3 +27,5 @@ collected by then.
 An entry's text comes from the call's JSON. Numbers and flags are kept, and text only from a short list of fields, so a
 new field's secret is left out by default. When the log is full, the caller with the most entries loses its oldest. With
 one queue, a limited token could have pushed out the admin's record.
+
+This added about 1008 lines to the product, and deleted 32.

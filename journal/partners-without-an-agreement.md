@@ -28,3 +28,5 @@ answers without reading a lane. An upload pays one load of a flag.
 A connection that waits for a reply is never evicted, so a partner's requests under way are held to a quarter of the
 port. Further ones get 503 at once, which leaves their connections idle and open to eviction. The commands that a partner's
 status causes take one of its 256 places, so no more than that many of a node's are ahead of another partner's.
+
+This added about 643 lines to the product, and deleted 147.

@@ -30,3 +30,5 @@ sealed its client's reports again. The same kinds of task went to splitsum and t
 
 DAP-18 already binds the parameters into each report, so taskbind adds nothing there, and splitsum does not demand it.
 Taskprov under DAP-09, with batches that the Leader selects, or with the editor's later header, is not built.
+
+This added about 358 lines to the product, and deleted 17.

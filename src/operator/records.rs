@@ -108,7 +108,9 @@ pub(crate) async fn releases(ReleasesArgs { listing, task, partner }: ReleasesAr
     let mut call = api::ListReleases { partner, task, after: None };
     loop {
         let api::Releases { releases, next } = admin.call(&call).await?;
-        rows.extend(releases.into_iter().filter(|release| listing.holds(release.start)));
+        rows.extend(
+            releases.into_iter().filter(|release| release.start.is_none_or(|start| listing.holds(start))),
+        );
         call.after = next;
         if next.is_none() {
             break;
@@ -118,8 +120,11 @@ pub(crate) async fn releases(ReleasesArgs { listing, task, partner }: ReleasesAr
         [
             it.partner.clone(),
             it.task.clone(),
-            print::time(it.start),
-            print::time(it.end),
+            it.batch
+                .map(|number| format!("batch {}", number.0))
+                .or(it.start.map(print::time))
+                .unwrap_or_default(),
+            it.end.map(print::time).unwrap_or_default(),
             it.count.to_string(),
             it.epsilon.map_or("none".into(), |epsilon| epsilon.to_string()),
             it.collector_key.clone(),

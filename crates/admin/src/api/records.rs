@@ -77,10 +77,13 @@ pub struct Release {
     pub task: String,
     /// Its ID.
     pub task_id: TaskId,
-    /// The start of the batch's first bucket.
-    pub start: Time,
-    /// The end of its last.
-    pub end: Time,
+    /// The batch's number, if the Leader has selected it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub batch: Option<dap::BatchNumber>,
+    /// Otherwise the start of its first bucket.
+    pub start: Option<Time>,
+    /// And the end of its last.
+    pub end: Option<Time>,
     /// How many reports it has.
     pub count: u64,
     /// The epsilon of its noise, if it has any.

@@ -13,8 +13,18 @@ use super::{ApiError, Outcome, REFRESH_TIMEOUT, Session};
 /// The fields that say what a call is about.
 const OBJECT_FIELDS: &[&str] = &["partner", "task", "tasks", "name", "id", "ids"];
 /// The other fields whose text or list is recorded. Any that is not named may hold a secret.
-const PUBLIC_FIELDS: &[&str] =
-    &["to", "job", "change", "software", "leader_url", "helper_url", "addresses", "allow_early"];
+const PUBLIC_FIELDS: &[&str] = &[
+    "to",
+    "job",
+    "change",
+    "software",
+    "leader_url",
+    "helper_url",
+    "addresses",
+    "address",
+    "zone",
+    "allow_early",
+];
 /// Stands for a text that may be secret.
 const HIDDEN: &str = "(not recorded)";
 /// The longest text in an entry.

@@ -35,12 +35,14 @@ impl Session<'_> {
             let (batch, time) =
                 (result.request.batch, |Bucket(at)| Time(at.saturating_mul(label.time_precision_secs)));
             let replaced = earlier.get(key).into_iter().flatten().find(|it| it.until.any_collected(batch));
+            let edge = |bucket: Bucket| bucket.batch().is_none().then(|| time(bucket));
             Some(api::Release {
                 partner: label.partner_title,
                 task: label.name,
                 task_id: label.id,
-                start: time(batch.start),
-                end: time(batch.end),
+                batch: batch.start.batch(),
+                start: edge(batch.start),
+                end: edge(batch.end),
                 count: result.request.count,
                 epsilon: label.epsilon,
                 collector_key: collector_fingerprint(replaced.map_or(&label.collector, |it| &it.key)),
