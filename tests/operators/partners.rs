@@ -268,6 +268,7 @@ async fn tasks_without_an_agreement_are_limited_suspended_and_billed_as_one_part
         counted += values.map(|value| value.parse::<u64>().unwrap()).sum::<u64>();
     }
     assert!(counted >= 20, "{counted}");
+    succeeds(dir, &format!("task delete c/one --drop-reports {HELPER}")).await;
     let usage = clusters.json(helper, "partner usage --from 2020-01-01").await;
     assert_eq!(
         [&usage[0]["partner"], &usage[0]["reports"], &usage[0]["batches"]],

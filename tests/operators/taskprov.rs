@@ -81,4 +81,7 @@ async fn a_header_adds_a_task_only_for_its_own_leader_and_within_the_policy() {
     clusters.describe_by_header(&named("second"), TOKEN).await;
     assert_eq!(clusters.json(helper, "task list --partner t").await[1]["privacy"]["epsilon"], 0.5);
     assert_eq!(clusters.describe_by_header(&named("third"), TOKEN).await.1, 503);
+    succeeds(dir, &format!("task delete {} --drop-reports {HELPER}", task.name)).await;
+    let is_refused = async || clusters.describe_by_header(&model, TOKEN).await.2 == "invalidTask";
+    crate::eventually("a deleted task is not added again", is_refused).await;
 }

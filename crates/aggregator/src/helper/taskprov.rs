@@ -24,6 +24,7 @@ fn launch_of(mut task: Task, agreement: &Agreement, policy: Policy) -> Launch {
         expire_after_secs,
         collect_early: false,
         ends_after_secs: None,
+        keep_results_secs: None,
     }
 }
 
@@ -45,6 +46,9 @@ impl Partners {
         let record = metadata.partners.get(&partner).ok_or(HAS_CHANGED)?;
         let (agreement, limits) = record.agreement.as_ref().zip(record.limits).ok_or(HAS_CHANGED)?;
         check_not_suspended(record)?;
+        if metadata.deleted.with_id(&task.id).is_some() {
+            return Ok(Err(Declined("the Helper has deleted this task, and it never runs again".into())));
+        }
         let verify_key = dap::taskprov::verify_key(&agreement.secret, task.id);
         let launch = launch_of(task, agreement, limits.within(metadata.policy));
         match metadata.judge_launch(agreement.id, &launch) {

@@ -54,7 +54,7 @@ impl Session<'_> {
         let (task, record) = self.task(&task)?;
         KeepResults::check(secs)?;
         Declined::unless(
-            !record.partner.has_agreement(),
+            self.cache.metadata.partners[&record.partner].agreement.as_ref().is_none_or(|it| it.is_taskprov),
             "the task is under an agreement, so the Leader's task file says this: set keep_results there, and run `task apply`",
         )?;
         Ok(self.propose_as_admin(&KeepResults(task, secs)).await??)

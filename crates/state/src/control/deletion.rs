@@ -33,7 +33,7 @@ pub struct TaskLabel {
     pub id: TaskId,
     /// Its name.
     pub name: String,
-    /// Its partner.
+    /// Its [owner](TaskRecord::owner).
     pub partner: PartnerKey,
     /// That partner's name, or else its URL.
     pub partner_title: String,
@@ -112,20 +112,20 @@ impl DeletedTasks {
 impl ClusterMetadata {
     /// The key and the partner of each task from `first` on, deleted or not, in order.
     pub fn tasks_ever_from(&self, first: TaskKey) -> impl Iterator<Item = (TaskKey, PartnerKey)> {
-        let held = self.tasks.range(first..).map(|(&key, it)| (key, it.partner));
+        let held = self.tasks.range(first..).map(|(&key, it)| (key, it.owner()));
         itertools::merge(held, self.deleted.range(first..).map(|(&key, it)| (key, it.label.partner)))
     }
 
     /// The label of a task, even if that has been deleted.
     pub fn label_of(&self, key: TaskKey) -> Option<TaskLabel> {
-        let Some(record @ TaskRecord { settings, partner, .. }) = self.tasks.get(&key) else {
+        let Some(record @ TaskRecord { settings, .. }) = self.tasks.get(&key) else {
             return self.deleted.get(&key).map(|it| it.label.clone());
         };
         let task = &settings.task;
         Some(TaskLabel {
             id: task.id,
             name: task.name.clone(),
-            partner: *partner,
+            partner: record.owner(),
             partner_title: self.partner_title(record),
             epsilon: task.options.privacy.map(|privacy| privacy.epsilon),
             collector: settings.collector.clone(),
