@@ -106,7 +106,8 @@ pub(crate) async fn lend(
     let starts = [after, committed.max(before.purged)];
     let find = replica.log.write(move |store| Ok(starts.into_iter().find(|&id| reaches(store, id))));
     let previous = find.await.ok().flatten().ok_or(Refusal::Unavailable)?;
-    let entries = replica.log.read(previous.next_index()..u64::MAX, LOAN_BYTES).await.unwrap_or_default();
+    let mut entries = replica.log.read(previous.next_index()..u64::MAX, LOAN_BYTES).await.unwrap_or_default();
+    replica.log.add_finishers(&mut entries).await.map_err(|_| Refusal::Unavailable)?;
     let is_unchanged = replica.log.position().last == before.last;
     let (Some(vote), Some(end), true) = (before.vote, before.last, is_unchanged && !entries.is_empty())
     else {

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
+use super::applier::Applier;
 use super::comparison::Trust;
 use super::incarnations::Incarnations;
 use super::standby::Standby;
@@ -32,6 +33,7 @@ pub(crate) struct Network {
     pub latch: FaultLatch,
     pub group: GroupId,
     pub log: Arc<Log>,
+    pub applier: Arc<Applier>,
     pub incarnations: Arc<Incarnations>,
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,

@@ -26,9 +26,9 @@ impl Lag {
         self.ticks = self.ticks.saturating_add(ticks);
     }
 
-    /// Notes what the follower has synced and applied, and what the leader has applied by now.
+    /// Notes what the follower has synced and applied, and what the leader has applied and offered it by now.
     pub(super) fn hear(&mut self, follower: Option<u64>, leader: Option<u64>) {
-        if follower >= self.goal {
+        if follower >= self.goal.min(leader) {
             let limit = if self.was_late { CAUGHT_UP_TICKS } else { BEHIND_TICKS };
             *self = Self { goal: leader, ticks: 0, was_late: self.ticks > limit && follower < leader };
         }

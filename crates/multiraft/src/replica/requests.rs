@@ -94,6 +94,9 @@ impl Replica {
     /// Appends an entry, and returns the machine's reply. Any refusal but `Unknown` means that the entry was
     /// not appended.
     pub(crate) async fn propose(&self, entry: Entry, deadline: Instant) -> Result<Bytes, Refusal> {
+        if entry.as_thin().is_some() {
+            return Err(Refusal::Failed("the entry's head starts with a reserved mark".into()));
+        }
         let disk = &self.applier.resources.disk;
         let can_store = if entry.body.is_empty() { disk.works() } else { disk.healthy() };
         let raft = self.raft_if_leading().filter(|_| can_store).ok_or_else(|| self.redirect())?;
@@ -155,11 +158,11 @@ impl Replica {
         let is_applied = Some(index) <= self.applier.applied().index();
         let entry = if is_applied { self.log.read(index..index + 1, 0).await?.pop() } else { None };
         match entry.map(|entry| entry.payload) {
-            Some(EntryPayload::Normal(entry)) => Ok(Some(entry)),
-            Some(_) => Ok(None),
-            None => Err(io::Error::new(
+            Some(EntryPayload::Normal(entry)) if entry.as_thin().is_none() => Ok(Some(entry)),
+            Some(EntryPayload::Blank | EntryPayload::Membership(_)) => Ok(None),
+            _ => Err(io::Error::new(
                 io::ErrorKind::NotFound,
-                format!("entry {index} of group {} is purged or not yet applied", self.group),
+                format!("entry {index} of group {} is finished, purged or not yet applied", self.group),
             )),
         }
     }

@@ -19,4 +19,5 @@ mod stalls;
 mod standby;
 mod storm;
 mod survivors;
+mod thin;
 mod witness;

@@ -6,7 +6,7 @@
 //! `marks` does both for many old disks at once, which only their marks can stop, and `removal` for nodes that are
 //! removed from the cluster. `last_resort` does both for the checks that `recover` makes, `witness` for old disks
 //! after a reboot, and `moving` for a replica that comes back from another machine.
-//! `borrowing` adds entries that come from another member than the leader.
+//! `borrowing` adds entries that come from another member than the leader, and `thin` those that come without their bodies.
 
 mod borrowing;
 mod clauses;
@@ -26,4 +26,5 @@ mod rules;
 mod script;
 mod search;
 mod system;
+mod thin;
 mod witness;

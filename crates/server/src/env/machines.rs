@@ -109,6 +109,10 @@ impl multiraft::Machine for LaneMachine {
         self.0.oldest_needed()
     }
 
+    fn finishes_bodies(&self) -> bool {
+        self.0.has_thin_entries()
+    }
+
     fn blocks(&self) -> bool {
         false
     }

@@ -28,6 +28,8 @@ capabilities! {
     TaskStanding: V3,
     /// No run of a lane grows past the end of its block of the log.
     Blocks: V3,
+    /// A replica of a lane can take the entries of finished reports without those reports.
+    ThinEntries: V6,
     /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
     ImportGuards: V4,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
