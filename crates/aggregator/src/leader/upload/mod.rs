@@ -2,6 +2,7 @@
 //!
 //! [`handler`] checks each report, [`report_writer`] stores those that pass, and [`refusals`] counts the rest.
 
+mod detour;
 mod entry_body;
 pub(crate) mod handler;
 pub(crate) mod refusals;
