@@ -41,6 +41,8 @@ pub(super) struct Gate<'a> {
     pub cache: &'a MetadataCache,
     pub task: &'a KnownTask,
     pub name: JobName,
+    /// The job holds so much of the Leader's memory that an entry costs less than a wait for the next round of claims.
+    pub is_large: bool,
 }
 
 fn words_of(job: JobKey) -> [u64; 4] {
@@ -67,11 +69,18 @@ impl Gate<'_> {
 
     /// Claims the first words for `owners`, in one entry. Returns whether the very first is theirs, or is too old to be.
     async fn claim(&self, owners: &[u64]) -> Result<bool, TransientError> {
-        let claim_until = |others_end| {
+        let claim_until = async |others_end| {
             let ends = std::iter::once(self.end()).chain(std::iter::repeat(others_end));
             let words = self.keys().into_iter().zip(owners).zip(ends);
-            let claims = words.map(|((key, &owner), end)| Claim { key, owner, expiry: Expiry::at(end) });
-            self.claims.claim_until_expiry(self.task, claims)
+            let claims = Vec::from_iter(words.map(|((key, &owner), end)| Claim {
+                key,
+                owner,
+                expiry: Expiry::at(end),
+            }));
+            match self.is_large {
+                true => self.claims.claim_at_once(self.cache, claims).await,
+                false => self.claims.claim_until_expiry(self.task, claims.into_iter()).await,
+            }
         };
         let mut outcomes = claim_until(self.task.settings.remembers_until(self.bucket())).await?;
         if outcomes[1..].contains(&Claimed::TooOld) {
