@@ -16,6 +16,16 @@ const X_WING: u16 = 0x647a;
 const X25519: u16 = 0x20;
 
 impl Clusters {
+    /// Kills a node of each operator, and starts both again.
+    async fn crash(&self, number: u8) {
+        for role in ["leader", "helper"] {
+            let node = self.local.node(&format!("{role}-{number}")).unwrap();
+            node.kill().await.unwrap();
+            node.start(crate::SPLITSUM.as_ref()).await.unwrap();
+            node.ready(&crate::common::http(&self.local)).await.unwrap();
+        }
+    }
+
     /// Rotates, and returns the keys that are then advertised.
     async fn rotated(&self, operator: &Operator, line: &str) -> Vec<HpkeConfig> {
         self.json(operator, line).await;
@@ -59,6 +69,7 @@ async fn x_wing_serves_beside_x25519_and_collectors_choose_their_suites() {
         succeeds(dir, &format!("{propose} --collector-key {name}.pub.json")).await;
         clusters.json(helper, &format!("task accept {name}.offer.json --floor 10")).await;
         succeeds(dir, &format!("upload {name}.task.json {trust} --at {at}{}", " 7".repeat(10))).await;
+        clusters.crash(if draft == 9 { 1 } else { 2 }).await;
         let line =
             format!("collect {name}.task.json --credential {name}.json --ca leader/ca.pem --at {at} --json");
         assert_eq!(
@@ -83,5 +94,6 @@ async fn x_wing_serves_beside_x25519_and_collectors_choose_their_suites() {
             clusters.upload_pinned([of_leader.clone(), of_helper.clone()], 2).await.unwrap();
         }
     }
+    clusters.crash(3).await;
     assert_eq!(clusters.collect().await, (60, 120));
 }
