@@ -34,3 +34,7 @@ a load of 60 on 32 cores, they gave 96.5% and 69%: opening the pool took up to 8
 
 Four later runs, with four waits and the longer period, had priority too, at loads of 65 to 105. They gave 100%, 96%, 94% and 71%, and the first
 three caught up within 1.3 s. In the three that missed, the relay had been started cold and was still behind when the stall came.
+
+## Waits of six lengths
+Requests that were refused together came back together a second later, and only a pool's worth passed. Each now has one of six waits, from 0.4 to 1.4 s,
+and five tries. A wait in a subrequest would allow ten, but nginx checks no login there.
