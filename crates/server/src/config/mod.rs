@@ -20,11 +20,10 @@ use aggregator::Settings;
 use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::hmac;
 use dap::Secret;
-use rustls::server::ResolvesServerCert;
 use serde::{Deserialize, Serialize};
 
 pub use self::address::await_own_name;
-pub use crate::tls::CertificateFiles;
+pub use crate::tls::{Certificate, CertificateFiles};
 
 /// The name of the witness in `keys_dir`.
 const WITNESS: &str = "witness";
@@ -284,7 +283,7 @@ impl Config {
     }
 
     /// The DAP port's certificate, which is reloaded when its files change.
-    pub fn dap_tls(&self) -> Result<Arc<dyn ResolvesServerCert>> {
+    pub fn dap_tls(&self) -> Result<Arc<Certificate>> {
         match &self.public_tls {
             Some(files) => files.clone().watch().context("public_tls"),
             None => self.admin_tls(),
@@ -292,7 +291,7 @@ impl Config {
     }
 
     /// The admin port's certificate, which is reloaded when its files change.
-    pub fn admin_tls(&self) -> Result<Arc<dyn ResolvesServerCert>> {
+    pub fn admin_tls(&self) -> Result<Arc<Certificate>> {
         let [certificate, key] =
             [KeyFile::ServerCertificate, KeyFile::ServerKey].map(|file| file.within(&self.keys_dir));
         CertificateFiles { certificate, key }.watch()

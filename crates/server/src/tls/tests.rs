@@ -27,7 +27,7 @@ use super::{hello::ClientKeys, key_exchange::*, *};
 
 type Groups<'a> = &'a [&'static dyn SupportedKxGroup];
 
-static BROWSER: Groups = &[kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1];
+pub(super) static BROWSER: Groups = &[kx_group::X25519MLKEM768, kx_group::X25519, kx_group::SECP256R1];
 
 /// Our server, for the library's own client to connect to.
 struct Rig {
@@ -103,7 +103,7 @@ impl Rig {
 }
 
 /// A new key of this kind, whose certificate is added to `roots`.
-fn certified(kind: &'static rcgen::SignatureAlgorithm, roots: &mut RootCertStore) -> CertifiedKey {
+pub(super) fn certified(kind: &'static rcgen::SignatureAlgorithm, roots: &mut RootCertStore) -> CertifiedKey {
     let key = rcgen::KeyPair::generate_for(kind).unwrap();
     let made = rcgen::CertificateParams::new(["localhost".into()]).unwrap().self_signed(&key).unwrap();
     roots.add(made.der().clone()).unwrap();
@@ -142,21 +142,22 @@ async fn sha_256_is_chosen_over_the_clients_first_choice() {
     assert_eq!(suite, CipherSuite::TLS13_AES_128_GCM_SHA256);
 }
 
+/// Notes how many bytes the compression saved.
+#[derive(Debug)]
+pub(super) struct Unbrotli(pub AtomicUsize);
+impl CertDecompressor for Unbrotli {
+    fn decompress(&self, mut input: &[u8], mut output: &mut [u8]) -> Result<(), DecompressionFailed> {
+        self.0.store(output.len().saturating_sub(input.len()), Relaxed);
+        brotli::BrotliDecompress(&mut input, &mut output).map_err(|_| DecompressionFailed)
+    }
+
+    fn algorithm(&self) -> CertificateCompressionAlgorithm {
+        CertificateCompressionAlgorithm::Brotli
+    }
+}
+
 #[tokio::test]
 async fn a_client_that_offers_brotli_gets_a_shorter_certificate() {
-    /// Notes how many bytes the compression saved.
-    #[derive(Debug)]
-    struct Unbrotli(AtomicUsize);
-    impl CertDecompressor for Unbrotli {
-        fn decompress(&self, mut input: &[u8], mut output: &mut [u8]) -> Result<(), DecompressionFailed> {
-            self.0.store(output.len().saturating_sub(input.len()), Relaxed);
-            brotli::BrotliDecompress(&mut input, &mut output).map_err(|_| DecompressionFailed)
-        }
-
-        fn algorithm(&self) -> CertificateCompressionAlgorithm {
-            CertificateCompressionAlgorithm::Brotli
-        }
-    }
     static UNBROTLI: Unbrotli = Unbrotli(AtomicUsize::new(0));
     let rig = Rig::new().await;
     let mut config = rig.client(BROWSER, &TLS13);
