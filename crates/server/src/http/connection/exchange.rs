@@ -39,6 +39,8 @@ pub(super) struct Exchange {
     pipe: PipeWriter,
     /// Stops the handler, if its work is of no use without its client.
     handler: Option<AbortHandle>,
+    /// Whether a handler has been started.
+    pub is_handled: bool,
     head_bytes: usize,
     /// How many bytes of the body have arrived.
     pub received: usize,
@@ -100,6 +102,7 @@ impl Exchange {
             gathered: Some((head, body)),
             pipe,
             handler: None,
+            is_handled: false,
             received: 0,
             discarded: 0,
             began: now,
@@ -155,6 +158,7 @@ impl Exchange {
 
     fn start_handler(&mut self, service: &mut dyn Service) {
         if let Some((head, body)) = self.gathered.take() {
+            self.is_handled = true;
             self.pipe.lock().writer = (!self.has_ended).then(|| service.waker());
             self.handler = service.start(self.stream, Request::from_parts(head, body));
         }

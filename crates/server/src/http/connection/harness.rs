@@ -180,6 +180,8 @@ impl Rig {
             turn.unsent_bytes = self.blocked_bytes.unwrap_or(0);
             let wants_input = self.connection.wants_input(&turn);
             self.sent.append(&mut wire);
+            let is_owed = !self.node.taken.is_empty() || !self.node.handlers.is_empty();
+            assert!(!(is_owed && self.connection.is_detached()), "it would move away from a reply");
             self.holding = self.connection.standing(self.blocked_bytes.unwrap_or(0), self.now).1;
             assert!(self.holding.bytes < PORT_BYTES + OVERSHOOT_BYTES, "it holds {}", self.holding.bytes);
             if pressure == Pressure::Full {

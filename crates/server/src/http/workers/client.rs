@@ -154,7 +154,7 @@ impl Client {
 
     /// Whether another worker can take it over.
     pub(super) fn can_move(&self) -> bool {
-        !self.connection.owes_reply() && !self.connection.has_exchanges() && self.socket.unsent_bytes() == 0
+        self.connection.is_detached() && self.socket.unsent_bytes() == 0
     }
 
     /// Whether nothing is left to do but to close its socket.

@@ -205,8 +205,8 @@ impl Http1 {
         self.is_unanswered || self.exchange.is_some()
     }
 
-    pub(super) fn has_exchange(&self) -> bool {
-        self.exchange.is_some()
+    pub(super) fn has_handler(&self) -> bool {
+        self.exchange.as_ref().is_some_and(|(exchange, _)| exchange.is_handled)
     }
 
     /// Whether the last reply has been written.

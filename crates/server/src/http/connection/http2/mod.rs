@@ -255,9 +255,10 @@ impl Http2 {
         !self.has_backlog && self.held.len() > 2 * MAX_HEADER_BYTES
     }
 
-    /// Whether some request needs a handler of its own.
-    pub(super) fn has_exchanges(&self) -> bool {
-        !self.exchanging.is_empty()
+    /// Whether some request has a handler of its own.
+    pub(super) fn has_handlers(&self) -> bool {
+        let mut requests = self.exchanging.iter().map(|&key| &self.streams[key].request);
+        requests.any(|request| matches!(request, Request::Exchanging(one) if one.exchange.is_handled))
     }
 
     pub(super) fn add_to(&self, load: &mut Load) {

@@ -96,6 +96,21 @@ fn a_connection_is_charged_all_the_memory_that_it_holds() {
 }
 
 #[test]
+fn a_busy_connection_can_change_its_worker_while_uploads_are_still_arriving() {
+    let mut peer = Peer::new();
+    peer.send(&[upload(1, &[]), post(3, "/reports", &[]), post(5, "/reports", &[])].concat());
+    assert!(!peer.rig.connection.has_handlers() && !peer.rig.connection.is_detached());
+    peer.run_handlers("");
+    assert!(peer.rig.connection.is_detached());
+    peer.send(&frame(DATA, END_STREAM, 3, &[1; 300]));
+    assert!(!peer.rig.connection.is_detached());
+    peer.run_handlers("");
+    assert!(peer.has_succeeded(3) && peer.rig.connection.is_detached());
+    peer.send(&post(7, "/waiting", &[]));
+    assert!(!peer.rig.connection.is_detached());
+}
+
+#[test]
 fn tables_do_not_grow_while_the_port_is_full() {
     let mut peer = Peer::new();
     peer.send(&upload(1, &[]));
