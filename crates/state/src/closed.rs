@@ -1,8 +1,9 @@
 //! Which of a task's buckets take no more reports. Control decides, and lanes and shards hold copies.
 
 use dap::{Bucket, Interval};
-use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
+
+use crate::ranges::Ranges;
 
 /// How far a time bucket has come on its way to being collected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,8 +33,8 @@ const ONE_RESET: u64 = 1 << 56;
 pub struct Closed {
     /// Its top bit is [`ENDED`].
     revision: u64,
-    sealed: RangeSet<Bucket>,
-    collected: RangeSet<Bucket>,
+    sealed: Ranges,
+    collected: Ranges,
     expired_before: Bucket,
 }
 
@@ -101,7 +102,9 @@ impl Closed {
     }
 
     pub(crate) fn all_sealed(&self, interval: Interval) -> bool {
-        self.sealed.get(&interval.start).is_some_and(|sealed| sealed.end >= interval.end)
+        self.sealed
+            .first_overlapping(&Interval::of(interval.start).range())
+            .is_some_and(|sealed| sealed.end >= interval.end)
     }
 
     /// Whether any bucket of `interval` belongs to a batch that has a result.
@@ -117,7 +120,7 @@ impl Closed {
     /// The end of the expired buckets that follow one another from `first`, if that has expired.
     pub fn end_of_expired(&self, first: Bucket) -> Option<Bucket> {
         (self.state(first) == BucketState::Expired).then(|| {
-            let collected = self.collected.overlapping(first..self.expired_before).next();
+            let collected = self.collected.first_overlapping(&(first..self.expired_before));
             collected.map_or(self.expired_before, |collected| collected.start)
         })
     }
@@ -134,8 +137,8 @@ impl Closed {
     /// Takes a later revision. That holds all that this one does, unless control has been recovered and has forgotten
     /// some of it. No bucket opens again even then, since its sums may be gone.
     pub(crate) fn advance_to(&mut self, mut later: Self) {
-        later.sealed.extend(self.sealed.iter().cloned());
-        later.collected.extend(self.collected.iter().cloned());
+        later.sealed.add(&self.sealed);
+        later.collected.add(&self.collected);
         later.expired_before = later.expired_before.max(self.expired_before);
         *self = later;
     }
@@ -192,6 +195,6 @@ mod tests {
         }
         let released = append(&BTreeMap::from([(Bucket(1), Bucket(6)), (Bucket(9), Bucket(10))]), Vec::new());
         assert_eq!(append(&closed.sealed, Vec::new()), released);
-        assert_eq!(decode::<RangeSet<Bucket>>(&released).unwrap(), closed.sealed);
+        assert_eq!(decode::<Ranges>(&released).unwrap(), closed.sealed);
     }
 }

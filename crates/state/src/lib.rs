@@ -15,6 +15,7 @@ pub mod lane;
 mod message;
 mod past;
 mod purpose;
+mod ranges;
 pub mod refusals;
 pub mod shard;
 mod stamped;

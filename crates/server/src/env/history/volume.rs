@@ -39,6 +39,8 @@ pub(super) struct Label {
     root: Place,
     levels: usize,
     keys: RangeInclusive<Key>,
+    /// The least and the greatest [`Key::at`]. Most volumes have rows of all tasks, but of only a few hours.
+    span: (u64, u64),
     /// The keys at equal steps through the file.
     pub samples: Vec<Key>,
 }
@@ -104,11 +106,12 @@ impl Volume {
         let file = BufWriter::with_capacity(1 << 18, File::create_new(path(dir, number))?);
         let mut writer = Writer { file, cipher: cipher(&secret), offset: 0, open_blocks: Vec::new() };
         let (mut last, mut samples) = (first, Samples { keys: Vec::new(), step: 1 });
+        let mut span = (first.at, first.at);
         for row in iter::once(Ok((first, value))).chain(rows) {
             let (key, value) = row?;
             writer.push(0, key, &value)?;
             samples.note(key, writer.offset + writer.open_blocks[0].len() as u64);
-            last = key;
+            (last, span) = (key, (span.0.min(key.at), span.1.max(key.at)));
             if writer.offset >= most_bytes {
                 break;
             }
@@ -116,7 +119,7 @@ impl Volume {
         let (root, levels) = writer.finish(last)?;
         let volume = Self::open(
             dir,
-            Label { number, secret, root, levels, keys: first..=last, samples: samples.keys },
+            Label { number, secret, root, levels, keys: first..=last, span, samples: samples.keys },
         )?;
         volume.check(Key::ALL).map(|()| Some(volume))
     }
@@ -161,7 +164,11 @@ impl Volume {
 impl Source for Volume {
     fn read(&self, keys: RangeInclusive<Key>) -> Rows<'_> {
         let (first, last) = keys.into_inner();
-        let overlaps = first <= *self.label.keys.end() && *self.label.keys.start() <= last;
+        let (least, greatest) = self.label.span;
+        let is_of_another_time =
+            (first.task, first.kind) == (last.task, last.kind) && (last.at < least || greatest < first.at);
+        let overlaps =
+            !is_of_another_time && first <= *self.label.keys.end() && *self.label.keys.start() <= last;
         let (mut root, mut path) = (overlaps.then_some(self.label.root), Vec::new());
         let mut next = move || {
             path.extend(root.take().map(|root| self.block(root)).transpose()?);
