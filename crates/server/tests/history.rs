@@ -450,3 +450,11 @@ fn among_many_tasks_each_keeps_only_its_share_of_the_jobs_that_were_answered_hou
     }
     pair.assert_holds(0..300, 1);
 }
+
+#[test]
+#[should_panic = "each gap stays in memory"]
+fn controls_state_does_not_grow_with_the_gaps_between_a_tasks_batches() {
+    let mut pair = Pair::control(Format::V6);
+    (0..2000).for_each(|number| _ = pair.run(&result(2 * number, 1)).unwrap());
+    assert!(pair.checkpoint().unwrap().state.len() < 10_000, "each gap stays in memory");
+}

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use aggregator::leader::Verdict;
-use dap::{Draft, Interval, Obstacle};
+use dap::{Bucket, Draft, Interval, Obstacle};
 use state::{
     Closed, GroupId, TaskKey,
     aggregates::{Close, ReadRevisions},
     control::{BatchError, DeleteTasks, IsBackupOutdated, KeepResults, Launch, ListResults, ReadBatch},
+    usage::ReadUsage,
 };
 use tokio::time::sleep;
 
@@ -57,6 +58,55 @@ async fn assert_never_runs_again(sim: &Sim, partner: &Partnership) {
         matches!(&verdicts[..], [Verdict::Refused(cause)] if cause.contains("has deleted it")),
         "{verdicts:?}"
     );
+}
+
+#[test]
+fn a_task_that_is_deleted_in_an_outage_leaves_only_its_bill_and_the_next_inherits_nothing() {
+    with_a_result(async |sim, partner, task, _| {
+        let (time, batch) = sim.past(task);
+        let earlier = time.minus(3 * task.dap.time_precision_secs);
+        sim.store(task, earlier, 2).await;
+        sim.drain(task).await;
+        *sim.wire.link_fails.lock() = Some("refused");
+        sim.store(task, earlier, 4).await;
+        let has_alarms =
+            || [&sim.leader, &sim.helper].iter().flat_map(|it| it.nodes()).any(|it| !it.alarms().is_empty());
+        sleep(secs(120)).await;
+        assert!(has_alarms());
+        let ids = |cluster: &Cluster| {
+            other_groups(cluster).into_iter().map(|id| cluster.group(id, |it| it.report_ids())).sum::<usize>()
+        };
+        let had = [ids(&sim.leader), ids(&sim.helper)];
+        sim.leader.order(&DeleteTasks(vec![task.key])).await;
+        sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+        sleep(secs(20)).await;
+        *sim.wire.link_fails.lock() = None;
+        until_deleted_everywhere(sim, task.key).await;
+        until("the alarms end", async || !has_alarms()).await;
+        let usage = ReadUsage(vec![(task.key, Interval { start: Bucket(0), end: Bucket(u64::MAX) })]);
+        for (cluster, stored, had) in [(&sim.leader, 9, had[0]), (&sim.helper, 5, had[1])] {
+            let groups = other_groups(cluster).into_iter();
+            assert!(groups.clone().all(|id| cluster.group(id, |it| it.pinned_bytes() == 0)));
+            assert!(ids(cluster) + 2 <= had, "the IDs of uncollected reports stay");
+            assert_eq!(
+                groups.map(|id| cluster.group(id, |it| it.ask(&usage))[0].stored).sum::<u64>(),
+                stored
+            );
+            assert_eq!(releases(cluster), [(3, false)]);
+            assert!(cluster.metadata().tasks.is_empty());
+        }
+        let upload = task.upload_request(&sim.reports(task, earlier, 1));
+        let refusal = problem(&sim.leader.serve(sim.leader.any_id(), upload).await.unwrap());
+        assert!(refusal.is(dap::ProblemType::UnrecognizedTask));
+        assert_never_runs_again(sim, partner).await;
+
+        let mut namesake = launch(sim, partner, "old");
+        namesake.task.min_batch_size += 1;
+        let next = sim.launch(partner, namesake).await;
+        assert!(next.key > task.key);
+        sim.store(&next, time, 7).await;
+        assert_eq!(sim.collect(&next, batch).await.unwrap().count, 7);
+    });
 }
 
 #[test]
