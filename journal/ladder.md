@@ -71,6 +71,25 @@ On AVX2, 1,280 operations on four ports are 320 cycles, and a step takes about 4
 additions already loses 13% there, and the rest is latency and 850 moves, loads and stores. With IFMA, about 800 operations are 200 cycles,
 against about 255. What is left on paper there is 4%: multiples of x₁ made ahead, and the subtraction's offset put into the products.
 
+## A third try
+In running nodes with IFMA, two ladders take 5.5 µs of a report's 8.2 on a quieter machine (0.5.0, whose ladder is the same), and 7.2 of 11.0 on a busy one, in bulk. So what
+separates a node from the timings above is mostly the busy machine, and not empty lanes or cold caches. Of the other 3.8, SHA-256 and BLAKE3
+take 0.75, AES-GCM 0.7, Keccak 0.65, the proof's field 0.5, inversions 0.2, and moving and decoding 1.0.
+
+None of these was kept. Times are medians over the chosen ladder's, on Zen 5.
+
+| Variant | Quieter | Busy |
+|---|--:|--:|
+| IFMA: limbs of 52 bits, which need no doubling and no masks (949 instructions for 1,016), in the best of ten orders | 1.02 | 0.95 |
+| Two vectors interleaved, with 51 bits and with 52 | | 1.16, 1.12 |
+| Multiples of x₁ made ahead | 1.01 | |
+| The same without the subtraction's offset, as a bound | 1.00 | |
+| AVX2: limbs scaled so that one `vroundpd` finds a carry (2,010 instructions for 2,120); not timed on Zen 3 or Intel | 0.98 | 0.98 |
+
+**Fixed points did gain.** A window of six bits, less 31.5, is half of an odd number. So a row needs 32 multiples, no zero and no carry, and the permutes
+that ECDSA uses read it. That is 42 additions for 64: 0.64 of the time with IFMA (0.50 µs) and 0.70 with AVX2 (1.8 µs), for 129 KB a table instead of 48.
+It makes each TLS key share, and all four products of a fleet's report, which fell from 4.8 µs to 3.3 in a profile.
+
 ## How it is checked
 The field is compared with big integers at its bounds, with limbs chosen so that their products round off nearly half a limb. The
 ladder is compared with AWS-LC on edge points and on 10,000 seeded batches. The branch tracer now runs on AVX2 too.

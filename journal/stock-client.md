@@ -42,7 +42,7 @@ and a machine with a load of 45. Single calls varied too much to compare, except
 | `Outbox::flush` | 2,000 | 362 to 490 | 175 to 214 |
 
 The command takes 15 µs of CPU for each of 100,000 values, and 14 to 15 with `--raw`. So a gap of nine times remains, which is the price of keeping the kernels
-off devices. Turning a value into a measurement takes 0.1 µs. Precomputed tables in `curve25519-dalek` were not tried.
+off devices. Turning a value into a measurement takes 0.1 µs. Precomputed tables in `curve25519-dalek` take one encryption with `hpke` from 130 µs to 93. They were left out, since the usual suite goes to AWS-LC.
 
 The reports are made on up to eight of Tokio's blocking threads, which shortens the wait but saves no CPU. In three alternating runs, on a development build at a
 load of about 125, a flush of 10,000 took 1.05 to 1.30 s, against 1.77 to 2.05 s on the caller's thread. A flush of one took 53 to 80 ms either way.
