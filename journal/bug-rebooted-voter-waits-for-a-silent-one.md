@@ -1,6 +1,6 @@
 # Three waits that only the operator ends
 
-**Found by** an earlier model tester, and the third by a walk of the recovery model. **Open.** None loses anything.
+**Found by** an earlier model tester, and the third by a walk of the recovery model. None loses anything.
 
 **One node is down and another reboots.** The triple waits for the first. Say that A and B committed an entry that C lacks, A is down,
 and B returns from a copy that lacks it. B and C then hold, byte for byte, what they would hold had there been no such entry and B had
@@ -17,7 +17,7 @@ merely rebooted. Any rule that lets them go on in the second case loses the entr
 
 So no rule on what B and C hold can do it. A and B must be able to commit while C is cut off, and B can be restored whole. Only storage that is never restored, or a bound on time, tells the two runs apart.
 
-A spare ends the exposure after 30 s. Test: the case `one-down-one-reboots`.
+The second way was later built in another form, which [ends the exposure after 30 s](excusing-a-silent-voter.md).
 
 **A founder reboots before control has three voters,** which is a second or so after the second of two others has joined and started. It looks just like an old copy of a founder whose cluster has grown, and going on would
 give control two histories. Its witness, or any note in `keys_dir` that it has grown, would go back with a restore of the whole machine. Asking the members that it
@@ -31,5 +31,3 @@ doing so. Another rule was tried in the model: a replica that does not know itse
 state of the test. But the dead end came back in three steps, once the later leader's entries held a membership too, and the newcomer cannot tell that from having been demoted. So
 Raft's rule for votes was left alone. The model's check for dead ends excuses this state only if the group heals once the newcomer is rid of those entries. Test:
 `recovery_model::clauses::a_group_heals_after_it_loses_a_voter_during_another_voters_swap`.
-
-All three tests are expected to fail.

@@ -335,6 +335,13 @@ impl Health {
             && self.partners.values().any(is_way)
     }
 
+    /// Whether `node` does not answer this one, but does answer a partner. The fault is then in a link.
+    pub(crate) fn answers_only_others(&self, node: NodeId) -> bool {
+        let hears_it =
+            |via: &Partner| via.answers && via.report.link(node).is_some_and(|it| it < Delay::FAILED);
+        !self.partners.get(&node).is_some_and(|it| it.answers) && self.partners.values().any(hears_it)
+    }
+
     /// Whether `partner` has asked not to be given the lead by a leader that can keep it.
     pub(crate) fn stands_back(&self, partner: NodeId) -> bool {
         self.partners.get(&partner).is_some_and(|partner| partner.report.stands_back)

@@ -62,11 +62,48 @@ impl fmt::Display for ReplicaId {
     }
 }
 
-/// What a membership stores with each member. It is the same for all of them.
+/// What a membership stores with each member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "BTreeSet<NodeId>", into = "BTreeSet<NodeId>")]
 pub(crate) struct MemberInfo {
-    /// The nodes that have yet to confirm the group's last move.
+    /// The nodes that have yet to confirm the group's last move. It is the same for all members.
     pub awaited: BTreeSet<NodeId>,
+    pub presence: Presence,
+}
+
+/// Whether a group does without a member. See `replica::absence`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Presence {
+    #[default]
+    Present,
+    /// It is sent none of Raft's messages.
+    Absent,
+    /// Nor need a recovery hear from it.
+    Excused,
+}
+
+/// Logs have no room for another field in a [`MemberInfo`]. So from format version 6 on, a presence is stored among the awaited
+/// nodes, as a number that no node has.
+const STORED_PRESENCES: [(Presence, NodeId); 2] =
+    [(Presence::Absent, NodeId(u32::MAX - 1)), (Presence::Excused, NodeId(u32::MAX))];
+
+impl From<BTreeSet<NodeId>> for MemberInfo {
+    fn from(mut awaited: BTreeSet<NodeId>) -> Self {
+        let stored = STORED_PRESENCES.into_iter().find(|(_, number)| awaited.remove(number));
+        Self { awaited, presence: stored.unwrap_or_default().0 }
+    }
+}
+
+impl From<MemberInfo> for BTreeSet<NodeId> {
+    fn from(MemberInfo { mut awaited, presence }: MemberInfo) -> Self {
+        awaited.extend(STORED_PRESENCES.into_iter().filter(|it| it.0 == presence).map(|(_, number)| number));
+        awaited
+    }
+}
+
+/// One that is no member counts as present.
+pub(crate) fn presence(membership: &Membership, id: ReplicaId) -> Presence {
+    membership.get_node(&id).map(|info| info.presence).unwrap_or_default()
 }
 
 pub(crate) fn log_id(term: u64, index: u64) -> LogId {

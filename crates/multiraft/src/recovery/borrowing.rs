@@ -1,4 +1,4 @@
-//! Borrowing: a recovering replica copies the end of a log from a member that cannot write.
+//! Borrowing: a recovering replica copies the end of a log from a member that cannot write, or may not stand.
 //!
 //! Only a leader sends entries, and to lead a replica must store a vote. So if the furthest log is on a disk with no room, the
 //! others would wait for it for good. Instead they fetch its end, before their Raft starts, and one of them then leads.
@@ -47,7 +47,7 @@ pub(super) async fn borrow(context: &Context, replica: &Replica, target: Option<
             if entries.is_empty() {
                 continue;
             }
-            tracing::info!(group = %replica.group, %lender, "taking entries from a member that cannot write");
+            tracing::info!(group = %replica.group, %lender, "taking entries from a member that cannot stand");
             if previous != replica.log.position().last {
                 replica.log.truncate_after(previous).await?;
             }
@@ -98,8 +98,8 @@ pub(crate) async fn lend(
     after: Option<LogId>,
     committed: Option<LogId>,
 ) -> Result<Packet, Refusal> {
-    // One that can write will stand for election. An inherited one would send these same entries if it won, so it lends too.
-    if context.disk.works() {
+    // One that can write will stand, unless it is absent. An inherited one would send these same entries if it won, so it lends too.
+    if context.disk.works() && !replica.is_absent() {
         return Err(Refusal::Unavailable);
     }
     let before = replica.log.position();

@@ -17,6 +17,9 @@
 //! Otherwise every commit has reached some other voter too. An empty member tells what its node's witness knew to be
 //! committed, which always counts as well.
 //!
+//! A member that the group has excused is part of no commit, so it need not answer. But it may have been recalled for the sake
+//! of voters that were empty. So the asker and the voters that have recovered must make a quorum without it.
+//!
 //! `tests/recovery_model` checks these rules against Raft.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::api::{Directory, GroupId, NodeId};
 use crate::log::Loss;
 use crate::message::RecoveryStatus;
-use crate::raft::{LogId, ReplicaId, is_quorum, members};
+use crate::raft::{LogId, Presence, ReplicaId, is_quorum, members, presence};
 
 /// One round's answers: each answering node's status, or `None` for "empty".
 pub(crate) type Round = BTreeMap<NodeId, Option<RecoveryStatus>>;
@@ -122,7 +125,8 @@ impl Inquiry {
     /// Whether a member is known to have lost what it had synced: it is empty, or was behind its mark.
     fn has_lost(&self, round: &Round, id: ReplicaId) -> bool {
         let mut answers = round.values().flatten().chain([&self.own]);
-        answers.find(|answer| answer.id == id).is_none_or(|answer| answer.loss.is_some())
+        let has_answered = self.have_answered(round, [id.node].into_iter());
+        answers.find(|answer| answer.id == id).map_or(has_answered, |answer| answer.loss.is_some())
     }
 
     /// The nodes of voters and of learners, who may still lead.
@@ -130,11 +134,19 @@ impl Inquiry {
         members(self.best.membership.membership()).map(|id| id.node)
     }
 
-    /// Every other member has answered, and those that are not empty make a quorum with the asker.
+    /// Every other member has answered or is excused, and those that are not empty make a quorum with the asker.
     fn is_complete(&self, round: &Round) -> bool {
         let is_there =
             |id: &ReplicaId| *id == self.own.id || round.values().flatten().any(|answer| answer.id == *id);
-        self.have_answered(round, self.members()) && is_quorum(self.best.membership.membership(), is_there)
+        let membership = self.best.membership.membership();
+        let is_sound = |id: &ReplicaId| {
+            let has_recovered = round.values().flatten().any(|answer| answer.id == *id && !answer.recovering);
+            (*id == self.own.id || has_recovered) && presence(membership, *id) == Presence::Present
+        };
+        let excuses_hold = is_quorum(membership, is_sound);
+        let needed =
+            members(membership).filter(|&id| !excuses_hold || presence(membership, id) != Presence::Excused);
+        self.have_answered(round, needed.map(|id| id.node)) && is_quorum(membership, is_there)
     }
 
     fn have_answered(&self, round: &Round, mut nodes: impl Iterator<Item = NodeId>) -> bool {
@@ -164,7 +176,7 @@ impl Inquiry {
 mod tests {
     use super::*;
     use crate::message::CommittedMembers;
-    use crate::raft::{Membership, StoredMembership, log_id};
+    use crate::raft::{MemberInfo, Membership, StoredMembership, log_id};
 
     fn id(node: u32) -> ReplicaId {
         ReplicaId { node: NodeId(node), nonce: 1 }
@@ -251,6 +263,33 @@ mod tests {
         assert_eq!(aim(restored(1, 4, 9), &[restored(2, 4, 7), voter(3, 5)], &[]), (9, true));
         assert_eq!(aim(restored(1, 4, 7), &[restored(2, 4, 9), voter(3, 9)], &[]), (9, false));
         assert_eq!(aim(voter(1, 5), &[restored(2, 4, 9)], &[3]), (9, true));
+    }
+
+    /// The same answer, from a log that gives voter 3 this presence.
+    fn with_third(presence: Presence, answer: RecoveryStatus) -> RecoveryStatus {
+        let info = |node| MemberInfo {
+            presence: if node == 3 { presence } else { Presence::Present },
+            ..<_>::default()
+        };
+        let nodes = BTreeMap::from([1, 2, 3].map(|node| (id(node), info(node))));
+        let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes).unwrap();
+        RecoveryStatus { membership: StoredMembership::new(Some(log_id(1, 0)), membership), ..answer }
+    }
+
+    #[test]
+    fn only_an_excused_voter_is_skipped_and_only_beside_one_that_has_recovered() {
+        let verdict = |own, presence, recovering| {
+            let answer = RecoveryStatus { recovering, ..with_third(presence, voter(2, 5)) };
+            take(&mut Inquiry::new(GROUP, with_third(own, voter(1, 1))), &[answer], &[])
+        };
+        assert_eq!(verdict(Presence::Present, Presence::Excused, false), Verdict::AskAgain);
+        assert_eq!(verdict(Presence::Excused, Presence::Excused, true), Verdict::Incomplete);
+        assert_eq!(verdict(Presence::Excused, Presence::Absent, false), Verdict::Incomplete);
+    }
+
+    #[test]
+    fn an_excused_voter_is_not_taken_to_have_lost_entries() {
+        assert_eq!(aim(restored(1, 4, 9), &[with_third(Presence::Excused, voter(2, 5))], &[]), (5, false));
     }
 
     #[test]

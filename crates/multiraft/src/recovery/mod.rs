@@ -5,7 +5,7 @@
 //! a recovery:
 //!
 //! 1. The replica takes no part until every other member of the newest membership that it can find has told
-//!    it their term and log position, in two rounds. `inquiry` decides when it has heard enough.
+//!    it their term and log position, in two rounds. `inquiry` decides when it has heard enough, and who is excused.
 //! 2. It adopts the highest term, and never votes in it.
 //! 3. Until its own synced log reaches the highest position, it acknowledges entries, but never stands for
 //!    election and backs no candidate who is behind that position. If only a member that cannot write has

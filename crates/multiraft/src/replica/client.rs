@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
+use super::absence::{Recall, is_absent};
 use super::applier::Applier;
 use super::comparison::Trust;
 use super::incarnations::Incarnations;
@@ -35,6 +36,7 @@ pub(crate) struct Network {
     pub log: Arc<Log>,
     pub applier: Arc<Applier>,
     pub incarnations: Arc<Incarnations>,
+    pub recall: Arc<Recall>,
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,
     pub standby: Arc<Standby>,
@@ -57,6 +59,12 @@ impl Client {
         message: RaftMessage,
         blobs: Vec<Bytes>,
     ) -> Result<impl Future<Output = Result<T, Refusal>> + use<T>, Refusal> {
+        let Network { log, recall, .. } = &self.network;
+        // It may have become absent since it was told to stand.
+        let stands_while_absent = matches!(&message, RaftMessage::Vote(request) if is_absent(log, request.vote.leader_id.voted_for));
+        if stands_while_absent || recall.shuns(log, self.target) {
+            return Err(Refusal::NotSent);
+        }
         let slot = self.network.net.reserve(self.target.node, class).await?;
         let request = Request::Raft { group: self.network.group, to: self.target, message };
         let reply = slot.send(Packet::new(&(request, &*self.network.incarnations.known()), blobs));

@@ -39,7 +39,7 @@ type Incarnation = u64;
 /// What one replica knows of incarnations. It follows the message in a request, where older releases ignore it.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Known {
-    replica: ReplicaId,
+    pub replica: ReplicaId,
     own: Incarnation,
     /// The highest that it has heard of for each replica, itself included.
     highest: BTreeMap<ReplicaId, Incarnation>,

@@ -13,7 +13,7 @@
 //!    directory under which it later deletes its data then tells of the change.
 //!
 //! The leader also transfers the lead to the group's preferred node, and away from a disk that is out of
-//! service or a node that is [sick](crate::health).
+//! service or a node that is [sick](crate::health). And it notes each member's [`absence`].
 //!
 //! # The directory's source
 //!
@@ -35,11 +35,13 @@ use openraft::{ChangeMembers, LogIdOptionExt};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::liveness::Follower;
-use super::{Context, Raft, Replica};
+use super::{Context, Raft, Replica, absence};
 use crate::api::NodeId;
 use crate::message::{self, Request};
 use crate::net::{ConnectionClass, Packet};
-use crate::raft::{Change, LogId, MemberInfo, ReplicaId, StoredMembership, awaited, is_majority, members};
+use crate::raft::{
+    Change, LogId, MemberInfo, ReplicaId, StoredMembership, awaited, is_majority, is_quorum, members,
+};
 
 /// The preferred node gets the lead back once it has been fit for this many acks.
 const STABLE_ACKS: u32 = 15;
@@ -73,7 +75,7 @@ struct Observation {
     followers: Vec<Follower>,
 }
 
-/// Reconciles whenever this replica leads. It never returns.
+/// Reconciles whenever this replica leads. It returns only if the replica must recover again.
 pub(crate) async fn run(context: &Context, replica: &Replica, raft: &Raft) {
     let mut reconciler =
         Reconciler { context, replica, raft, recent: None, repeated: None, orders: BTreeMap::new() };
@@ -84,6 +86,9 @@ pub(crate) async fn run(context: &Context, replica: &Replica, raft: &Raft) {
             tokio::time::sleep(replica.timing.tick / 2).await;
         } else {
             reconciler.orders.clear();
+            if replica.leader().is_none() && absence::poll_voters(context, replica).await {
+                return;
+            }
             _ = tokio::time::timeout_at(replica.timing.after(IDLE_TICKS), replica.reconcile.notified()).await;
         }
     }
@@ -112,7 +117,10 @@ impl Reconciler<'_> {
         let directory = self.context.directory.get();
         let wanted = directory.wanted(self.replica.group).to_vec();
         let group = Observation { stored, voters, wanted, followers };
-        if let Some(transferee) = self.transferee(&group) {
+        if let Some(change) = self.next_presences(&group) {
+            self.change(&group.stored, change).await;
+            return true;
+        } else if let Some(transferee) = self.transferee(&group) {
             self.replica.resign(self.context, self.raft, transferee);
         } else if !self.replica.is_trusted() {
             return true;
@@ -135,6 +143,24 @@ impl Reconciler<'_> {
             self.drop_learners(&group).await;
         }
         !group.is_as_wanted(self.context.node)
+    }
+
+    /// The change that takes each silent member a step toward being excused, and each that answers a step back.
+    fn next_presences(&self, group: &Observation) -> Option<Change> {
+        let Context { disk, health, net, timing, .. } = self.context;
+        let membership = group.stored.membership();
+        let is_fit = |id: &ReplicaId| group.follower(*id).map_or(disk.healthy(), |one| one.fit_acks > 0);
+        let patience = timing
+            .excuse_after
+            .filter(|_| net.required_format() >= absence::FORMAT && is_quorum(membership, is_fit));
+        let changed = membership.nodes().filter_map(|(&member, info)| {
+            let patience = patience.filter(|_| !health.lock().answers_only_others(member.node));
+            let heard = group.follower(member).map_or(absence::Heard::Lately, |one| one.heard);
+            let presence = Some(info.presence.next(heard, patience)).filter(|&next| next != info.presence)?;
+            tracing::info!(group = %self.replica.group, %member, ?presence, "a member's presence changes");
+            Some((member, MemberInfo { presence, ..info.clone() }))
+        });
+        Some(BTreeMap::from_iter(changed)).filter(|changed| !changed.is_empty()).map(ChangeMembers::SetNodes)
     }
 
     /// The voter that should have the lead instead of this replica, if one should and is ready.
@@ -301,8 +327,8 @@ impl Observation {
 
 /// The change that sets the list of nodes that have yet to confirm.
 fn set_awaited(stored: &StoredMembership, awaited: BTreeSet<NodeId>) -> Change {
-    let info = MemberInfo { awaited };
-    ChangeMembers::SetNodes(members(stored.membership()).map(|id| (id, info.clone())).collect())
+    let with_list = |info: &MemberInfo| MemberInfo { awaited: awaited.clone(), presence: info.presence };
+    ChangeMembers::SetNodes(stored.membership().nodes().map(|(&id, info)| (id, with_list(info))).collect())
 }
 
 /// The change that takes the nodes that have confirmed off the list, if any has. A node confirms by syncing

@@ -211,7 +211,7 @@ impl Replica {
                 }
                 Ok(reply(Ok(response)))
             }
-            RaftMessage::Transfer(_) if self.is_recovering() => Err(Refusal::Unavailable),
+            RaftMessage::Transfer(_) if self.is_recovering() || self.is_absent() => Err(Refusal::Unavailable),
             RaftMessage::Transfer(request) => {
                 let raft = self.running(sender(request.from_leader()))?;
                 Ok(reply(raft.handle_transfer_leader(request).await.map_err(stopped)))

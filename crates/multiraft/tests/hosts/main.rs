@@ -1,5 +1,6 @@
 //! Integration tests that run whole hosts in one process, over loopback and real files. `rig` is the harness.
 
+mod absence;
 mod access;
 mod basics;
 mod catching_up;

@@ -1,4 +1,4 @@
-//! The fault model. Any replica may crash or lose power at any time. One member at a time may have an old
+//! The fault model. Any replica may crash or lose power at any time. A minority at a time may have an old
 //! or empty disk. Being down, paused or cut off needs no step: such a replica is just not scheduled.
 
 use crate::log::{Id, Set};
@@ -34,13 +34,14 @@ impl System {
     }
 
     pub fn may_fail(&self, id: Id) -> bool {
-        let is_minority = self.retired.has(id) || self.faulty.without(id) == Set::NONE;
+        let is_minority =
+            self.retired.has(id) || self.faulty.without(id).len() < (self.record.1.new.len() / 2).max(1);
         self.is_recorded() && is_minority && !self.is_last_to_remember(id)
     }
 
     fn is_last_to_remember(&self, id: Id) -> bool {
         let mut triples =
-            self.committed.memberships().map(|(_, each)| each.new).filter(|voters| voters.len() == 3);
+            self.committed.memberships().map(|(_, each)| each.new).filter(|voters| voters.len() >= 3);
         triples.any(|voters| self.forgetful.with(id).covers(voters))
     }
 

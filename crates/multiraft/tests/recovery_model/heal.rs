@@ -1,5 +1,6 @@
 //! The test for dead ends: once faults stop and every message arrives, does the group come back?
 
+use crate::absence::Presence;
 use crate::log::{Id, Set};
 use crate::rules::{Clause, Rules};
 use crate::system::{Role, Status, Step, System};
@@ -17,6 +18,8 @@ impl System {
         system.finish_removals(rules);
         (0..PASSES).any(|_| {
             system.ids().for_each(|id| system.inquire(rules, id));
+            system.ids().for_each(|id| system.borrow_from_absent(rules, id));
+            system.find_all_empty();
             system.ids().any(|id| system.elect(rules, id) && system.replicate(rules, id))
         })
     }
@@ -76,6 +79,18 @@ impl System {
         }
     }
 
+    fn borrow_from_absent(&mut self, rules: Rules, to: Id) {
+        for from in self.ids().filter(|_| rules.has(Clause::BorrowFromAbsent)) {
+            let lender = &self[from].disk.log;
+            let (is_absent, end) = (lender.membership().absent.has(from), lender.position());
+            if is_absent && end > self[to].disk.log.position() && self[to].takes_part() {
+                self.take(rules, Step::Restart { id: to, reboot: true, restore: false });
+                self.inquire(rules, to);
+                self.try_take(rules, Step::Borrow { from, to, len: end.len });
+            }
+        }
+    }
+
     fn elect(&mut self, rules: Rules, id: Id) -> bool {
         if self[id].leads() {
             return true;
@@ -90,7 +105,7 @@ impl System {
             self.take(rules, Step::Stand(id));
         }
         for to in membership.voters().without(id).iter() {
-            if self[to].takes_part() {
+            if self[to].takes_part() && !self.shuns(rules, id, to) {
                 self.take(rules, Step::RequestVote { from: id, to });
             }
         }
@@ -101,7 +116,24 @@ impl System {
         won
     }
 
+    /// Commits an entry, and makes every member present again.
     fn replicate(&mut self, rules: Rules, from: Id) -> bool {
+        while self.commits(rules, from) {
+            let membership = self[from].membership();
+            let Some(of) = membership.absent.iter().next().filter(|_| self[from].leads()) else {
+                let is_done = |id: Id| matches!(self[id].status, Status::Ready | Status::Empty);
+                return membership.members().iter().all(is_done);
+            };
+            self.note(
+                from,
+                of,
+                if membership.excused.has(of) { Presence::Absent } else { Presence::Present },
+            );
+        }
+        false
+    }
+
+    fn commits(&mut self, rules: Rules, from: Id) -> bool {
         self.take(rules, Step::Write(from));
         self.take(rules, Step::Sync(from));
         let members = self[from].membership().members();
@@ -110,12 +142,11 @@ impl System {
             if self[to].status == Status::Asking {
                 self.inquire(rules, to);
             }
-            if self[to].takes_part() && self[from].leads() {
+            if self[to].takes_part() && self[from].leads() && !self.shuns(rules, from, to) {
                 self.take(rules, Step::Append { from, to, len, ack: true });
             }
         }
         self.take(rules, Step::Commit(from));
         self.known_committed(from) == len
-            && members.iter().all(|id| matches!(self[id].status, Status::Ready | Status::Empty))
     }
 }

@@ -30,6 +30,10 @@ impl Set {
         Self(self.0 & !other.0)
     }
 
+    pub fn among(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
     pub fn has(self, id: Id) -> bool {
         self.0 >> id & 1 == 1
     }
@@ -57,11 +61,19 @@ pub struct Membership {
     pub old: Set,
     pub new: Set,
     pub learners: Set,
+    /// The members that are sent nothing.
+    pub absent: Set,
+    /// Those of them that a recovery need not ask.
+    pub excused: Set,
 }
 
 impl Membership {
     pub fn uniform(voters: Set, learners: Set) -> Self {
-        Self { old: voters, new: voters, learners }
+        Self { old: voters, new: voters, learners, ..Self::default() }
+    }
+
+    pub fn with_all_present(self) -> Self {
+        Self { absent: Set::NONE, excused: Set::NONE, ..self }
     }
 
     pub fn is_joint(self) -> bool {

@@ -50,7 +50,11 @@ impl System {
         }
         let newcomers = log.memberships().fold(learners, |rest, (_, earlier)| rest.minus(earlier.voters()));
         for new in newcomers.minus(self.removed).iter().filter(|_| self.is_last_swap_confirmed(rules, id)) {
-            voters.iter().for_each(|old| offer(Change::Swap { old, new }));
+            let keeps_quorum = |&old: &Id| {
+                let next = voters.without(old).with(new);
+                next.minus(membership.absent).is_majority_of(next) && !membership.absent.has(new)
+            };
+            voters.iter().filter(keeps_quorum).for_each(|old| offer(Change::Swap { old, new }));
         }
         if learners == Set::NONE {
             return;
@@ -87,12 +91,10 @@ impl System {
         let Membership { old: voters, learners, .. } = current;
         let next = match change {
             Change::AddLearner => Membership::uniform(voters, learners.with(self.create_replica())),
-            Change::Grow => Membership { old: voters, new: current.members(), learners: Set::NONE },
-            Change::Swap { old, new } => Membership {
-                old: voters,
-                new: voters.without(old).with(new),
-                learners: learners.without(new),
-            },
+            Change::Grow => Membership { new: current.members(), learners: Set::NONE, ..current },
+            Change::Swap { old, new } => {
+                Membership { new: voters.without(old).with(new), learners: learners.without(new), ..current }
+            }
             Change::LeaveJoint if rules.has(Clause::DemoteFirst) => {
                 Membership::uniform(current.new, current.members().minus(current.new))
             }
@@ -100,7 +102,8 @@ impl System {
             Change::Repeat => current,
             Change::DropLearners => Membership::uniform(voters, Set::NONE),
         };
-        self.write(id, Some(next));
+        let [absent, excused] = [current.absent, current.excused].map(|set| set.among(next.members()));
+        self.write(id, Some(Membership { absent, excused, ..next }));
     }
 
     /// A new identity has promised nothing, so its first start is no recovery.
@@ -120,7 +123,7 @@ impl System {
         let is_unaided = rules.has(Clause::HeedDirectory) && !rules.has(Clause::FreshDirectory);
         len > self.record.0.len
             && (!is_unaided || membership.new.iter().all(knows))
-            && membership == Membership::uniform(membership.new, Set::NONE)
+            && membership.with_all_present() == Membership::uniform(membership.new, Set::NONE)
             && membership.new.len() >= 3
     }
 

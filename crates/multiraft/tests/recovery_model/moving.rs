@@ -115,3 +115,18 @@ fn random_moves_and_faults_lose_no_commit() {
         Search::new(Script::new(rules, 3), SAFETY, budget).walk(1, 300_000).assert_unbroken(rules);
     }
 }
+
+/// Once every other member has rebooted, nobody knows of the later incarnation. But each has then recovered all that any of them
+/// holds, so the term is led twice only if no entry of its first leader is left.
+#[test]
+fn a_replica_that_comes_home_leads_a_term_again_after_all_others_reboot_unless_they_hold_its_entries() {
+    for followers in [&[][..], &[0], &[1]] {
+        let script = Script::new(Rules::DATA, 3).then(MoveAway(2)).ask(2, &[0, 1]);
+        let script = script.canvass(2, 1).then(Step::Lead(2)).send(2, followers).then(ComeHome(2));
+        let reboot = |script: Script, id| script.then(Restart { id, reboot: true, restore: false });
+        let mut system = [0, 1].into_iter().fold(script, reboot).ask(1, &[0, 2]).then(Step::Stand(2)).system;
+        let election = [Step::RequestVote { from: 2, to: 1 }, Step::Lead(2)];
+        assert_eq!(election.into_iter().all(|step| system.try_take(Rules::DATA, step)), followers.is_empty());
+        assert!(system.keeps_committed_entries());
+    }
+}

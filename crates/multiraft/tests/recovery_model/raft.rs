@@ -76,7 +76,8 @@ impl System {
         let replica = &self[id];
         let voters = replica.membership().voters().union(replica.disk.log.previous_membership().voters());
         let fit = replica.status == Status::Ready || (replica.takes_part() && !rules.has(Clause::NeverStand));
-        fit && !replica.leads() && voters.has(id)
+        let is_absent = replica.membership().absent.has(id) && rules.has(Clause::AbsentNeverStands);
+        fit && !is_absent && !replica.leads() && voters.has(id)
     }
 
     pub fn stand(&mut self, id: Id) {

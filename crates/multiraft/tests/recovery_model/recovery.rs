@@ -55,7 +55,16 @@ pub struct Inquiry {
 impl Inquiry {
     pub fn must_answer(&self, rules: Rules, asker: Id) -> Set {
         let membership = self.furthest.1;
-        if rules.has(Clause::AskLearners) { membership.members() } else { membership.voters() }.without(asker)
+        let all = if rules.has(Clause::AskLearners) { membership.members() } else { membership.voters() };
+        all.without(asker)
+    }
+
+    /// The members that need not answer, given those that have.
+    fn skipped(&self, rules: Rules, asker: Id, answered: Set) -> Set {
+        let membership = self.furthest.1;
+        let sound = answered.minus(self.empty).minus(self.recovering).with(asker).minus(membership.absent);
+        let is_enough = membership.is_quorum(sound) || !rules.has(Clause::RecoveredQuorum);
+        if is_enough && rules.has(Clause::SkipExcused) { membership.excused } else { Set::NONE }
     }
 
     fn is_round_complete(&self, rules: Rules, asker: Id, answered: Set) -> bool {
@@ -65,7 +74,7 @@ impl Inquiry {
             return true;
         }
         membership.members() != Set::NONE
-            && answered.covers(self.must_answer(rules, asker))
+            && answered.union(self.skipped(rules, asker, answered)).covers(self.must_answer(rules, asker))
             && (membership.is_quorum(present.with(asker)) || !rules.has(Clause::QuorumPresent))
             && (self.is_borne_out(answered.with(asker)) || !rules.has(Clause::HeedDirectory))
     }
@@ -146,7 +155,8 @@ impl Inquiry {
         let position =
             if rules.has(Clause::ReportUnsynced) { disk.log.position() } else { disk.synced_position() };
         self.term = self.term.max(disk.vote.term);
-        if peer.leads() || peer.membership().voters().has(id) || !rules.has(Clause::IgnoreLearnerPositions) {
+        let counted = peer.membership().voters().union(peer.membership().absent);
+        if peer.leads() || counted.has(id) || !rules.has(Clause::IgnoreLearnerPositions) {
             self.learnt = self.learnt.max(position);
         }
         if rules.has(Clause::AdoptMembership) {
@@ -191,7 +201,7 @@ impl System {
 
     pub fn start(&mut self, rules: Rules, id: Id) {
         let replica = &mut self[id];
-        replica.inquiry = None;
+        (replica.inquiry, replica.found_empty) = (None, Set::NONE);
         if replica.mark.is_some_and(|mark| mark.is_met_by(&replica.disk)) || !rules.has(Clause::Recover) {
             replica.status = Status::Ready;
         } else if replica.membership().voters() == Set::of([id]) && rules.has(Clause::SoleVoterResigns) {
@@ -216,7 +226,7 @@ impl System {
             return Directory::default();
         }
         let (position, recorded) = self.record;
-        let is_moving = self.committed.membership() != recorded;
+        let is_moving = self.committed.membership().with_all_present() != recorded.with_all_present();
         Directory {
             version: 2 * position.len + u8::from(is_moving),
             settled: (!is_moving).then_some(recorded.new),
@@ -235,6 +245,9 @@ impl System {
 
     pub fn ask(&mut self, rules: Rules, from: Id, to: Id) {
         let mut inquiry = self[from].inquiry.expect("only a replica with an inquiry asks");
+        if rules.has(Clause::AskerIsNotEmpty) {
+            self[to].found_empty = self[to].found_empty.without(from);
+        }
         let is_removed = self[from].shut_out.has(to);
         let has_news = !self[from].shut_out.with(from).covers(self[to].shut_out);
         if !is_removed

@@ -97,6 +97,28 @@ pub enum Clause {
     RefuseSuperseded,
     /// A replica that recovers learns of the incarnations that its answerers know.
     AnswersTellIncarnations,
+    /// A recovery need not hear from a member that is excused.
+    SkipExcused,
+    /// No entry is sent to an absent member.
+    SendAbsentNoEntries,
+    /// Nor is it asked for its vote.
+    AskAbsentForNoVote,
+    /// A replica whose own log calls it absent does not stand.
+    AbsentNeverStands,
+    /// So if that log is the furthest, the others recover and borrow its end.
+    BorrowFromAbsent,
+    /// A member is excused only once its absence is committed.
+    AbsentBeforeExcused,
+    /// It is present again only once the end of its excuse is committed.
+    AbsentAfterExcused,
+    /// A leader commits an entry of its own term before it changes anyone's presence.
+    OwnTermFirst,
+    /// An excused member is skipped only if the asker and the recovered voters make a quorum without it.
+    RecoveredQuorum,
+    /// A replica calls on absent members once too many of the others have said that they are empty.
+    RecallAbsent,
+    /// It no longer takes a replica for empty that has asked it where it stands.
+    AskerIsNotEmpty,
 }
 
 /// The clauses in force.

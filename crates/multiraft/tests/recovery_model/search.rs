@@ -4,6 +4,7 @@ use std::fmt::Debug;
 
 use stateright::{Checker, Chooser, HasDiscoveries, Model, Property};
 
+use crate::absence::Presence;
 use crate::log::Id;
 use crate::members::Change;
 use crate::rules::Rules;
@@ -49,6 +50,8 @@ pub struct Budget {
     pub loans: u8,
     pub witnesses: u8,
     pub moves: u8,
+    pub notes: u8,
+    pub mislayings: u8,
 }
 
 impl Budget {
@@ -67,6 +70,8 @@ impl Budget {
         loans: 0,
         witnesses: 0,
         moves: 0,
+        notes: 0,
+        mislayings: 0,
     };
     /// For random walks.
     pub const AMPLE: Self = Self {
@@ -84,6 +89,8 @@ impl Budget {
         loans: 0,
         witnesses: 0,
         moves: 0,
+        notes: 0,
+        mislayings: 0,
     };
 
     fn allowance(&mut self, step: Step) -> Option<&mut u8> {
@@ -102,6 +109,8 @@ impl Budget {
             Step::Borrow { .. } => &mut self.loans,
             Step::Witness(_) => &mut self.witnesses,
             Step::MoveAway(_) => &mut self.moves,
+            Step::Note { .. } => &mut self.notes,
+            Step::Mislay(_) => &mut self.mislayings,
             _ => return None,
         })
     }
@@ -288,12 +297,16 @@ impl Spell {
             }
             Step::Restart { restore: false, .. } | Step::PowerCut => (15, 2, &[]),
             Step::Restart { restore: true, .. } => (16, 4, &[]),
-            Step::Wipe(_) => (17, 1, &[]),
+            Step::Wipe(_) | Step::Mislay(_) => (17, 1, &[]),
             Step::Remove(_) => (18, 2, &[]),
             Step::HearOfRemoval(id) => (19, 20, &[id]),
             Step::Borrow { to, .. } => (20, 50, &[to]),
             Step::Witness(_) => (21, 10, &[]),
             Step::MoveAway(_) | Step::ComeHome(_) => (22, 4, &[]),
+            Step::Note { by, presence: Presence::Excused, .. } => (23, 200, &[by]),
+            Step::Note { by, .. } => (23, 20, &[by]),
+            Step::FindEmpty { from, .. } => (9, 100, &[from]),
+            Step::Reappear(_) => (17, 10, &[]),
         };
         let is_slow = |slot: u8| self.slow >> (2 * slot) & 3 == 0;
         let for_kind = if is_slow(8 + kind) { 1 } else { 16 };

@@ -7,6 +7,7 @@
 
 use std::ops::{Index, IndexMut};
 
+use crate::absence::Presence;
 use crate::log::{Choice, Disk, Entry, Id, Log, Membership, Position, Set, Vote};
 use crate::members::Change;
 use crate::moving::Travels;
@@ -39,6 +40,8 @@ pub struct Replica {
     /// How far its witness says that it had come. Neither a reboot nor a restore touches that.
     pub witness: Position,
     pub travels: Travels,
+    /// The members that have told this life of it that they are empty.
+    pub found_empty: Set,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -146,6 +149,20 @@ pub enum Step {
     MoveAway(Id),
     /// It stops there, and starts on the disk and the mark that it left behind.
     ComeHome(Id),
+    /// A leader changes a member's presence.
+    Note {
+        by: Id,
+        of: Id,
+        presence: Presence,
+    },
+    FindEmpty {
+        from: Id,
+        to: Id,
+    },
+    /// It answers "empty", but its files are still there.
+    Mislay(Id),
+    /// Those files open again.
+    Reappear(Id),
 }
 
 impl System {
@@ -182,6 +199,8 @@ impl System {
             self.witness_steps(rules, id, steps);
             self.moving_steps(id, steps);
         }
+        self.ids().for_each(|id| self.absence_steps(rules, id, steps));
+        steps.retain(|&step| !self.is_withheld(rules, step));
         steps.retain(|&step| !self.is_refused(step) && !self.is_superseded(rules, step));
         if self.can_record(rules) {
             steps.push(Step::Record);
@@ -225,6 +244,10 @@ impl System {
             Step::Witness(id) => self[id].witness = self.witnessed(rules, id),
             Step::MoveAway(id) => self.move_away(rules, id),
             Step::ComeHome(id) => self.come_home(rules, id),
+            Step::Note { by, of, presence } => self.note(by, of, presence),
+            Step::FindEmpty { from, to } => self[from].found_empty = self[from].found_empty.with(to),
+            Step::Mislay(id) => self.mislay(rules, id),
+            Step::Reappear(id) => self.restart(rules, id, true, true),
         }
         self.finish_recoveries(rules);
         self.note_confirmations(rules);

@@ -224,7 +224,11 @@ impl Config {
             cert_pem: read(KeyFile::NodeCertificate)?,
             key_pem: read(KeyFile::NodeKey)?,
             pins: pins::for_replication(&pins::read(&self.keys_dir)?),
-            timing: multiraft::Timing { tick: self.settings.tick(), ..Default::default() },
+            timing: multiraft::Timing {
+                tick: self.settings.tick(),
+                excuse_after: self.settings.excuse_after(),
+                ..Default::default()
+            },
         })
     }
 

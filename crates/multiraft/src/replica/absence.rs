@@ -1,0 +1,147 @@
+//! Absence: how a group lets its members reboot while one of them is down.
+//!
+//! A rebooted replica must hear from every member, since it may have committed something with that member alone, and
+//! forgotten it. So a group that is to do without a silent member first makes sure that nothing is committed with it:
+//!
+//! 1. The leader notes in the membership that the member is [absent](Presence::Absent). A replica whose log says so sends it
+//!    none of Raft's messages. It still counts toward the size of a quorum, but is part of none, and never stands.
+//! 2. Once that is committed, every later leader knows it. The member is then [excused](Presence::Excused), and recoveries
+//!    go on without its answer.
+//!
+//! When it answers heartbeats again, it comes back by the same two steps. Those need a quorum of the others, and that is the
+//! price: if too many of them are down by then, the group waits for them. It does not wait for one that is empty. A replica
+//! that hears this from too many *recalls* the absent ones, and a recovery then needs their answers too.
+//!
+//! To Raft, all this is only lost messages. `tests/recovery_model` checks that recoveries stay safe.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use super::{Context, Replica};
+use crate::log::Log;
+use crate::message::Refusal;
+use crate::raft::{Presence, ReplicaId, is_quorum, presence};
+use crate::recovery::status_of;
+
+/// The first format version in which every node knows what an absent member is.
+pub(super) const FORMAT: u8 = 6;
+/// How long a voter has to say whether it is empty. One that takes longer is asked again.
+const ANSWER_TICKS: u32 = 10;
+
+/// What a leader has heard of a member.
+#[derive(Clone, Copy)]
+pub(crate) enum Heard {
+    /// It answers heartbeats, if only to say that it is empty.
+    Lately,
+    /// The term is too young to tell.
+    NotYet,
+    NotFor(Duration),
+}
+
+impl Presence {
+    /// A member's next presence. `patience` is `None` if the group cannot do without it now.
+    pub(super) fn next(self, heard: Heard, patience: Option<Duration>) -> Self {
+        match (self, heard, patience) {
+            (Self::Present, Heard::NotFor(silence), Some(patience)) if silence >= patience => Self::Absent,
+            (Self::Absent, Heard::NotFor(_), Some(_)) => Self::Excused,
+            (Self::Excused, Heard::Lately, _) => Self::Absent,
+            (Self::Absent, Heard::Lately, _) => Self::Present,
+            _ => self,
+        }
+    }
+}
+
+/// The voters that one replica has asked whether they are empty, and whether each has said so.
+#[derive(Default)]
+pub(crate) struct Recall(Mutex<BTreeMap<ReplicaId, bool>>);
+
+impl Recall {
+    /// Whether the replica with this `log` may send none of Raft's messages to `member`.
+    pub(crate) fn shuns(&self, log: &Log, member: ReplicaId) -> bool {
+        if !is_absent(log, member) {
+            return false;
+        }
+        let (stored, empty) = (log.membership(), self.0.lock());
+        let is_left =
+            |id: &_| presence(stored.membership(), *id) == Presence::Present && empty.get(id) != Some(&true);
+        is_quorum(stored.membership(), is_left)
+    }
+
+    /// Notes that `member` has its files after all. It must not be told where this replica stands before that, or it could
+    /// recover and still be left out of commits.
+    pub(crate) fn hear_from(&self, member: ReplicaId) {
+        self.0.lock().remove(&member);
+    }
+}
+
+impl Replica {
+    /// Whether its own log calls this replica absent, as it may after a recall. It must not stand for election then.
+    pub(crate) fn is_absent(&self) -> bool {
+        is_absent(&self.log, self.id)
+    }
+}
+
+pub(super) fn is_absent(log: &Log, member: ReplicaId) -> bool {
+    log.with_membership(|membership| presence(membership, member) != Presence::Present) == Some(true)
+}
+
+/// If some voters are absent, asks all whether they are empty. Returns whether a recalled one cannot stand, and would refuse its
+/// vote since its log is further on. This replica must then recover, in order to [borrow](crate::recovery::borrowing) from it.
+pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
+    let voters = Vec::from_iter(replica.log.membership().voter_ids().filter(|&id| id != replica.id));
+    if !voters.iter().any(|&id| is_absent(&replica.log, id)) {
+        return false;
+    }
+    let ask = async |id: ReplicaId| {
+        replica.recall.0.lock().entry(id).or_default();
+        let answer = status_of(context, id.node, replica.group);
+        let status = match tokio::time::timeout(ANSWER_TICKS * context.timing.tick, answer).await.ok()? {
+            Err(Refusal::Empty) => None,
+            answer => Some(answer.ok()?).filter(|status| status.id == id),
+        };
+        // The entry is gone if the voter has been heard from meanwhile.
+        replica.recall.0.lock().entry(id).and_modify(|is_empty| *is_empty = status.is_none());
+        status
+    };
+    join_all(voters.into_iter().map(&ask)).await.into_iter().flatten().any(|other| {
+        presence(other.membership.membership(), other.id) != Presence::Present
+            && other.last > replica.log.position().last
+            && is_absent(&replica.log, other.id)
+            && !replica.recall.shuns(&replica.log, other.id)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::NodeId;
+    use crate::disk::files::{decode, encode};
+    use crate::raft::MemberInfo;
+    use Presence::{Absent, Excused, Present};
+
+    const PATIENCE: Option<Duration> = Some(Duration::from_secs(30));
+
+    #[test]
+    fn a_member_goes_and_returns_one_step_at_a_time() {
+        let next = |heard, patience| [Present, Absent, Excused].map(|it| it.next(heard, patience));
+        let silent = |secs| Heard::NotFor(Duration::from_secs(secs));
+        assert_eq!(next(silent(29), PATIENCE), [Present, Excused, Excused]);
+        assert_eq!(next(silent(30), PATIENCE), [Absent, Excused, Excused]);
+        assert_eq!(next(silent(30), None), [Present, Absent, Excused]);
+        assert_eq!(next(Heard::NotYet, PATIENCE), [Present, Absent, Excused]);
+        assert_eq!(next(Heard::Lately, None), [Present, Present, Absent]);
+    }
+
+    #[test]
+    fn a_present_member_is_stored_as_earlier_releases_store_it() {
+        let awaited = std::collections::BTreeSet::from([NodeId(3)]);
+        let info = |presence| MemberInfo { awaited: awaited.clone(), presence };
+        assert_eq!(encode(&info(Present)), encode(&awaited));
+        for presence in [Present, Absent, Excused] {
+            assert_eq!(decode::<MemberInfo>(&encode(&info(presence))).unwrap(), info(presence));
+        }
+    }
+}
