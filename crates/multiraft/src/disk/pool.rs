@@ -4,6 +4,7 @@
 //! end when idle, so that a thousand nodes fit one machine. It also takes jobs strictly in order, which is
 //! how logs take turns at the disk. `journal/disk-threads.md` compares it with `rayon`, which does neither.
 
+use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -16,8 +17,39 @@ use tokio::runtime::{Builder, Handle, Runtime};
 #[derive(Clone)]
 pub(crate) struct Pool {
     threads: Arc<Threads>,
-    /// When each running job started.
-    running: Arc<Mutex<Vec<Instant>>>,
+    running: Running,
+}
+
+/// When each running job started or last [made progress](note_progress), the earliest first.
+type Running = Arc<Mutex<Vec<Instant>>>;
+
+/// One job's place in [`Running`], which it gives up when this is dropped.
+struct Stopwatch(Running, Instant);
+
+thread_local! {
+    /// That of the job which this thread runs.
+    static STOPWATCH: RefCell<Option<Stopwatch>> = const { RefCell::new(None) };
+}
+
+impl Stopwatch {
+    fn start(running: Running) -> Self {
+        let started = Instant::now();
+        running.lock().push(started);
+        Self(running, started)
+    }
+}
+
+impl Drop for Stopwatch {
+    fn drop(&mut self) {
+        let mut running = self.0.lock();
+        let position = running.iter().position(|at| *at == self.1).expect("it was started");
+        running.remove(position);
+    }
+}
+
+/// Times this thread's job afresh, if it runs one. Several slow syncs in a row are no hang.
+pub(super) fn note_progress() {
+    STOPWATCH.with_borrow_mut(|watch| *watch = watch.take().map(|old| Stopwatch::start(old.0.clone())));
 }
 
 /// A runtime of which only the blocking pool is used.
@@ -53,7 +85,7 @@ impl Pool {
         self.threads.handle.spawn_blocking(self.timed(job)).await?
     }
 
-    /// For how long the oldest job that is still running has run.
+    /// The longest that a running job has made no progress.
     pub(crate) fn longest_running(&self) -> Duration {
         self.running.lock().first().map_or(Duration::ZERO, Instant::elapsed)
     }
@@ -61,12 +93,9 @@ impl Pool {
     fn timed<T, F: FnOnce() -> T>(&self, job: F) -> impl FnOnce() -> T + use<T, F> {
         let running = self.running.clone();
         move || {
-            let started = Instant::now();
-            running.lock().push(started);
+            STOPWATCH.set(Some(Stopwatch::start(running)));
             let result = job();
-            let mut running = running.lock();
-            let position = running.iter().position(|at| *at == started).expect("pushed above");
-            running.remove(position);
+            STOPWATCH.set(None);
             result
         }
     }

@@ -10,7 +10,7 @@ use std::path::Path;
 
 use rustix::fs::{AtFlags, OFlags, StatxFlags};
 
-use super::files;
+use super::{files, pool};
 
 /// The sizes in which a disk writes.
 #[derive(Clone, Copy)]
@@ -106,10 +106,10 @@ impl Storage for Kernel {
     }
 
     fn sync(&self, file: &File) -> io::Result<()> {
-        file.sync_data().map_err(of_writing)
+        file.sync_data().map(|()| pool::note_progress()).map_err(of_writing)
     }
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        File::open(dir)?.sync_all().map_err(of_writing)
+        File::open(dir)?.sync_all().map(|()| pool::note_progress()).map_err(of_writing)
     }
 }

@@ -45,6 +45,8 @@ use crate::raft::{
 
 /// The preferred node gets the lead back once it has been fit for this many acks.
 const STABLE_ACKS: u32 = 15;
+/// A handover stops a group for six syncs or more. So it is not worth an even load while a sync takes longer than this.
+const SLOW_SYNC_TICKS: u32 = 3;
 /// How long to wait for a node to say whether it has deleted its replica. One that takes longer is asked
 /// again at a later step.
 const ANSWER_TICKS: u32 = 2;
@@ -181,6 +183,8 @@ impl Reconciler<'_> {
             || !group.voters.contains(&self.replica.id);
         let transferee = if must_go {
             ready.max_by_key(|one| (group.is_wanted(one.id), !stands_back(one), one.matched))
+        } else if self.context.disk.sync_time().0 > SLOW_SYNC_TICKS * self.context.timing.tick {
+            None
         } else {
             let preferred =
                 ready.find(|one| Some(&one.id.node) == group.wanted.first() && one.fit_acks >= STABLE_ACKS);
