@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 
 use super::{ClusterArgs, NodeArgs, ServeArgs, serve};
 use crate::print;
@@ -13,7 +13,7 @@ use crate::print;
 pub(crate) struct PrepareArgs {
     #[command(flatten)]
     cluster: ClusterArgs,
-    /// The --host of each of the first three nodes
+    /// The --host of each of the first three nodes, or five with --copies 5
     #[arg(long, value_name = "HOST,HOST,HOST", value_delimiter = ',', required = true)]
     founders: Vec<String>,
     /// Their --port
@@ -25,10 +25,7 @@ pub(crate) struct PrepareArgs {
 }
 
 pub(crate) async fn prepare(PrepareArgs { cluster, founders, port, dir }: PrepareArgs) -> Result<()> {
-    let [first, second, third] = &founders[..] else {
-        bail!("--founders: give three hosts, with commas between them")
-    };
-    server::setup::prepare(&dir, cluster.plan(), [first, second, third], port).await?;
+    server::setup::prepare(&dir, cluster.plan(), &founders, port).await?;
     print::text(format!(
         "Wrote admin.toml and founding.toml, which are secret, and ca.pem to {}.\n\
          Give each node both secrets, in the folder that `splitsum start --secrets` names.",
@@ -36,7 +33,7 @@ pub(crate) async fn prepare(PrepareArgs { cluster, founders, port, dir }: Prepar
     ))
 }
 
-/// Run a node. If it has no folder yet, it first joins its cluster, or founds that if none of the three founders has a node.
+/// Run a node. If it has no folder yet, it first joins its cluster, or founds that if none of the founders has a node.
 #[derive(clap::Args)]
 #[command(mut_arg("run", |it| it.hide(true)), mut_arg("json", |it| it.hide(true)))]
 pub(crate) struct StartArgs {

@@ -35,10 +35,10 @@ struct Up {
     /// The folder for both operators' files, and for local.json
     #[arg(long)]
     dir: PathBuf,
-    /// How many nodes the Leader has [default: 3]
+    /// How many nodes the Leader has [default: --copies]
     #[arg(long, value_name = "N")]
     leaders: Option<usize>,
-    /// How many nodes the Helper has [default: 3]
+    /// How many nodes the Helper has [default: --copies]
     #[arg(long, value_name = "N")]
     helpers: Option<usize>,
     /// A task file [default: page-load and errors, and page-load-09 and errors-09 under DAP-09]
@@ -50,6 +50,9 @@ struct Up {
     /// How many groups share each cluster's report IDs [default: 16]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
+    /// How many nodes of each new cluster hold each piece of data: 3 or 5
+    #[arg(long, value_name = "N", default_value = "3")]
+    copies: state::control::Copies,
     #[command(flatten)]
     settings: SettingArgs,
     /// Print local.json
@@ -72,6 +75,7 @@ async fn up(args: Up) -> Result<()> {
         tasks: args.tasks.as_deref().map(TaskSpec::read).transpose()?,
         many_tasks: args.many_tasks,
         shards: args.shards,
+        copies: args.copies,
         settings: args.settings.table()?,
         ..Options::default()
     };

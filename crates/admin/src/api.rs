@@ -135,6 +135,9 @@ pub struct Cluster {
     pub fresh: bool,
     /// Whether every group that reports need has been founded.
     pub formed: bool,
+    /// How many replicas each group has.
+    #[serde(default)]
+    pub copies: state::control::Copies,
     /// The cluster's format version.
     pub format: state::Format,
     /// The version of control's metadata that this shows. A node of 0.4.0 gives none.

@@ -129,13 +129,13 @@ impl Status {
     pub fn new(cluster: api::Cluster, nodes: Vec<NodeStatus>, backlog: Vec<api::LaneBacklog>) -> Self {
         let groups: Vec<_> = cluster.groups.into_iter().map(|info| GroupStatus::new(info, &nodes)).collect();
 
-        let mut problems = Vec::new();
+        let (mut problems, copies) = (Vec::new(), cluster.copies);
         if !cluster.fresh {
             problems.push("the node that answered cannot reach a majority of control: what is shown comes from its cache".into());
         }
         if !cluster.formed {
             problems.push(format!(
-                "the cluster is still forming: it needs three running nodes, and {} have joined",
+                "the cluster is still forming: it needs {copies} running nodes, and {} have joined",
                 nodes.len()
             ));
         }
@@ -155,7 +155,7 @@ impl Status {
         }
         problems.extend(nodes.iter().filter_map(|node| node.wait_after_reboot(&nodes)));
         problems.extend(nodes.iter().filter_map(|node| node.remedy_for_old_pins(&groups)));
-        let names = |is_listed: fn(&GroupStatus) -> bool| {
+        let names = |is_listed: &dyn Fn(&GroupStatus) -> bool| {
             groups
                 .iter()
                 .filter(|group| is_listed(group))
@@ -164,10 +164,10 @@ impl Status {
                 .join(" ")
         };
         for (names, problem) in [
-            (names(|group| group.leader.is_none()), "no leader is known"),
+            (names(&|group| group.leader.is_none()), "no leader is known".into()),
             (
-                names(|group| group.leader.is_some() && group.in_service.len() < 3),
-                "fewer than three replicas are in service",
+                names(&|group| group.leader.is_some() && group.in_service.len() < copies.count()),
+                format!("fewer than {copies} replicas are in service"),
             ),
         ] {
             problems.extend((cluster.formed && !names.is_empty()).then(|| format!("{problem}: {names}")));

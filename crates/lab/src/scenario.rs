@@ -51,14 +51,16 @@ pub struct Scenario {
 pub struct Clusters {
     /// The `local.json` of clusters that are already running. A relative path starts at the scenario.
     pub running: Option<PathBuf>,
-    /// How many nodes the Leader has. Three by default.
+    /// How many nodes the Leader has. One for each copy by default.
     pub leaders: Option<usize>,
-    /// How many nodes the Helper has. Three by default.
+    /// How many nodes the Helper has. One for each copy by default.
     pub helpers: Option<usize>,
     /// How many generated tasks there are besides the scenario's own, named `metric-1` and so on.
     pub many_tasks: Option<u32>,
     /// How many groups share each cluster's report IDs.
     pub shards: Option<u16>,
+    /// How many replicas each group has.
+    pub copies: state::control::Copies,
     /// Whether both operators offer X-Wing, which the fleets then use.
     pub x_wing: bool,
     /// The `[settings]` of every node.

@@ -98,7 +98,7 @@ impl StopSignals {
 pub(crate) async fn stranded_founder(host: &Host) -> anyhow::Error {
     const STRANDED: &str = "this node is control's only voter, and its mark is gone: the machine has rebooted, mark_dir is not the \
          one that `init` or `recover` used, or data_dir is an old copy.\n\
-         If the cluster has never had three nodes, or not since `recover`, then with this node stopped run\n  \
+         If the cluster has never had three nodes (five with --copies 5), or not since `recover`, then with this node stopped run\n  \
          splitsum recover --config FILE --all --survivors IDS --accept-risk\n\
          or set the cluster up again. Otherwise do neither: have this node run where the others can reach it, and \
          they rebuild it";

@@ -118,6 +118,7 @@ pub(crate) enum Tag {
     IsBackupOutdated = 134,
     Stamped = 135,
     ReadResets = 136,
+    SetCopies = 137,
     GiveUp = 140,
     RenewJob = 141,
     IsJobAging = 142,

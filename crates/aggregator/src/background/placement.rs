@@ -83,11 +83,11 @@ fn may_move_control(core: &Core, metadata: &ClusterMetadata, silent: &BTreeSet<N
         || placed.iter().any(|id| !voters.contains(id) && metadata.placement.draining.contains(id))
 }
 
-/// Calls distant spares silent while there is a near one. Three spares or more are about to make a triple, and all are needed.
+/// Calls distant spares silent while there is a near one. If they are enough to make a triple, all are needed.
 fn pass_over_distant_spares(metadata: &ClusterMetadata, command: &mut Arrange, detector: &FailureDetector) {
     let (distant, near): (Vec<_>, Vec<_>) =
         spares(metadata, command).partition(|&id| detector.is_distant(id));
-    if !near.is_empty() && near.len() + distant.len() < 3 {
+    if !near.is_empty() && near.len() + distant.len() < metadata.copies.count() {
         command.silent.extend(distant);
     }
 }
@@ -129,7 +129,7 @@ async fn replaceable(core: &Core, placement: &Placement, silent: BTreeSet<NodeId
 
 /// Also calls those of the `overdue` members lost whose places would go to spares.
 ///
-/// While a voter is missing, one reboot stops its groups. So the wait for it should be short where that is cheap.
+/// While a voter is missing, one more fault stops its groups. So the wait for it should be short where that is cheap.
 fn replace_by_spares(
     metadata: &ClusterMetadata,
     command: &mut Arrange,

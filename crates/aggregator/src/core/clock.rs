@@ -267,14 +267,15 @@ impl ClusterClock {
     /// Takes one reading from each voter, or `None` from one that did not answer. Returns cluster time, unless they
     /// were too few to set it.
     pub(super) fn set(&self, mut readings: Vec<Option<Duration>>, watermark: Option<Time>) -> Option<Time> {
-        let all_answered = readings.iter().all(Option::is_some);
+        let (middle, missing) = (readings.len() / 2, readings.iter().filter(|it| it.is_none()).count());
         readings.sort_unstable_by(|a, b| b.cmp(a));
-        let (latest, passed) = ((*readings.first()?)?, readings[readings.len() / 2]?);
+        // The median, if the missing clocks are all ahead, and if they are all behind.
+        let (latest, passed) = ((*readings.get(middle.checked_sub(missing)?)?)?, readings[middle]?);
         let at = Instant::now();
         let witness = self.witness.lock().at(at);
         let bears_out = |clock: Duration| witness.is_some_and(|time| time.abs_diff(clock) <= WITNESS_WITHIN);
         self.take(watermark, |known| {
-            if all_answered || latest - passed <= AGREE_WITHIN {
+            if latest - passed <= AGREE_WITHIN {
                 return Some((Reading(passed, at), None));
             }
             if bears_out(latest) && latest - passed > 2 * WITNESS_WITHIN {
@@ -440,5 +441,19 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_minority_sets_no_time() {
         assert_eq!(after(&[[None, None, Some(1000)]]), None);
+    }
+
+    #[test]
+    fn three_of_five_clocks_that_agree_give_the_time_and_two_do_not() {
+        let read = |secs: [Option<u64>; 5]| {
+            let clock = ClusterClock::default();
+            let now = clock.set(secs.map(|it| it.map(Duration::from_secs)).into(), Some(Time(1000)));
+            now.map(|now| (now.0, clock.is_disputed()))
+        };
+        let (right, wrong) = (Some(1000), Some(9000));
+        assert_eq!(read([wrong, wrong, right, right, right]), Some((1000, false)));
+        assert_eq!(read([wrong, None, right, right, right]), Some((1000, false)));
+        assert_eq!(read([wrong, wrong, None, None, right]), Some((1000, true)));
+        assert_eq!(read([None, None, None, right, right]), None);
     }
 }

@@ -42,11 +42,13 @@ impl Core {
         let others = metadata.members.keys().filter(|id| !voters.contains(id) && !placed.contains(id));
         let (asked, readings) =
             self.ask_clocks(voters.iter().chain(others).take(CANDIDATES).copied().collect()).await?;
+        // A control that `recover` has left with one voter must tell the time before more nodes can join.
+        let wanted = voters.len().clamp(WITNESSES, metadata.copies.count());
         let answered = asked.into_iter().zip(readings).filter(|(_, reading)| reading.is_some());
-        let (nodes, mut readings): Readings = answered.take(WITNESSES).unzip();
+        let (nodes, mut readings): Readings = answered.take(wanted).unzip();
         // One clock is believed only if it is the only voter's, as a founder's is. Either of two may be wrong.
         if nodes.len() != 1 || voters != nodes.iter().copied().collect() {
-            readings.resize(WITNESSES, None);
+            readings.resize(wanted, None);
         }
         Some((nodes, readings))
     }

@@ -23,8 +23,9 @@ const CLOCK_ERROR_SECS: [u64; 4] = [600, 3 * 3600, 9 * 86_400, 400 * 86_400];
 /// start the clusters.
 pub fn schedule(scenario: &Scenario, is_remote: bool) -> Result<Vec<Fault>> {
     let sizes = [(Role::Leader, scenario.clusters.leaders), (Role::Helper, scenario.clusters.helpers)];
+    let least = scenario.clusters.copies.count();
     let names = |(role, count): (Role, Option<usize>)| {
-        (1..=count.unwrap_or(3).clamp(3, MAX_NODES)).map(move |number| format!("{role}-{number}"))
+        (1..=count.unwrap_or(least).clamp(least, MAX_NODES)).map(move |number| format!("{role}-{number}"))
     };
     let names = Names(sizes.into_iter().flat_map(names).collect());
     let own_disks = names.expand(&scenario.clusters.own_disks).context("clusters.own_disks")?;

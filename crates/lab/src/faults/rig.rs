@@ -55,7 +55,8 @@ impl Rig {
         let traffic = Arc::<Traffic>::default();
         let clusters = &scenario.clusters;
         let taps = network.closed.clone().drop_guard();
-        let size = clusters.leaders.unwrap_or(3) + clusters.helpers.unwrap_or(3);
+        let least = clusters.copies.count();
+        let size = clusters.leaders.unwrap_or(least) + clusters.helpers.unwrap_or(least);
         let relays = Arc::new(Relays::new(binary, size.max(1)));
         let shared = (network.clone(), relays.clone(), traffic.clone(), dir.join("helper"));
         let is_direct = clusters.is_direct;
@@ -76,6 +77,7 @@ impl Rig {
             tasks: Some([&scenario.task, planted].concat()),
             many_tasks: clusters.many_tasks,
             shards: clusters.shards,
+            copies: clusters.copies,
             settings: clusters.settings.clone(),
             advertise: Some(Arc::new(advertise)),
             ..Options::default()
@@ -142,8 +144,9 @@ impl Rig {
             }
             for group in cluster.groups.iter().filter(|group| group.nodes.contains(&health.node)) {
                 let replica = health.replicas.iter().find(|replica| replica.group.0 == group.id.0);
-                let is_whole =
-                    replica.is_some_and(|replica| !replica.recovering && replica.voters.len() == 3);
+                let is_whole = replica.is_some_and(|replica| {
+                    !replica.recovering && replica.voters.len() == cluster.copies.count()
+                });
                 ensure!(is_whole, "{group:?} has {replica:?}");
             }
             Ok(())

@@ -76,9 +76,9 @@ pub type Advertise = Arc<dyn Fn(&str, Listener, SocketAddr) -> Result<SocketAddr
 /// What to set up. On an existing folder, nodes and tasks that are missing are added.
 #[derive(Clone, Default)]
 pub struct Options {
-    /// How many nodes the Leader has. Three by default.
+    /// How many nodes the Leader has. One for each copy by default.
     pub leaders: Option<usize>,
-    /// How many nodes the Helper has. Three by default.
+    /// How many nodes the Helper has. One for each copy by default.
     pub helpers: Option<usize>,
     /// The tasks to agree on. A new folder gets [`DEFAULT_TASKS`] by default.
     pub tasks: Option<Vec<TaskSpec>>,
@@ -86,6 +86,8 @@ pub struct Options {
     pub many_tasks: Option<u32>,
     /// How many groups share each new cluster's report IDs.
     pub shards: Option<u16>,
+    /// How many replicas each group of a new cluster has.
+    pub copies: state::control::Copies,
     /// The `[settings]` of each new node.
     pub settings: toml::Table,
     /// Further settings, by node name.
@@ -98,10 +100,11 @@ impl Local {
     /// Starts both clusters in `dir`, or whichever of their nodes are not running, with the `splitsum` command
     /// at `binary`. Returns once uploads can succeed. Nodes are started from the calling thread.
     pub async fn up(binary: &Path, dir: &Path, options: &Options) -> Result<Self> {
+        let least = options.copies.count();
         for (role, count) in [("Leader", options.leaders), ("Helper", options.helpers)] {
             ensure!(
-                count.is_none_or(|count| (3..=MAX_NODES).contains(&count)),
-                "a local {role} has from 3 to {MAX_NODES} nodes"
+                count.is_none_or(|count| (least..=MAX_NODES).contains(&count)),
+                "a local {role} has from {least} to {MAX_NODES} nodes"
             );
         }
         fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
@@ -164,10 +167,10 @@ impl Operator {
         let admin = self.admin()?;
         let started = Instant::now();
         loop {
-            let groups = admin.describe(TaskFilter::none()).await?.groups;
+            let admin::api::Cluster { groups, copies, .. } = admin.describe(TaskFilter::none()).await?;
             let serving = groups.iter().filter(|group| group.stage != "founding");
             let lanes = serving.filter(|group| group.kind == GroupKind::Lane).count();
-            if lanes >= self.nodes.len() / 3 * 3 {
+            if lanes >= self.nodes.len() / copies.count() * copies.count() {
                 return Ok(());
             }
             ensure!(started.elapsed() < SETUP_TIMEOUT, "only {lanes} lanes serve after {SETUP_TIMEOUT:?}");
@@ -264,6 +267,7 @@ impl Builder<'_> {
             role,
             url: None,
             shards: self.options.shards.unwrap_or(ClusterPlan::DEFAULT_SHARDS),
+            copies: self.options.copies,
         };
         let founded = server::setup::init(&self.folder(role), &cluster, &plan).await?;
         Ok(Operator { url: founded.url, ca: founded.ca, profile: founded.profile, nodes: vec![node] })
@@ -281,7 +285,7 @@ impl Builder<'_> {
             Ports::lock()?.keep(Config::load(&node.config)?.listen.dap.port(), folder)?;
             node.pid = Some(start(node).await?);
         }
-        let missing = operator.nodes.len() + 1..=count.unwrap_or(3);
+        let missing = operator.nodes.len() + 1..=count.unwrap_or(self.options.copies.count());
         if !missing.is_empty() {
             operator.nodes[0].listening(&Http::new(Some(&operator.ca_pem()?))?).await?;
             let admin = operator.admin()?;
@@ -332,7 +336,8 @@ impl Builder<'_> {
         numbers: RangeInclusive<usize>,
         first: Option<&Config>,
     ) -> Result<Vec<(NodePlan, LocalNode)>> {
-        let nodes = self.options.leaders.unwrap_or(3) + self.options.helpers.unwrap_or(3);
+        let least = self.options.copies.count();
+        let nodes = self.options.leaders.unwrap_or(least) + self.options.helpers.unwrap_or(least);
         let cores = aggregator::Settings::default().cores();
         let crowding = (nodes / NODES_PER_CORE / cores).clamp(1, 10);
         let tick_ms = match first {

@@ -64,6 +64,28 @@ fn a_restored_helper_counts_what_waited_at_the_leader_and_that_drops_what_had_co
 }
 
 #[test]
+fn a_restored_cluster_of_five_copies_has_five_again_and_counts_without_two_nodes() {
+    let spec = TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V18) };
+    scenario(
+        Setup { nodes: [5; 2], copies: state::control::Copies::Five, ..Setup::new([spec]) },
+        async |sim| {
+            let (task, backup) = (&sim.task(0), sim.helper.back_up(&[]).await);
+            next_bucket(&sim, task).await;
+            let lost_at = sim.helper.destroy();
+            sim.restore(&sim.helper, &backup, Some(lost_at)).await;
+            next_bucket(&sim, task).await;
+            for cluster in [&sim.leader, &sim.helper] {
+                [1, 2].into_iter().for_each(|id| cluster.crash(NodeId(id)));
+            }
+            let (now, bucket) = next_bucket(&sim, task).await;
+            counted(&sim, task, now, 3).await;
+            next_bucket(&sim, task).await;
+            assert_eq!(sim.collect(task, bucket).await.unwrap().count, 3);
+        },
+    );
+}
+
+#[test]
 fn a_restored_leader_keeps_its_results_and_its_helper_drops_its_sums_but_not_its_ids() {
     each_draft_with(long_buckets, async |sim, task| {
         let (time, kept) = sim.past(task);

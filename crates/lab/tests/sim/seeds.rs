@@ -498,6 +498,18 @@ fn seeds_or(default: &str) -> Range<u64> {
 }
 
 #[test]
+fn random_faults_break_no_promise_with_five_copies() {
+    let story = async |env: Arc<Env>| {
+        let (nodes, copies) = ([(); 2].map(|()| env.one_of([5, 5, 6, 7, 10])), state::control::Copies::Five);
+        let setup = Setup { nodes, copies, format: Format::LATEST, ..draw_setup(&env) };
+        tell_of(env, setup, false).await;
+    };
+    for seed in 0..20 {
+        run(seed, story).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
+#[test]
 fn faults_while_ids_and_buckets_expire_break_no_promise() {
     let marks = |seed| run(seed, async |env| tell(env, true).await).unwrap().marks;
     let reached = Vec::from_iter((0..20).flat_map(marks));

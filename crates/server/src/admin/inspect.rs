@@ -108,6 +108,7 @@ impl Session<'_> {
             role: metadata.identity.role,
             url: metadata.identity.url.clone(),
             fresh: self.is_fresh,
+            copies: metadata.copies,
             formed: metadata.placement.is_ready(metadata.identity.role),
             format: metadata.format,
             version: Some(metadata.version),

@@ -38,9 +38,9 @@ pub(super) fn check_addition(
 ) -> Outcome<()> {
     check_among_others(metadata, settings, *terms, named(metadata, &settings.task))?;
     if metadata.watermark.is_none() {
-        let joined = metadata.members.len();
+        let (copies, joined) = (metadata.copies, metadata.members.len());
         return Err(ApiError::unavailable(format!(
-            "the cluster takes tasks once three nodes run, and {joined} have joined"
+            "the cluster takes tasks once {copies} nodes run, and {joined} have joined"
         )));
     }
     let Some(old) = known(metadata, settings).filter(|old| old.has_same_parameters(settings)) else {

@@ -19,7 +19,9 @@ use dap::{Role, Secret, Time};
 use serde::{Deserialize, Serialize};
 use state::{
     Command, Format, GroupId, NodeId, Request, Step,
-    control::{Authority, Declined, Found, Identity, KeyPin, NumberFirstKey, Raise, ReadMetadata},
+    control::{
+        Authority, Copies, Declined, Found, Identity, KeyPin, NumberFirstKey, Raise, ReadMetadata, SetCopies,
+    },
 };
 
 use super::{
@@ -42,6 +44,9 @@ pub struct ClusterPlan {
     pub url: Option<String>,
     /// How many Raft groups the report IDs are spread over.
     pub shards: u16,
+    /// How many replicas each group has.
+    #[serde(default)]
+    pub copies: Copies,
 }
 
 impl ClusterPlan {
@@ -66,6 +71,8 @@ impl ClusterPlan {
 pub struct Founded {
     /// The base URL that its tasks will name.
     pub url: String,
+    /// How many nodes it needs.
+    pub copies: Copies,
     /// The certificate of its authority, for whoever connects to it.
     pub ca: PathBuf,
     /// The admin profile, which holds the admin token.
@@ -77,7 +84,12 @@ pub struct Founded {
 /// Makes an operator's authority, admin profile and first node in `dir`. A run that was cut short can be repeated.
 pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<Founded> {
     let (identity, authority) = (cluster.identity(&plan.member.url)?, authority::generate(cluster.role)?);
-    found_anew(dir, plan, Origin { identity, authority, format: Format::LATEST, token: new_token() }).await
+    found_anew(
+        dir,
+        plan,
+        Origin { identity, copies: cluster.copies, authority, format: Format::LATEST, token: new_token() },
+    )
+    .await
 }
 
 /// Founds a cluster that has no past.
@@ -89,6 +101,7 @@ pub(super) async fn found_anew(dir: &Path, plan: &NodePlan, origin: Origin) -> R
 /// What a cluster is founded with.
 pub(super) struct Origin {
     pub identity: Identity,
+    pub copies: Copies,
     pub authority: Authority,
     pub format: Format,
     /// The admin token.
@@ -99,7 +112,7 @@ pub(super) struct Origin {
 pub(super) async fn found<C: FirstCommand>(
     dir: &Path,
     plan: &NodePlan,
-    Origin { identity, authority, format, token }: Origin,
+    Origin { identity, copies, authority, format, token }: Origin,
     next: impl Iterator<Item = Result<C>>,
 ) -> Result<Founded> {
     let (dir, url) = (std::path::absolute(dir)?, identity.url.clone());
@@ -121,10 +134,10 @@ pub(super) async fn found<C: FirstCommand>(
         member: plan.member.clone(),
         hpke_key: crypto::hpke::PrivateKey::generate().to_secret(),
     };
-    found_control(&config, &command, format, next).await.context("cannot found the cluster")?;
+    found_control(&config, &command, format, copies, next).await.context("cannot found the cluster")?;
     files::write(&ca, &ca_pem, Access::Public)?;
     Profile { urls: vec![plan.member.admin_url.clone()], token, ca: ca_pem }.write(&profile)?;
-    Ok(Founded { url, ca, profile, config: node.write_config()? })
+    Ok(Founded { url, copies, ca, profile, config: node.write_config()? })
 }
 
 /// A command that a new control takes before its node first runs.
@@ -143,6 +156,7 @@ async fn found_control<C: FirstCommand>(
     config: &Config,
     command: &Found,
     format: Format,
+    copies: Copies,
     next: impl Iterator<Item = Result<C>>,
 ) -> Result<()> {
     let host = multiraft::Host::start(config.cluster()?, Arc::new(env::Machines)).await?;
@@ -160,7 +174,9 @@ async fn found_control<C: FirstCommand>(
             let entry = multiraft::Entry { head: command.into(), ..Default::default() };
             host.propose(control, entry, FOUNDING_TIMEOUT)
         };
-        for command in Vec::from_iter([command.encode()].into_iter().chain(raises)) {
+        for command in
+            Vec::from_iter([command.encode()].into_iter().chain(raises).chain([SetCopies(copies).encode()]))
+        {
             propose(command).await?;
         }
         for command in next {

@@ -29,6 +29,7 @@ pub async fn restore(
     }
     let origin = Origin {
         identity: metadata.identity,
+        copies: metadata.copies,
         authority: metadata.authority,
         format: metadata.format,
         token: admin::setup::new_token(),

@@ -1,7 +1,7 @@
 //! Setting a node up with no operator at hand, as a container platform needs: it joins its cluster, or else founds it.
 //!
-//! An empty disk and a silent cluster never show that there is no cluster. So the first of the three *founders* founds one only
-//! when both others have said that they have no node either. Each says so on its admin port, for as long as it waits.
+//! An empty disk and a silent cluster never show that there is no cluster. So the first *founder*, of one for each copy, founds one only
+//! when all the others have said that they have no node either. Each says so on its admin port, for as long as it waits.
 
 use std::{
     path::{Path, PathBuf},
@@ -30,7 +30,7 @@ use super::{
     join,
 };
 
-/// The admin profile, whose first three addresses are the founders'.
+/// The admin profile, whose first addresses are the founders'.
 const PROFILE: &str = "admin.toml";
 /// The file of the [`Founding`]. Without it, nodes only join.
 const FOUNDING: &str = "founding.toml";
@@ -54,7 +54,7 @@ struct Founding {
 }
 
 /// Writes the files for [`set_up`] to `dir`, and `ca.pem` too. The founders are given by their hosts.
-pub async fn prepare(dir: &Path, cluster: ClusterPlan, founders: [&str; 3], port: u16) -> Result<()> {
+pub async fn prepare(dir: &Path, cluster: ClusterPlan, founders: &[String], port: u16) -> Result<()> {
     let _lock = LockedDir::new(dir).await?;
     ensure!(
         !dir.join(PROFILE).exists(),
@@ -67,8 +67,10 @@ pub async fn prepare(dir: &Path, cluster: ClusterPlan, founders: [&str; 3], port
         founders.iter().map(|host| admin::setup::base_url(&format!("https://{}:{admin_port}/", host.trim())));
     let urls: Vec<_> = urls.collect::<Result<_>>().context("--founders")?;
     ensure!(
-        std::collections::BTreeSet::from_iter(&urls).len() == 3,
-        "--founders: give three different hosts"
+        std::collections::BTreeSet::from_iter(&urls).len() == urls.len()
+            && urls.len() == cluster.copies.count(),
+        "--founders: give {} different hosts, with commas between them",
+        cluster.copies
     );
     let authority = admin::authority::generate(cluster.role)?;
     let ca = authority.cert_pem.clone();
@@ -116,14 +118,22 @@ async fn try_once(dir: &Path, profile: Profile, founding: Option<Founding>, plan
         Err(error) => error,
     };
     let profile = admin.profile();
-    if let Some((Founding { cluster, authority }, [first, others @ ..])) =
-        founding.zip(profile.urls.first_chunk::<3>())
+    if let Some(Founding { cluster, authority }) = founding
+        && let Some([first, others @ ..]) = profile.urls.get(..cluster.copies.count())
         && first.eq_ignore_ascii_case(&plan.member.admin_url)
-        && join_all(others.iter().map(|url| is_waiting(url, key_of(profile)))).await == [true; 2]
+        && join_all(others.iter().map(|url| is_waiting(url, key_of(profile))))
+            .await
+            .into_iter()
+            .all(|waits| waits)
     {
         let identity = cluster.identity(&plan.member.url)?;
-        let origin =
-            Origin { identity, authority, format: state::Format::LATEST, token: profile.token.clone() };
+        let origin = Origin {
+            identity,
+            copies: cluster.copies,
+            authority,
+            format: state::Format::LATEST,
+            token: profile.token.clone(),
+        };
         found_anew(dir, plan, origin).await?;
         tracing::info!("founded the cluster, since no founder had a node");
         return Ok(());

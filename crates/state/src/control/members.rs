@@ -12,7 +12,6 @@ use crate::{Format, GroupId, NodeId, Request, message::requests};
 pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
 /// Why a [`Remove`] is declined while the node is in a triple.
 pub const STILL_PLACED: &str = "groups are placed on it: drain it first";
-const TOO_FEW: &str = "fewer than three nodes would be left: join others first";
 
 requests! {
     Command Invite => ();
@@ -170,6 +169,10 @@ impl ClusterMetadata {
 }
 
 impl Founded {
+    fn too_few(&self) -> Declined {
+        Declined(format!("fewer than {} nodes would be left: join others first", self.metadata.copies))
+    }
+
     pub(super) fn drain(&mut self, Drain { nodes, undo }: Drain) -> Result<(), Declined> {
         let members = &self.metadata.members;
         let before = &self.metadata.placement.draining;
@@ -177,8 +180,8 @@ impl Founded {
             return Err(Declined(format!("node {} is not a member", stranger.0)));
         }
         let draining = if undo { before - &nodes } else { before | &nodes };
-        if !undo && members.len() - draining.len() < 3 {
-            return Err(Declined(TOO_FEW.into()));
+        if !undo && members.len() - draining.len() < self.metadata.copies.count() {
+            return Err(self.too_few());
         }
         self.change_metadata().placement.draining = draining;
         Ok(())
@@ -200,8 +203,8 @@ impl Founded {
             Err(Declined(STILL_PLACED.into()))
         } else if !placement.groups.iter().all(is_done) {
             Err(Declined(STILL_MOVING.into()))
-        } else if members.keys().filter(stays).count() < 3 {
-            Err(Declined(TOO_FEW.into()))
+        } else if members.keys().filter(stays).count() < self.metadata.copies.count() {
+            Err(self.too_few())
         } else {
             let metadata = self.change_metadata();
             metadata.members.remove(&node);

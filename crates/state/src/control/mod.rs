@@ -102,7 +102,7 @@ pub use self::{
         RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
     },
     partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
-    placement::{Arrange, ArrangeAroundControl, Group, Placement, ReturnOrder, Settled, Stage, TakeOrder},
+    placement::{Arrange, ArrangeAroundControl, Copies, SetCopies, Group, Placement, ReturnOrder, Settled, Stage, TakeOrder},
     policy::{ChangePolicy, DemandNoise, Policy},
     put::{Put, PutTask},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
@@ -276,6 +276,8 @@ pub struct ClusterMetadata {
     pub(crate) last_node: NodeId,
     /// Which nodes hold which groups.
     pub placement: Placement,
+    /// How many replicas each group has.
+    pub copies: Copies,
     /// Every task, with its closed buckets.
     pub tasks: Tasks,
     /// What stays of those that have been deleted.
@@ -460,6 +462,7 @@ impl Control {
             pins: BTreeMap::new(),
             last_node: first,
             placement: Placement::new(first),
+            copies: Copies::Three,
             tasks: Table::default(),
             deleted: Table::default(),
             partners: Table::default(),

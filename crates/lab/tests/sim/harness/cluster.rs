@@ -17,8 +17,8 @@ use server::DapEndpoint;
 use state::{
     Command, Format, GroupId, NodeId,
     control::{
-        Authority, ClusterMetadata, Declined, Found, Identity, Invite, Join, JoinWithKey, KeyPin, Member,
-        Placement, ReadMetadata, RepairTask, TaskSettings,
+        Authority, ClusterMetadata, Copies, Declined, Found, Identity, Invite, Join, JoinWithKey, KeyPin,
+        Member, Placement, ReadMetadata, RepairTask, SetCopies, TaskSettings,
     },
 };
 use tokio::time::{Instant, sleep};
@@ -102,22 +102,28 @@ impl Cluster {
         Arc::new(Self { role, env, key, machines, wire, settings })
     }
 
-    /// Does what the set-up commands do, and returns once control has three voters.
-    pub async fn found(self: &Arc<Self>, nodes: u32, shards: u16, founder_error_secs: i64, format: Format) {
+    /// Does what the set-up commands do, and returns once control has all its voters.
+    pub async fn found(self: &Arc<Self>, setup: &super::Setup, side: usize) {
+        let (shards, format) = (setup.shards[side], setup.format);
         let first = self.boot();
         self.host(first, |host| {
-            host.clock_error_secs = founder_error_secs;
+            host.clock_error_secs = setup.founder_error_secs[side];
             host.holds_format = Some(format);
         });
         tokio::spawn(self.clone().replicate());
         let (url, secret) = (format!("https://{}/", self.role), Secret::new(self.env.bytes::<32>()));
         self.found_control(Identity { role: self.role, url, secret, shards }, format).await;
+        if setup.copies != Copies::Three {
+            assert!(self.order(&SetCopies(setup.copies)).await);
+        }
         self.invite().await;
-        for _ in 1..nodes {
+        for _ in 1..setup.nodes[side] {
             self.add_node().await;
         }
-        until("control has three voters", async || self.group(GroupId::CONTROL, |it| it.voters().len() == 3))
-            .await;
+        until("control has all its voters", async || {
+            self.group(GroupId::CONTROL, |it| it.voters().len() == setup.copies.count())
+        })
+        .await;
     }
 
     pub(super) async fn found_control(&self, identity: Identity, format: Format) {

@@ -65,6 +65,7 @@ pub struct Setup {
     /// The Leader's, then the Helper's.
     pub nodes: [u32; 2],
     pub shards: [u16; 2],
+    pub copies: state::control::Copies,
     pub clock_error_secs: [i64; 2],
     /// That of each cluster's first node, on top of its operator's.
     pub founder_error_secs: [i64; 2],
@@ -83,6 +84,7 @@ impl Setup {
         Self {
             nodes: [3; 2],
             shards: [3, homes],
+            copies: Default::default(),
             clock_error_secs: [0; 2],
             founder_error_secs: [0; 2],
             format: Format::LATEST,
@@ -112,9 +114,7 @@ impl Sim {
             Arc::new(Self { env: env.clone(), leader, helper, wire, history, high_time: Mutex::default() });
         for (side, cluster) in [&sim.leader, &sim.helper].into_iter().enumerate() {
             cluster.machines.lock().clock_error_secs = setup.clock_error_secs[side];
-            cluster
-                .found(setup.nodes[side], setup.shards[side], setup.founder_error_secs[side], setup.format)
-                .await;
+            cluster.found(setup, side).await;
         }
         sim
     }

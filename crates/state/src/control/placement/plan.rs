@@ -10,7 +10,7 @@ use dap::Role;
 use super::{Arrange, Group, Placement, Stage};
 use crate::{Capability, Format, GroupId, GroupKind, NodeId, control::ClusterMetadata};
 
-/// How long a new group has to reach three voters, before it is scrapped.
+/// How long a new group has to get all its voters, before it is scrapped.
 const FOUNDING_SECS: u64 = 120;
 /// How many groups may be changing their voters before further moves wait, in a small cluster.
 pub(super) const MAX_MOVING: usize = 4;
@@ -26,15 +26,19 @@ pub(super) struct Round<'a> {
     may_move_control: bool,
     /// The members that answer and are not draining, with how many triples each is in.
     pub usable: BTreeMap<NodeId, usize>,
-    /// A cluster with three zones waits for a node in each, so that losing a zone stops no group.
+    /// A cluster with enough zones waits for nodes in each, so that losing a zone stops no group.
     pub spans_zones: bool,
+    /// The number of nodes in a triple.
+    pub copies: usize,
 }
 
 impl Placement {
     /// The placement that `command` leads to. A driver proposes it only if this differs.
     pub fn arranged(metadata: &ClusterMetadata, command: &Arrange, may_move_control: bool) -> Self {
         let staying = metadata.members.iter().filter(|(id, _)| !metadata.placement.draining.contains(id));
-        let zones: BTreeSet<_> = staying.clone().map(|(_, member)| &member.zone).collect();
+        let mut zones = BTreeMap::<_, usize>::new();
+        staying.clone().for_each(|(_, member)| *zones.entry(&member.zone).or_default() += 1);
+        let places: usize = zones.values().map(|&nodes| nodes.min(metadata.copies.minority())).sum();
         let usable = staying.filter(|(id, _)| !command.silent.contains(id)).map(|(&id, _)| (id, 0)).collect();
         let mut round = Round {
             next: metadata.placement.clone(),
@@ -42,7 +46,8 @@ impl Placement {
             command,
             may_move_control,
             usable,
-            spans_zones: zones.len() >= 3,
+            spans_zones: places >= metadata.copies.count(),
+            copies: metadata.copies.count(),
         };
         metadata.placement.triples.iter().flatten().for_each(|&node| round.count(node, 1));
         round.replace_lost();
@@ -63,7 +68,7 @@ impl Placement {
 
 impl Round<'_> {
     fn is_founded(&self) -> bool {
-        self.next.nodes(GroupId::CONTROL).len() == 3
+        self.next.nodes(GroupId::CONTROL).len() == self.copies
     }
 
     fn count(&mut self, node: NodeId, triples: isize) {
@@ -80,7 +85,7 @@ impl Round<'_> {
 
     pub(super) fn staying(&self) -> impl Iterator<Item = usize> {
         let triples = 0..self.next.triples.len();
-        triples.filter(|&triple| self.next.triples[triple].len() == 3 && !self.is_leaving(triple))
+        triples.filter(|&triple| self.next.triples[triple].len() == self.copies && !self.is_leaving(triple))
     }
 
     /// A move toward a silent node may never end, so it holds up no other.
@@ -90,19 +95,30 @@ impl Round<'_> {
         moving.count() < MAX_MOVING + self.next.triples.len() / TRIPLES_PER_MOVE
     }
 
+    /// Whether the loss of the zone of `node` would stop a group on it and the `others`.
     pub(super) fn shares_zone(&self, node: NodeId, others: impl IntoIterator<Item = NodeId>) -> bool {
-        let zone = |node| &self.metadata.members[&node].zone;
-        others.into_iter().any(|other| zone(other) == zone(node))
+        self.crowding(node, others) == self.metadata.copies.minority()
     }
 
-    /// The best node to take `old`'s place: whether it shares a zone with the other two, in how many triples it
+    /// How many `others` are in the zone of `node`, up to the most that a group can lose.
+    fn crowding(&self, node: NodeId, others: impl IntoIterator<Item = NodeId>) -> usize {
+        let zone = |node| &self.metadata.members[&node].zone;
+        others
+            .into_iter()
+            .filter(|&other| zone(other) == zone(node))
+            .take(self.metadata.copies.minority())
+            .count()
+    }
+
+    /// The best node to take `old`'s place: whether it shares a zone with too many others, in how many triples it
     /// already is, and which it is.
     fn successor(&self, triple: usize, old: NodeId, most_triples: usize) -> Option<(bool, usize, NodeId)> {
         let triple = &self.next.triples[triple];
         let others = || triple.iter().copied().filter(|&node| node != old);
         let free =
             self.usable.iter().filter(|&(node, &count)| count <= most_triples && !triple.contains(node));
-        free.map(|(&node, &count)| (self.shares_zone(node, others()), count, node)).min()
+        let rated = free.map(|(&node, &count)| (self.shares_zone(node, others()), count, node));
+        rated.min_by_key(|&(shares, count, node)| (shares, count, self.crowding(node, others())))
     }
 
     fn replace(&mut self, triple: usize, old: NodeId, new: NodeId) {
@@ -200,11 +216,14 @@ impl Round<'_> {
         let mut spare = Vec::from_iter(spare);
         loop {
             let triples = &self.next.triples;
-            let slot = triples.iter().position(|triple| triple.len() < 3).unwrap_or(triples.len());
+            let slot = triples.iter().position(|triple| triple.len() < self.copies).unwrap_or(triples.len());
             let mut triple = triples.get(slot).cloned().unwrap_or_default();
-            while triple.len() < 3 {
-                let best = spare.iter().position(|&node| !self.shares_zone(node, triple.iter().copied()));
-                match best.or((!self.spans_zones && !spare.is_empty()).then_some(0)) {
+            while triple.len() < self.copies {
+                let best =
+                    (0..spare.len()).min_by_key(|&at| self.crowding(spare[at], triple.iter().copied()));
+                match best
+                    .filter(|&at| !self.spans_zones || !self.shares_zone(spare[at], triple.iter().copied()))
+                {
                     Some(best) => triple.push(spare.remove(best)),
                     None => return,
                 }
@@ -240,7 +259,7 @@ impl Round<'_> {
         let (mut dormant, open): (Vec<_>, Vec<_>) =
             self.of_kind(GroupKind::Lane).partition(|(_, lane)| lane.dormant);
         let taken: BTreeSet<_> = open.iter().map(|(_, lane)| (lane.triple, lane.seat)).collect();
-        let places = self.staying().flat_map(|triple| (0..3).map(move |seat| (triple, seat)));
+        let places = self.staying().flat_map(|triple| (0..self.copies).map(move |seat| (triple, seat)));
         for place in places.filter(|place| !taken.contains(place)).collect::<Vec<_>>() {
             match dormant.pop() {
                 None => _ = self.order(GroupKind::Lane, place),
@@ -253,8 +272,8 @@ impl Round<'_> {
     }
 
     /// How many groups of a kind each node of each triple should lead.
-    fn counts(&self, kind: GroupKind) -> Vec<[usize; 3]> {
-        let mut counts = vec![[0; 3]; self.next.triples.len()];
+    fn counts(&self, kind: GroupKind) -> Vec<Vec<usize>> {
+        let mut counts = vec![vec![0; self.copies]; self.next.triples.len()];
         self.of_kind(kind).for_each(|(_, group)| counts[group.triple][group.seat] += 1);
         counts
     }
@@ -263,7 +282,7 @@ impl Round<'_> {
     fn place_for(&self, kind: GroupKind) -> Option<(usize, usize)> {
         let counts = self.counts(kind);
         let triples = self.staying().filter(|&triple| self.is_whole(triple));
-        let places = triples.flat_map(|triple| (0..3).map(move |seat| (triple, seat)));
+        let places = triples.flat_map(|triple| (0..self.copies).map(move |seat| (triple, seat)));
         places.min_by_key(|&(triple, seat)| (counts[triple].iter().sum::<usize>(), counts[triple][seat]))
     }
 
@@ -351,7 +370,7 @@ impl Round<'_> {
         let shards = self.next.groups.iter_mut().filter(|(id, _)| id.kind() == GroupKind::Shard);
         for (_, shard) in shards.filter(|(_, shard)| shard.stage == Stage::Settled) {
             let leads = &mut counts[shard.triple];
-            if let Some(seat) = (0..3).find(|&seat| leads[seat] + 1 < leads[shard.seat]) {
+            if let Some(seat) = (0..self.copies).find(|&seat| leads[seat] + 1 < leads[shard.seat]) {
                 leads[shard.seat] -= 1;
                 leads[seat] += 1;
                 shard.seat = seat;

@@ -47,7 +47,7 @@ impl Round<'_> {
     /// The spares that no swap will need, however long it has to wait for its turn. Only they may form new triples.
     pub(super) fn unclaimed_spares(&self) -> BTreeSet<NodeId> {
         let spares = self.spares();
-        if spares.len() < 3 {
+        if spares.len() < self.copies {
             return BTreeSet::new();
         }
         let mut future = self.clone();

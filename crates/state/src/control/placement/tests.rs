@@ -27,6 +27,10 @@ fn ids(numbers: impl IntoIterator<Item = u32>) -> BTreeSet<NodeId> {
 
 impl Cluster {
     fn of(size: u32) -> Self {
+        Self::with(Copies::Three, size)
+    }
+
+    fn with(copies: Copies, size: u32) -> Self {
         let (mut control, secret) = (Control::default(), || Secret::new([7; 32]));
         let found = Found {
             identity: Identity { role: Role::Leader, url: String::new(), secret: secret(), shards: 16 },
@@ -38,6 +42,7 @@ impl Cluster {
         control.found(1, found);
         let mut cluster = Self { state: control.0.unwrap(), down: BTreeSet::new(), most_moving: 0 };
         cluster.state.metadata.format = crate::Format::LATEST;
+        assert!(cluster.state.set_copies(SetCopies(copies)));
         cluster.join(2..=size);
         cluster
     }
@@ -89,6 +94,9 @@ impl Cluster {
             let voters = placement.nodes(id);
             assert!(voters.iter().all(|node| nodes.contains(node)), "{id} is on {voters:?}");
             assert_eq!(voters.iter().map(|node| node.0 % 3).collect::<BTreeSet<_>>().len(), 3, "{voters:?}");
+            let copies = self.state.metadata.copies;
+            let in_zone = |zone| voters.iter().filter(|node| node.0 % 3 == zone).count();
+            assert!(voters.len() == copies.count() && (0..3).all(|zone| in_zone(zone) <= copies.minority()));
             let (lanes, shards) = leads.get_mut(&voters[0]).unwrap();
             *lanes += usize::from(id.kind() == GroupKind::Lane && !group.dormant);
             *shards += usize::from(id.kind() == GroupKind::Shard);
@@ -115,6 +123,43 @@ fn doubling_and_halving_spread_groups_evenly_a_few_at_a_time_and_keep_every_lane
     cluster.assert_even_over(7..=18);
     assert_eq!(cluster.placement().lanes().collect::<Vec<_>>(), lanes);
     assert_eq!(cluster.most_moving, MAX_MOVING);
+}
+
+#[test]
+fn five_copies_wait_for_five_nodes_and_grow_and_shrink_with_at_most_two_in_a_zone() {
+    let mut cluster = Cluster::with(Copies::Five, 4);
+    assert!(!cluster.placement().serves(GroupId::CONTROL));
+    cluster.join([5]);
+    cluster.assert_even_over(1..=5);
+    cluster.join(6..=15);
+    cluster.assert_even_over(1..=15);
+    cluster.drain(1..=10, false);
+    cluster.settle();
+    cluster.assert_even_over(11..=15);
+    (1..=10).for_each(|node| cluster.state.remove(Remove(NodeId(node))).unwrap());
+    let declined = cluster.state.drain(Drain { nodes: ids([11]), undo: false }).unwrap_err();
+    assert!(declined.0.starts_with("fewer than five nodes"));
+}
+
+#[test]
+fn five_copies_leave_a_lost_zone_and_span_it_again_when_it_returns() {
+    let mut cluster = Cluster::with(Copies::Five, 10);
+    cluster.down = ids([1, 4, 7, 10]);
+    cluster.settle();
+    assert!(cluster.down.iter().all(|&node| !cluster.placement().is_placed(node)));
+    cluster.down.clear();
+    cluster.settle();
+    cluster.assert_even_over(1..=10);
+}
+
+#[test]
+fn five_copies_form_in_uneven_zones_and_even_out_when_they_can() {
+    let mut cluster = Cluster::with(Copies::Five, 4);
+    cluster.join([7]);
+    assert!(cluster.placement().is_ready(Role::Leader));
+    cluster.join([5]);
+    let voters = cluster.placement().nodes(GroupId::CONTROL);
+    cluster.assert_even_over(voters.iter().map(|node| node.0));
 }
 
 #[test]

@@ -80,6 +80,7 @@ impl From<MetadataV5> for ClusterMetadata {
             pins: stored.pins,
             last_node: stored.last_node,
             placement: stored.placement,
+            copies: Default::default(),
             tasks: tasks.into_iter().collect(),
             deleted: Default::default(),
             partners: partners.into_iter().collect(),
