@@ -119,6 +119,8 @@ pub(crate) enum Tag {
     Stamped = 135,
     ReadResets = 136,
     SetCopies = 137,
+    DateInvitations = 138,
+    AreInvitationsDated = 139,
     GiveUp = 140,
     RenewJob = 141,
     IsJobAging = 142,

@@ -2,11 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use state::{GroupId, control::Advance};
+use state::{
+    Capability, GroupId,
+    control::{Advance, AreInvitationsDated, DateInvitations},
+};
 use tokio::time::sleep;
 
 use super::ends::RecentEnds;
-use crate::{core::Core, failure_watch::FailureWatch, restores, settings::STARTUP_POLL};
+use crate::{
+    core::Core, error::TransientError, failure_watch::FailureWatch, restores, settings::STARTUP_POLL,
+};
 
 /// How long a new leader of control waits before its first step. A whole period would stop the watermark for as long as
 /// the lead changed more often than that.
@@ -41,6 +46,18 @@ pub(super) async fn advance_watermark(core: Arc<Core>) {
             watch.note(core.propose(GroupId::CONTROL, &Advance { now }).await);
             // The next step tries again.
             _ = ends.correct(&core, &cache.metadata).await;
+            _ = date_invitations(&core).await;
         }
     }
+}
+
+/// Tells control the time while there are invitations, so that one from before a step back never becomes good again.
+async fn date_invitations(core: &Core) -> Result<(), TransientError> {
+    if core.can(Capability::DatedInvitations)
+        && core.read_stale(GroupId::CONTROL, &AreInvitationsDated).await?
+    {
+        let now = core.now().ok_or(TransientError::Starting)?;
+        core.propose(GroupId::CONTROL, &DateInvitations { now, new: None }).await?;
+    }
+    Ok(())
 }

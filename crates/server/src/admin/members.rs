@@ -15,14 +15,19 @@ impl Session<'_> {
         if !(1..=MAX_INVITATION_SECS).contains(&valid_secs) {
             return Err(ApiError::invalid("an invitation lasts from a second to 7 days"));
         }
-        let until = self.now()?.plus(valid_secs);
+        let now = self.now()?;
+        let until = now.plus(valid_secs);
         // An invitation ends with the token that made it.
         let until = self
             .cache
             .metadata
             .lapses_at(control::Bearer::Admin, self.token)
             .map_or(until, |end| end.min(until));
-        self.propose_as_admin(&control::Invite { token, until }).await
+        let invite = control::Invite { token, until };
+        match self.node.can(state::Capability::DatedInvitations) {
+            true => self.propose_as_admin(&control::DateInvitations { now, new: Some(invite) }).await,
+            false => self.propose_as_admin(&invite).await,
+        }
     }
 
     pub(super) async fn drain(&self, api::DrainMembers { ids, undo }: api::DrainMembers) -> Outcome<()> {

@@ -12,6 +12,8 @@ use crate::{Format, GroupId, NodeId, Request, message::requests};
 pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
 /// Why a [`Remove`] is declined while the node is in a triple.
 pub const STILL_PLACED: &str = "groups are placed on it: drain it first";
+/// Requests can be late, so cluster time has stepped back only if it is this much before a time that control has seen.
+const STEP_BACK_SECS: u64 = 60;
 
 requests! {
     Command Invite => ();
@@ -32,7 +34,14 @@ requests! {
     Command KeepMembers => ();
 }
 
+requests! {
+    since V6;
+    Command DateInvitations => ();
+    Query AreInvitationsDated => bool;
+}
+
 handlers! {
+    date_invitations,
     invite,
     join,
     join_with_key,
@@ -78,6 +87,19 @@ pub struct Invite {
     /// When the invitation runs out.
     pub until: Time,
 }
+
+/// Tells control the time, which ends every invitation if that has stepped back. They would last so much longer otherwise.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DateInvitations {
+    /// Cluster time when the request was made.
+    pub now: Time,
+    /// One that is made at that time.
+    pub new: Option<Invite>,
+}
+
+/// Asks whether there are invitations that [`DateInvitations`] could end.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AreInvitationsDated;
 
 /// Asks whether a token lets a node join.
 #[derive(Debug, Serialize, Deserialize)]
@@ -257,7 +279,18 @@ impl Founded {
     }
 
     pub(super) fn is_invited(&self, IsInvited { token, now }: IsInvited) -> bool {
-        self.invitations.get(&token).is_some_and(|&until| until > now)
+        self.invitations.get(&token).is_some_and(|&until| until > now) && !self.has_stepped_back(now)
+    }
+
+    fn has_stepped_back(&self, now: Time) -> bool {
+        Some(now.plus(STEP_BACK_SECS)) < self.invitations_dated
+    }
+
+    pub(super) fn date_invitations(&mut self, DateInvitations { now, new }: DateInvitations) {
+        let has_stepped_back = self.has_stepped_back(now);
+        self.invitations.retain(|_, until| *until > now && !has_stepped_back);
+        new.into_iter().for_each(|new| self.invite(new));
+        self.invitations_dated = (!self.invitations.is_empty()).then_some(now);
     }
 
     pub(super) fn join(&mut self, command: Join) -> Result<NodeId, Declined> {
@@ -278,7 +311,7 @@ impl Founded {
 
     fn admit(&mut self, Join { token, now, member }: Join) -> Result<NodeId, Declined> {
         self.invitations.retain(|_, until| *until > now);
-        if !self.invitations.contains_key(&token) {
+        if !self.is_invited(IsInvited { token, now }) {
             return Err(Declined("the invitation is unknown or has run out".into()));
         }
         let clashes = |other: &Member| other.name == member.name || other.address == member.address;

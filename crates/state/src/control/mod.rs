@@ -98,11 +98,14 @@ pub use self::{
     launches::{Launch, LaunchTasks, RetireTasks, Room},
     losses::{DateEra, Generation, HearGeneration, Loss, Losses, Restore, Restored, TaskRestores},
     members::{
-        Authority, Drain, Invite, IsInvited, Join, JoinWithKey, KeepMembers, KeyPin, Member, Remove,
-        RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
+        AreInvitationsDated, Authority, DateInvitations, Drain, Invite, IsInvited, Join, JoinWithKey,
+        KeepMembers, KeyPin, Member, Remove, RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
     },
     partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
-    placement::{Arrange, ArrangeAroundControl, Copies, SetCopies, Group, Placement, ReturnOrder, Settled, Stage, TakeOrder},
+    placement::{
+        Arrange, ArrangeAroundControl, Copies, Group, Placement, ReturnOrder, SetCopies, Settled, Stage,
+        TakeOrder,
+    },
     policy::{ChangePolicy, DemandNoise, Policy},
     put::{Put, PutTask},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
@@ -315,6 +318,8 @@ pub(crate) struct Founded {
     /// The bodies that collectors get in place of these results' own, from format 6 on.
     pub second_copies: BTreeMap<ResultKey, bytes::Bytes>,
     pub invitations: BTreeMap<TokenHash, Time>,
+    /// The time of the last [`DateInvitations`], unless that left none.
+    pub invitations_dated: Option<Time>,
     /// The [version](ClusterMetadata::version) that each bearer's last rotation made, from format 5 on.
     pub rotated_at: BTreeMap<Bearer, u64>,
     /// The latest try of each admin call that has had several, the newest first, from format 5 on.
@@ -391,6 +396,8 @@ impl Machine for Control {
             crate::Queries::TAG => message.decode::<crate::Queries>()?.answer(|query| self.query(query)),
             ReadChanges::TAG => message.answer(|query| state.and_then(|state| state.metadata.changes(query))),
             IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
+            AreInvitationsDated::TAG => message
+                .answer(|AreInvitationsDated| state.is_some_and(|state| state.invitations_dated.is_some())),
             ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
             ReadFirstResult::TAG => message.answer(|query| state.and_then(|state| state.first_result(query))),
             crate::usage::CountResults::TAG => {
@@ -488,6 +495,7 @@ impl Control {
             ages: Default::default(),
             second_copies: BTreeMap::new(),
             invitations: BTreeMap::new(),
+            invitations_dated: None,
             rotated_at: BTreeMap::new(),
             retried: Vec::new(),
             last_pause_orders: BTreeMap::new(),

@@ -74,6 +74,8 @@ capabilities! {
     CollectedIds: V5,
     /// Every node knows a task's options, such as its noise.
     TaskOptions: V6,
+    /// Invitations end when cluster time steps back.
+    DatedInvitations: V6,
     /// Control keeps a timeline, and remembers its partners'.
     Timelines: V6,
     /// Control can be backed up and restored, and dates each of its eras.

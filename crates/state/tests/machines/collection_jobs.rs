@@ -148,3 +148,16 @@ fn invitations_that_have_run_out_are_dropped_without_a_join() {
     assert!(control.ask(&IsInvited { token: TokenHash([100; 32]), now: NOW.plus(99) }));
     assert!(save(&control).len() <= before + 32);
 }
+
+#[test]
+fn an_invitation_ends_for_good_when_the_clocks_step_back() {
+    use splitsum_state::control::DateInvitations;
+    let (mut control, token, ahead) = (control(Role::Leader, 1), TokenHash([1; 32]), NOW.plus(86_400));
+    raise(&mut control);
+    control.run(&DateInvitations { now: ahead, new: Some(Invite { token, until: ahead.plus(3600) }) });
+    control.run(&DateInvitations { now: ahead.plus(600), new: None });
+    assert!(control.ask(&IsInvited { token, now: ahead.plus(590) }));
+    assert!(!control.ask(&IsInvited { token, now: ahead.plus(10) }));
+    control.run(&DateInvitations { now: NOW, new: None });
+    assert!(!control.ask(&IsInvited { token, now: ahead.plus(700) }));
+}

@@ -54,6 +54,7 @@ impl From<ControlV5> for Founded {
             ages: Default::default(),
             second_copies: BTreeMap::new(),
             invitations: stored.invitations,
+            invitations_dated: None,
             rotated_at: stored.rotated_at,
             retried: stored.retried,
             last_pause_orders: stored.last_pause_orders,
