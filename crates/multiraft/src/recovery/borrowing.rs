@@ -17,7 +17,7 @@ use crate::api::NodeId;
 use crate::log::Store;
 use crate::message::{Append, Refusal, Request, decode_reply};
 use crate::net::{ConnectionClass, Packet};
-use crate::raft::{LogEntry, LogId, members, term_of};
+use crate::raft::{LogEntry, LogId, term_of};
 use crate::replica::{Context, Replica};
 
 /// Roughly the most that one loan holds.
@@ -31,9 +31,14 @@ struct Loan {
     entries: Vec<LogEntry>,
 }
 
-/// Copies what members that cannot write have beyond this log, until that reaches `target`. Raft must not run.
-pub(super) async fn borrow(context: &Context, replica: &Replica, target: Option<LogId>) -> io::Result<()> {
-    for lender in lenders(context, replica) {
+/// Copies what `lenders` that cannot stand have beyond this log, until that reaches `target`. Raft must not run.
+pub(super) async fn borrow(
+    context: &Context,
+    replica: &Replica,
+    target: Option<LogId>,
+    lenders: &[NodeId],
+) -> io::Result<()> {
+    for &lender in lenders {
         let mut after = replica.log.position().last;
         while replica.log.position().last < target
             && let Some(Loan { mut previous, mut entries }) = ask(context, replica, lender, after).await
@@ -59,22 +64,19 @@ pub(super) async fn borrow(context: &Context, replica: &Replica, target: Option<
 }
 
 /// Whether [`borrow`] would bring this replica nearer to `target`.
-pub(super) async fn is_on_offer(context: &Context, replica: &Replica, target: Option<LogId>) -> bool {
+pub(super) async fn is_on_offer(
+    context: &Context,
+    replica: &Replica,
+    target: Option<LogId>,
+    lenders: &[NodeId],
+) -> bool {
     let last = replica.log.position().last;
-    for lender in lenders(context, replica).filter(|_| last < target) {
+    for &lender in lenders.iter().filter(|_| last < target) {
         if ask(context, replica, lender, last).await.is_some() {
             return true;
         }
     }
     false
-}
-
-fn lenders(context: &Context, replica: &Replica) -> impl Iterator<Item = NodeId> + use<> {
-    let mut nodes = replica.callers();
-    nodes.extend(members(replica.log.membership().membership()).map(|id| id.node));
-    nodes.extend(context.directory.get().wanted(replica.group));
-    nodes.remove(&context.node);
-    nodes.into_iter()
 }
 
 /// Asks for the entries that follow `after`, and returns them if this replica may take them.

@@ -78,6 +78,12 @@ impl Inquiry {
         self.members().chain(witnesses.into_iter().flatten()).collect()
     }
 
+    /// The nodes whose answers may not be needed.
+    pub(crate) fn excused(&self) -> BTreeSet<NodeId> {
+        let members = self.best.membership.membership().nodes();
+        members.filter(|(_, info)| info.presence == Presence::Excused).map(|(id, _)| id.node).collect()
+    }
+
     /// Takes a round that was sent after the previous one ended. `directory` is `None` until one can be relied on.
     pub(crate) fn take(&mut self, round: Round, directory: Option<&Directory>) -> Verdict {
         let informed = round.values().flatten().filter(|answer| answer.membership.log_id().is_some());

@@ -51,11 +51,11 @@ const ROUNDS_PER_WARNING: u32 = 50;
 pub(crate) async fn begin(context: &Context, replica: &Replica) -> io::Result<()> {
     tracing::info!(group = %replica.group, "no mark vouches for this disk: asking the other members");
     context.directory.request_refresh();
-    let target = inquire(context, replica).await;
+    let (target, answerers) = inquire(context, replica).await;
     if target.term > replica.term() {
         replica.log.save_vote(Vote::new(target.term, ReplicaId::NOBODY)).await?;
     }
-    borrowing::borrow(context, replica, target.position).await?;
+    borrowing::borrow(context, replica, target.position, &answerers).await?;
     aim_at(replica, &target);
     Ok(())
 }
@@ -77,8 +77,8 @@ pub(crate) async fn finish(context: &Context, replica: &Replica) -> io::Result<b
     loop {
         tokio::select! {
             () = catch_up(context, replica) => break,
-            target = inquire_when_leaderless(context, replica, ask_at) => {
-                if target.term > replica.term() || borrowing::is_on_offer(context, replica, target.position).await {
+            (target, answerers) = inquire_when_leaderless(context, replica, ask_at) => {
+                if target.term > replica.term() || borrowing::is_on_offer(context, replica, target.position, &answerers).await {
                     return Ok(false);
                 }
                 aim_at(replica, &target);
@@ -100,7 +100,11 @@ async fn catch_up(context: &Context, replica: &Replica) {
 
 /// Asks afresh once no leader has been heard for `ask_at` ticks. The position that was learnt may have been
 /// uncommitted, and since cut off everywhere.
-async fn inquire_when_leaderless(context: &Context, replica: &Replica, mut ask_at: u32) -> Target {
+async fn inquire_when_leaderless(
+    context: &Context,
+    replica: &Replica,
+    mut ask_at: u32,
+) -> (Target, Vec<NodeId>) {
     while replica.silent_ticks() < ask_at {
         if replica.leader().is_some() {
             ask_at = LEADERLESS_TICKS;
@@ -110,8 +114,8 @@ async fn inquire_when_leaderless(context: &Context, replica: &Replica, mut ask_a
     inquire(context, replica).await
 }
 
-/// Asks in rounds until the answers suffice.
-async fn inquire(context: &Context, replica: &Replica) -> Target {
+/// Asks in rounds until the answers suffice. Also returns who answered the last round.
+async fn inquire(context: &Context, replica: &Replica) -> (Target, Vec<NodeId>) {
     let group = replica.group;
     let mut inquiry = Inquiry::new(replica.group, replica.recovery_status());
     let mut failed_rounds = 0_u32;
@@ -120,14 +124,19 @@ async fn inquire(context: &Context, replica: &Replica) -> Target {
         asked.extend(context.directory.get().wanted(group));
         asked.extend(replica.callers());
         asked.remove(&context.node);
+        if failed_rounds == 0 {
+            // Each round would otherwise wait for the calls to them to time out.
+            asked = &asked - &inquiry.excused();
+        }
         let round = ask_all(context, group, &asked).await;
+        let answerers = Vec::from_iter(round.keys().copied());
         asked.retain(|other| !round.contains_key(other));
         let directory = usable_directory(context, group);
         inquiry.witnessed.clone_from(&replica.witnessed.lock());
         match inquiry.take(round, directory.as_deref()) {
             Verdict::Done(target) => {
                 replica.waits_for.lock().clear();
-                return target;
+                return (target, answerers);
             }
             Verdict::AskAgain => {}
             Verdict::Incomplete => {
