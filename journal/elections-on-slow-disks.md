@@ -17,7 +17,9 @@ and the node handed everything over. Now a leader with slow syncs keeps its grou
 
 | Syncs of a second | Before | After |
 |---|---|---|
-| A node is killed | 42 terms, and no result in 195 s | AFTER1 |
-| A node stands still for 3 s | 32 terms, and no result in 143 s | AFTER2 |
+| A node is killed | 42 terms, and no result in 195 s | 1 term, and a result after 47 s |
+| A node stands still for 3 s | 32 terms, and no result in 143 s | 2 terms, and a result after 60 s |
 
 One sync that takes over 5 s still counts as a failed disk, and a node with one stands for nothing.
+
+It added 58 product lines, and deleted 12.

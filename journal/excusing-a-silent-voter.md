@@ -63,3 +63,5 @@ until a leader reaches it. A commit could be lost only if the other voter were r
 - That demotion would serve five copies too. It would have quietly cut their durability to that of three.
 - That an absent voter could never win an election, since its log is behind. After a recall it need not be. Walks of 20,000 states missed that, and a longer one found it.
 - That an absent voter could at least vote. The model elects two leaders in one term that way.
+
+It added about 420 product lines with their unit tests, and deleted about 50.

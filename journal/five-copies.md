@@ -26,3 +26,5 @@ No follower of five was fed in batches in these runs. No release build or satura
 ## Left as it was
 A node is sick only if every pair that it is in is late. So two nodes of five that share a narrow link to the rest, and a good one to each other, do not stand back. Control still replaces a second lost voter only after the first
 has been removed.
+
+It added about 270 product lines, and deleted 90.
