@@ -70,16 +70,16 @@ fn a_restored_cluster_of_five_copies_has_five_again_and_counts_without_two_nodes
         Setup { nodes: [5; 2], copies: state::control::Copies::Five, ..Setup::new([spec]) },
         async |sim| {
             let (task, backup) = (&sim.task(0), sim.helper.back_up(&[]).await);
-            next_bucket(&sim, task).await;
+            next_bucket(sim, task).await;
             let lost_at = sim.helper.destroy();
             sim.restore(&sim.helper, &backup, Some(lost_at)).await;
-            next_bucket(&sim, task).await;
+            next_bucket(sim, task).await;
             for cluster in [&sim.leader, &sim.helper] {
                 [1, 2].into_iter().for_each(|id| cluster.crash(NodeId(id)));
             }
-            let (now, bucket) = next_bucket(&sim, task).await;
-            counted(&sim, task, now, 3).await;
-            next_bucket(&sim, task).await;
+            let (now, bucket) = next_bucket(sim, task).await;
+            counted(sim, task, now, 3).await;
+            next_bucket(sim, task).await;
             assert_eq!(sim.collect(task, bucket).await.unwrap().count, 3);
         },
     );

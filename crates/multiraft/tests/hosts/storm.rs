@@ -114,6 +114,22 @@ impl Storm {
         }
     }
 
+    /// One voter is cut off until it is excused. Another then crashes, with any fault of its disk, about when the first returns.
+    fn fault_in_an_absence(&mut self) {
+        let at = self.random.random_range(0..3);
+        let (absent, other) = (self.voters[at], self.voters[(at + self.random.random_range(1..3)) % 3]);
+        self.rig.cut(&Vec::from_iter((1..=NODES).map(|node| (absent, node))));
+        until("it is excused", || self.rig.status(other).is_some_and(|it| it.excused == [NodeId(absent)]));
+        if self.random.random_bool(0.3) {
+            self.rig.cut(&[]);
+            self.linger();
+        }
+        let kind = self.random.random_range(4..8);
+        self.crash(other, kind);
+        self.linger();
+        self.rig.cut(&[]);
+    }
+
     fn crash(&mut self, node: u32, kind: u32) {
         self.rig.kill(node);
         if kind == 4 {
@@ -179,13 +195,17 @@ impl Storm {
 }
 
 fn run(seed: u64, faults: u32) {
+    run_with(crate::compaction::eager(), Storm::fault, seed, faults);
+}
+
+fn run_with(timing: Timing, fault: fn(&mut Storm), seed: u64, faults: u32) {
     println!("seed {seed}");
-    let rig = Rig::grown(NODES, crate::compaction::eager());
+    let rig = Rig::grown(NODES, timing);
     let mut storm =
         Storm { rig, history: Arc::default(), random: StdRng::seed_from_u64(seed), voters: vec![1, 2, 3] };
     (1..=NODES).for_each(|node| storm.load(node));
     for _ in 0..faults {
-        storm.fault();
+        fault(&mut storm);
         storm.await_repair();
     }
     storm.judge();
@@ -200,4 +220,15 @@ fn a_few_random_faults_lose_and_repeat_nothing() {
 #[ignore = "takes about a minute"]
 fn hundreds_of_random_faults_lose_and_repeat_nothing() {
     std::thread::scope(|scope| (1..=8).for_each(|seed| _ = scope.spawn(move || run(seed, 60))));
+}
+
+#[test]
+#[ignore = "takes about a minute"]
+fn random_faults_beside_an_excused_voter_lose_and_repeat_nothing() {
+    let timing = || Timing { excuse_after: Some(Duration::from_millis(500)), ..crate::compaction::eager() };
+    std::thread::scope(|scope| {
+        (1..=4).for_each(|seed| {
+            _ = scope.spawn(move || run_with(timing(), Storm::fault_in_an_absence, seed, 12))
+        })
+    });
 }
