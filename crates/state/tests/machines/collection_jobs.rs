@@ -151,9 +151,8 @@ fn invitations_that_have_run_out_are_dropped_without_a_join() {
 
 #[test]
 fn an_invitation_ends_for_good_when_the_clocks_step_back() {
-    use splitsum_state::control::DateInvitations;
     let (mut control, token, ahead) = (control(Role::Leader, 1), TokenHash([1; 32]), NOW.plus(86_400));
-    raise(&mut control);
+    crate::fixture::raise(&mut control, splitsum_state::Format::LATEST);
     control.run(&DateInvitations { now: ahead, new: Some(Invite { token, until: ahead.plus(3600) }) });
     control.run(&DateInvitations { now: ahead.plus(600), new: None });
     assert!(control.ask(&IsInvited { token, now: ahead.plus(590) }));
