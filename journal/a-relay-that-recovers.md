@@ -38,3 +38,7 @@ three caught up within 1.3 s. In the three that missed, the relay had been start
 ## Waits of six lengths
 Requests that were refused together came back together a second later, and only a pool's worth passed. Each now has one of six waits, from 0.4 to 1.4 s,
 and five tries. A wait in a subrequest would allow ten, but nginx checks no login there.
+
+The case was at fault too: one thread of the fleet could not read 10,000 of nginx's replies a second. With four, five runs caught up in 0.7 to 1.2 s, and 99.8% to 100%
+passed at the first try, with a 99th percentile of 1.7 to 2.7 s. Two runs of the old waits, in turns with two of those, gave 79% and 100%, and 13.7 and 3.0 s.
+Earlier, on a starved machine, the new waits gave 64% and 97%, and the old ones 57% and 37%. So a relay still needs CPU to spare.

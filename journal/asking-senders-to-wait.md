@@ -35,6 +35,9 @@ These are the model's uploads a second for 8 connections or streams that never p
 | Now | 1,816 | 840 | 424 | 236 | 120 |
 | Entries a second for that proxy alone, now | 30 | 30 | 30 | 30 | 130 |
 
+On real nodes, Node.js with 8 connections or streams beside 1,500 a second from the same address got 662 to 769 a second. At the same moment it got 669 to 907 from
+0.5.0, and 251 to 278 from the rule by address. Against that rule, a relay at 3,000 a second costs 0.95 to 0.99, and HTTP/2 at 18,000 costs 0.99 to 1.09.
+
 The order of replies matters: in a fixed order, such a proxy's last connection is always reused first, and seems to have run out.
 
 The price is in the last row. A roomy proxy of that kind from about 40 ms away, or of HTTP/2 from about 20 ms, cannot be seen idle, and gets about as many
