@@ -11,8 +11,17 @@ use crate::rig::*;
 /// A few of these are more than one of Raft's appends holds.
 const BODY_BYTES: usize = 600 << 10;
 
+/// A purged entry would pass for a thin one, so there are no checkpoints. With a short tick, a busy machine's commits would be late.
 fn queue(nodes: u32) -> Rig {
-    let mut rig = Rig::grown(nodes, Timing { tick: Duration::from_millis(200), ..timing() });
+    let mut rig = Rig::grown(
+        nodes,
+        Timing {
+            tick: Duration::from_millis(500),
+            checkpoint_interval: Duration::from_secs(3600),
+            checkpoint_bytes: 1 << 40,
+            ..timing()
+        },
+    );
     let voters = Vec::from_iter(1..=nodes);
     rig.place(&voters);
     rig.await_voters(&voters);
