@@ -325,12 +325,16 @@ fn fill(pair: &mut Pair, mut report: impl FnMut(&mut Pair, Bucket)) -> Rc<Saved>
 }
 
 fn commit(pair: &mut Pair, bucket: Bucket) {
+    pair.run(&job(pair, bucket));
+}
+
+fn job(pair: &Pair, bucket: Bucket) -> Commit {
     let key = JobKey {
         id: (pair.log.len() as u128).wrapping_mul(0x2545_f491_4f6c_dd1d_9e37_79b9_7f4a_7c15),
         body: 0,
     };
     let parts = vec![Part { bucket, positions: vec![0], aggregation: aggregation(1) }];
-    pair.run(&Commit { key, task: TASK, expiry: Expiry::at(NOW.plus(3600)), rejected: [].into(), parts });
+    Commit { key, task: TASK, expiry: Expiry::at(NOW.plus(3600)), rejected: [].into(), parts }
 }
 
 fn shard() -> Pair {
@@ -422,6 +426,10 @@ fn a_deleted_tasks_counts_are_kept_for_120_days_and_a_late_job_adds_nothing() {
     fill(&mut pair, commit);
     pair.run(&Close { tasks: vec![(TASK, state::Closed::of_deleted_task())], watermark: None });
     commit(&mut pair, batch(10_000).start);
+    // A Leader chooses this number, by saying that it has been restored.
+    for resets in 0..=u8::MAX {
+        pair.run(&state::Stamped { resets, command: job(&pair, batch(10_000).start) });
+    }
     for (days, stored) in [(119, 10_000), (120, 0)] {
         pair.run(&Close { tasks: Vec::new(), watermark: Some(NOW.plus(days * 86_400)) });
         assert_eq!(pair.ask(&ReadUsage(vec![(TASK, ALL)]))[0].stored, stored);
