@@ -275,3 +275,22 @@ async fn tasks_without_an_agreement_are_limited_suspended_and_billed_as_one_part
         [&json!("c"), &json!(20), &json!(2)]
     );
 }
+
+#[tokio::test]
+async fn a_task_with_a_batch_size_is_deleted_once_its_batches_are_collected() {
+    let clusters = Clusters::up().await;
+    let dir = clusters.dir();
+    clusters.agree("a", "--min-batch-size 10").await;
+    fs::write(dir.join("tasks.toml"), format!("{}batch_size = 10", sum_task("t", 18))).unwrap();
+    succeeds(dir, &format!("task apply tasks.toml --out a {LEADER}")).await;
+    for value in [1, 2] {
+        succeeds(dir, &clusters.uploading("a/t", value)).await;
+    }
+    let collect = "collect a/t.task.json --credential a.json --ca leader/ca.pem --timeout 90s --batch";
+    let delete = format!("task delete t {LEADER}");
+    succeeds(dir, &format!("{collect} 1")).await;
+    succeeds(dir, &format!("task end t {LEADER}")).await;
+    fails(dir, &delete, &["not yet collected (10)"]).await;
+    succeeds(dir, &format!("{collect} 2")).await;
+    succeeds(dir, &delete).await;
+}

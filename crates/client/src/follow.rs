@@ -264,7 +264,9 @@ impl Follower {
         let query @ Interval { start, end } = self.query();
         let (edge, gap) = match obstacle {
             Obstacle::Expired { .. } if self.task.is_leader_selected() => (end, Gap::Expired),
-            Obstacle::Collected { .. } if self.task.is_leader_selected() => return None,
+            Obstacle::Collected { .. } if self.task.is_leader_selected() => {
+                (status == http::StatusCode::GONE).then_some((end, Gap::Deleted))?
+            }
             Obstacle::Collected { start: from, end: to } => {
                 let batch = Interval { start: self.edge(from)?, end: self.edge(to)? };
                 if batch == query && status == http::StatusCode::GONE {

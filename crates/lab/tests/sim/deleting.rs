@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use aggregator::leader::Verdict;
-use dap::{Bucket, Draft, Interval, Obstacle};
+use client::follow::{Answer, Entry, Follower, Gap, Position, Step};
+use dap::{Bucket, Draft, Interval, Obstacle, TaskOptions};
 use state::{
     Closed, GroupId, TaskKey,
     aggregates::{Close, ReadRevisions},
@@ -219,5 +220,24 @@ fn a_collector_is_told_that_an_old_result_was_deleted_and_its_interval_stays_clo
             sim.leader.destroy();
             sim.restore(&sim.leader, &backup, None).await;
         }
+    });
+}
+
+#[test]
+fn a_follower_goes_past_a_selected_batch_whose_result_was_deleted() {
+    let mut spec = TaskSpec::new(Draft::V18);
+    spec.options = |_| TaskOptions { batch_size: Some(5), ..Default::default() };
+    scenario(Setup::new([spec]), async |sim| {
+        let task = &sim.task(0);
+        sim.store(task, sim.leader.time(), 10).await;
+        sim.drain(task).await;
+        sim.ask_for_batch(task, 1).await.unwrap();
+        sim.leader.order(&KeepResults(task.key, Some(60))).await.unwrap();
+        sleep(secs(240)).await;
+        let (refusal, interval) = (sim.ask_for_batch(task, 1).await.unwrap_err(), Interval::of(Bucket(1)));
+        let mut follower = Follower::new(task.dap.clone(), Default::default(), Position::at(interval.start));
+        let step = follower.hear(Answer::Refused(refusal.into(), None), sim.leader.time());
+        assert_eq!(step, Step::Record(Entry { interval, result: Err(Gap::Deleted) }));
+        assert_eq!(sim.ask_for_batch(task, 2).await.unwrap().count, 5);
     });
 }

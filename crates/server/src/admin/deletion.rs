@@ -39,8 +39,13 @@ impl Session<'_> {
 
     async fn check_is_collected(&self, task: TaskKey) -> Outcome<()> {
         let ledger = self.node.ledger(task).await?;
-        let open = ledger.iter().filter(|row| matches!(row.state, BucketState::Open | BucketState::Sealed));
-        let left: u64 = open.map(|row| row.counts.pending + row.counts.aggregated).sum();
+        let (is_open, mut left) = (|state| matches!(state, BucketState::Open | BucketState::Sealed), 0);
+        for row in ledger.iter().filter(|row| is_open(row.state)) {
+            // A selected batch closes no bucket.
+            let closed: u64 =
+                row.batches.iter().filter(|it| !is_open(it.state)).map(|it| it.aggregated).sum();
+            left += row.counts.pending + row.counts.aggregated - closed;
+        }
         let cause = format_args!(
             "its reports that are not yet collected ({left}) would be lost: collect them, or give --drop-reports"
         );

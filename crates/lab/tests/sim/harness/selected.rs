@@ -68,7 +68,10 @@ impl Sim {
         }
         if !reply.status().is_success() {
             let has_had_result = self.history.record.lock().keys[&(task.key, key)].is_some();
-            return (!has_had_result).then(|| Err(problem(&reply)));
+            let may_be_deleted = || {
+                reply.status() == 410 && self.leader.metadata().tasks[&task.key].keep_results_secs.is_some()
+            };
+            return (!has_had_result || may_be_deleted()).then(|| Err(problem(&reply)));
         }
         (!reply.body().is_empty()).then(|| Ok(self.check_selected(task, key, reply.body())))
     }
