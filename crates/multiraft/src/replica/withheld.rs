@@ -14,7 +14,7 @@ use crate::raft::{LogEntry, Types, weight};
 /// Entries wait for at most this many ticks, and never for longer than [`LONGEST_WAIT`].
 const WAIT_TICKS: u32 = 45;
 /// With the time to send them, every copy is made within five seconds.
-const LONGEST_WAIT: Duration = Duration::from_millis(4500);
+const LONGEST_WAIT: Duration = Duration::from_millis(4600);
 /// After this share of the wait they go as soon as bodies have been finished, since fewest are pending just then.
 const RIPE_SHARE: f64 = 0.8;
 /// They go once they weigh this much, which bounds what a standby must store when it is called.
@@ -39,7 +39,7 @@ pub(super) struct Withheld {
     finished: usize,
     bytes: usize,
     tick: Duration,
-    /// No entry is older.
+    /// When the gathering began. Entries are added once a tick, so the first may be that much older.
     since: Instant,
     is_ripe: bool,
     /// When the queue was last seen to be busy, and the bytes of bodies since.
@@ -107,7 +107,7 @@ impl Withheld {
     }
 
     fn wait(tick: Duration) -> Duration {
-        (WAIT_TICKS * tick).min(LONGEST_WAIT)
+        (WAIT_TICKS * tick).min(LONGEST_WAIT.saturating_sub(tick))
     }
 
     /// When the append must go, if nothing more is added.
@@ -176,6 +176,16 @@ mod tests {
     #[test]
     fn bodies_that_stay_pending_go_whole_within_five_seconds() {
         assert_eq!(gathered(BUSY_BYTES, |at| Finished { at, before: 1 }), (45, 45));
+    }
+
+    #[test]
+    fn an_entry_that_came_in_the_last_rest_and_missed_its_append_goes_within_five_seconds_at_any_tick() {
+        for tick in [50, 100, 500, 1000].map(Duration::from_millis) {
+            let came = Instant::now();
+            let withheld = Withheld::after(&append(0, BUSY_BYTES), came, tick).unwrap();
+            let next = withheld.release(came + tick).1.unwrap();
+            assert!(next.due() - came <= Duration::from_millis(4600), "{tick:?}");
+        }
     }
 
     #[test]
