@@ -33,7 +33,8 @@ Each row is a test in `recovery_model/absence.rs`, under control's rules and the
 | Ending the recall when that voter asks after all | a commit |
 
 Random walks mix absences with every other fault, with three voters and five. They leave out removed nodes and witnesses. One found an older gap that needs no absence: a replica that comes home
-from another machine can lead one term twice, if all others reboot and none holds an entry of that term. A test in `moving.rs` pins that, and the walks with moves check only that commits are kept.
+from another machine could lead one term twice, if all others rebooted and none held an entry of that term. That seemed harmless, since no walk lost a commit by it. A test in `moving.rs` does,
+by then restoring the other machine's disk. The cause was that a recovered replica would repeat its last vote, so a recovery now spends that too.
 
 ## The trade-off
 An excused voter that returns cannot stand in for one that has failed meanwhile. That costs something only if it returns without a reboot, since it would otherwise wait for that one anyway.

@@ -30,14 +30,13 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use inquiry::{Inquiry, Round, Target, Verdict};
-use openraft::Vote;
 
 use crate::api::{Directory, GroupId, NodeId, OLD_DISKS};
 use crate::disk::files;
 use crate::log::Store;
 use crate::message::{self, RecoveryStatus, Refusal, Request};
 use crate::net::{ConnectionClass, Packet};
-use crate::raft::{LogId, ReplicaId};
+use crate::raft::{LogId, ReplicaId, Vote};
 use crate::replica::{Context, Phase, Replica};
 
 /// A replica that is catching up asks afresh when it has heard no leader for this long.
@@ -52,12 +51,22 @@ pub(crate) async fn begin(context: &Context, replica: &Replica) -> io::Result<()
     tracing::info!(group = %replica.group, "no mark vouches for this disk: asking the other members");
     context.directory.request_refresh();
     let (target, answerers) = inquire(context, replica).await;
-    if target.term > replica.term() {
-        replica.log.save_vote(Vote::new(target.term, ReplicaId::NOBODY)).await?;
+    if let Some(vote) = spent_vote(replica.log.position().vote, target.term) {
+        replica.log.save_vote(vote).await?;
     }
     borrowing::borrow(context, replica, target.position, &answerers).await?;
     aim_at(replica, &target);
     Ok(())
+}
+
+/// The vote to store so that no candidate is backed in `learnt_term` or in that of `own`, unless `own` sees to that.
+///
+/// Raft would vote again for the same candidate. But that may by now be an earlier incarnation, which a reboot has made this
+/// replica forget, and which would lead the term a second time.
+fn spent_vote(own: Option<Vote>, learnt_term: u64) -> Option<Vote> {
+    let own = own.unwrap_or(Vote::new(0, ReplicaId::NOBODY));
+    let spent = Vote::new(learnt_term.max(own.leader_id.term), ReplicaId::NOBODY);
+    if own >= spent { None } else { Some(spent) }
 }
 
 fn aim_at(replica: &Replica, target: &Target) {
@@ -220,4 +229,21 @@ pub(crate) async fn status_of(
         own.witnessed.lock().extend(witnessed);
     }
     message::decode_reply(&reply)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Raft takes a request whose vote is at least the stored one.
+    #[test]
+    fn a_recovery_repeats_no_vote_but_still_follows_the_terms_leader() {
+        let other = ReplicaId { node: NodeId(2), nonce: 1 };
+        let (candidate, leader) = (Vote::new(5, other), Vote::new_committed(5, other));
+        for (own, learnt_term) in [(None, 5), (Some(candidate), 4), (Some(candidate), 5), (Some(leader), 5)] {
+            let stored = spent_vote(own, learnt_term).or(own).unwrap();
+            assert_eq!([candidate, leader, Vote::new(6, other)].map(|it| it >= stored), [false, true, true]);
+        }
+        assert_eq!([spent_vote(Some(leader), 5), spent_vote(None, 0)], [None, None]);
+    }
 }

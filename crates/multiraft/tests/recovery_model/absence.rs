@@ -101,23 +101,6 @@ const SAFETY: &[Promise] = &[Promise::OneLeader, Promise::KeepsCommits];
 const BOTH: [Rules; 2] = [Rules::DATA, Rules::CONTROL];
 
 impl Script {
-    /// Takes those of the steps that the rules allow.
-    fn attempt(mut self, steps: &[Step]) -> Self {
-        steps.iter().for_each(|&step| _ = self.system.try_take(self.rules, step));
-        self
-    }
-
-    /// The leader commits a new entry with one follower, if the rules let it.
-    fn attempt_commit(self, from: Id, to: Id) -> Self {
-        let len = self.system[from].disk.log.len() + 1;
-        self.attempt(&[
-            Write(from),
-            Sync(from),
-            Step::Append { from, to, len, ack: true },
-            Step::Commit(from),
-        ])
-    }
-
     /// Replica 0 and its `followers` excuse a member.
     fn excuse(self, of: Id, followers: &[Id]) -> Self {
         let note = |script: Self, presence| script.then(Note { by: 0, of, presence }).commit(0, followers);
@@ -272,14 +255,10 @@ fn walk(rules: Rules, states: usize) {
     let fixed = Budget { notes: 12, changes: 0, mislayings: 2, ..Budget::AMPLE };
     let changing = Budget { notes: 12, ..Budget::AMPLE };
     let lending = Budget { loans: 2, ..changing };
-    // A replica that comes home can lead a term twice even without absences, as a test in `moving` shows.
     let moving = Budget { moves: 3, ..changing };
-    for (budget, promises) in [
-        (fixed, Promise::ALL),
-        (changing, Promise::ALL),
-        (lending, SAFETY),
-        (moving, &[Promise::KeepsCommits]),
-    ] {
+    for (budget, promises) in
+        [(fixed, Promise::ALL), (changing, Promise::ALL), (lending, SAFETY), (moving, SAFETY)]
+    {
         let replacing =
             excused(rules).change(0, AddLearner, &[1, 3]).change(0, Swap { old: 2, new: 3 }, &[1]);
         let openings = [

@@ -29,7 +29,7 @@ impl System {
         !self.is_recorded() && self[0].status == Status::Empty
     }
 
-    /// The one dead end that is known, and it is Raft's own. A voter that was meant to stay is lost while
+    /// A dead end that is Raft's own. A voter that was meant to stay is lost while
     /// another is being swapped out, so the newcomer's vote is needed. The newcomer has a later leader's
     /// entries but not the joint membership: it refuses the others, and cannot stand itself.
     ///

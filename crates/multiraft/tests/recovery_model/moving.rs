@@ -8,7 +8,7 @@ use crate::recovery::Mark;
 use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
-use crate::system::Step::{self, ComeHome, MoveAway, Restart, Write};
+use crate::system::Step::{self, Backup, ComeHome, Lead, MoveAway, Restart, Stand, Sync, Write};
 use crate::system::System;
 
 /// What concerns one replica's incarnations.
@@ -116,17 +116,25 @@ fn random_moves_and_faults_lose_no_commit() {
     }
 }
 
-/// Once every other member has rebooted, nobody knows of the later incarnation. But each has then recovered all that any of them
-/// holds, so the term is led twice only if no entry of its first leader is left.
+/// Once every other member has rebooted, nobody knows of the later incarnation. If the one at home could win that one's term
+/// again, a copy of the other machine's disk would have different entries under the same IDs.
 #[test]
-fn a_replica_that_comes_home_leads_a_term_again_after_all_others_reboot_unless_they_hold_its_entries() {
-    for followers in [&[][..], &[0], &[1]] {
-        let script = Script::new(Rules::DATA, 3).then(MoveAway(2)).ask(2, &[0, 1]);
-        let script = script.canvass(2, 1).then(Step::Lead(2)).send(2, followers).then(ComeHome(2));
+fn repeating_a_vote_after_a_recovery_lets_one_that_comes_home_lose_a_commit() {
+    let opening = |rules| {
+        let script = Script::new(rules, 3).then(MoveAway(2)).ask(2, &[0, 1]);
+        // Only the disk on the other machine keeps this entry.
+        let script = script.then(Write(0)).send(0, &[2]).canvass(2, 1).then(Lead(2));
+        let script = script.then(Sync(2)).then(Backup(2)).then(ComeHome(2));
         let reboot = |script: Script, id| script.then(Restart { id, reboot: true, restore: false });
-        let mut system = [0, 1].into_iter().fold(script, reboot).ask(1, &[0, 2]).then(Step::Stand(2)).system;
-        let election = [Step::RequestVote { from: 2, to: 1 }, Step::Lead(2)];
-        assert_eq!(election.into_iter().all(|step| system.try_take(Rules::DATA, step)), followers.is_empty());
-        assert!(system.keeps_committed_entries());
+        let script = [0, 1].into_iter().fold(script, reboot).ask(0, &[1, 2]).ask(1, &[0, 2]);
+        let script = script.attempt(&[Stand(2), Step::RequestVote { from: 2, to: 1 }, Lead(2)]);
+        script.attempt_commit(2, 1).restore(2).ask(2, &[0, 1])
+    };
+    for rules in [Rules::DATA, Rules::CONTROL] {
+        let careless = opening(rules.without(Clause::SpendOwnTerm));
+        assert!(
+            Search::new(careless, &[Promise::KeepsCommits], ONE_ELECTION).nearest_first().broken.is_some()
+        );
+        Search::new(opening(rules), SAFETY, ONE_ELECTION).exhaust().assert_unbroken(rules);
     }
 }

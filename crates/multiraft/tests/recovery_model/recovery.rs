@@ -298,6 +298,8 @@ impl System {
         if inquiry.term > self[id].disk.vote.term {
             let choice = if rules.has(Clause::SpendLearntTerm) { Choice::Nobody } else { Choice::Open };
             self.adopt(id, Vote { term: inquiry.term, choice });
+        } else if self[id].status == Status::Asking && rules.has(Clause::SpendOwnTerm) {
+            self.adopt(id, Vote { choice: Choice::Nobody, ..self[id].disk.vote });
         }
         let replica = &mut self[id];
         replica.inquiry = None;

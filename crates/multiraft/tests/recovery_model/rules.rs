@@ -34,6 +34,8 @@ pub enum Clause {
     IgnoreLearnerPositions,
     /// The learnt term is adopted with its vote spent.
     SpendLearntTerm,
+    /// So is the replica's own term: it does not repeat a vote from before the recovery.
+    SpendOwnTerm,
     /// No vote goes to a candidate behind the learnt position.
     RefuseCandidatesBehind,
     /// A recovering replica does not stand.

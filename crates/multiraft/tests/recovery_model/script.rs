@@ -21,6 +21,23 @@ impl Script {
         self
     }
 
+    /// Takes those of the steps that the rules allow.
+    pub fn attempt(mut self, steps: &[Step]) -> Self {
+        steps.iter().for_each(|&step| _ = self.system.try_take(self.rules, step));
+        self
+    }
+
+    /// The leader commits a new entry with one follower, if the rules let it.
+    pub fn attempt_commit(self, from: Id, to: Id) -> Self {
+        let len = self.system[from].disk.log.len() + 1;
+        self.attempt(&[
+            Step::Write(from),
+            Step::Sync(from),
+            Step::Append { from, to, len, ack: true },
+            Step::Commit(from),
+        ])
+    }
+
     /// Followers sync and acknowledge the leader's whole log. The leader itself does not sync.
     pub fn send(self, from: Id, followers: &[Id]) -> Self {
         let len = self.system[from].disk.log.len();

@@ -5,7 +5,7 @@ use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
 use crate::system::Step::{self, PowerCut, Sync, Wipe, Witness, Write};
-use crate::system::System;
+use crate::system::{Status, System};
 
 impl System {
     /// The witness is written at any time, so it lags by any amount. Beyond the fault model, any disk may be restored at a
@@ -25,6 +25,15 @@ impl System {
         let known =
             if rules.has(Clause::WitnessOnlyCommits) { self.known_committed(id) } else { disk.synced };
         disk.log.position_at(known)
+    }
+
+    /// Whether the group would heal but for the witnesses that a power cut has left ahead of good disks. That is a known issue.
+    pub fn halts_for_a_hasty_witness(&self, rules: Rules) -> bool {
+        let mut system = self.clone();
+        for id in self.ids().filter(|&id| !self.faulty.has(id) && self[id].status != Status::Empty) {
+            system[id].witness = self[id].witness.min(self[id].disk.synced_position());
+        }
+        system != *self && system.heals(rules)
     }
 }
 
@@ -71,6 +80,17 @@ fn a_witness_of_what_was_only_synced_would_stop_a_group_for_one_old_disk() {
         script.then(PowerCut).restore(0).system.heals(rules)
     };
     assert!(heals(Rules::BARE) && !heals(Rules::BARE.without(Clause::WitnessOnlyCommits)));
+}
+
+/// The leader's disk passes for a second old copy, so the group waits for an entry that was never committed.
+#[test]
+#[should_panic = "the group halts"]
+fn one_old_disk_stops_nothing_beside_a_leader_that_loses_power_before_its_sync() {
+    let script = Script::new(Rules::DATA, 3).then(Write(0)).send(0, &[1, 2]).then(Step::Commit(0));
+    let script = script.then(Witness(0)).then(Write(0)).send(0, &[2]);
+    let system = script.then(Step::Restart { id: 2, reboot: false, restore: true }).then(PowerCut).system;
+    assert!(system.keeps_committed_entries());
+    assert!(system.heals(Rules::DATA), "the group halts");
 }
 
 #[test]
