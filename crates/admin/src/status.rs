@@ -154,6 +154,7 @@ impl Status {
             ));
         }
         problems.extend(nodes.iter().filter_map(|node| node.wait_after_reboot(&nodes)));
+        problems.extend(nodes.iter().filter_map(|node| node.wait_after_absence(&nodes)));
         problems.extend(nodes.iter().filter_map(|node| node.remedy_for_old_pins(&groups)));
         let names = |is_listed: &dyn Fn(&GroupStatus) -> bool| {
             groups
@@ -270,6 +271,20 @@ impl NodeStatus {
         let names = Vec::from_iter(awaited.map(|node| &*node.info.member.name));
         (!names.is_empty())
             .then(|| format!("{}: {}", self.info.member.name, waiting_for(&names.join(" and "))))
+    }
+
+    /// Says why this node, although it answers, is no help to groups that have no leader.
+    fn wait_after_absence(&self, nodes: &[NodeStatus]) -> Option<String> {
+        let replicas = nodes.iter().flat_map(|node| &node.health).flat_map(|health| &health.replicas);
+        let mut excused = replicas.filter(|it| it.leader.is_none()).flat_map(|replica| &replica.excused);
+        let runs = self.health.is_some() || self.error.as_deref() == Some(api::OUT_OF_TOUCH);
+        (runs && excused.any(|id| id.0 == self.info.id.0)).then(|| {
+            format!(
+                "{}: its groups went on without it, and only a majority of the other nodes can take it back. Start those \
+                 that are down, with an empty data_dir if the disk is lost. If the keys are gone too, see `splitsum recover`",
+                self.info.member.name
+            )
+        })
     }
 
     /// A node trusts only the members that it has heard of. So one that was off while its partners were replaced, or
