@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use bytes::Bytes;
 use dap::Draft;
 use futures::FutureExt;
@@ -70,6 +71,31 @@ fn a_partner_holds_a_quarter_of_a_helpers_connections_at_most() {
         assert_eq!(held.each_mut().map(FutureExt::now_or_never), [None, None, Some(503), None]);
         drop(held);
         assert_eq!(stall(&greedy, "a").now_or_never(), None);
+    });
+}
+
+#[test]
+fn requests_that_wait_to_add_a_task_by_taskprov_count_against_that_quarter() {
+    scenario(Setup::new([]), async |sim| {
+        let mut partner = sim.agree("a", LIMITS).await;
+        let (agreement, secret) = (&mut partner.agreement, dap::Secret::new([5; 32]));
+        (agreement.id, agreement.secret) = (aggregator::agreement::id_of(&secret), secret);
+        (agreement.leader_url, agreement.is_taskprov) = ("https://other.example/".into(), true);
+        (partner.name, partner.token) = ("b".into(), "b-token".into());
+        sim.helper.order(&partner.acceptance(LIMITS)).await.unwrap();
+        let mut task = sim.launch_of(&partner, "task", &TaskSpec::new(Draft::V18)).task;
+        task.leader_url = partner.agreement.leader_url;
+        let header = BASE64_URL_SAFE_NO_PAD.encode(&task.aad_prefix()[32..]);
+        let id = dap::taskprov::task_in(header.as_bytes()).unwrap().id;
+        let endpoint = server::DapEndpoint::new(sim.helper.any_node().unwrap()).with_connections(8);
+        let ask = async |_| {
+            let request = http::Request::post(format!("/v18/tasks/{id}/aggregate_shares"))
+                .header("authorization", "Bearer b-token")
+                .header(dap::taskprov::HEADER, &header);
+            endpoint.handle(request.body(http_body_util::Full::<Bytes>::default()).unwrap()).await.status()
+        };
+        let statuses = futures::future::join_all((0..10).map(ask)).await;
+        assert_eq!(statuses.iter().filter(|&&status| status == 503).count(), 8, "{statuses:?}");
     });
 }
 

@@ -27,6 +27,7 @@ impl DapEndpoint {
         if !self.node.accepts_token(cache, Bearer::Partner(partner), token)? {
             return Err(stranger().into());
         }
+        let _place = self.place_for(partner)?;
         let [header] = Vec::from_iter(headers.get_all(dap::taskprov::HEADER))[..] else {
             return Err(problem(ProblemType::InvalidMessage, "there are several headers").into());
         };
