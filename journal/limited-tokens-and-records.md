@@ -9,8 +9,10 @@ The server lists the calls that each kind of token may make, and refuses all oth
 commands, and checks each one's task when it applies it. The test reads the names of all calls from the API's source, so
 a new call is tried with every kind of token.
 
-Revoking a token names no admin revision. Otherwise a stolen token could hold its own revocation off, by making one
-change after another. Until it is revoked, it can still make other admin calls retry.
+At first all callers shared one admin revision. A token that paused and resumed its task over twelve connections then
+made the admin's commands fail after 30 s. Now each partner's tokens have a revision of their own, which the admin's
+calls move too. The price is that a partner's call does not end an interrupted call of the admin's. Revoking a token
+names no revision at all.
 
 ## Where each record is kept
 

@@ -5,17 +5,20 @@
 use bytes::Bytes;
 use state::{
     Capability, Command, GroupId,
-    control::{AdminRevision, AsAdmin, Guard, Guarded, IfUnchanged, ReadAdminRevision, ScheduleKeys, Unmet},
+    control::{
+        AdminRevision, AsAdmin, Guard, Guarded, IfUnchanged, ReadAdminRevision, ScheduleKeys, TokenHash,
+        Unmet,
+    },
 };
 
 use super::Core;
 use crate::error::TransientError;
 
 impl Core {
-    /// The revision that an admin call must name.
-    pub async fn admin_revision(&self) -> Result<AdminRevision, TransientError> {
+    /// The revision that an admin call under this token must name.
+    pub async fn admin_revision(&self, token: Option<TokenHash>) -> Result<AdminRevision, TransientError> {
         match self.can(Capability::AdminRevisions) {
-            true => self.read(GroupId::CONTROL, &ReadAdminRevision).await,
+            true => self.read(GroupId::CONTROL, &ReadAdminRevision(token)).await,
             false => Ok(AdminRevision(self.refresh().await?.metadata.version)),
         }
     }

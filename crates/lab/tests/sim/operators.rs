@@ -92,7 +92,7 @@ fn an_admin_call_changes_nothing_once_another_has_come_and_batches_do_not_hold_i
             let (task, node) = (sim.task(0), sim.leader.any_node().unwrap());
             let begin = async |id| Guard {
                 token: Some(sim.leader.metadata().admin_tokens[0]),
-                call: Some(AdminCall { id, revision: node.admin_revision().await.unwrap() }),
+                call: Some(AdminCall { id, revision: node.admin_revision(None).await.unwrap() }),
                 version: None,
             };
             let pause = async |guard, is_paused| {

@@ -17,7 +17,8 @@ impl Session<'_> {
         self.require_fresh()?;
         let cause = "this command is older than the node: run a newer version. Or else a proxy has dropped its If-Match header";
         // Control checks this too, but a call may go to a lane first.
-        if self.call.ok_or_else(|| ApiError::invalid(cause))?.revision != self.node.admin_revision().await? {
+        let named = self.call.ok_or_else(|| ApiError::invalid(cause))?.revision;
+        if named != self.node.admin_revision(Some(self.token)).await? {
             return Err(Unmet::Revision.into());
         }
         let outcome = call.await;

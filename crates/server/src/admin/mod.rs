@@ -122,6 +122,7 @@ impl AdminEndpoint {
         {
             return file;
         }
+        let token = bearer_token(request.headers()).map(token_hash);
         let outcome = timeout(CALL_TIMEOUT, self.serve(request)).await;
         let response = Response::builder()
             .header(header::CONTENT_TYPE, "application/json")
@@ -137,7 +138,7 @@ impl AdminEndpoint {
             }
             Err(ApiError(status @ StatusCode::PRECONDITION_FAILED, error)) => {
                 let revision =
-                    timeout(REFRESH_TIMEOUT, self.node.admin_revision()).await.ok().and_then(Result::ok);
+                    timeout(REFRESH_TIMEOUT, self.node.admin_revision(token)).await.ok().and_then(Result::ok);
                 let status = revision.map_or(StatusCode::SERVICE_UNAVAILABLE, |_| status);
                 response.status(status).body(json(&api::Failure { error, revision }))
             }

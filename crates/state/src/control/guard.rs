@@ -3,13 +3,15 @@
 //! A node that was paused may go on with a call whose sender has long gone, and would undo whatever the operator has done
 //! since. So each call names the *revision* that its sender has just been told, and every call moves the revision on. Only a
 //! sender that is still there can learn the next. Nothing else moves it, so batches cannot starve a call.
+//!
+//! Nor can a partner: a call under its limited token moves the revision only for that partner's own tokens.
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Control, Founded, TokenHash};
+use super::{Control, Founded, PartnerKey, TokenHash};
 use crate::{Machine, message::requests};
 
 requests! {
@@ -22,9 +24,9 @@ requests! {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdminRevision(pub u64);
 
-/// Asks for the revision that the next call must name.
+/// Asks for the revision that the next call under this token must name.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct ReadAdminRevision;
+pub struct ReadAdminRevision(pub Option<TokenHash>);
 
 /// Applies an encoded command if all of a guard holds. The reply is then that command's.
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,6 +58,14 @@ pub struct AdminCall {
     pub revision: AdminRevision,
 }
 
+/// The calls that have made the latest changes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct LatestCalls {
+    admin: Option<AdminCall>,
+    /// Only those that came after the admin's.
+    partners: BTreeMap<PartnerKey, AdminCall>,
+}
+
 /// The part of a [`Guard`] that does not hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Unmet {
@@ -82,21 +92,40 @@ impl Control {
 }
 
 impl Founded {
+    fn partner_of_token(&self, token: Option<TokenHash>) -> Option<PartnerKey> {
+        self.metadata.grants.get(&token?)?.partner
+    }
+
+    /// The latest of the calls that end one under this token.
+    fn latest_call(&self, token: Option<TokenHash>) -> Option<AdminCall> {
+        let LatestCalls { admin, partners } = &self.latest_calls;
+        self.partner_of_token(token).and_then(|partner| partners.get(&partner).copied()).or(*admin)
+    }
+
     /// A recovered control may have lost calls, so a new era has a new revision.
-    pub(super) fn admin_revision(&self) -> AdminRevision {
-        AdminRevision(self.latest_call.map_or(0, |call| call.revision.0).max(self.metadata.version_at(0)))
+    pub(super) fn admin_revision(&self, token: Option<TokenHash>) -> AdminRevision {
+        AdminRevision(
+            self.latest_call(token).map_or(0, |call| call.revision.0).max(self.metadata.version_at(0)),
+        )
     }
 
     /// Moves the revision on, so that no call which is under way changes anything more.
     pub(super) fn end_calls(&mut self) {
-        self.latest_call =
-            Some(AdminCall { id: 0, revision: AdminRevision(self.metadata.version_at(self.index)) });
+        self.make_latest(0, None);
+    }
+
+    fn make_latest(&mut self, id: u64, token: Option<TokenHash>) {
+        let call = AdminCall { id, revision: AdminRevision(self.metadata.version_at(self.index)) };
+        match self.partner_of_token(token) {
+            Some(partner) => _ = self.latest_calls.partners.insert(partner, call),
+            None => self.latest_calls = LatestCalls { admin: Some(call), partners: BTreeMap::new() },
+        }
     }
 
     fn pass(&mut self, Guard { token, call, version }: Guard, command: Option<&[u8]>) -> Result<(), Unmet> {
         let is_overtaken = |call: AdminCall| {
-            call.revision != self.admin_revision()
-                && self.latest_call.is_none_or(|latest| latest.id != call.id)
+            call.revision != self.admin_revision(token)
+                && self.latest_call(token).is_none_or(|latest| latest.id != call.id)
         };
         if token.is_some_and(|token| !self.metadata.allows(token, command)) {
             return Err(Unmet::Token);
@@ -105,8 +134,9 @@ impl Founded {
         } else if version.is_some_and(|version| version != self.metadata.version) {
             return Err(Unmet::Version);
         }
-        let revision = AdminRevision(self.metadata.version_at(self.index));
-        self.latest_call = call.map(|call| AdminCall { revision, ..call }).or(self.latest_call);
+        if let Some(call) = call {
+            self.make_latest(call.id, token);
+        }
         Ok(())
     }
 }

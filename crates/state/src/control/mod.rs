@@ -332,8 +332,7 @@ pub(crate) struct Founded {
     /// The first task that the next step of the watermark [sweeps](sweep), from format 6 on.
     pub sweeps_from: TaskKey,
     pub demands: Demands,
-    /// The admin call that made the latest change, from format 6 on.
-    pub latest_call: Option<AdminCall>,
+    pub latest_calls: guard::LatestCalls,
     pub audit: audit::Audit,
     pub timelines: restores::Timelines,
     /// The batches of each task that has a `batch_size`, from format 6 on.
@@ -419,9 +418,9 @@ impl Machine for Control {
             ReadEarlierCollectors::TAG => message.answer(|ReadEarlierCollectors| {
                 state.map(|state| state.audit.earlier_collectors.clone()).unwrap_or_default()
             }),
-            ReadAdminRevision::TAG => {
-                message.answer(|ReadAdminRevision| state.map(Founded::admin_revision).unwrap_or_default())
-            }
+            ReadAdminRevision::TAG => message.answer(|ReadAdminRevision(token)| {
+                state.map(|it| it.admin_revision(token)).unwrap_or_default()
+            }),
             IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
             ReadSnapshot::TAG => message.answer(|query| state.map(|state| state.snapshot(query))),
             ListResults::TAG => {
@@ -503,7 +502,7 @@ impl Control {
             holds: BTreeMap::new(),
             sweeps_from: TaskKey(0),
             demands: BTreeMap::new(),
-            latest_call: None,
+            latest_calls: Default::default(),
             audit: Default::default(),
             timelines: Default::default(),
             selections: BTreeMap::new(),

@@ -41,11 +41,38 @@ fn control_applies_a_limited_tokens_command_only_to_its_own_partners_task() {
 fn a_late_copy_of_the_call_that_made_a_token_does_not_undo_its_revocation() {
     let mut control = helper();
     let add = ChangeGrants::Add(TOKEN, Grant { name: "it".into(), partner: None, may_change: false });
-    let call = Some(AdminCall { id: 5, revision: control.ask(&ReadAdminRevision) });
+    let call = Some(AdminCall { id: 5, revision: control.ask(&ReadAdminRevision(None)) });
     let add = Guarded { guard: Guard { call, ..Guard::default() }, command: Some(add.encode().into()) };
     control.run_at(10, &add).unwrap();
     control.run_at(11, &ChangeGrants::Revoke("it".into())).unwrap();
     assert_eq!(control.run_at(12, &add), Err(Unmet::Revision));
+}
+
+#[test]
+fn a_partners_call_ends_only_its_own_earlier_ones_and_the_admins_ends_all() {
+    const RIVAL: TokenHash = TokenHash([8; 32]);
+    let (admin, own, rival) = (None, Some(TOKEN), Some(RIVAL));
+    for (late, first, is_ended) in
+        [(admin, own, false), (rival, own, false), (own, own, true), (own, admin, true), (admin, admin, true)]
+    {
+        let mut control = helper();
+        let partners =
+            [metadata(&control).tasks[&TASK].partner, metadata(&control).partner_named("1").unwrap().0];
+        for ((token, name), partner) in [(TOKEN, "own"), (RIVAL, "rival")].into_iter().zip(partners.map(Some))
+        {
+            control
+                .run(&ChangeGrants::Add(token, Grant { name: name.into(), partner, may_change: true }))
+                .unwrap();
+        }
+        let begin = |control: &Control, id, token| {
+            let call = Some(AdminCall { id, revision: control.ask(&ReadAdminRevision(token)) });
+            Guarded { guard: Guard { token, call, version: None }, command: None }
+        };
+        control.run_at(10, &begin(&control, 1, late)).unwrap();
+        let held_up = begin(&control, 2, late);
+        control.run_at(11, &begin(&control, 3, first)).unwrap();
+        assert_eq!(control.run_at(12, &held_up).err(), is_ended.then_some(Unmet::Revision));
+    }
 }
 
 #[test]

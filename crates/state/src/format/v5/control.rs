@@ -62,7 +62,7 @@ impl From<ControlV5> for Founded {
             holds: stored.holds,
             sweeps_from: TaskKey(0),
             demands: BTreeMap::new(),
-            latest_call: None,
+            latest_calls: Default::default(),
             audit: Default::default(),
             timelines: Default::default(),
             selections: BTreeMap::new(),
