@@ -19,7 +19,7 @@ use state::control::AdminRevision;
 use transport::http::Http;
 
 use crate::{
-    api::{Call, Cluster, DescribeWith, Failure, NO_CONTROL, PREFIX, TaskFilter},
+    api::{Call, Cluster, DescribeWith, Failure, NO_CONTROL, PREFIX, ResetAdmin, TaskFilter},
     files::{self, Access, LockedDir},
     url::base_url,
 };
@@ -35,6 +35,8 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 /// The longest pause of a call that other commands keep getting ahead of.
 const MAX_TURN_GAP: Duration = Duration::from_secs(2);
+/// Such a call waits this many times longer than in an outage, since the cluster works and the others are finishing.
+const TURN_PATIENCES: u32 = 4;
 /// Nodes of 0.5.0 know no revisions, and take a change only with this header, which numbers a call's tries.
 const TRY_HEADER: &str = "splitsum-try";
 
@@ -216,9 +218,11 @@ impl Admin {
         started: Instant,
     ) -> Result<C::Reply, AttemptError> {
         let (mut gap, mut is_just_told) = (RETRY_GAP, false);
+        // What gets ahead of a reset may be a thief.
+        let patience = self.patience * if C::NAME == ResetAdmin::NAME { 1 } else { TURN_PATIENCES };
         loop {
             this.revision = match self.attempt(url, call, Some(*this), ATTEMPT_TIMEOUT).await {
-                Err(AttemptError::Outdated(latest)) if !is_just_told || started.elapsed() < self.patience => {
+                Err(AttemptError::Outdated(latest)) if !is_just_told || started.elapsed() < patience => {
                     latest
                 }
                 outcome => return outcome,
