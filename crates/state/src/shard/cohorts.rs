@@ -14,6 +14,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use dap::Bucket;
 use replay::Minute;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::TaskKey;
 
@@ -26,8 +27,8 @@ const MAX_LATE_COHORTS: usize = 160;
 /// A shard's cohorts that are neither collected nor expired.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Cohorts {
-    /// By task and expiry. A checkpoint shares each task's with the machine, until that changes them.
-    live: BTreeMap<TaskKey, Arc<BTreeMap<Minute, Cohort>>>,
+    /// By task, and in the order of their expiries. A checkpoint shares each task's with the machine, until that changes them.
+    live: BTreeMap<TaskKey, Arc<[(Minute, Cohort)]>>,
     /// How many there have been. No number is used twice.
     count: u32,
 }
@@ -36,10 +37,18 @@ pub(crate) struct Cohorts {
 struct Cohort {
     number: u32,
     /// The buckets that have claimed in it, whether they won or lost.
-    buckets: Vec<Bucket>,
+    #[serde(with = "serde_with::As::<AsBuckets>")]
+    buckets: SmallVec<[Bucket; 1]>,
     /// A claim that named no bucket may belong to it, so it lasts until its expiry.
     is_pinned: bool,
 }
+
+serde_with::serde_conv!(
+    AsBuckets,
+    SmallVec<[Bucket; 1]>,
+    |buckets: &[Bucket]| buckets.to_vec(),
+    |buckets: Vec<Bucket>| Ok::<_, std::convert::Infallible>(SmallVec::from_slice(&buckets))
+);
 
 /// What the index holds as the expiries of the cohorts with these numbers.
 pub(super) fn in_index(numbers: Range<u32>) -> Range<Minute> {
@@ -47,24 +56,40 @@ pub(super) fn in_index(numbers: Range<u32>) -> Range<Minute> {
     minute(numbers.start)..minute(numbers.end)
 }
 
+/// Removes some of a task's cohorts, and returns their numbers and expiries.
+fn take_if(
+    cohorts: &mut Arc<[(Minute, Cohort)]>,
+    goes: impl Fn(&(Minute, Cohort)) -> bool,
+) -> Vec<(u32, Minute)> {
+    let gone = Vec::from_iter(cohorts.iter().filter(|it| goes(it)).map(|(expiry, it)| (it.number, *expiry)));
+    if !gone.is_empty() {
+        *cohorts = cohorts.iter().filter(|it| !goes(it)).cloned().collect();
+    }
+    gone
+}
+
 impl Cohorts {
     /// Notes a claim for `bucket`, and returns the expiry to give the index.
     pub(super) fn join(&mut self, task: TaskKey, bucket: Bucket, expiry: Minute) -> Minute {
         let of_task = self.live.entry(task).or_default();
-        let number = match of_task.get(&expiry) {
-            Some(cohort) if cohort.buckets.contains(&bucket) => cohort.number,
-            known => {
-                let is_late = of_task.last_key_value().is_some_and(|(&newest, _)| expiry < newest);
-                let has_room = of_task.len() < if is_late { MAX_LATE_COHORTS } else { MAX_COHORTS };
-                if known.is_none() && !(has_room && Minute::of_cohort(self.count).is_some()) {
+        let number = match of_task.binary_search_by_key(&expiry, |(expiry, _)| *expiry) {
+            Ok(at) => {
+                if !of_task[at].1.buckets.contains(&bucket) {
+                    Arc::make_mut(of_task)[at].1.buckets.push(bucket);
+                }
+                of_task[at].1.number
+            }
+            Err(at) => {
+                let has_room =
+                    of_task.len() < if at < of_task.len() { MAX_LATE_COHORTS } else { MAX_COHORTS };
+                if !has_room || Minute::of_cohort(self.count).is_none() {
                     return expiry;
                 }
-                let cohort = Arc::make_mut(of_task).entry(expiry).or_insert_with(|| {
-                    self.count += 1;
-                    Cohort { number: self.count - 1, buckets: Vec::new(), is_pinned: false }
-                });
-                cohort.buckets.push(bucket);
-                cohort.number
+                let new =
+                    [(expiry, Cohort { number: self.count, buckets: [bucket].into(), is_pinned: false })];
+                *of_task = of_task[..at].iter().chain(&new).chain(&of_task[at..]).cloned().collect();
+                self.count += 1;
+                self.count - 1
             }
         };
         Minute::of_cohort(number).expect("a cohort is made only while there are numbers")
@@ -72,8 +97,10 @@ impl Cohorts {
 
     /// Notes a claim that names no task or bucket.
     pub(super) fn pin(&mut self, expiry: Minute) {
-        for of_task in self.live.values_mut().filter(|of_task| of_task.contains_key(&expiry)) {
-            Arc::make_mut(of_task).entry(expiry).and_modify(|cohort| cohort.is_pinned = true);
+        for of_task in self.live.values_mut() {
+            if let Ok(at) = of_task.binary_search_by_key(&expiry, |(expiry, _)| *expiry) {
+                Arc::make_mut(of_task)[at].1.is_pinned = true;
+            }
         }
     }
 
@@ -84,23 +111,14 @@ impl Cohorts {
         is_collected: impl Fn(Bucket) -> bool,
     ) -> Vec<(u32, Minute)> {
         let Some(of_task) = self.live.get_mut(&task) else { return Vec::new() };
-        let is_done =
-            |cohort: &Cohort| !cohort.is_pinned && cohort.buckets.iter().all(|&it| is_collected(it));
-        let done =
-            Vec::from_iter(of_task.iter().filter(|(_, cohort)| is_done(cohort)).map(|(&expiry, _)| expiry));
-        done.into_iter()
-            .filter_map(|expiry| Some((Arc::make_mut(of_task).remove(&expiry)?.number, expiry)))
-            .collect()
+        take_if(of_task, |(_, cohort)| !cohort.is_pinned && cohort.buckets.iter().all(|&it| is_collected(it)))
     }
 
     /// Removes those whose expiry has come, and returns their numbers.
     pub(super) fn take_expired(&mut self, watermark: Minute) -> Vec<u32> {
         let mut expired = Vec::new();
         for of_task in self.live.values_mut() {
-            while of_task.first_key_value().is_some_and(|(&expiry, _)| expiry <= watermark) {
-                let first = Arc::make_mut(of_task).pop_first();
-                expired.extend(first.map(|(_, cohort)| cohort.number));
-            }
+            expired.extend(take_if(of_task, |&(expiry, _)| expiry <= watermark).into_iter().map(|it| it.0));
         }
         self.live.retain(|_, of_task| !of_task.is_empty());
         expired
@@ -109,7 +127,7 @@ impl Cohorts {
     /// Everything that the index has been told to forget, if the collected cohorts with these numbers are `kept`.
     pub(super) fn forgotten(&self, kept: impl Iterator<Item = u32>) -> Vec<Range<Minute>> {
         let mut live = Vec::from_iter(
-            self.live.values().flat_map(|of_task| of_task.values()).map(|it| it.number).chain(kept),
+            self.live.values().flat_map(|of_task| of_task.iter()).map(|(_, it)| it.number).chain(kept),
         );
         live.sort_unstable();
         let starts = [0].into_iter().chain(live.iter().map(|number| number + 1));

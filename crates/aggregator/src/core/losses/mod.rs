@@ -4,9 +4,10 @@
 //! job. Each node judges what it has seen itself. Successes are counted once for each log entry or job, so an
 //! accepted upload costs nothing more.
 
+mod by_task;
 mod window;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use dap::Reason;
 use parking_lot::Mutex;
@@ -47,7 +48,7 @@ pub struct Losses {
     /// All of the node's stored reports, whose failures are the uploads for tasks that it does not have.
     strays: Mutex<Window<()>>,
     /// A task has a window for its uploads and one for its verdicts, each named by the alarm that it raises.
-    tasks: Mutex<BTreeMap<(TaskKey, AlarmKind), Window<RefusalReason>>>,
+    tasks: Mutex<by_task::Windows<(TaskKey, AlarmKind), RefusalReason>>,
 }
 
 impl Losses {
@@ -77,7 +78,7 @@ impl Losses {
 
     /// Notes that a lane has taken `count` reports of a task.
     pub(crate) fn note_stored(&self, task: TaskKey, count: u64) {
-        self.tasks.lock().entry((task, AlarmKind::UploadsRefused)).or_default().current.successes += count;
+        self.tasks.lock().succeed((task, AlarmKind::UploadsRefused), count);
         self.strays.lock().current.successes += count;
     }
 
@@ -95,7 +96,7 @@ impl Losses {
         // A 503 has an alarm of its own, and an operator who ends a task wants its uploads refused.
         if !matches!(reason, RefusalReason::Unavailable | RefusalReason::Report(Reason::TaskExpired)) {
             let mut tasks = self.tasks.lock();
-            let outcomes = &mut tasks.entry((task, AlarmKind::UploadsRefused)).or_default().current;
+            let outcomes = tasks.outcomes((task, AlarmKind::UploadsRefused));
             outcomes.fail(reason, 1);
             outcomes.doubtful += u64::from(is_junk);
         }
@@ -124,12 +125,12 @@ impl Losses {
     ) {
         self.metrics.reports_aggregated.inc_by(aggregated);
         let mut tasks = self.tasks.lock();
-        let outcomes = &mut tasks.entry((task, AlarmKind::ReportsRejected)).or_default().current;
-        outcomes.successes += aggregated;
+        let key = (task, AlarmKind::ReportsRejected);
+        tasks.succeed(key, aggregated);
         for reason in rejected {
             self.metrics.reports_rejected.inc();
             self.metrics.rejections.with_label_values(&[reason.name()]).inc();
-            outcomes.fail(RefusalReason::Report(reason), 1);
+            tasks.outcomes(key).fail(RefusalReason::Report(reason), 1);
         }
     }
 
@@ -165,22 +166,19 @@ impl Losses {
 
     /// Raises or ends each task's alarms.
     pub(crate) fn judge_tasks(&self, core: &Core) {
-        self.tasks.lock().retain(|&(task, kind), window| {
-            match window.judge(&TASK_RULE) {
-                Some(Excess { failed, total, reason }) => {
-                    let what = if kind == AlarmKind::UploadsRefused {
-                        "uploads were refused"
-                    } else {
-                        "reports were rejected"
-                    };
-                    let why = reason.name();
-                    let advice = advice(reason);
-                    let detail = format!("{failed} of the last {total} {what}, mostly as {why}: {advice}");
-                    core.raise_alarm(kind, task, detail);
-                }
-                None => core.clear_alarm(kind, task),
+        self.tasks.lock().judge(&TASK_RULE, |(task, kind), excess| match excess {
+            Some(Excess { failed, total, reason }) => {
+                let what = if kind == AlarmKind::UploadsRefused {
+                    "uploads were refused"
+                } else {
+                    "reports were rejected"
+                };
+                let why = reason.name();
+                let advice = advice(reason);
+                let detail = format!("{failed} of the last {total} {what}, mostly as {why}: {advice}");
+                core.raise_alarm(kind, task, detail);
             }
-            !window.is_empty()
+            None => core.clear_alarm(kind, task),
         });
     }
 }

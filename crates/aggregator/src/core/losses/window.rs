@@ -11,9 +11,9 @@ use std::{
 use tokio::time::Instant;
 
 /// The window always holds everything this recent.
-const SHORTEST_WINDOW: Duration = Duration::from_secs(10);
+pub(super) const SHORTEST_WINDOW: Duration = Duration::from_secs(10);
 /// It reaches further back until it holds this many outcomes.
-const SAMPLE_SIZE: u64 = 20;
+pub(super) const SAMPLE_SIZE: u64 = 20;
 /// Fewer failures than this say nothing, whatever their share.
 const MIN_FAILURES: u64 = 5;
 /// Failures have stopped once none has come for this many times the usual gap between them.
@@ -83,6 +83,16 @@ impl<R> Default for Window<R> {
 }
 
 impl<R: Copy + Ord> Window<R> {
+    /// One that begins with so many successes at each of these times. A few leave it one by one, as they will have come.
+    pub(super) fn after(successes: [(Instant, u32); 2]) -> Self {
+        let steps = successes.into_iter().flat_map(|(at, count)| {
+            let (steps, successes) =
+                if u64::from(count) <= SAMPLE_SIZE { (count, 1) } else { (1, count.into()) };
+            (0..steps).map(move |_| (at, Outcomes { successes, ..Outcomes::default() }))
+        });
+        Self { current: Outcomes::default(), steps: steps.collect() }
+    }
+
     /// Moves the window on to the present, and says whether its failures break `rule`.
     pub(super) fn judge(&mut self, rule: &Rule) -> Option<Excess<R>> {
         self.slide(rule);
@@ -110,9 +120,15 @@ impl<R: Copy + Ord> Window<R> {
         Some(Excess { failed, total, reason })
     }
 
-    /// Whether it holds nothing.
-    pub(super) fn is_empty(&self) -> bool {
-        self.steps.is_empty()
+    /// How many successes it holds, unless it holds a failure.
+    pub(super) fn only_successes(&self) -> Option<u64> {
+        self.steps.iter().map(|(_, step)| (step.failed() == 0).then_some(step.successes)).sum()
+    }
+
+    /// Whether its failures may become too many by themselves, as recent successes leave it.
+    pub(super) fn may_tip(&self) -> bool {
+        self.steps.iter().map(|(_, step)| step.failed()).sum::<u64>() >= MIN_FAILURES
+            && self.steps.back().is_some_and(|(at, _)| at.elapsed() <= SHORTEST_WINDOW)
     }
 
     fn slide(&mut self, rule: &Rule) {
