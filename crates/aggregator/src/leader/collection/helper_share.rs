@@ -112,11 +112,28 @@ impl Source<'_> {
         }
     }
 
+    /// Asks in an inquiry, which has a MAC.
+    async fn inquire(self, timeout: Duration) -> Result<Result<Bytes, NoShare>, PeerError> {
+        let Self { helper, task, request } = self;
+        let (inquiry, key) =
+            (Inquiry::Share(request.encode(task.dap()).into()), collector_key::name(&task.settings));
+        let encode = |nonce| inquiry.encode_with_rider(&task.settings, nonce, &key);
+        let share: Bytes = helper.send_inquiry_anywhere(task, encode, timeout).await?;
+        Ok(if share.is_empty() { Err(NoShare::Lost) } else { checked(task, share) })
+    }
+
     /// Asks once. See [`Call`] for the arguments.
     pub(super) async fn ask(self, timeout: Duration, is_patient: bool) -> Result<Bytes, NoShare> {
         let Self { helper, task, request } = self;
         let is_splitsum = task.partner.is_splitsum();
         let (key, mut resource) = (collector_key::name(&task.settings), "aggregate_shares".to_owned());
+        // Such a Helper looks at the key that an inquiry names, so one request will do. Its refusals have no receipt, though.
+        if task.partner_key.has_agreement() && is_splitsum {
+            match self.inquire(timeout).await {
+                Err(PeerError::Refused(_)) => {}
+                outcome => return outcome?,
+            }
+        }
         if is_splitsum {
             self.check_collector_key(timeout).await?;
             resource.extend(["?", collector_key::QUERY, &key]);
@@ -144,11 +161,8 @@ impl Source<'_> {
             }
             Err(error) => return Err(error.into()),
         };
-        let inquiry = Inquiry::Share(call.body);
-        let encode = |nonce| inquiry.encode_with_rider(&task.settings, nonce, &key);
-        match helper.send_inquiry_anywhere::<Bytes>(task, encode, timeout).await {
-            Ok(share) if share.is_empty() => Err(NoShare::Lost),
-            Ok(share) => checked(task, share),
+        match self.inquire(timeout).await {
+            Ok(share) => share,
             Err(error) => Err(refusal.map(|problem| PeerError::Refused(problem).into()).unwrap_or_else(|| {
                 NoShare::Unfit(format!(
                     "its share has no valid receipt, and an inquiry fails: {error}. Mend the proxy before the Helper or, \
