@@ -1,8 +1,9 @@
 //! What two splitsum operators tell each other under a standing [agreement](state::control::Agreement).
 //!
 //! The Leader posts a `Request` to the Helper's [`RESOURCE`], with the partner's bearer token. One request is about many tasks:
-//! it launches or deletes them, or carries their [status exchange](crate::status). Its body and the reply's each end with a MAC under the
-//! agreement's secret, so a proxy can lose or repeat them, but never change them.
+//! it launches or deletes them, or carries their [status exchange](crate::status) or [jobs](crate::bundle).
+//! Its body and the reply's each end with a MAC under the agreement's secret, so a proxy can lose or repeat them,
+//! but never change them.
 //!
 //! No secret is sent. Both operators derive a task's ID from its parameters, and its verify key from its ID. So a launch that is
 //! repeated makes the same task, and a Leader can choose neither.
@@ -17,6 +18,7 @@ use state::{
 use tokio::sync::Semaphore;
 
 use crate::{
+    bundle::{Answers, Bundle},
     core::Core,
     lost_keys,
     status::{Status, StatusAsk},
@@ -79,6 +81,19 @@ pub(crate) fn open<T: DeserializeOwned>(
     (mac(agreement, answers, message) == *given).then(|| format::decode(message).ok())?
 }
 
+/// The bundle in a request's `body`, if it is one.
+pub fn bundle_in(agreement: &Agreement, body: &[u8]) -> Option<Bundle> {
+    match open(agreement, None, body)? {
+        Request { question: Question::Jobs(bundle), .. } => Some(bundle),
+        _ => None,
+    }
+}
+
+/// The answers in the `reply` to such a request.
+pub fn answers_in(agreement: &Agreement, body: &[u8], reply: &[u8]) -> Option<Answers> {
+    open(agreement, Some(Digest::of(body)), reply)
+}
+
 fn mac(agreement: &Agreement, answers: Option<Digest>, message: &[u8]) -> blake3::Hash {
     derive(agreement, "splitsum partner messages, format 1", &[&answers.unwrap_or_default().0, message])
 }
@@ -104,6 +119,8 @@ pub(crate) enum Question {
     Changes(Box<ChangesAsk>),
     /// This Leader has deleted these tasks. The reply is empty.
     Delete(LeaderId, Vec<TaskId>),
+    /// The reply is [`Answers`].
+    Jobs(Bundle),
 }
 
 /// What a Helper makes of a launch.

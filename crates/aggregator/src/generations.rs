@@ -28,9 +28,14 @@ pub(crate) struct Generations {
 }
 
 impl Generations {
+    /// Those of a Leader's task.
+    pub(crate) fn of(handshake: &Handshake) -> Self {
+        Self { leader: handshake.restores.own, helper: handshake.restores.partners }
+    }
+
     /// What a Leader adds to the media type, for the task that has this `handshake`.
     pub(crate) fn parameter(handshake: &Handshake) -> String {
-        match (Self { leader: handshake.restores.own, helper: handshake.restores.partners }) {
+        match Self::of(handshake) {
             Self { leader: None, helper: None } => String::new(),
             known => format!(";{PARAMETER}{}", hex::encode(format::append(&known, Vec::new()))),
         }

@@ -13,7 +13,7 @@ use state::control::{HelperKey, KeyName};
 pub(crate) struct AllOwnKeys(pub bool);
 
 /// The Helper's answer to that inquiry.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Answer {
     /// Those of the Leader's keys that it has [lost].
     pub lost: Vec<KeyName>,

@@ -1,13 +1,18 @@
-//! Makes a task ready for use when it is first asked for, and keeps it so until its record or its partner's changes.
+//! Makes a task ready for use when it is first asked for, and keeps it so until its record or its partner's changes,
+//! or it has gone unused from one step of the watermark to the next.
 
 use std::{
     collections::BTreeSet,
     ops::Deref,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use crypto::Verifier;
 use imbl::OrdMap;
+use parking_lot::Mutex;
 use state::{
     TaskKey,
     control::{ClusterMetadata, TaskRecord},
@@ -18,12 +23,17 @@ use crate::{error::TransientError, v5::lone_watch::UnrecordedEnd};
 
 /// A place for each task of one version of the metadata. The next version shares those that have not changed.
 #[derive(Clone, Default)]
-pub(super) struct KnownTasks(OrdMap<TaskKey, Arc<Place>>);
+pub(super) struct KnownTasks {
+    places: OrdMap<TaskKey, Arc<Place>>,
+    /// The tasks under an agreement that have been made ready. All versions share it.
+    ready: Arc<Mutex<BTreeSet<TaskKey>>>,
+}
 
 #[derive(Default)]
 struct Place {
     task: OnceLock<Arc<KnownTask>>,
     kept: OnceLock<Kept>,
+    is_used: AtomicBool,
 }
 
 /// What one version of a task hands on to the next.
@@ -37,11 +47,17 @@ pub(super) struct Kept {
 pub struct LazyVerifier {
     record: Arc<TaskRecord>,
     verifier: OnceLock<Box<Verifier>>,
+    fingerprint: OnceLock<[u8; 16]>,
 }
 
 impl LazyVerifier {
     fn of(record: &Arc<TaskRecord>) -> Arc<Self> {
-        Arc::new(Self { record: record.clone(), verifier: OnceLock::new() })
+        Arc::new(Self { record: record.clone(), verifier: OnceLock::new(), fingerprint: OnceLock::new() })
+    }
+
+    /// See [`crate::bundle::fingerprint`].
+    pub(crate) fn fingerprint(&self) -> [u8; 16] {
+        *self.fingerprint.get_or_init(|| crate::bundle::fingerprint(&self.record.settings))
     }
 }
 
@@ -71,7 +87,16 @@ impl KnownTasks {
             }
             None => tasks.keys().copied().collect(),
         };
-        let Self(mut places) = last.map(|(_, known)| known.clone()).unwrap_or_default();
+        let Self { mut places, ready } = last.map(|(_, known)| known.clone()).unwrap_or_default();
+        if last.is_some_and(|(last, _)| last.watermark != metadata.watermark) {
+            let mut kept = std::mem::take(&mut *ready.lock());
+            let is_idle =
+                |key: &TaskKey| places.get(key).is_none_or(|place| !place.is_used.swap(false, Relaxed));
+            for key in Vec::from_iter(kept.extract_if(.., is_idle)) {
+                places.get_mut(&key).into_iter().for_each(|place| *place = Arc::default());
+            }
+            ready.lock().append(&mut kept);
+        }
         for key in changed {
             let Some(record) = tasks.shared(&key) else {
                 places.remove(&key);
@@ -88,14 +113,18 @@ impl KnownTasks {
             }
             places.insert(key, place.into());
         }
-        Ok(Self(places))
+        Ok(Self { places, ready })
     }
 
     /// A task of the `metadata` that these places were made for.
     pub(super) fn get(&self, metadata: &ClusterMetadata, key: TaskKey) -> Option<&Arc<KnownTask>> {
-        let place = self.0.get(&key)?;
+        let place = self.places.get(&key)?;
+        if !place.is_used.load(Relaxed) {
+            place.is_used.store(true, Relaxed);
+        }
         Some(place.task.get_or_init(|| {
             let record = metadata.tasks.shared(&key).expect("only a task has a place");
+            self.ready.lock().extend(record.partner.has_agreement().then_some(key));
             let first = || Kept { verifier: LazyVerifier::of(record), unrecorded_end: Default::default() };
             KnownTask::new(metadata, key, place.kept.get_or_init(first).clone()).into()
         }))

@@ -10,10 +10,12 @@
 //! 5. `keys` tells the Leader which keys were an earlier Helper's.
 //! 6. `status` tells it how the task stands here, and hears how it stands there.
 //! 7. `partner` admits tasks under an agreement, and answers for many of them at once. `taskprov` admits those of other software.
+//! 8. `bundle` takes the small jobs of many tasks.
 
 mod abandoned;
 mod aggregate_share;
 mod aggregation;
+mod bundle;
 mod gate;
 mod job_body;
 mod keys;
@@ -89,12 +91,20 @@ impl Helper {
         task: &KnownTask,
         headers: &http::HeaderMap,
     ) -> Result<(), TransientError> {
+        self.check_named_generations(task, Generations::named_in(headers)).await
+    }
+
+    async fn check_named_generations(
+        &self,
+        task: &KnownTask,
+        named: Option<Generations>,
+    ) -> Result<(), TransientError> {
         let cache = self.core.cache_with(|cache| cache.is_ready).await?;
         let fits =
             |named: Generations| named.fit(&task.handshake, task.leader_id.0, cache.metadata.restored_at());
         if !cache.metadata.is_restore_undated()
             && status::record_of(&cache, task.key)?.handshake.restores == task.handshake.restores
-            && Generations::named_in(headers).is_none_or(fits)
+            && named.is_none_or(fits)
         {
             return Ok(());
         }

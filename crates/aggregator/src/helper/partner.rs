@@ -46,6 +46,7 @@ impl Partners {
     /// The body of the reply to a request that has come with this `partner`'s token.
     pub async fn answer(
         &self,
+        helper: &super::Helper,
         partner: PartnerKey,
         agreement: &Agreement,
         body: &[u8],
@@ -65,6 +66,9 @@ impl Partners {
             }
             Question::Delete(leader, ids) if ids.len() <= MAX_TASKS => {
                 agreement::seal(agreement, digest, &self.delete(partner, leader, &ids).await?)
+            }
+            Question::Jobs(bundle) if bundle.jobs.len() <= crate::bundle::MAX_JOBS => {
+                agreement::seal(agreement, digest, &helper.answer_bundle(partner, bundle).await?)
             }
             _ => {
                 return Err(

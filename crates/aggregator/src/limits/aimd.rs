@@ -60,6 +60,10 @@ impl AimdWindow {
         self.window
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.in_flight == 0
+    }
+
     /// One job may always be in flight, however narrow the window is.
     pub(crate) fn has_room(&self, now: Instant, bytes: u64) -> bool {
         self.backoff.is_over(now) && (self.in_flight == 0 || self.in_flight + bytes <= self.window)

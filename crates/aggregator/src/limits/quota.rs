@@ -13,10 +13,7 @@ use state::{
 };
 use tokio::time::Instant;
 
-use crate::{
-    core::{Core, metadata::KnownTask},
-    error::TransientError,
-};
+use crate::{core::Core, error::TransientError};
 
 /// The first byte of a [call](crate::env::Groups::call) to a bucket's keeper.
 pub(crate) const CALL_TAG: u8 = b'Q';
@@ -45,19 +42,28 @@ pub(crate) fn check_not_suspended(partner: &Partner) -> Result<(), TransientErro
 pub(crate) struct Quotas(Mutex<BTreeMap<PartnerKey, Bucket>>);
 
 impl Quotas {
-    /// Charges a job of this many `reports` to its task's partner, or fails if it must wait.
+    /// Charges a job of this many `reports` to a partner, or fails if it must wait.
     pub(crate) async fn admit(
         &self,
         core: &Core,
-        task: &KnownTask,
+        partner: (PartnerKey, &Partner),
         reports: usize,
     ) -> Result<(), TransientError> {
-        check_not_suspended(&task.owner)?;
-        let Some(rate) = task.owner.limits.and_then(|limits| limits.max_rate) else { return Ok(()) };
-        let charge = (task.owner_key, rate, reports);
+        self.ask_keeper(core, partner, reports).await.inspect_err(|_| core.note_limited(partner.0))
+    }
+
+    async fn ask_keeper(
+        &self,
+        core: &Core,
+        (key, partner): (PartnerKey, &Partner),
+        reports: usize,
+    ) -> Result<(), TransientError> {
+        check_not_suspended(partner)?;
+        let Some(rate) = partner.limits.and_then(|limits| limits.max_rate) else { return Ok(()) };
+        let charge = (key, rate, reports);
         let cache = core.cache().ok_or(TransientError::Starting)?;
         let members = &cache.metadata.members;
-        let keepers = members.keys().cycle().skip(task.owner_key.0 as usize % members.len());
+        let keepers = members.keys().cycle().skip(key.0 as usize % members.len());
         let mut answer = None;
         for &keeper in keepers.take(KEEPERS_TRIED) {
             if keeper == core.id || answer.is_some() {

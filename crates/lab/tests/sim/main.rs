@@ -39,6 +39,7 @@ mod seeds;
 mod selected;
 mod shares;
 mod starts;
+mod sweeps;
 mod time;
 mod tokens;
 mod too_early;

@@ -71,18 +71,28 @@ async fn story(env: Arc<Env>) {
 /// A stormy run always ages, and its nodes fail meanwhile.
 async fn tell(env: Arc<Env>, is_stormy: bool) {
     let setup = draw_setup(&env);
-    tell_of(env, setup, is_stormy).await;
+    tell_of(env, setup, is_stormy, false).await;
 }
 
-async fn tell_of(env: Arc<Env>, setup: Setup, is_stormy: bool) {
+async fn tell_of(env: Arc<Env>, setup: Setup, is_stormy: bool, is_crowded: bool) {
     tracing::info!("{setup:?}");
     let sim = Sim::found(&env, &setup).await;
     // Mostly the groups get time to form. Otherwise faults and uploads meet them half made.
     if env.chance(0.9) {
         until("every node is ready", async || sim.leader.is_ready() && sim.helper.is_ready()).await;
     }
-    for spec in &setup.tasks {
-        sim.add_task(spec).await;
+    if is_crowded {
+        until("every node is ready", async || sim.leader.is_ready() && sim.helper.is_ready()).await;
+        sim.launch_among(&setup.tasks, 70).await;
+        let entry_bytes = env.one_of([0, 1 << 18, 1 << 24]);
+        sim.leader
+            .lanes()
+            .into_iter()
+            .for_each(|lane| sim.leader.group(lane, |it| it.entry_bytes = entry_bytes));
+    } else {
+        for spec in &setup.tasks {
+            sim.add_task(spec).await;
+        }
     }
     for (cluster, founders) in [&sim.leader, &sim.helper].into_iter().zip(setup.founder_error_secs) {
         if founders == 0 && env.chance(0.3) {
@@ -90,7 +100,7 @@ async fn tell_of(env: Arc<Env>, setup: Setup, is_stormy: bool) {
         }
     }
     // A report that is refused in the last place of a selected batch needs an operator.
-    let has_poison = env.chance(0.15) && !sim.task(0).dap.is_leader_selected();
+    let has_poison = env.chance(0.15) && !is_crowded && !sim.task(0).dap.is_leader_selected();
     let traffic = Traffic { sim: sim.clone(), start: sim.leader.time(), has_poison };
     let mut users = JoinSet::new();
     for cluster in [&sim.leader, &sim.helper].into_iter().filter(|_| env.chance(0.9)) {
@@ -101,7 +111,7 @@ async fn tell_of(env: Arc<Env>, setup: Setup, is_stormy: bool) {
         });
     }
     let time = env.millis(5000..25_000);
-    if env.chance(0.2) {
+    if env.chance(0.2) && !is_crowded {
         let liar = Liar::add(&sim, &TaskSpec { options: |_| Default::default(), ..setup.tasks[0] }).await;
         users.spawn_local(deceive(sim.clone(), liar, time));
     }
@@ -465,7 +475,7 @@ fn random_faults_break_no_promise_of_tasks_with_noise_and_a_dialect() {
                 Draft::V18 => |_| noisy(Some(dap::Dialect::Janus09)),
             };
         }
-        tell_of(env, setup, false).await;
+        tell_of(env, setup, false, false).await;
     };
     for seed in 0..20 {
         run(seed, story).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
@@ -480,7 +490,7 @@ async fn story_of_selected_batches(env: Arc<Env>) {
     for task in &mut setup.tasks {
         (task.min_batch_size, task.options) = (1, env.one_of([sized::<1>, sized::<3>, sized::<10>]));
     }
-    tell_of(env, setup, false).await;
+    tell_of(env, setup, false, false).await;
 }
 
 #[test]
@@ -502,9 +512,21 @@ fn random_faults_break_no_promise_with_five_copies() {
     let story = async |env: Arc<Env>| {
         let (nodes, copies) = ([(); 2].map(|()| env.one_of([5, 5, 6, 7, 10])), state::control::Copies::Five);
         let setup = Setup { nodes, copies, format: Format::LATEST, ..draw_setup(&env) };
-        tell_of(env, setup, false).await;
+        tell_of(env, setup, false, false).await;
     };
     for seed in 0..20 {
+        run(seed, story).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
+#[test]
+fn random_faults_break_no_promise_of_tasks_whose_jobs_go_in_bundles() {
+    let story = async |env: Arc<Env>| {
+        let mut setup = Setup { format: Format::LATEST, ..draw_setup(&env) };
+        setup.tasks.extend(draw_setup(&env).tasks);
+        tell_of(env, setup, false, true).await;
+    };
+    for seed in seeds_or("0..30") {
         run(seed, story).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! A command that finds an invariant broken stops the replica.
 
+mod crowd;
 mod job;
 mod pending;
 mod queue;
@@ -26,6 +27,7 @@ use serde_with::As;
 
 pub(crate) use self::pending::PendingReports;
 pub use self::{
+    crowd::{Extent, ReadAwaited, ReadExtent, ReadSpan, ReadWorkOf, SpanPage},
     job::Job,
     queue::{BLOCK_BYTES, Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
@@ -86,6 +88,10 @@ requests! {
     since V6;
     Query ReadBacklogBytes => std::collections::BTreeMap<TaskKey, u64>;
     Command WaiveProof => Option<bool>;
+    Query ReadWorkOf => BTreeMap<TaskKey, TaskWork>;
+    Query ReadExtent => Extent;
+    Query ReadSpan => SpanPage;
+    Query ReadAwaited => Vec<TaskKey>;
 }
 
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the
@@ -302,7 +308,11 @@ impl Machine for Lane {
     fn query(&self, query: &[u8]) -> io::Result<Vec<u8>> {
         let message = Message::parse(query)?;
         match message.tag {
-            ReadWork::TAG => message.answer(|query| self.work(&query)),
+            ReadWork::TAG => message.answer(|query| self.work(&query, None)),
+            ReadWorkOf::TAG => message.answer(|ReadWorkOf(tasks, query)| self.work(&query, Some(&tasks))),
+            ReadExtent::TAG => message.answer(|query| self.extent(query)),
+            ReadSpan::TAG => message.answer(|query| self.span(query)),
+            ReadAwaited::TAG => message.answer(|query| self.awaited(query)),
             ReadWaiting::TAG => message.answer(|ReadWaiting(task)| self.waiting(task)),
             ReadJob::TAG => message.answer(|ReadJob(id)| self.pending.jobs().get(&id).cloned()),
             ReadOldest::TAG => message.answer(|ReadOldest| self.oldest().map(|(_, source)| source)),

@@ -5,6 +5,7 @@
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     io,
+    sync::OnceLock,
 };
 
 use dap::{Interval, JobId};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Job, QueueName, Stretch,
-    queue::{Growth, Queue},
+    queue::{Growth, Queue, Totals},
 };
 use crate::TaskKey;
 
@@ -25,6 +26,9 @@ pub(crate) struct PendingReports {
     tasks: BTreeMap<TaskKey, TaskQueues>,
     jobs: BTreeMap<JobId, Job>,
     needed: Needed,
+    /// Those of all queues. They are kept up to date once they have been asked for.
+    #[serde(skip)]
+    queued: OnceLock<Totals>,
 }
 
 /// For each log index, how many queues and jobs need no earlier entry but that one.
@@ -55,7 +59,12 @@ impl Needed {
 impl PendingReports {
     /// The lowest log index that holds a pending report.
     pub(super) fn oldest_needed(&self) -> Option<u64> {
-        self.needed.0.keys().next().copied()
+        self.needed_from(0)
+    }
+
+    /// The lowest index, from this one on, at which a queue or a job begins.
+    pub(super) fn needed_from(&self, index: u64) -> Option<u64> {
+        self.needed.0.range(index..).next().map(|(&first, _)| first)
     }
 
     /// The tasks that have queued reports.
@@ -89,12 +98,27 @@ impl PendingReports {
         outcome
     }
 
+    pub(super) fn queued(&self) -> &Totals {
+        self.queued.get_or_init(|| {
+            let mut totals = Totals::default();
+            self.tasks
+                .values()
+                .flat_map(TaskQueues::values)
+                .flat_map(Queue::stretches)
+                .for_each(|it| totals.add(it));
+            totals
+        })
+    }
+
     pub(super) fn push(&mut self, task: TaskKey, stretch: Stretch, growth: Growth) {
+        let mut queued = std::mem::take(&mut self.queued);
         match self.tasks.get_mut(&task).and_then(|queues| queues.get_mut(&stretch.queue())) {
             // It goes at the end, so the queue needs the same first entry as before.
-            Some(queue) => queue.push(stretch, growth),
-            None => self.change_queue(task, stretch.queue(), |queue| queue.push(stretch, growth)),
+            Some(queue) => queue.push(stretch, growth, queued.get_mut()),
+            None => self
+                .change_queue(task, stretch.queue(), |queue| queue.push(stretch, growth, queued.get_mut())),
         }
+        self.queued = queued;
     }
 
     /// Takes all of `stretches` out of their queues, or none. Returns which.
@@ -103,9 +127,12 @@ impl PendingReports {
         if !stretches.iter().all(|seen| queues.get(&seen.queue()).is_some_and(|queue| queue.holds(seen))) {
             return Ok(false);
         }
-        for seen in stretches {
-            self.change_queue(task, seen.queue(), |queue| queue.take(seen))?;
+        let mut queued = std::mem::take(&mut self.queued);
+        for seen in stretches.chunk_by(|a, b| a.queue() == b.queue()) {
+            let take = |queue: &mut Queue| seen.iter().try_for_each(|it| queue.take(it, queued.get_mut()));
+            self.change_queue(task, seen[0].queue(), take)?;
         }
+        self.queued = queued;
         Ok(true)
     }
 
@@ -131,15 +158,21 @@ impl PendingReports {
         has_expired: impl Fn(TaskKey, Interval) -> bool,
     ) -> BTreeMap<TaskKey, u64> {
         let mut left = BTreeMap::from_iter(tasks.iter().map(|&task| (task, 0)));
+        let mut queued = std::mem::take(&mut self.queued);
         for (&task, left) in &mut left {
             let names = self.tasks.get(&task).into_iter().flat_map(|queues| queues.keys().copied());
             for name in Vec::from_iter(names) {
                 *left += self.change_queue(task, name, |queue| {
-                    queue.runs.retain(|_, stretch| !has_expired(task, stretch.buckets));
+                    for (_, gone) in
+                        queue.runs.extract_if(.., |_, stretch| has_expired(task, stretch.buckets))
+                    {
+                        queued.get_mut().into_iter().for_each(|totals| totals.remove(&gone));
+                    }
                     queue.stretches().map(|stretch| u64::from(stretch.run.count)).sum::<u64>()
                 });
             }
         }
+        self.queued = queued;
         self.jobs.retain(|_, job| {
             let Some(left) = left.get_mut(&job.task) else { return true };
             let is_over = has_expired(job.task, job.buckets());

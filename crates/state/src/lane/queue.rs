@@ -165,6 +165,31 @@ pub(super) struct Growth {
     pub ends_with_block: bool,
 }
 
+/// What some runs come to together.
+#[derive(Clone, Default)]
+pub(super) struct Totals {
+    pub reports: u64,
+    pub bytes: u64,
+    /// How many of them have [waited since](Stretch::waiting_since) each time.
+    pub since: BTreeMap<Time, u32>,
+}
+
+impl Totals {
+    pub(super) fn add(&mut self, stretch: &Stretch) {
+        self.reports += u64::from(stretch.run.count);
+        self.bytes += stretch.run.bytes;
+        *self.since.entry(stretch.waiting_since()).or_default() += 1;
+    }
+
+    pub(super) fn remove(&mut self, stretch: &Stretch) {
+        self.reports -= u64::from(stretch.run.count);
+        self.bytes -= stretch.run.bytes;
+        if *self.since.entry(stretch.waiting_since()).and_modify(|runs| *runs -= 1).or_default() == 0 {
+            self.since.remove(&stretch.waiting_since());
+        }
+    }
+}
+
 /// The runs of one queue, by [`Run::name`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Queue {
@@ -185,7 +210,7 @@ impl Queue {
     }
 
     /// Adds the stretch of one entry, joining it to the one before while `growth` allows.
-    pub(super) fn push(&mut self, new: Stretch, growth: Growth) {
+    pub(super) fn push(&mut self, new: Stretch, growth: Growth, totals: Option<&mut Totals>) {
         let tail = self.tail;
         if !new.run.moved {
             self.tail = new.run.last;
@@ -203,8 +228,15 @@ impl Queue {
                 run.count += new.run.count;
                 run.bytes += new.run.bytes;
                 *buckets = buckets.spanning(new.buckets);
+                if let Some(totals) = totals {
+                    totals.reports += u64::from(new.run.count);
+                    totals.bytes += new.run.bytes;
+                }
             }
-            _ => drop(self.runs.insert(new.run.name(), new)),
+            _ => {
+                totals.into_iter().for_each(|totals| totals.add(&new));
+                self.runs.insert(new.run.name(), new);
+            }
         }
     }
 
@@ -214,7 +246,11 @@ impl Queue {
     }
 
     /// Removes the reports of a stretch that it holds, and keeps those that joined the run later.
-    pub(super) fn take(&mut self, Stretch { run: seen, filter, .. }: &Stretch) -> io::Result<()> {
+    pub(super) fn take(
+        &mut self,
+        Stretch { run: seen, filter, .. }: &Stretch,
+        mut totals: Option<&mut Totals>,
+    ) -> io::Result<()> {
         let Some(held) = self.runs.remove(&seen.name()) else {
             return require(false, "a run is taken twice");
         };
@@ -225,6 +261,7 @@ impl Queue {
             held.filter == *filter && (has_grown || is_same),
             "a run differs from an earlier sight of it",
         )?;
+        totals.iter_mut().for_each(|totals| totals.remove(&held));
         if has_grown {
             let rest = Run {
                 first: seen.last + 1,
@@ -233,7 +270,9 @@ impl Queue {
                 since: seen.until,
                 ..run
             };
-            self.runs.insert(rest.name(), Stretch { run: rest, ..held });
+            let rest = Stretch { run: rest, ..held };
+            totals.into_iter().for_each(|totals| totals.add(&rest));
+            self.runs.insert(rest.run.name(), rest);
         }
         Ok(())
     }

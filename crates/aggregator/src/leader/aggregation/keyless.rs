@@ -84,6 +84,7 @@ pub(super) async fn spare(
     attempt: &Attempt,
     task: &KnownTask,
     mut before: Option<Answer>,
+    after: &tokio::sync::OnceCell<Result<Answer, PeerError>>,
     prepared: &PreparedJob,
     verdicts: &mut Verdicts,
 ) -> Result<(), Failure> {
@@ -98,7 +99,7 @@ pub(super) async fn spare(
     let held = task.helper_keys.iter().filter(|key| key.lost_at.is_none()).map(|key| key.name);
     let doubted = Vec::from_iter(held.filter(|name| failed.contains(&name.id) && !passed.contains(&name.id)));
     if !doubted.is_empty() {
-        let Answer { lost, advertised } = ask(attempt, task).await?;
+        let Answer { lost, advertised } = after.get_or_init(|| Box::pin(ask(attempt, task))).await.clone()?;
         if before.is_some() && attempt.open_job().await?.is_none_or(|job| job.sends_in_doubt > 1) {
             before = None;
         }

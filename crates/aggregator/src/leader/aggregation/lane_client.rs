@@ -92,6 +92,15 @@ impl LaneClient {
         C::decode_reply(&self.core.propose(lane, &both).await?[0]).map_err(TransientError::local)
     }
 
+    /// Proposes a command that is safe to repeat, in an entry with others.
+    pub(super) async fn propose<C: Command>(
+        &self,
+        lane: GroupId,
+        command: &C,
+    ) -> Result<C::Reply, TransientError> {
+        self.proposals.propose(lane, command).await
+    }
+
     /// Records a job's outcome. Returns whether the job was still open.
     pub(super) async fn finish_job(
         &self,

@@ -35,6 +35,14 @@ pub(super) struct LoadedJob {
     pub places: Option<Places>,
 }
 
+/// All that a [`PreparedJob`] is made from.
+pub(super) struct Unprepared {
+    pub task: Arc<KnownTask>,
+    pub id: JobId,
+    pub loaded: LoadedJob,
+    pub retries: RetryPolicy,
+}
+
 /// One report of a job.
 struct Member {
     position: u32,
@@ -64,15 +72,33 @@ pub(super) struct PreparedJob {
 
 impl PreparedJob {
     /// Decrypts the Leader's share of each report, begins its verification, and encodes the request.
-    pub(super) fn new(
-        task: &KnownTask,
-        id: JobId,
-        loaded: &LoadedJob,
-        retries: RetryPolicy,
-        _memory: Arc<JobPermit>,
-    ) -> Self {
-        let LoadedJob { job, reports, cache, places } = loaded;
-        let all = reports.decode(task.dap());
+    pub(super) fn of_all(jobs: &[Unprepared], memory: &Arc<JobPermit>) -> Vec<Self> {
+        let mut prepared = Vec::with_capacity(jobs.len());
+        for jobs in jobs.chunk_by(|a, b| Arc::ptr_eq(&a.loaded.cache, &b.loaded.cache)) {
+            let reports = Vec::from_iter(jobs.iter().map(|it| it.loaded.reports.decode(it.task.dap())));
+            let shares = Vec::from_iter(jobs.iter().zip(&reports).map(|(it, all)| {
+                Vec::from_iter(
+                    it.loaded.job.members().map(|position| all[position as usize].share(Role::Leader)),
+                )
+            }));
+            let work = Vec::from_iter(
+                jobs.iter().zip(&shares).map(|(it, shares)| (&**it.task.verifier, &shares[..])),
+            );
+            let leading = Verifier::lead_many(&jobs[0].loaded.cache.keys, &work);
+            let each = jobs.iter().zip(&reports).zip(leading);
+            prepared.extend(each.map(|((job, all), leading)| Self::new(job, all, leading, memory.clone())));
+        }
+        prepared
+    }
+
+    fn new(job: &Unprepared, all: &[Report<'_>], leading: Leading, _memory: Arc<JobPermit>) -> Self {
+        let &Unprepared {
+            ref task,
+            id,
+            loaded: LoadedJob { ref job, ref reports, ref cache, places },
+            ref retries,
+        } = job;
+        let retries = retries.clone();
         let buckets = Vec::from_iter(reports.buckets());
         let member = |position| {
             let bucket = buckets[position as usize];
@@ -81,8 +107,6 @@ impl PreparedJob {
         };
         let members: Vec<_> = job.members().map(member).collect();
         let reports = members.iter().map(|member| &all[member.position as usize]);
-        let shares: Vec<_> = reports.clone().map(|report| report.share(Role::Leader)).collect();
-        let leading = task.verifier.lead(&cache.keys, &shares);
         let filler = Filler::of(task.dap(), id, job);
         let mut sent = Vec::new();
         let mut inits = Vec::new();
@@ -100,7 +124,7 @@ impl PreparedJob {
         let request = dap::job::encode_request_for(task.dap(), places.map(|it| it.id), &inits).into();
         let batch = places.map(|it| it.batch);
         let filler = filler.map(|filler| filler.id);
-        let urls_of_clients = if sent.is_empty() { urls_of_clients(task, &cache.keys, &all) } else { None };
+        let urls_of_clients = if sent.is_empty() { urls_of_clients(task, &cache.keys, all) } else { None };
         Self { leading, members, sent, rejected, filler, request, batch, urls_of_clients, retries, _memory }
     }
 

@@ -27,6 +27,7 @@ pub(super) const MAX_WAIT_SECS: u64 = 120;
 const WAITED_PER_WAIT: u64 = 4;
 
 /// Decides which of one job's rejected reports go into a successor, and when that is sent.
+#[derive(Clone)]
 pub(super) struct RetryPolicy {
     /// The ID of the successor, if one is needed.
     pub successor: JobId,

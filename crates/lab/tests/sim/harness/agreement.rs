@@ -115,6 +115,25 @@ impl Sim {
         offered.verdicts
     }
 
+    /// Makes an agreement with these tasks, and with this many `others` that get no reports.
+    pub async fn launch_among(&self, specs: &[TaskSpec], others: usize) -> Vec<Arc<TaskInfo>> {
+        let partnership = self.agree("p", Limits { min_batch_size: 1, ..LIMITS }).await;
+        for (number, spec) in specs.iter().enumerate() {
+            self.launch(&partnership, self.launch_of(&partnership, &format!("used-{number}"), spec)).await;
+        }
+        let others =
+            (0..others).map(|number| self.launch_of(&partnership, &format!("other-{number}"), &specs[0]));
+        for launches in Vec::from_iter(others).chunks(agreement::MAX_TASKS) {
+            self.launch_all(&partnership, launches, false).await;
+        }
+        until("all are confirmed", async || {
+            self.leader.metadata().tasks.values().all(|it| !it.handshake.awaits_helper)
+        })
+        .await;
+        tokio::time::sleep(super::secs(3)).await;
+        self.tasks()
+    }
+
     /// Launches one task, whose clients and collector the simulator can then play.
     pub async fn launch(&self, partnership: &Partnership, launch: Launch) -> Arc<TaskInfo> {
         let verdicts = self.launch_all(partnership, &[launch], false).await;

@@ -33,7 +33,7 @@ pub const CLOCK_SLACK_SECS: u64 = 4;
 
 /// Two reports may share an ID if their buckets differ.
 pub type ReportKey = (TaskKey, ReportId, Bucket);
-/// A request's path and body.
+/// A request's path from its task's ID on, and its body.
 type JobKey = (String, Bytes);
 
 pub struct Fate {
@@ -157,7 +157,7 @@ fn is_named((path, body): &JobKey, name: &JobName) -> bool {
 }
 
 fn job_key(request: &Request<Bytes>) -> JobKey {
-    (request.uri().path().into(), request.body().clone())
+    (request.uri().path().rsplit("/tasks/").next().unwrap().into(), request.body().clone())
 }
 
 /// Whether this is the job of long ago with which the Leader confirms a Helper of other software.
@@ -286,7 +286,7 @@ impl History {
         // A fence and its job shut each other out, but a job that was decided is never refused.
         let is_shut_out = || {
             let record = self.record.lock();
-            record.fences.contains(sent.request.uri().path())
+            record.fences.contains(&job_key(&sent.request).0)
                 && (is_fence(&sent.request) || !record.jobs[&job_key(&sent.request)].is_decided)
         };
         let is_locked_out = reply.status() == 401 && self.record.lock().tokens_may_differ;
@@ -294,7 +294,7 @@ impl History {
             return self.helper_refused(sent);
         }
         if is_fence(&sent.request) && reply.status().is_success() {
-            let path = sent.request.uri().path();
+            let (path, _) = job_key(&sent.request);
             for (_, job) in self.record.lock().jobs.iter_mut().filter(|(key, _)| key.0 == path) {
                 assert!(!job.is_decided, "R5: the Helper takes the fence of a job that it has decided");
                 job.is_cancelled = true;

@@ -9,7 +9,12 @@ use std::{
     time::Duration,
 };
 
-use aggregator::vouching::{INQUIRY_RESOURCE, Inquiry, RECEIPT_HEADER};
+use aggregator::{
+    agreement,
+    bundle::{BundledJob, JobAnswer},
+    test_job::NOT_STARTED_HEADER,
+    vouching::{INQUIRY_RESOURCE, Inquiry, RECEIPT_HEADER},
+};
 use bytes::Bytes;
 use client::http::Error;
 use dap::{
@@ -131,6 +136,8 @@ pub struct Wire {
     pub traffic: [std::sync::atomic::AtomicUsize; 2],
     /// It answers for its own task, in place of the Helper.
     pub(super) liar: Mutex<Option<Arc<Liar>>>,
+    /// The agreements that the Helper has been seen to hold, by their IDs.
+    agreements: Mutex<BTreeMap<Vec<u8>, state::control::Agreement>>,
     /// Deferred answers by their path, once they are ready.
     deferred: Mutex<BTreeMap<String, Option<Reply>>>,
 }
@@ -161,6 +168,7 @@ impl Wire {
             strips_from_requests,
             hides_inquiries,
             traffic: Default::default(),
+            agreements: Default::default(),
             liar,
             deferred,
         })
@@ -256,9 +264,8 @@ impl Wire {
             }
             return Ok(reply);
         }
-        if aggregator::agreement::named_by(request.uri().path()).is_some() {
-            let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };
-            return if env.transit().await { reply.ok_or_else(broken) } else { Err(broken()) };
+        if let Some(id) = agreement::named_by(request.uri().path()) {
+            return self.pass_to_partner(id, [from, to], now, request).await;
         }
         // A node is looking for a way to the Helper.
         if request.body().is_empty() {
@@ -273,6 +280,18 @@ impl Wire {
         if let Some(liar) = liar {
             self.history.check_verifier_shares(&liar.task, request.body());
             return if env.transit().await { Ok(liar.answer(&request)) } else { Err(broken()) };
+        }
+        // A question about a partner may go by one of its tasks that the story does not use.
+        if !self
+            .history
+            .record
+            .lock()
+            .tasks
+            .iter()
+            .any(|it| request.uri().path().contains(&it.dap.id.to_string()))
+        {
+            assert!(is_test(&request) || is_inquiry(&request), "a task without reports has a job");
+            return self.helper.serve(to, request).await.ok_or_else(broken);
         }
         assert!(!is_fence(&request) || self.is_foreign.load(Relaxed), "a splitsum Helper is sent a fence");
         let sent = Arc::new(self.history.leader_sent(from, [now, self.helper.time()], request));
@@ -354,6 +373,64 @@ impl Wire {
         }
     }
 
+    /// The history hears of each job of a bundle as if it had gone by itself, and the script of the whole.
+    async fn pass_to_partner(
+        &self,
+        id: state::control::AgreementId,
+        [from, to]: [NodeId; 2],
+        now: Time,
+        request: Request<Bytes>,
+    ) -> Reply {
+        let (env, body) = (&self.helper.env, request.body().clone());
+        let agreed =
+            self.helper.nodes().iter().find_map(|node| Some(node.cache()?.metadata.agreement(id)?.1.clone()));
+        let agreed = {
+            let mut known = self.agreements.lock();
+            known.extend(agreed.map(|it| (id.0.to_vec(), it)));
+            known.get(&id.0[..]).cloned()
+        };
+        let alone = |BundledJob { task, id, body, .. }| {
+            let path = format!("/tasks/{task}/aggregation_jobs");
+            let request = id.map_or(Request::post(&path), |id| Request::put(format!("{path}/{id}")));
+            self.history.leader_sent(from, [now, self.helper.time()], request.body(body).unwrap())
+        };
+        let bundle = agreed.as_ref().and_then(|it| agreement::bundle_in(it, &body));
+        let jobs = Vec::from_iter(bundle.into_iter().flat_map(|it| it.jobs).map(alone));
+        let act = jobs.first().zip(self.script.lock().as_mut()).map_or(Act::Pass, |(first, script)| {
+            let reports = jobs.iter().flat_map(|job| job.reports.clone()).collect();
+            script(&Sent { task: first.task.clone(), reports, request: request.clone() })
+        });
+        match act {
+            Act::Lose => return std::future::pending().await,
+            Act::Close | Act::Unreachable => return Err(broken()),
+            Act::Refuse(problem) => {
+                jobs.iter().for_each(|job| self.history.helper_refused(job));
+                super::env::pass(env.delay()).await;
+                return Ok(refusal(&problem));
+            }
+            _ => {}
+        }
+        let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };
+        let answers = agreed.zip(reply.as_ref()).filter(|_| !jobs.is_empty());
+        let answers = answers.and_then(|(agreed, reply)| agreement::answers_in(&agreed, &body, reply.body()));
+        for (job, answer) in jobs.iter().zip(answers.into_iter().flat_map(|it| it.jobs)) {
+            let JobAnswer::Verdicts { body, not_started_before } = answer else { continue };
+            let mut reply = Response::new(body);
+            reply.headers_mut().extend(
+                not_started_before
+                    .map(|it| (NOT_STARTED_HEADER.parse::<http::HeaderName>().unwrap(), it.0.into())),
+            );
+            self.history.record.lock().helper_disputes = self.helper.machines.lock().disputes.all.clone();
+            self.history.helper_answered(job, self.helper.time(), &reply);
+        }
+        let reply = if env.transit().await { reply.ok_or_else(broken)? } else { return Err(broken()) };
+        match act {
+            Act::LoseReply => std::future::pending().await,
+            Act::Rewrite(change) if reply.status().is_success() => Ok(reply.map(change)),
+            _ => Ok(reply),
+        }
+    }
+
     /// When the Leader hangs up, the Helper may drop the request wherever it stands, or finish it.
     async fn exchange(self: &Arc<Self>, to: NodeId, sent: &Arc<Sent>) -> Reply {
         let delivery = self.clone().deliver(to, sent.clone());
@@ -376,8 +453,7 @@ impl Wire {
         if self.is_foreign.load(Relaxed) {
             reply.headers_mut().remove(RECEIPT_HEADER);
         }
-        if reply.headers().contains_key(aggregator::test_job::NOT_STARTED_HEADER) || is_inquiry(&sent.request)
-        {
+        if reply.headers().contains_key(NOT_STARTED_HEADER) || is_inquiry(&sent.request) {
             let start = self.helper.metadata().tasks.get(&sent.task.key).and_then(|task| task.starts_at);
             self.history.note_helper_start(sent.task.key, start.unwrap_or_default());
         }

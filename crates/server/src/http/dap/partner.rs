@@ -56,7 +56,7 @@ impl DapEndpoint {
         let _place = self.place_for(partner)?;
         let (body, _memory) =
             body::read(&self.bodies, body, MAX_BODY_BYTES, Sender::Authorized(partner)).await?;
-        let answer = helper.partners.answer(partner, agreement, &body).await;
+        let answer = helper.partners.answer(helper, partner, agreement, &body).await;
         let answer = answer.map_err(|error| Refusal::of(Draft::V18, error))?;
         let mut reply = message(StatusCode::OK, Draft::V18, Media::JobResponse, answer);
         reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));

@@ -1,0 +1,161 @@
+//! The jobs of many quiet tasks, which go in bundles.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use aggregator::AlarmKind;
+use crypto::Forgery;
+use dap::{Draft, Problem};
+use futures::future::{join, join_all};
+use state::{
+    control::PauseTask,
+    lane::{CreateJob, Resend},
+};
+use tokio::time::sleep;
+
+use crate::harness::*;
+
+/// How many tasks get reports.
+const TASKS: usize = 70;
+
+/// Runs a story with [`TASKS`] tasks of both drafts under one agreement, which has this many `others`.
+fn among(others: usize, story: impl AsyncFnOnce(&Arc<Sim>, &[Arc<TaskInfo>])) {
+    scenario(Setup::new([]), async |sim| {
+        let specs =
+            Vec::from_iter([Draft::V09, Draft::V18].map(TaskSpec::new).into_iter().cycle().take(TASKS));
+        story(sim, &sim.launch_among(&specs, others).await).await;
+    });
+}
+
+async fn fill(sim: &Sim, tasks: &[Arc<TaskInfo>], time: dap::Time) {
+    join_all(tasks.iter().map(|task| sim.store(task, time, 2))).await;
+}
+
+async fn assert_counts(sim: &Sim, tasks: &[Arc<TaskInfo>], count: u64) {
+    for task in tasks {
+        sim.drain(task).await;
+        for cluster in [&sim.leader, &sim.helper] {
+            assert_eq!(sim.counts(cluster, task).await.aggregated, count);
+        }
+    }
+}
+
+#[test]
+fn the_first_jobs_of_many_tasks_share_a_few_requests() {
+    among(0, async |sim, tasks| {
+        let (time, before) = (sim.past(&tasks[0]).0, sim.wire.traffic[0].load(Relaxed));
+        fill(sim, tasks, time).await;
+        sleep(secs(4)).await;
+        assert!(sim.wire.traffic[0].load(Relaxed) - before < TASKS / 3);
+        assert_eq!(
+            sim.leader.nodes().iter().map(|it| it.reports_aggregated()).sum::<u64>(),
+            2 * TASKS as u64
+        );
+        for (task, forgery) in tasks.iter().zip([Forgery::LeaderUndecryptable, Forgery::HelperUndecryptable])
+        {
+            sim.deliver(&[sim.forged(task, time, forgery)]).await;
+        }
+        assert_counts(sim, tasks, 2).await;
+    });
+}
+
+#[test]
+fn reports_wait_for_company_unless_a_collector_asks() {
+    among(930, async |sim, tasks| {
+        let (time, batch) = sim.past(&tasks[0]);
+        let trickle = async {
+            loop {
+                for node in sim.leader.ids() {
+                    sim.upload(node, &sim.reports(&tasks[0], time, 1)).await;
+                }
+                sleep(secs(1) / 4).await;
+            }
+        };
+        let story = async {
+            let mut has_waited = false;
+            for pair in tasks[1..].chunks(2).take(4) {
+                fill(sim, pair, time).await;
+                let mut job = sim.collection(&pair[0], batch);
+                _ = join(sim.poll(&mut job), sleep(secs(3))).await;
+                assert_eq!(sim.counts(&sim.leader, &pair[0]).await.aggregated, 2);
+                has_waited |= sim.counts(&sim.leader, &pair[1]).await.pending == 2;
+            }
+            assert!(has_waited);
+        };
+        tokio::select! { biased; () = story => {}, _ = trickle => {} }
+    });
+}
+
+#[test]
+fn an_outage_makes_no_jobs_and_raises_an_alarm_until_it_is_over() {
+    among(0, async |sim, tasks| {
+        *sim.wire.link_fails.lock() = Some("refused");
+        fill(sim, tasks, sim.past(&tasks[0]).0).await;
+        sleep(secs(30)).await;
+        assert!(sim.leader.has_alarm(AlarmKind::HelperUnavailable));
+        assert!(sim.leader.committed::<CreateJob>().is_empty());
+        *sim.wire.link_fails.lock() = None;
+        assert_counts(sim, tasks, 2).await;
+        until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::HelperUnavailable)).await;
+    });
+}
+
+#[test]
+fn bundles_whose_replies_were_lost_are_sent_again_by_the_next_leader_and_count_once() {
+    among(0, async |sim, tasks| {
+        sim.wire.script(|_| Act::LoseReply);
+        fill(sim, tasks, sim.past(&tasks[0]).0).await;
+        sleep(secs(5)).await;
+        let sends = sim.wire.always(|| Act::Pass);
+        sim.leader.ids().into_iter().for_each(|node| sim.leader.restart(node));
+        assert_counts(sim, tasks, 2).await;
+        assert!(sends() < 10 && sim.leader.committed::<Resend>().len() >= TASKS, "{}", sends());
+    });
+}
+
+#[test]
+fn jobs_pass_a_proxy_that_takes_only_short_bodies_or_no_bundle_with_jobs() {
+    let too_long = |sent: &Sent| (sent.request.body().len() > 3000).then_some(413);
+    let is_bundle = |sent: &Sent| aggregator::agreement::named_by(sent.request.uri().path()).map(|_| 403);
+    for refusal in [too_long, is_bundle] {
+        among(0, async |sim, tasks| {
+            sim.wire.proxy(move |sent| {
+                refusal(sent).map_or(Act::Pass, |it| Act::Refuse(Problem::plain(it, "no")))
+            });
+            fill(sim, tasks, sim.past(&tasks[0]).0).await;
+            assert_counts(sim, tasks, 2).await;
+        });
+    }
+}
+
+#[test]
+fn a_paused_task_keeps_its_reports_and_its_alarm_while_the_others_go_on() {
+    among(0, async |sim, tasks| {
+        let pause =
+            async |is_paused| sim.leader.order(&PauseTask { task: tasks[0].key, is_paused }).await.unwrap();
+        pause(true).await;
+        sleep(secs(3)).await;
+        fill(sim, tasks, sim.past(&tasks[0]).0).await;
+        assert_counts(sim, &tasks[1..], 2).await;
+        for _ in 0..30 {
+            sleep(secs(1)).await;
+            assert!(sim.leader.has_alarm(AlarmKind::TaskPaused));
+        }
+        assert_eq!(sim.counts(&sim.helper, &tasks[0]).await.stored, 0);
+        pause(false).await;
+        assert_counts(sim, tasks, 2).await;
+    });
+}
+
+#[test]
+fn no_report_is_sent_that_a_helper_with_a_slow_clock_would_call_too_early() {
+    scenario(Setup { clock_error_secs: [600, 0], ..Setup::new([]) }, async |sim| {
+        let tasks = sim.launch_among(&[TaskSpec::new(Draft::V18)], TASKS).await;
+        fill(sim, &tasks, sim.leader.time()).await;
+        sleep(secs(60)).await;
+        assert!(
+            sim.leader.has_alarm(AlarmKind::ReportsRetried) && sim.leader.committed::<CreateJob>().is_empty()
+        );
+        sleep(secs(300)).await;
+        assert_counts(sim, &tasks, 2).await;
+    });
+}
