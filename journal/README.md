@@ -18,24 +18,29 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Backup and restore](backup-and-restore.md)
 - [The Leader is told by its partner, or waits](be-told-by-the-partner.md)
 - [A fleet of browsers](browser-fleet.md)
+- [The browser package](browser.md)
 - [Catching up, and what `openraft` really does](catching-up.md)
 - [Cheaper syncs, fewer checkpoints, and disks with few operations](cheaper-syncs.md)
 - [Running CI's steps side by side](ci-side-by-side.md)
 - [A step of all of an operator's clocks](clock-steps.md)
 - [Idle and stalled connections](connections.md)
 - [What a request costs at the door, and what binds it](cost-of-a-request.md)
+- [Deleting tasks and results](deleting.md)
 - [The threads that wait for the disk](disk-threads.md)
 - [Which reports drain first](drain-order.md)
 - [Draining many tasks, and a costly task beside a cheap one](draining-by-blocks.md)
 - [Checking the promises from outside](drills.md)
 - [What a job does besides cryptography](each-thing-once.md)
 - [Testing a date before sending it](early-reports.md)
+- [Elections on slow disks](elections-on-slow-disks.md)
 - [Hearing that the Helper has ended a task](ending-tasks.md)
 - [Evicting the idle first](eviction-order.md)
+- [A reboot while another voter is down](excusing-a-silent-voter.md)
 - [The first copy of a share is stored, and can be fetched again](fetching-a-share-again.md)
 - [The figures after 0.5.0](figures-after-0.5.0.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
+- [Five copies](five-copies.md)
 - [The fleet and the benchmark](fleet.md)
 - [A follower that lets a rush pass, and a name whose first address hangs](following-a-rush.md)
 - [A follower skips only on proof](following-on-proof.md)
@@ -49,6 +54,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Cheaper handshakes](handshakes.md)
 - [Judging health by progress](health-by-progress.md)
 - [Where the Helper keeps its verdicts](helper-verdicts.md)
+- [History on disk](history-on-disk.md)
 - [The Leader holds a seal, and collectors see no count](holding-a-seal.md)
 - [Keeping a full disk where it is](holding-the-reserve.md)
 - [HPKE in batches](hpke.md)
@@ -63,6 +69,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Large uploads, and resuming them](large-uploads.md)
 - [Jobs that span buckets](late-reports.md)
 - [A lean fleet, in several processes](lean-fleet.md)
+- [Limited tokens, the audit log and the list of releases](limited-tokens-and-records.md)
 - [The links between nodes](links.md)
 - [Only a live poll seals a batch](live-polls.md)
 - [Seeing lost reports](lost-reports.md)
@@ -70,6 +77,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A mark that is ahead of its disk](marks-ahead-of-disks.md)
 - [Metrics with a meaning](meaning.md)
 - [DAP-21, two more vector sums, and 100,000 entries](more-types.md)
+- [A narrow handshake for browsers](narrow-handshake.md)
 - [Noise in each operator's share](noise.md)
 - [An Oblivious HTTP gateway](oblivious-http.md)
 - [One agreement, and one exchange for each partner](one-agreement.md)
@@ -82,11 +90,13 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Whom to refuse when the Leader is overloaded](overload.md)
 - [One pace for the write path](pace.md)
 - [Pacing the front door](pacing-the-front-door.md)
+- [Partners without an agreement, and shares of disks and connections](partners-without-an-agreement.md)
 - [When a retired HPKE key closes](pinned-keys.md)
 - [Prio3 in vector lanes](prio3.md)
 - [A job that has been sent changes only on proof](proof-before-a-change.md)
 - [The Python package, and whole spans](python.md)
 - [An idle node that is nearly silent](quiet-nodes.md)
+- [Quiet tasks' jobs go in bundles](quiet-tasks-in-bundles.md)
 - [Reading format 4 against the promises](reading-format-4.md)
 - [A full cluster stays in the balancer](ready-when-full.md)
 - [Recovery is told, or waits](recovery-is-told.md)
@@ -105,6 +115,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Elastic membership, and a thousand nodes on one machine](scale.md)
 - [Staying up through a second failure](second-failure.md)
 - [The status page, metrics and stored fixtures](seeing.md)
+- [Batches that the Leader selects](selected-batches.md)
 - [On separate machines](separate-machines.md)
 - [Libraries for the verification pool and the admin router](server-libraries.md)
 - [Serving connections in turns](serving-in-turns.md)
@@ -115,8 +126,10 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Stock cryptography in the client library](stock-client.md)
 - [An imported task has a start, and a proposed one a salt](task-starts.md)
 - [Tasks as a table](task-table.md)
+- [Taskprov at the Helper](taskprov.md)
 - [Testing the Helper before a report is risked](testing-the-helper.md)
 - [A Helper between two clocks goes by the later one](the-later-of-two-clocks.md)
+- [A standby that is spared finished reports](thin-standby.md)
 - [Try a key at upload, and pay for it once](try-a-key-once.md)
 - [What an upload costs, once cryptography is cheap](upload-path.md)
 - [Collection jobs that wait, and that pile up](waiting-batches.md)
@@ -329,6 +342,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Rotating again with no overlap did nothing, and said that it had](bug-rotating-again-does-nothing.md)
 - [A shared credential's rotation, cut short twice, left tasks behind](bug-rotation-cut-short-twice.md)
 - [`key rotate-collector --credential` locked collectors out](bug-rotation-locks-collectors-out.md)
+- [A saturated relay kept one thread](bug-saturated-relay-keeps-one-thread.md)
 - [A second `--input` dropped the first](bug-second-input-drops-the-first.md)
 - [Behind a cache, a second refusal brought a closed key back](bug-second-refusal-brings-the-old-key-back.md)
 - [An upgrade that was taken back and made again stopped the cluster](bug-second-upgrade-freezes-groups.md)
