@@ -4,7 +4,7 @@ use crate::{
     Request, Several, Switch,
     aggregates::Close,
     lane::{
-        CreateJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SplitJob,
+        CreateJob, CutJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SplitJob,
         SplitJobUnlessRevised, Store, WaiveProof, v1,
     },
     refusals::CountRefusals,
@@ -38,6 +38,7 @@ impl Purpose {
             FinishJob::is,
             SplitJob::is,
             SplitJobUnlessRevised::is,
+            CutJob::is,
             GateJob::is,
             WaiveProof::is,
             Resend::is,
