@@ -90,4 +90,9 @@ async fn each_batch_has_exactly_its_size_and_is_recorded_once_while_nodes_and_fo
     let last_rows =
         Vec::from_iter(ledger.lines().rev().take(2).flat_map(|line| line.split_whitespace().take(3)));
     assert_eq!(last_rows, ["13", "open", "30", "12", "collected", "50"], "{ledger}");
+
+    succeeds(dir, "task end new --profile leader/admin.toml").await;
+    sleep(Duration::from_secs(2)).await;
+    fails(dir, "task delete new --profile leader/admin.toml", &["not yet collected (30)"]).await;
+    succeeds(dir, "task delete new --drop-reports --profile leader/admin.toml").await;
 }
