@@ -28,6 +28,12 @@ impl Noise {
         Some(Self { stddev: scale.stddev(), reach: reach.ceil() as u128 })
     }
 
+    /// The noise in the sum of so many results.
+    pub fn summed(self, results: usize) -> Self {
+        let factor = (results as f64).sqrt();
+        Self { stddev: self.stddev * factor, reach: self.reach * factor.ceil() as u128 }
+    }
+
     /// Demands that these distances of totals from the truth have the noise's spread, if they are enough to tell. Where
     /// the noise is mostly zero, they are not.
     pub fn check_spread(self, errors: &[u128]) -> Result<()> {

@@ -243,10 +243,6 @@ impl Scenario {
 
     fn check(&self) -> Result<()> {
         ensure!(!self.fleet.is_empty(), "the file has no [[fleet]]");
-        ensure!(
-            self.task.iter().all(|it| it.batch_size.is_none()),
-            "batch_size: a drill judges only intervals of time"
-        );
         let has_faults = !self.fault.is_empty() || self.random.is_some();
         ensure!(has_faults || !self.duration.is_zero(), "duration: a drill without faults needs one");
         ensure!((0.0..=1.0).contains(&self.collectors.race), "collectors.race: it is a share, from 0 to 1");

@@ -26,19 +26,22 @@ pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
     let [leader, helper] = [Role::Leader, Role::Helper].map(|role| truth.ledgers.get(&role));
     let leader = leader.with_context(|| format!("no history holds the ledger of {}", truth.task.name))?;
     let released: Vec<_> = truth.replies.keys().filter_map(|&at| Some((at, truth.result(at)?))).collect();
-    let mut judge = Judge { truth, released: &released, verdict };
+    let size = truth.task.options.batch_size;
+    let noise = Noise::of(&truth.task).map(|noise| noise.summed(size.map_or(1, |_| released.len())));
+    let mut judge = Judge { truth, released: &released, noise, verdict };
     for (&interval, replies) in &truth.replies {
         judge.replies(interval, replies);
     }
     let mut errors = Vec::new();
-    for &(interval, result) in &released {
+    let sum = size.map(|size| judge.sum_of_selected(size, Interval { start: first, end: last.next() }));
+    for (interval, result) in sum.as_ref().map_or(released.clone(), |sum| vec![(sum.span, sum)]) {
         judge.result(interval, result, &mut errors);
         let aggregated: u64 = leader.rows.range(interval.range()).map(|(_, row)| row.1.aggregated).sum();
         judge.require(aggregated == result.count, P1, interval.start, || {
             format!("the result counts {} reports, and the ledger {aggregated}", result.count)
         });
     }
-    if let Some(Err(error)) = Noise::of(&truth.task).map(|noise| noise.check_spread(&errors)) {
+    if let Some(Err(error)) = noise.map(|noise| noise.check_spread(&errors)) {
         judge.breach(P2, first, error.to_string());
     }
     // The clusters may have had other traffic before and after the drill.
@@ -49,7 +52,12 @@ pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
         let expected = truth.buckets.get(&bucket).unwrap_or(&nothing);
         let row = leader.rows.get(&bucket).unwrap_or(&blank);
         judge.counts(bucket, expected, &row.1);
-        judge.state(bucket, expected, row);
+        match size {
+            Some(_) => {
+                judge.require(expected.closed == 0, P3, bucket, || "it was closed, and is no batch".into())
+            }
+            None => judge.state(bucket, expected, row),
+        }
         if let Some(helper) = helper.filter(|_| row.1.pending == 0) {
             let ours = row.1.aggregated;
             let theirs = helper.rows.get(&bucket).unwrap_or(&blank).1.aggregated;
@@ -65,6 +73,7 @@ pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
 struct Judge<'a> {
     truth: &'a TaskTruth,
     released: &'a [(Interval, &'a Released)],
+    noise: Option<Noise>,
     verdict: &'a mut Verdict,
 }
 
@@ -94,6 +103,21 @@ impl Judge<'_> {
         }
     }
 
+    /// Checks the size of each batch that the Leader has selected, and adds them up to one result for `span`.
+    fn sum_of_selected(&mut self, size: u64, span: Interval) -> Released {
+        let mut sum = Released { count: 0, span, totals: Vec::new() };
+        for (number, Released { count, totals, .. }) in self.released {
+            self.require(*count == size, P3, span.start, || {
+                format!("batch {} has {count} reports, of {size}", number.start.0)
+            });
+            sum.count += count;
+            sum.totals.resize(totals.len(), 0);
+            sum.totals.iter_mut().zip(totals).for_each(|(sum, total)| *sum += total);
+        }
+        self.verdict.count("batches of a fixed size", self.released.len() as u64);
+        sum
+    }
+
     /// Checks a released batch's size, count and totals. `errors` gets the noise of each total whose truth is known.
     fn result(&mut self, interval: Interval, result: &Released, errors: &mut Vec<u128>) {
         let mut expected = Expected::default();
@@ -110,7 +134,7 @@ impl Judge<'_> {
         // The count says how many of the doubtful reports are in, though not which.
         let extra = (count - expected.valid) as usize;
         let positions = (0..result.totals.len() as u32).chain(expected.totals.keys().copied());
-        let noise = Noise::of(&self.truth.task);
+        let noise = self.noise;
         let mut is_exact = noise.is_none();
         for position in positions.collect::<BTreeSet<_>>() {
             let allowed = expected.total_range(position, extra);

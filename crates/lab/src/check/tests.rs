@@ -310,3 +310,25 @@ fn catches_a_leaked_share_in_any_encoding() {
     assert_eq!([None, Some(Role::Leader), Some(Role::Helper)].map(|key| leaks(&share, key)), [1, 1, 0]);
     assert_eq!(leaks(&rand::random::<[u8; 32]>(), None), 0);
 }
+
+#[test]
+fn selected_batches_must_each_have_their_size_and_together_every_report_once() {
+    for (batches, broken) in [
+        (&[[1, 1, 0], [0, 1, 1]][..], &[][..]),
+        (&[[1, 1, 0], [1, 1, 0]], &[P2]),
+        (&[[1, 2, 1]], &[P3]),
+        (&[[1, 1, 0], [0, 1, 1], [0, 1, 1]], &[P1]),
+    ] {
+        let mut story = Story::faultless();
+        story.uploads.pop();
+        story.collections = Vec::from_iter((1..).zip(batches).map(|(number, totals): (_, &[i128; 3])| {
+            let (count, span) = (totals.iter().sum::<i128>() as u64, Interval::of(BUCKET));
+            let reply = Reply::Released(Released { count, span, totals: totals.into() });
+            Collection { task: 0, interval: Interval::of(Bucket(number)), began: 50, ended: 100, reply }
+        }));
+        let (dir, options) =
+            (tempfile::tempdir().unwrap(), dap::TaskOptions { batch_size: Some(2), ..Default::default() });
+        let verdict = judge(&[write_with(options, dir.path().join("history"), story.events())], &[]).unwrap();
+        assert!(verdict.breaches.keys().eq(broken), "{batches:?}: {verdict:?}");
+    }
+}

@@ -10,7 +10,7 @@ use admin::api;
 use anyhow::Result;
 use client::{Aggregator, Client, Collector, Error, Measurement, SealedReport, http::Http};
 use dap::{Bucket, Interval, Role, Task, Vdaf};
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use rand::seq::IndexedRandom;
 use state::BucketState;
 use tokio::{task::JoinSet, time::sleep};
@@ -62,8 +62,15 @@ impl Collectors {
         Ok(Arc::new(Self { position, task, collectors, client, recorder }))
     }
 
-    /// Collects each bucket that the fleets send to, until `stop`.
+    /// Collects each bucket that the fleets send to, or each selected batch, until `stop`.
     pub(super) async fn follow(self: Arc<Self>, race: f64, stop: CancellationToken) {
+        if self.task.is_leader_selected() {
+            let mut number = Bucket(1);
+            while self.examine(number, Duration::MAX, &stop).await {
+                number = number.next();
+            }
+            return;
+        }
         let mut next = Bucket(0);
         let mut batches = JoinSet::new();
         while stop.run_until_cancelled(sleep(POLL)).await.is_some() {
@@ -100,24 +107,25 @@ impl Collectors {
             rows.retain(|row| buckets.contains(self.task.bucket_of(row.start)));
             anyhow::Ok(rows)
         };
-        let mut rows = ledger(Role::Leader).await?;
-        while rows.iter().any(|row| row.counts.pending > 0) && Instant::now() < deadline {
+        let drained = async || loop {
+            let rows = ledger(Role::Leader).await?;
+            if rows.iter().all(|row| row.counts.pending == 0) || Instant::now() >= deadline {
+                return anyhow::Ok(rows);
+            }
             sleep(POLL).await;
-            rows = ledger(Role::Leader).await?;
+        };
+        let rows = drained().await?;
+        if let Some(size) = self.task.options.batch_size {
+            // No client knows which batch has its report. With the last one filled, all of them together must hold every report.
+            let valid: u64 = rows.iter().map(|row| row.counts.aggregated).sum();
+            let fill = |_| self.send_late(Bucket(buckets.end.0 - 1));
+            stream::iter(valid..valid.next_multiple_of(size)).for_each_concurrent(AT_ONCE, fill).await;
+            drained().await?;
+            let examine = async |number| _ = self.examine(Bucket(number), patience, &never).await;
+            stream::iter(1..=valid.div_ceil(size)).for_each_concurrent(AT_ONCE, examine).await;
+        } else {
+            self.examine_buckets(rows, deadline, &never).await;
         }
-        let deadline =
-            deadline.max(Instant::now()) + Duration::from_secs(self.task.time_precision_secs.min(600));
-        let is_due = |row: &api::LedgerRow| {
-            row.counts.aggregated >= self.task.min_batch_size || row.state != BucketState::Open
-        };
-        let (due, short): (Vec<_>, Vec<_>) = rows.into_iter().partition(is_due);
-        let rows = short.into_iter().take(AT_ONCE / 2).chain(due);
-        let examine = |row: api::LedgerRow| {
-            let is_due = is_due(&row);
-            let left = deadline.saturating_duration_since(Instant::now()).max(SHORT_TIMEOUT);
-            self.examine(self.task.bucket_of(row.start), if is_due { left } else { SHORT_TIMEOUT }, &never)
-        };
-        stream::iter(rows).for_each_concurrent(AT_ONCE, examine).await;
         for role in [Role::Leader, Role::Helper] {
             match ledger(role).await {
                 Ok(rows) => {
@@ -137,21 +145,47 @@ impl Collectors {
         Ok(())
     }
 
-    /// Collects a bucket, and then tries in each way to change or widen its result.
-    async fn examine(&self, bucket: Bucket, patience: Duration, stop: &CancellationToken) {
+    async fn examine_buckets(&self, rows: Vec<api::LedgerRow>, deadline: Instant, never: &CancellationToken) {
+        let deadline =
+            deadline.max(Instant::now()) + Duration::from_secs(self.task.time_precision_secs.min(600));
+        let is_due = |row: &api::LedgerRow| {
+            row.counts.aggregated >= self.task.min_batch_size || row.state != BucketState::Open
+        };
+        let (due, short): (Vec<_>, Vec<_>) = rows.into_iter().partition(is_due);
+        let rows = short.into_iter().take(AT_ONCE / 2).chain(due);
+        let examine = |row: api::LedgerRow| {
+            let is_due = is_due(&row);
+            let left = deadline.saturating_duration_since(Instant::now()).max(SHORT_TIMEOUT);
+            self.examine(self.task.bucket_of(row.start), if is_due { left } else { SHORT_TIMEOUT }, never)
+                .map(drop)
+        };
+        stream::iter(rows).for_each_concurrent(AT_ONCE, examine).await;
+    }
+
+    /// Collects a bucket, or the selected batch with its number, and then tries in each way to change or widen its result.
+    /// Returns whether it has one.
+    async fn examine(&self, bucket: Bucket, patience: Duration, stop: &CancellationToken) -> bool {
         let batch = Interval::of(bucket);
-        if self.collect(batch, patience, stop).await {
-            self.send_late(bucket).await;
-            self.collect(Interval { end: batch.end.next(), ..batch }, SHORT_TIMEOUT, stop).await;
+        let is_released = self.collect(batch, patience, stop).await;
+        if is_released {
+            if !self.task.is_leader_selected() {
+                self.send_late(bucket).await;
+                self.collect(Interval { end: batch.end.next(), ..batch }, SHORT_TIMEOUT, stop).await;
+            }
             self.collect(batch, patience, stop).await;
         }
+        is_released
     }
 
     /// Returns whether the batch was released.
     async fn collect(&self, interval: Interval, patience: Duration, stop: &CancellationToken) -> bool {
         let collector = self.collectors.choose(&mut rand::rng()).expect("a Leader has nodes");
         let began = self.recorder.now();
-        let reply = match stop.run_until_cancelled(collector.collect(interval, patience)).await {
+        let request = match self.task.is_leader_selected() {
+            true => collector.collect_batch(interval.start.0, patience).left_future(),
+            false => collector.collect(interval, patience).right_future(),
+        };
+        let reply = match stop.run_until_cancelled(request).await {
             Some(Ok(client::Batch { count, span, totals })) => {
                 Reply::Released(Released { count, span, totals })
             }
