@@ -43,4 +43,13 @@ A random idempotency key must be stored before it is used, or its batch is orpha
 follower's position is all that it needs, also at Janus. A key gets a batch only once that is full, so an abandoned request takes
 none. We guessed that Janus would say `invalidBatchSize` until then, and it says `batchInvalid`.
 
+## After a loss
+
+A restored Leader first gave each unknown number the oldest full batch, so that followers could count on. A second reading found that
+a number from after the backup then had two results. Now the Leader skips every number that it may have used, and says where to go
+on. A count of eras would repeat when one backup is restored twice, so the next number comes from the clock.
+
+`recover` can leave control and the lanes with different counts. Giving up the filling batch at each recovery would lose reports even
+when nothing was forgotten, and control does not hear of a lane's. So the size is checked once, on the very sums that would be released.
+
 About 1,600 lines of the product were added, and 200 deleted.

@@ -267,6 +267,10 @@ impl Follower {
             Obstacle::Collected { .. } if self.task.is_leader_selected() => {
                 (status == http::StatusCode::GONE).then_some((end, Gap::Deleted))?
             }
+            Obstacle::LostBefore { batch } => {
+                let edge = Bucket(batch.into());
+                (self.task.is_leader_selected() && edge > start).then_some((edge, Gap::Lost))?
+            }
             Obstacle::Collected { start: from, end: to } => {
                 let batch = Interval { start: self.edge(from)?, end: self.edge(to)? };
                 if batch == query && status == http::StatusCode::GONE {

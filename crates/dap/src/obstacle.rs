@@ -24,6 +24,11 @@ pub enum Obstacle {
     },
     /// An operator has lost the sums or the result of one of the interval's buckets.
     Lost,
+    /// The Leader selects the batches, and may have forgotten one with this number. It has gone on from a later one.
+    LostBefore {
+        /// The next number that can have a result.
+        batch: u32,
+    },
     /// The interval is below the minimum, and can take no more reports.
     Short,
     /// The same, and the task has ended, so that no later bucket can make up for it or give a batch.

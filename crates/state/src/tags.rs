@@ -131,6 +131,7 @@ pub(crate) enum Tag {
     ImportXWingKey = 146,
     ReadTally = 147,
     ReadSelector = 148,
+    FindSuccessor = 149,
     NoteKeyUse = 150,
     CloseKey = 151,
     ReopenKey = 152,

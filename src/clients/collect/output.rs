@@ -38,7 +38,10 @@ pub(super) struct Printer<'a> {
 /// How a message names an interval.
 pub(super) fn name(task: &Task, interval: Interval) -> String {
     if task.is_leader_selected() {
-        return start(task, interval.start);
+        return match interval.end.0 - 1 {
+            last if last > interval.start.0 => format!("every batch from {} to {last}", interval.start.0),
+            _ => start(task, interval.start),
+        };
     }
     let [start, end] = edges(task, interval);
     format!("the interval from {start} to {end}")

@@ -13,11 +13,11 @@ use std::{
 use admin::files;
 use anyhow::{Context, Result, ensure};
 use client::Batch;
-use dap::{Bucket, Interval, Task};
+use dap::{Bucket, Interval, Task, Time};
 
 use crate::print::say;
 
-/// One task's results, in a file with a line for each: its start, its end and its hash.
+/// One task's results, in a file with a line for each: its start, its end and its hash. Passed batches have no hash.
 pub(super) struct SeenResults(Option<PathBuf>);
 
 impl SeenResults {
@@ -36,7 +36,7 @@ impl SeenResults {
         Self(path.inspect_err(warn).ok())
     }
 
-    /// The number of the first selected batch that has had no result.
+    /// The number of the first selected batch that has had no result, and has not been passed.
     pub(super) fn first_unseen(&self, task: &Task) -> Result<Bucket> {
         let path = self
             .0
@@ -44,11 +44,21 @@ impl SeenResults {
             .context("--next needs a folder to remember batches in: see --state, or use --batch")?;
         let text = std::io::read_to_string(open(path)?)
             .with_context(|| format!("cannot read {}", path.display()))?;
-        let lines = text.lines().filter_map(|line| serde_json::from_str::<Line>(line).ok());
-        let seen = BTreeSet::from_iter(lines.map(|(start, ..)| start));
-        Ok(Bucket(
-            1 + (1..).take_while(|&number| seen.contains(&task.start_of(Bucket(number)).0)).count() as u64,
-        ))
+        let edges = |line| {
+            serde_json::from_str::<Line>(line)
+                .map(|it| (it.0, it.1))
+                .or_else(|_| serde_json::from_str(line))
+                .ok()
+        };
+        let done = BTreeSet::from_iter(text.lines().filter_map(edges));
+        let pass = |next: u64, (start, end)| if start <= next { next.max(end) } else { next };
+        Ok(task.bucket_of(Time(done.into_iter().fold(task.start_of(Bucket(1)).0, pass))))
+    }
+
+    /// Remembers that these selected batches will never have a result.
+    pub(super) fn pass(&self, task: &Task, batches: Interval) -> Result<()> {
+        let Some(path) = &self.0 else { return Ok(()) };
+        append(&mut open(path)?, path, &[batches.start, batches.end].map(|edge| task.start_of(edge).0))
     }
 
     /// Remembers the result for `query`, and fails if any of its buckets has had another.
@@ -79,7 +89,11 @@ fn remember(path: &Path, new: Line) -> Result<()> {
             path.display()
         );
     }
-    let line = format!("\n{}", serde_json::to_string(&new)?);
+    append(&mut file, path, &new)
+}
+
+fn append(file: &mut File, path: &Path, line: &impl serde::Serialize) -> Result<()> {
+    let line = format!("\n{}", serde_json::to_string(line)?);
     let written = file.write_all(line.as_bytes()).and_then(|()| file.sync_data());
     written.with_context(|| format!("cannot write {}", path.display()))
 }

@@ -118,6 +118,19 @@ fn a_short_bucket_before_a_closed_batch_is_skipped_only_once_nothing_can_fill_it
 }
 
 #[test]
+fn numbered_batches_that_are_deleted_or_forgotten_are_passed() {
+    let mut follower = asking(3, 4);
+    let forgotten = |batch| told(Obstacle::LostBefore { batch });
+    assert!(matches!(follower.hear(forgotten(90), NOW), Step::Blocked { .. }), "these are hours");
+    follower.task.options.batch_size = Some(5);
+    let Answer::Refused(mut gone, _) = collected(0, 1) else { unreachable!() };
+    gone.status = 410;
+    assert_eq!(follower.hear(Answer::Refused(gone, None), NOW), skipped(3, 4, Gap::Deleted));
+    assert!(matches!(follower.hear(forgotten(4), NOW), Step::Blocked { .. }));
+    assert_eq!(follower.hear(forgotten(90), NOW), skipped(4, 90, Gap::Lost));
+}
+
+#[test]
 fn a_lost_bucket_takes_no_other_with_it() {
     let mut follower = asking(10, 12);
     assert!(matches!(follower.hear(told(Obstacle::Lost), NOW), Step::Reshaped(_)));

@@ -12,7 +12,8 @@ use http::Method;
 use state::{
     BucketState, GroupId,
     aggregates::ReadLedger,
-    control::EndTask,
+    control::{BeginEra, EndTask, KeepResults, ReadPlaces, ReturnPlaces, TaskSettings},
+    lane::Tally,
     usage::{CountResults, ReadUsage},
 };
 use tokio::time::sleep;
@@ -105,31 +106,33 @@ fn junk_that_is_held_for_a_repair_keeps_no_place() {
     });
 }
 
+fn share_request(
+    task: &TaskInfo,
+    id: u8,
+    key: u8,
+    sum: &crypto::BatchAggregation,
+) -> http::Request<bytes::Bytes> {
+    let selector = Selector { id: BatchId([id; 32]), key: vec![key] };
+    let body = selector.encode_share_request(&task.dap, sum.count, sum.checksum);
+    task.request(Method::POST, "aggregate_shares", Some(LEADER_TOKEN), Some((Media::ShareRequest, body)))
+}
+
 #[test]
 fn a_helper_counts_no_report_in_a_second_batch_and_releases_each_batch_once() {
     each_draft_with(of_five, async |sim, task| {
         let (mut leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, sim.leader.time(), 4));
-        let share_request = |id, key: u8, sum: &crypto::BatchAggregation| {
-            let body = Selector { id: BatchId([id; 32]), key: vec![key] }.encode_share_request(
-                &task.dap,
-                sum.count,
-                sum.checksum,
-            );
-            task.request(
-                Method::POST,
-                "aggregate_shares",
-                Some(LEADER_TOKEN),
-                Some((Media::ShareRequest, body)),
-            )
-        };
         leader.batch = Some(BatchId([1; 32]));
         let (_, three) = leader.aggregate(&reports[..3]).await;
-        assert!(problem(&leader.send(&share_request(9, 1, &three)).await).is(ProblemType::BatchInvalid));
-        let share = leader.send(&share_request(1, 1, &three)).await;
+        assert!(
+            problem(&leader.send(&share_request(task, 9, 1, &three)).await).is(ProblemType::BatchInvalid)
+        );
+        let share = leader.send(&share_request(task, 1, 1, &three)).await;
         assert!(share.status().is_success());
-        assert_eq!(leader.send(&share_request(1, 1, &three)).await.body(), share.body());
+        assert_eq!(leader.send(&share_request(task, 1, 1, &three)).await.body(), share.body());
         if task.dap.draft != Draft::V09 {
-            assert!(problem(&leader.send(&share_request(1, 2, &three)).await).is(ProblemType::BatchOverlap));
+            assert!(
+                problem(&leader.send(&share_request(task, 1, 2, &three)).await).is(ProblemType::BatchOverlap)
+            );
         }
         assert_eq!(
             leader.aggregate(&sim.reports(task, sim.leader.time(), 1)).await.0,
@@ -140,7 +143,9 @@ fn a_helper_counts_no_report_in_a_second_batch_and_releases_each_batch_once() {
         leader.batch = Some(BatchId([2; 32]));
         let (verdicts, one) = leader.aggregate(&reports[1..]).await;
         assert_eq!(verdicts, [Err(Reason::ReportReplayed), Err(Reason::ReportReplayed), Ok(())]);
-        assert!(problem(&leader.send(&share_request(2, 2, &one)).await).is(ProblemType::InvalidBatchSize));
+        assert!(
+            problem(&leader.send(&share_request(task, 2, 2, &one)).await).is(ProblemType::InvalidBatchSize)
+        );
     });
 }
 
@@ -178,9 +183,110 @@ fn a_restore_loses_uncollected_batches_and_refuses_every_timestamp_that_may_have
                 );
             }
             count(sim, task, 5).await;
-            assert_eq!(sim.ask_for_batch(task, 4).await.unwrap().count, 5);
+            let next = if restores_leader { successor_of(sim, task, 4).await } else { 4 };
+            assert_eq!(sim.ask_for_batch(task, next).await.unwrap().count, 5);
         });
     }
+}
+
+async fn successor_of(sim: &Sim, task: &TaskInfo, lost: u64) -> u64 {
+    match obstacle_of(sim, task, lost).await {
+        Some(Obstacle::LostBefore { batch }) => batch.into(),
+        other => panic!("batch {lost} is not skipped: {other:?}"),
+    }
+}
+
+#[test]
+fn no_number_names_a_second_batch_however_often_one_backup_is_restored() {
+    each_draft_with(of_five, async |sim, task| {
+        let (backup, mut number) = (sim.leader.back_up(&[]).await, 1);
+        for _ in 0..2 {
+            count(sim, task, 5).await;
+            let lost_at = sim.leader.destroy();
+            sim.restore(&sim.leader, &backup, Some(lost_at)).await;
+            sim.skip(secs(DAY_SECS + 7200)).await;
+            count(sim, task, 5).await;
+            let next = successor_of(sim, task, number).await;
+            assert_eq!(sim.ask_for_batch(task, next).await.unwrap().count, 5);
+            number = next + 1;
+        }
+    });
+}
+
+#[test]
+fn a_recovery_of_control_that_forgets_nothing_loses_no_batch() {
+    each_draft_with(of_five, async |sim, task| {
+        count(sim, task, 7).await;
+        sim.leader.order(&BeginEra(1)).await;
+        count(sim, task, 8).await;
+        for number in [1, 2, successor_of(sim, task, 3).await] {
+            assert_eq!(sim.ask_for_batch(task, number).await.unwrap().count, 5);
+        }
+    });
+}
+
+/// Control is told a wrong count, which leaves it as if `recover` had lost entries of its own or of the lane's.
+#[test]
+fn a_batch_that_a_recovery_has_left_with_another_size_is_lost_and_the_next_one_fills() {
+    for (counted, believed, later) in [(3, 0, 5), (4, 5, 0), (1, 5, 0)] {
+        each_draft_with(of_five, async |sim, task| {
+            count(sim, task, counted).await;
+            let places = sim.leader.group(GroupId::CONTROL, |group| group.ask(&ReadPlaces(task.key)));
+            let lane = places.held.values().next().unwrap().lane;
+            let tally =
+                Tally { closed: places.held.into_keys().collect(), aggregated: believed, oldest: None };
+            sim.leader
+                .order(&ReturnPlaces { task: task.key, batch: places.batch, tallies: vec![(lane, tally)] })
+                .await;
+            count(sim, task, later + 5).await;
+            assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost));
+            assert_eq!(sim.ask_for_batch(task, 2).await.unwrap().count, 5);
+        });
+    }
+}
+
+#[test]
+fn a_helper_counts_a_whole_job_for_no_second_batch_at_any_age_even_once_the_result_is_deleted() {
+    let adjust = |task: &mut TaskSpec| {
+        of_five(task);
+        short_lived(task);
+    };
+    each_draft_with(adjust, async |sim, task| {
+        sim.helper.order(&KeepResults(task.key, Some(DAY_SECS))).await.unwrap();
+        let (mut leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, sim.leader.time(), 5));
+        leader.batch = Some(BatchId([1; 32]));
+        let request = share_request(task, 1, 1, &leader.aggregate(&reports).await.1);
+        assert!(leader.send(&request).await.status().is_success());
+        let TaskSettings { max_report_age_secs: age, expire_after_secs: life, .. } = task.settings;
+        for (id, wait) in (2..).zip([1, age - 600, 1200, DAY_SECS, life - DAY_SECS]) {
+            sim.skip(secs(wait)).await;
+            leader.batch = Some(BatchId([id; 32]));
+            for verdict in leader.aggregate(&reports).await.0 {
+                assert!(
+                    matches!(verdict, Err(Reason::ReportReplayed | Reason::ReportDropped)),
+                    "{verdict:?}"
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn a_report_that_is_refused_in_a_batch_s_last_place_gives_way_once_it_is_settled() {
+    each_draft_with(of_five, async |sim, task| {
+        sim.make_helper_foreign().await;
+        count(sim, task, 4).await;
+        let poison = sim.reports(task, sim.leader.time(), 1);
+        sim.wire.poison.lock().insert(poison[0].id);
+        sim.deliver(&poison).await;
+        sleep(secs(5)).await;
+        sim.store(task, sim.leader.time(), 6).await;
+        sim.settle_as_advised(task).await;
+        sim.drain(task).await;
+        for number in [1, 2] {
+            assert_eq!(sim.ask_for_batch(task, number).await.unwrap().count, 5);
+        }
+    });
 }
 
 #[test]

@@ -488,6 +488,9 @@ impl Founded {
             && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, .. } = batch
         {
             *batch = Batch::Sealed { lanes: std::mem::take(lanes), failure: Some(cause) };
+            if cause == BatchError::Forgotten {
+                self.lose_selected(task, interval);
+            }
         }
     }
 

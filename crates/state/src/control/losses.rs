@@ -288,6 +288,9 @@ impl Founded {
             return;
         }
         self.record_loss(now);
+        for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
+            self.skip_numbers(task, now);
+        }
         let ClusterMetadata { losses, watermark, tasks, .. } = self.change_metadata();
         let earlier = losses.dated.map(|(_, at)| at.plus(1)).max(losses.restored.map(|it| it.backed_up_at));
         let now = now.max(earlier.max(*watermark).unwrap_or_default());

@@ -113,8 +113,8 @@ pub use self::{
     results::{ListResults, ReadFirstResult},
     second_copies::{FindResult, SetSecondCopy},
     selection::{
-        AbandonBatch, AssignBatch, FindBatch, NumberBatch, Occupancy, Places, ReadPlaces, ReadSelector,
-        ReturnPlaces, TakePlaces,
+        AbandonBatch, AssignBatch, FindBatch, FindSuccessor, NumberBatch, Occupancy, Places, ReadPlaces,
+        ReadSelector, ReturnPlaces, TakePlaces,
     },
     standing::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
@@ -437,6 +437,7 @@ impl Machine for Control {
                 message.answer(|query| state.map(|state| state.occupancy(query)).unwrap_or_default())
             }
             FindBatch::TAG => message.answer(|query| state.and_then(|state| state.find_batch(query))),
+            FindSuccessor::TAG => message.answer(|query| state.and_then(|state| state.find_successor(query))),
             ReadSelector::TAG => message.answer(|query| state.and_then(|state| state.selector(query))),
             FindResult::TAG => message.answer(|query| state.and_then(|state| state.find_result(query))),
             ReadPendingCollections::TAG => message

@@ -108,12 +108,15 @@ impl Founded {
                 shown_at.insert(key, time);
             }
         }
-        let edges = self.metadata.tasks.iter().filter(|_| expires).filter_map(|(&key, record)| {
+        let edges = self.metadata.tasks.iter().filter_map(|(&key, record)| {
             let latest = shown_at.get(&record.partner)?.plus(TaskSettings::MAX_LEAD_SECS);
-            Some((key, record.settings.task.bucket_of(latest).next()))
+            Some((key, latest, record.settings.task.bucket_of(latest).next()))
         });
-        for (task, edge) in Vec::from_iter(edges) {
-            self.expire_buckets(task, edge);
+        for (task, latest, edge) in Vec::from_iter(edges) {
+            self.skip_numbers(task, latest);
+            if expires {
+                self.expire_buckets(task, edge);
+            }
         }
     }
 }

@@ -7,6 +7,7 @@
 //! - A batch's valid reports and the places that are held in it never add up to more than `batch_size`.
 //! - A job keeps its places until its lane has closed it, so every send of it names one batch.
 //! - A batch is given to one collector's key at most, and only once it is full. A key keeps its batch.
+//! - A number names one batch for good. A Leader that may have forgotten batches [skips](Founded::skip_numbers) their numbers.
 //! - A batch without a result ends when the bucket of its oldest valid report expires or is lost. One that is filling also ends
 //!   with the [first report](Places::first) of a job that still holds places in it.
 //!
@@ -16,7 +17,7 @@
 use std::collections::BTreeMap;
 
 use dap::{
-    BatchId, BatchNumber, Bucket, Field, Interval, JobId, Role,
+    BatchId, BatchNumber, Bucket, Field, Interval, JobId, Role, Time,
     selected::{Query, Selector, number_in},
 };
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,7 @@ requests! {
     Command NumberBatch => Option<BatchNumber>;
     Query ReadPlaces => Occupancy;
     Query FindBatch => Option<BatchNumber>;
+    Query FindSuccessor => Option<BatchNumber>;
     Query ReadSelector => Option<Selector>;
 }
 
@@ -44,8 +46,10 @@ handlers! {
     number_batch,
 }
 
-/// Each era's numbers start this far after the last one's. Control may have forgotten batches whose sums still exist.
+/// Each era's numbers start at least this far after the last one's. Control may have forgotten batches whose sums still exist.
 const NUMBERS_AN_ERA: u32 = 1_000_000;
+/// The start of 2026. After a loss, a Leader's numbers exceed the seconds since then, which tells two restores of one backup apart.
+const NUMBERS_BEGAN_SECS: u64 = 1_767_225_600;
 /// The most that the sums of a task's uncollected batches should take in one lane or shard.
 const UNCOLLECTED_BYTES: u64 = 64_000_000;
 /// The bounds on how many batches that allows.
@@ -132,6 +136,10 @@ pub struct Occupancy {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindBatch(pub TaskKey, pub Query);
 
+/// Asks where a collector goes on, if its query names a number that has been skipped.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindSuccessor(pub TaskKey, pub Query);
+
 /// Asks for the names of a batch that has been given to a collector.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadSelector(pub TaskKey, pub BatchNumber);
@@ -142,6 +150,8 @@ pub(crate) struct Selection {
     batches: BTreeMap<BatchNumber, Selected>,
     filling: Option<Filling>,
     held: BTreeMap<JobId, Places>,
+    /// No new batch gets this number or a lower one.
+    skipped: BatchNumber,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -186,9 +196,17 @@ impl Selection {
         }
     }
 
+    fn last_number(&self) -> u32 {
+        self.batches.keys().next_back().map_or(0, |number| number.0).max(self.skipped.0)
+    }
+
     fn with_id(&self, id: BatchId) -> Option<(&BatchNumber, &Selected)> {
         self.batches.iter().rfind(|(_, batch)| batch.id == id)
     }
+}
+
+fn number_of(key: &[u8]) -> Option<BatchNumber> {
+    number_in(key)?.try_into().ok().map(BatchNumber)
 }
 
 impl TaskSettings {
@@ -208,17 +226,38 @@ impl Founded {
     /// The number of a new batch, if there may be one.
     fn next_number(&self, task: TaskKey) -> Option<BatchNumber> {
         let record = self.metadata.tasks.get(&task)?;
-        let mut batches = self.selections.get(&task).into_iter().flat_map(|it| &it.batches);
+        let selection = self.selections.get(&task);
+        let batches = selection.into_iter().flat_map(|it| &it.batches);
         let waits = |(number, batch): &(&BatchNumber, &Selected)| {
             !batch.has_ended(record) && !record.closed.any_collected(number.interval())
         };
-        // The Helper allows more, so that it is the Leader that waits.
-        let slack = if self.metadata.identity.role == Role::Helper { 2 } else { 1 };
-        let has_room =
-            (batches.clone().filter(waits).count() as u64) < slack * record.settings.most_uncollected();
-        let last = batches.next_back().map_or(0, |(number, _)| number.0);
-        let next = last.max(u32::from(self.metadata.era()).checked_mul(NUMBERS_AN_ERA)?) + 1;
+        let (slack, least) = match self.metadata.identity.role {
+            // It allows more, so that it is the Leader that waits.
+            Role::Helper => (2, u32::from(self.metadata.era()).checked_mul(NUMBERS_AN_ERA)?),
+            _ if self.metadata.is_era_undated() => return None,
+            _ => (1, 0),
+        };
+        let has_room = (batches.filter(waits).count() as u64) < slack * record.settings.most_uncollected();
+        let next = selection.map_or(0, Selection::last_number).max(least) + 1;
         Some(BatchNumber(next)).filter(|&next| has_room && next <= BatchNumber::MAX)
+    }
+
+    /// Goes past every number that the Leader may have used and forgotten by `now`.
+    pub(super) fn skip_numbers(&mut self, task: TaskKey, now: Time) {
+        if self.metadata.identity.role == Role::Leader
+            && self.metadata.tasks[&task].settings.task.is_leader_selected()
+        {
+            let selection = self.selections.entry(task).or_default();
+            let last = now.minus(NUMBERS_BEGAN_SECS).0.max((selection.last_number() + NUMBERS_AN_ERA).into());
+            selection.skipped = BatchNumber(last.min(BatchNumber::MAX.0.into()) as u32);
+        }
+    }
+
+    pub(super) fn find_successor(&self, FindSuccessor(task, query): FindSuccessor) -> Option<BatchNumber> {
+        let Query::Next(key) = query else { return None };
+        let (Selection { batches, skipped, .. }, number) = self.selections.get(&task).zip(number_of(&key))?;
+        let next = batches.range(number..).next().map(|(&next, _)| next).filter(|next| next <= skipped);
+        Some(next.unwrap_or(BatchNumber(skipped.0 + 1))).filter(|&next| next > number)
     }
 
     pub(super) fn occupancy(&self, ReadPlaces(task): ReadPlaces) -> Occupancy {
@@ -272,7 +311,7 @@ impl Founded {
         else {
             return;
         };
-        let Selection { filling, held, batches } = selection;
+        let Selection { filling, held, batches, .. } = selection;
         let unmeasured = filling.as_ref().map(|it| it.batch).filter(|&current| current != batch);
         for (lane, Tally { closed, aggregated, oldest }) in tallies {
             held.retain(|job, places| !closed.contains(job) || Some(places.batch) == unmeasured);
@@ -296,6 +335,13 @@ impl Founded {
         }
     }
 
+    /// Ends the selected batch that has these buckets, if one has, so that it no longer counts as uncollected.
+    pub(super) fn lose_selected(&mut self, task: TaskKey, interval: Interval) -> Option<()> {
+        self.selections.get_mut(&task)?.batches.get_mut(&interval.start.batch()?)?.oldest = None;
+        self.dissolve_selected(task);
+        Some(())
+    }
+
     fn number_batch(&mut self, NumberBatch { task, id, oldest }: NumberBatch) -> Option<BatchNumber> {
         self.find_batch(FindBatch(task, Query::Again(id))).or_else(|| self.begin_batch(task, id, oldest))
     }
@@ -316,10 +362,13 @@ impl Founded {
             return Some(number);
         }
         let is_filling = |number| selection.filling(record).is_some_and(|it| it.batch == number);
-        if let Some(number) = number_in(&key).and_then(|it| it.try_into().ok()).map(BatchNumber) {
+        if let Some(number) = number_of(&key) {
+            let began_here = record.imported_at.or(record.handshake.restores.earliest_start).is_none();
             match selection.batches.get(&number) {
                 Some(Selected { key: None, .. }) => return (!is_filling(number)).then_some(number),
-                None if self.metadata.era() == 0 && record.imported_at.is_none() => return None,
+                None if began_here || number <= selection.skipped || self.metadata.is_era_undated() => {
+                    return None;
+                }
                 _ => {}
             }
         }

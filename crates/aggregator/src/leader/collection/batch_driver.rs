@@ -175,16 +175,17 @@ impl BatchDriver {
         }
         let is_retry = matches!(last, Step::HelperFailed(_));
         let place = if is_retry { &limits.retries } else { &limits.batches }.acquire().await;
-        let weight = 1 + self.context.core.task(self.task).await?.verifier.work() / BYTES_PER_LANE_STEP;
+        let task = self.context.core.task(self.task).await?;
+        let (weight, size) = (1 + task.verifier.work() / BYTES_PER_LANE_STEP, task.dap().options.batch_size);
         let lane_step = limits.lane_steps.acquire_many(weight.min(MOST_LANE_STEPS) as u32).await;
         if self.lanes.is_none() {
             self.lanes = self.seal().await?;
         }
         let Some(lanes) = &self.lanes else { return Ok(Step::Stalled) };
         let sums = match read_sums(&self.context.core, lanes, self.task, self.interval).await? {
-            Ok(sums) if !sums.may_change => sums,
-            Ok(_) => return Ok(Step::Draining),
-            Err(Gone) => return self.fail_if_forgotten().await,
+            Ok(sums) if sums.may_change => return Ok(Step::Draining),
+            Ok(sums) if size.is_none_or(|size| size == sums.aggregation.count) => sums,
+            Ok(_) | Err(Gone) => return self.fail_if_forgotten().await,
         };
         drop(lane_step);
         if let Some(wait) = self.withhold_if_risky().await? {
@@ -242,6 +243,7 @@ impl BatchDriver {
 
     /// Fails a batch that a lane knows as collected or expired, if control still waits for it. Lanes only follow control, so that
     /// has then been recovered. Otherwise the batch has just got a result or expired, and this driver is about to be stopped.
+    /// A selected batch of the wrong size fails alike, since `recover` has then lost entries of control or of a lane.
     async fn fail_if_forgotten(&mut self) -> Result<Step, TransientError> {
         let (core, task, interval) = (&self.context.core, self.task, self.interval);
         let batch = core.read(GroupId::CONTROL, &ReadBatch { task, interval }).await?;
@@ -255,8 +257,12 @@ impl BatchDriver {
     }
 
     fn raise_alarm(&mut self, task: &KnownTask, cause: impl std::fmt::Display) {
-        let start = task.dap().start_of(self.interval.start).0;
-        let detail = format!("the batch that starts at {start}: {cause}");
+        let detail = match self.interval.start.batch() {
+            Some(number) => format!("batch {}: {cause}", number.0),
+            None => {
+                format!("the batch that starts at {}: {cause}", task.dap().start_of(self.interval.start).0)
+            }
+        };
         self.context.core.raise_alarm(AlarmKind::BatchRefused, task.key, detail);
         self.alarm = Some(task.key);
     }

@@ -3,10 +3,10 @@
 //! A key is given a batch only once that is full. Until then its request is refused and leaves no trace, so a collector that
 //! gives up waiting takes no batch away from the next.
 
-use dap::{BatchNumber, Bucket, Interval, JobId, Problem, ProblemType, selected::Query};
+use dap::{BatchNumber, Bucket, Interval, JobId, Obstacle, Problem, ProblemType, selected::Query};
 use state::{
     GroupId,
-    control::{AssignBatch, FindBatch, ReadPlaces},
+    control::{AssignBatch, BatchError, FindBatch, FindSuccessor, ReadPlaces},
 };
 use transport::Stage;
 
@@ -41,6 +41,11 @@ pub(super) async fn assign(
     let find = FindBatch(task.key, query.clone());
     let mut lack = CollectionState::NoFullBatch { stage: Stage::Filling, has_ended: false };
     if core.read(GroupId::CONTROL, &find).await?.is_none() {
+        if let Some(BatchNumber(batch)) =
+            core.read(GroupId::CONTROL, &FindSuccessor(task.key, query.clone())).await?
+        {
+            return Err(RequestError::Obstructed(BatchError::Forgotten, Obstacle::LostBefore { batch }));
+        }
         // Each step covers all that the one before has seen: the last upload, its job's end, and the batch that this has filled.
         let dated = Interval { start: Bucket(0), end: BatchNumber::BUCKETS.start };
         let is_over = task.ends_at.and(core.clock.proven()) >= Some(last_report_at(task, dated));
