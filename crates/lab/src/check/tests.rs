@@ -118,7 +118,7 @@ fn write_with(options: dap::TaskOptions, path: PathBuf, events: Vec<Event>) -> P
         leader_url: "https://leader/".into(),
         helper_url: "https://helper/".into(),
         time_precision_secs: 60,
-        min_batch_size: 4,
+        min_batch_size: options.batch_size.unwrap_or(4),
         options,
     };
     let recorder = Recorder::create(&path, vec!["leader-1".into()], vec![task]).unwrap();
