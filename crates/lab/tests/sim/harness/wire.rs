@@ -45,7 +45,9 @@ pub fn is_test(request: &Request<Bytes>) -> bool {
 
 /// Whether this is the junk that the Leader puts under a DAP-09 job's ID. No real job is as short.
 pub fn is_fence(request: &Request<Bytes>) -> bool {
-    request.method() == Method::PUT && (1..64 + size_of::<dap::BatchId>()).contains(&request.body().len())
+    // An empty aggregation parameter, and the query type `fixed_size`.
+    let id_bytes = if request.body().starts_with(&[0, 0, 0, 0, 2]) { size_of::<dap::BatchId>() } else { 0 };
+    request.method() == Method::PUT && (1..64 + id_bytes).contains(&request.body().len())
 }
 
 /// Whether the Leader sends this to ask about a job.
