@@ -49,7 +49,7 @@ test("a Helper's outage is one alarm on the page, in status, in the metrics and 
   for (const node of local.helper.nodes) process.kill(node.pid, "SIGKILL");
   await fleet;
 
-  await shows(page, "#problems", /Helper does not answer.*What to do.*task check.*and at least \d+ more/s);
+  await shows(page, "#problems", /Helper does not answer.*What to do.*task check.*the Helper metrics /s);
   // On a busy machine the Leader's own replicas can lag for a moment, which is another problem. The outage lasts.
   await eventually(async () => {
     const notices = await page.locator("#problems article").allInnerTexts();
