@@ -212,7 +212,8 @@ impl System {
             replica.record_loss(rules);
             if rules.has(Clause::FreshDirectory) {
                 self[id].directory = self.directory(rules);
-            } else if rules.has(Clause::HeedDirectory) {
+            } else if rules.has(Clause::HeedDirectory) && replica.shut_out == Set::NONE {
+                // News of a removal is saved only as part of the directory that brought it.
                 let own = replica.membership();
                 replica.directory = Directory { version: 0, settled: Some(own.new), nodes: own.members() };
             }
@@ -314,7 +315,10 @@ impl System {
             if let Status::CatchingUp { learnt } = replica.status {
                 if replica.disk.synced_position() >= learnt {
                     replica.status = Status::Ready;
-                    (replica.inquiry, replica.directory) = (None, Directory::default());
+                    replica.inquiry = None;
+                    if replica.shut_out == Set::NONE {
+                        replica.directory = Directory::default();
+                    }
                 }
                 if replica.status == Status::Ready || !rules.has(Clause::NoMarkWhileRecovering) {
                     replica.mark = Some(Mark::of(&replica.disk));

@@ -36,28 +36,10 @@ impl System {
         self.removed = self.removed.with(id);
     }
 
-    /// Whether, of three former voters, one has an old or wiped disk, and only a removed one knows that the voters have changed.
-    /// That is beyond the fault model's clause on control.
-    pub fn has_removed_the_last_to_remember(&self, rules: Rules) -> bool {
-        let current = self.committed.membership().new;
-        let mut former = self.committed.memberships().map(|(_, each)| each.new).filter(|&it| it != current);
-        rules.has(Clause::OneOfThreeRemembers)
-            && former.any(|voters| {
-                let left = voters.minus(self.removed);
-                let sound = left.minus(self.forgetful);
-                voters.len() >= 3
-                    && left != voters
-                    && sound != left
-                    && sound.iter().all(|id| self[id].membership().voters() == voters)
-            })
-    }
-
     /// The news comes in a directory. A round that is under way does not count.
     pub fn hear_of_removal(&mut self, rules: Rules, id: Id) {
         self[id].shut_out = self.removed.without(id);
-        if self[id].status != Status::Ready {
-            self[id].directory = self.directory(rules);
-        }
+        self[id].directory = self.directory(rules);
         if self[id].inquiry.is_some() {
             self.begin_inquiry(rules, id);
         }
@@ -133,16 +115,12 @@ fn a_second_old_disk_that_forgets_the_removal_loses_a_commit() {
     search(Rules::DATA).exhaust_to(steps.len()).assert_unbroken("learnt");
 }
 
-/// Lanes and shards are told their members by control, which has nothing above it.
 #[test]
-fn control_needs_one_former_voter_that_knows_of_the_change_and_is_not_removed() {
+fn the_directory_that_tells_of_a_removal_keeps_former_voters_from_starting_again() {
     let rules = Rules::CONTROL;
-    let script = swapped_behind_a_voters_back(rules).then(Remove(2)).then(HearOfRemoval(1));
-    assert!(!script.system.has_removed_the_last_to_remember(rules));
-    let script = script.restore(0);
-    assert!(script.system.has_removed_the_last_to_remember(rules));
+    let script = swapped_behind_a_voters_back(rules).then(Remove(2)).then(HearOfRemoval(1)).restore(0);
     let script = script.then(HearOfRemoval(0)).then(PowerCut).ask(0, &[1, 2]).ask(1, &[0, 2]);
-    assert!(Search::new(script, &[Promise::KeepsCommits], ONE_ELECTION).nearest_first().broken.is_some());
+    Search::new(script, Promise::ALL, ONE_ELECTION).exhaust_to(5).assert_unbroken(rules);
 }
 
 /// The learner is dropped although replica 1 lags, and deletes its replica. Then replica 0 goes back to the start.

@@ -246,10 +246,6 @@ impl Model for Search {
         Some(next)
     }
 
-    fn within_boundary(&self, state: &State) -> bool {
-        state.clock.is_none() || !state.system.has_removed_the_last_to_remember(self.rules)
-    }
-
     fn properties(&self) -> Vec<Property<Self>> {
         vec![Property::always("every promise holds", |search: &Self, state| search.broken(state).is_none())]
     }

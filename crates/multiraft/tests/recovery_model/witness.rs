@@ -1,6 +1,6 @@
 //! The witness, which shows that a disk is an old copy even after a reboot has cleared its mark.
 
-use crate::log::{Id, Position};
+use crate::log::{Id, Position, Set};
 use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
@@ -30,10 +30,13 @@ impl System {
     /// Whether the group would heal but for the witnesses that a power cut has left ahead of good disks. That is a known issue.
     pub fn halts_for_a_hasty_witness(&self, rules: Rules) -> bool {
         let mut system = self.clone();
-        for id in self.ids().filter(|&id| !self.faulty.has(id) && self[id].status != Status::Empty) {
+        for id in self
+            .ids()
+            .filter(|&id| !self.faulty.union(self.retired).has(id) && self[id].status != Status::Empty)
+        {
             system[id].witness = self[id].witness.min(self[id].disk.synced_position());
         }
-        system != *self && system.heals(rules)
+        self.faulty != Set::NONE && system != *self && system.heals(rules)
     }
 }
 
