@@ -33,6 +33,7 @@ mod secret;
 pub mod selected;
 mod shape;
 mod task;
+#[cfg(not(target_family = "wasm"))]
 pub mod taskprov;
 mod time;
 mod totals;
