@@ -37,6 +37,7 @@ mod task;
 pub mod taskprov;
 mod time;
 mod totals;
+#[cfg(not(target_family = "wasm"))]
 mod trim;
 pub mod upload;
 mod vdaf;
@@ -60,5 +61,6 @@ pub use shape::{ConfigError, Shape, verify_key_len};
 pub use task::{Role, Task};
 pub use time::{BatchNumber, Bucket, Interval, Time};
 pub use totals::ShareError;
+#[cfg(not(target_family = "wasm"))]
 pub use trim::Trimmer;
 pub use vdaf::{Digits, Field, Measurement, MeasurementError, Vdaf};
