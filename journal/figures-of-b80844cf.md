@@ -70,3 +70,14 @@ the fleet was never the limit. Bytes are for one report.
 |  | 4 | new | 211.7 | 181.6 | 20,535 | 22,862 | 59.4 | 107.5 | 117 | 2,143 | 3,069 | 362 |
 |  | 5 | 0.5.0 | 205.2 | 178.2 | 20,351 | 22,869 | 57.9 | 96.3 | 113 | 3,156 | 4,125 | 233 |
 |  | 6 | new | 191.8 | 165.6 | 21,667 | 22,879 | 56.8 | 91.6 | 115 | 2,094 | 3,013 | 237 |
+
+## The allocator is not the cause
+
+The first guess was that giving freed pages back after 1 s, and not 10, had made reports dearer. The same binary ran both ways in turns, on another
+such machine. The ranges overlap, so the setting stays. [An earlier build](thin-standby.md) had taken 0.94 and 1.02 of 0.5.0's CPU, so part of the
+tenth may be noise.
+
+| Load | 10 s: CPU, µs | 1 s | Six nodes' memory, MB (medians) |
+|---|--:|--:|--:|
+| Bulk, 60,000/s | 55, 52, 55, 52 | 51, 51, 57, 57 | 587 → 509 |
+| Pooled and uneven, 60,000/s | 81, 84, 83, 84 | 87, 87, 85, 80 | 623 → 459 |
