@@ -10,7 +10,7 @@ use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
 use crate::system::Step::{self, Change, Delete, HearOfRemoval, PowerCut, Remove, Sync, Write};
-use crate::system::{Status, System};
+use crate::system::System;
 
 impl System {
     /// Removing a voter costs the group a disk, so it counts as a fault.
