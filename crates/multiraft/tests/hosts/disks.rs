@@ -14,7 +14,7 @@ pub fn identity_of(rig: &Rig, node: u32) -> Vec<u8> {
 pub fn assert_votes(rig: &mut Rig, node: u32, heads: &str) {
     rig.await_state(node, heads);
     rig.await_voters(&[1, 2, 3]);
-    rig.kill(2);
+    rig.kill_and_fail_over(2, node);
     rig.propose(node, "proof");
 }
 
@@ -354,7 +354,7 @@ fn a_damaged_replica_whose_own_log_fills_the_disk_is_rebuilt() {
         std::thread::sleep(timing().tick);
         !rig.host(1).healthy()
     });
-    rig.kill(1);
+    rig.kill_and_fail_over(1, 2);
     let identity = identity_of(&rig, 1);
     flip_byte(&rig.group_dir(1).join("meta"), 9);
     rig.propose(2, "release");

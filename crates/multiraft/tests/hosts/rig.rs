@@ -166,6 +166,13 @@ impl Rig {
         until("the killed node's last write ends", || lock.try_lock().is_ok());
     }
 
+    /// Kills a node that may lead, and waits until `survivor` reaches a leader. A proposal that is sent to a leader as it
+    /// dies has no known outcome, whereas a read is tried again.
+    pub fn kill_and_fail_over(&mut self, node: u32, survivor: u32) {
+        self.kill(node);
+        self.read(survivor);
+    }
+
     /// The node stands still until the guard is dropped.
     pub fn pause(&self, node: u32) -> mpsc::Sender<()> {
         let (guard, resumed) = mpsc::channel();

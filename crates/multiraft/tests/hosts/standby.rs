@@ -32,7 +32,7 @@ fn what_the_standby_lacked_survives_the_leader() {
     let mut rig = Rig::grown(3, timing());
     propose_until_the_third_rests(&rig);
     rig.propose(1, "last");
-    rig.kill(1);
+    rig.kill_and_fail_over(1, 3);
     rig.propose(3, "after");
     assert!(rig.read(3).ends_with("- last after"));
 }
