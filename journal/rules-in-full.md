@@ -210,7 +210,7 @@ recovery. Otherwise an entry that was cut off could return on top of newer ones.
 where each term starts. A checkpoint's manifest must fit its folder, its group and the log, and its state must fit the
 manifest. Both ends verify a snapshot's files. A replica that an earlier release wrote serves only once another voter has
 the same state and terms. What does not fit on a replica's disk is
-[damage](../docs/internals/replication.md#files-that-are-lost-or-old), and the replica is rebuilt. Otherwise a lost or old file could
+[damage](../docs/internals/replication.md#on-disk), and the replica is rebuilt. Otherwise a lost or old file could
 bring back entries that were cut off or skip committed ones, and one flipped bit could spread to every replica. In
 `multiraft/src/log/terms.rs`, `multiraft/src/checkpoint.rs`, `multiraft/src/replica/snapshot.rs` and
 `multiraft/src/replica/comparison.rs`.
