@@ -4,6 +4,17 @@
 //! its tries got a final answer, or if its batch closed after such a try. Only one check compares the clocks
 //! of two machines: that no batch closes before its end.
 //!
+//! | Promise | Is broken by |
+//! |---|---|
+//! | P1 | A count that differs from the valid reports that were accepted. A ledger that does not balance, or differs from the history. |
+//! | P2 | A total that differs. Operators whose ledgers disagree. A job that is sent or answered again with other bytes. |
+//! | P3 | A batch that closes unasked, below its minimum, or before its end. A result that changes or overlaps another. A report that is accepted after its batch's result. |
+//! | P4 | A planted share, or a key or token, in the nodes' files, logs or metrics, or in jobs and replies. |
+//! | P5 | A 5xx other than 503 with `Retry-After`. A sound upload or collection that is refused for good. A node that ends by itself, or does not recover. Reports or batches that are left when `patience` has run out. |
+//!
+//! The search for shares is repeated with each node's storage key. It must then find that operator's own sums, so a
+//! search that sees nothing cannot pass.
+//!
 //! With [noise](crate::noise), each total must be within its reach, and all of a task's must have its spread.
 //!
 //! `truth` folds the histories into what each bucket must hold, `promises` compares that with the results and
