@@ -49,6 +49,9 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     for group in &groups {
         eprintln!("  {group}: {}", risk(group.kind()));
     }
+    if groups.iter().any(|&group| group != GroupId::CONTROL) {
+        eprintln!("Tasks with a batch_size then stop, until you run `splitsum task recover`.");
+    }
     eprintln!(
         "The lost nodes must never run again with their data. If one does, and holds more, the group halts.\n\
          If they can come back, wait instead: the cluster then heals by itself and loses nothing."

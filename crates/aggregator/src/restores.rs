@@ -1,12 +1,23 @@
 //! Has the other operator remember how far this cluster has come, so that a restore of the whole cluster is noticed.
 //!
 //! Each side's [`Testimony`] rides on the [status exchange](crate::status). Control holds the [rule](state::control::Timeline).
+//!
+//! It also tells control of each [recovery](NoteRecoveries) of a lane or a shard, which stops some tasks in the same way.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
+use futures::future::join_all;
 use state::{
-    Capability, GroupId,
-    control::{BeginEpoch, HearTestimony, PartnerKey, ReadTimeline, Recollection, Testimony, Timeline},
+    BucketState, Capability, GroupId,
+    aggregates::Sums,
+    control::{
+        BeginEpoch, HearTestimony, NoteRecoveries, PartnerKey, ReadTimeline, Recollection, Table, TaskRecord,
+        Testimony, Timeline,
+    },
 };
 
 use crate::{
@@ -20,6 +31,8 @@ use crate::{
 const NOTES_PER_BEAT: usize = 100;
 /// More names than this would not fit in an alarm.
 const NAMES_SHOWN: usize = 100;
+/// How long a group's replicas have to say how often it has been recovered.
+const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// How often a node brings its alarms up to date.
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
 
@@ -70,14 +83,51 @@ impl Hearing {
     }
 }
 
-/// Fails while the task is stopped because the cluster has been restored.
+/// Fails while the task is stopped because the cluster has been restored, or a group recovered.
 pub(crate) fn check(task: &KnownTask) -> Result<(), TransientError> {
-    match task.partner.showed_restore_at {
-        Some(_) => {
+    match (task.partner.showed_restore_at, task.handshake.restores.recovery_noticed_at) {
+        (Some(_), _) => {
             Err(TransientError::Busy("the cluster was restored from an old copy, and awaits its operator"))
         }
-        None => Ok(()),
+        (_, Some(_)) => {
+            Err(TransientError::Busy("the cluster was recovered, and this task awaits its operator"))
+        }
+        (None, None) => Ok(()),
     }
+}
+
+/// Tells control how often each of these lanes and shards has been recovered. Returns whether any has.
+pub(crate) async fn note_recoveries(core: &Core, groups: &[GroupId]) -> Result<bool, TransientError> {
+    let answers =
+        join_all(groups.iter().map(|&group| core.env.groups.recoveries(group, ANSWER_WITHIN))).await;
+    let counts: Option<BTreeMap<_, _>> =
+        groups.iter().zip(answers).map(|(&group, count)| Some((group, count?))).collect();
+    let mut counts = counts.ok_or(TransientError::Busy("too few of a group's voters answer"))?;
+    counts.retain(|_, count| *count > 0);
+    if counts.is_empty() {
+        return Ok(false);
+    }
+    let note = NoteRecoveries { counts, now: core.time_bounds()?.trusted };
+    core.propose_idempotent(GroupId::CONTROL, &note).await.map(|()| true)
+}
+
+/// Fails if the sums of a selected batch, which have just been read, may hold a report that another batch has too. A recovered
+/// group serves before control has heard of that, so each is asked.
+pub(crate) async fn check_sums(core: &Core, task: &KnownTask, sums: &Sums) -> Result<(), TransientError> {
+    if !task.dap().is_leader_selected() {
+        return Ok(());
+    }
+    let (cache, _) = core.metadata_and_time()?;
+    let groups = Vec::from_iter(cache.metadata.placement.lanes().chain(cache.shards()?.iter().copied()));
+    if note_recoveries(core, &groups).await? {
+        core.refresh().await?;
+    }
+    let task = core.task(task.key).await?;
+    // The operator may have just given the reports up, and the groups hear of that later.
+    if sums.span.is_some_and(|span| task.closed.state(span.dated().start) == BucketState::Expired) {
+        return Err(TransientError::Busy("some of the batch's reports have just expired"));
+    }
+    check(&task)
 }
 
 /// Begins an epoch, and returns whether it has.
@@ -90,24 +140,43 @@ pub(crate) async fn begin_epoch(core: &Core) -> Result<bool, TransientError> {
 
 /// Keeps an alarm raised while any task is stopped so. It runs on every node.
 pub(crate) async fn watch(core: Arc<Core>) {
-    let mut all_well = state::control::Table::default();
+    let (mut all_well, mut seen, mut recovered) = (Table::default(), Table::default(), BTreeSet::new());
     loop {
         core.rest(JUDGE_EVERY).await;
         let Some(cache) = core.cache() else { continue };
         let (tasks, partners) = (&cache.metadata.tasks, &cache.metadata.partners);
+        for key in tasks.differences(&seen) {
+            match tasks.get(&key).and_then(|it| it.handshake.restores.recovery_noticed_at) {
+                Some(_) => recovered.insert(key),
+                None => recovered.remove(&key),
+            };
+        }
+        seen = tasks.clone();
         let has_shown = |key: &PartnerKey| partners.get(key).is_some_and(|it| it.showed_restore_at.is_some());
-        let stopped = partners.differences(&all_well).filter(has_shown).flat_map(|key| tasks.of_partner(key));
-        let names =
-            Vec::from_iter(stopped.take(NAMES_SHOWN).map(|(_, it)| &*it.settings.task.name)).join(", ");
-        if names.is_empty() {
-            all_well = partners.clone();
-            core.alarms.clear(AlarmKind::ClusterRestored, None);
-        } else {
-            let detail = format!(
+        let restored =
+            partners.differences(&all_well).filter(has_shown).flat_map(|key| tasks.of_partner(key));
+        let detail = if let Some(names) = names_of(restored.map(|(_, record)| record)) {
+            Some(format!(
                 "the other operator remembers more of this cluster than it does, so its disks are old copies. Put the \
                  newest back, or see `splitsum task recover --help`. These tasks are stopped: {names}"
-            );
-            core.alarms.raise(AlarmKind::ClusterRestored, None, detail);
+            ))
+        } else {
+            all_well = partners.clone();
+            names_of(recovered.iter().map(|key| &tasks[key])).map(|names| {
+                format!(
+                    "`recover` may have lost the record of some reports, which could then count in a second batch. \
+                     See `splitsum task recover --help`. These tasks are stopped: {names}"
+                )
+            })
+        };
+        match detail {
+            Some(detail) => core.alarms.raise(AlarmKind::ClusterRestored, None, detail),
+            None => core.alarms.clear(AlarmKind::ClusterRestored, None),
         }
     }
+}
+
+fn names_of<'a>(tasks: impl Iterator<Item = &'a TaskRecord>) -> Option<String> {
+    let names = Vec::from_iter(tasks.take(NAMES_SHOWN).map(|it| &*it.settings.task.name));
+    (!names.is_empty()).then(|| names.join(", "))
 }

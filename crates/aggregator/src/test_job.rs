@@ -166,6 +166,12 @@ fn span(task: &TaskRecord, leader: Option<LeaderId>) -> [Option<Time>; 2] {
     [task.starts_at, ends.into_iter().flatten().min()]
 }
 
+/// The span for the task's present Leader, without the buckets that are lost. That Leader must hear of any change to it.
+fn digested_span(task: &TaskRecord) -> [Option<Time>; 2] {
+    let [start, end] = span(task, task.handshake.successor.map(|it| it.id));
+    [start.max(task.handshake.restores.lost.map(|lost| task.settings.task.start_of(lost.end))), end]
+}
+
 /// Whether two versions of the metadata have the same [digest](digest_spans). It looks only at the tasks that differ.
 pub(crate) fn has_same_spans(one: &ClusterMetadata, other: &ClusterMetadata) -> bool {
     let span_in = |metadata: &ClusterMetadata, key| {
@@ -173,7 +179,7 @@ pub(crate) fn has_same_spans(one: &ClusterMetadata, other: &ClusterMetadata) -> 
             .tasks
             .get(&key)
             .filter(|task| metadata.partners[&task.partner].agreement.is_none())
-            .map_or([None; 2], |task| span(task, task.handshake.successor.map(|it| it.id)))
+            .map_or([None; 2], digested_span)
     };
     one.format == other.format
         && one.tasks.differences(&other.tasks).all(|key| span_in(one, key) == span_in(other, key))
@@ -182,10 +188,7 @@ pub(crate) fn has_same_spans(one: &ClusterMetadata, other: &ClusterMetadata) -> 
 /// A value that changes with the start or end of any task that has no agreement, and when the cluster is upgraded.
 /// Anybody can read it, so it is keyed, and shows no more.
 pub fn digest_spans(metadata: &ClusterMetadata) -> HeaderValue {
-    let spans = metadata
-        .tasks
-        .without_agreement()
-        .map(|(key, task)| (key, span(task, task.handshake.successor.map(|it| it.id))));
+    let spans = metadata.tasks.without_agreement().map(|(key, task)| (key, digested_span(task)));
     let spans = Vec::from_iter(spans.filter(|(_, span)| *span != [None; 2]));
     digest(SPANS_HEADER, &(&metadata.identity.secret, metadata.format, spans))
         .try_into()

@@ -20,6 +20,8 @@ pub(crate) enum Tag {
     ReadAccepted = 19,
     NoteRefusal = 20,
     Resend = 21,
+    NoteRecoveries = 26,
+    HearOfLoss = 27,
     BareClaims = 30,
     Commit = 31,
     ReadDecided = 32,

@@ -102,17 +102,19 @@ pub(crate) enum Command {
         #[arg(long)]
         all: bool,
     },
-    /// Let tasks go on that have stopped because the whole cluster was restored from an old copy.
+    /// Let tasks go on that have stopped because the whole cluster was restored from an old copy, or after `splitsum recover`.
     ///
     /// What it took or released after that copy is lost. If the newest disks still exist, put them back instead.
+    ///
+    /// `splitsum recover` stops only tasks with a batch_size. If you know that it lost nothing, --accept-risk risks nothing.
     #[command(group = clap::ArgGroup::new("choice").required(true))]
     Recover {
         /// The task's name or ID [default: every task that has stopped]
         task: Option<String>,
-        /// Let every uncollected bucket expire, up to the one in which the restore was noticed
+        /// Let every uncollected bucket expire, up to the one in which the restore was noticed. With a batch_size, up to a day later
         #[arg(long, group = "choice")]
         drop_reports: bool,
-        /// Keep those buckets. Their totals may lack reports, and a batch may be released a second time
+        /// Keep those buckets. Their totals may lack reports, and a batch or a report may be released a second time
         #[arg(long, group = "choice")]
         accept_risk: bool,
     },

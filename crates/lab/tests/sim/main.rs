@@ -32,6 +32,7 @@ mod options;
 mod padding;
 mod partners;
 mod polling;
+mod recovering;
 mod requests;
 mod restoring;
 mod rounds;

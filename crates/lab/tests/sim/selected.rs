@@ -20,15 +20,15 @@ use tokio::time::sleep;
 
 use crate::harness::*;
 
-fn of_five(task: &mut TaskSpec) {
+pub fn of_five(task: &mut TaskSpec) {
     task.options = |_| TaskOptions { batch_size: Some(5), ..Default::default() };
 }
 
-async fn obstacle_of(sim: &Sim, task: &TaskInfo, number: u64) -> Option<Obstacle> {
+pub async fn obstacle_of(sim: &Sim, task: &TaskInfo, number: u64) -> Option<Obstacle> {
     sim.ask_for_batch(task, number).await.unwrap_err().obstacle.map(|it| *it)
 }
 
-async fn count(sim: &Sim, task: &Arc<TaskInfo>, reports: usize) -> Vec<Arc<Report>> {
+pub async fn count(sim: &Sim, task: &Arc<TaskInfo>, reports: usize) -> Vec<Arc<Report>> {
     let reports = sim.store(task, sim.leader.time(), reports).await;
     sim.drain(task).await;
     reports
@@ -106,7 +106,7 @@ fn junk_that_is_held_for_a_repair_keeps_no_place() {
     });
 }
 
-fn share_request(
+pub fn share_request(
     task: &TaskInfo,
     id: u8,
     key: u8,

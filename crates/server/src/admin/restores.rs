@@ -1,4 +1,6 @@
-//! The call that lets tasks go on after the cluster has been restored from an old copy.
+//! The call that lets tasks go on after the cluster has been restored from an old copy, or recovered.
+
+use std::collections::BTreeSet;
 
 use admin::api;
 use state::control::AcceptRestore;
@@ -9,10 +11,15 @@ impl Session<'_> {
     pub(super) async fn recover_tasks(&self, call: api::RecoverTasks) -> Outcome<Vec<String>> {
         self.require_fresh()?;
         let only = call.task.map(|word| self.task(&word).map(|(_, record)| record.partner)).transpose()?;
-        let stopped = self.cache.tasks().filter(|task| {
-            task.partner.showed_restore_at.is_some() && only.is_none_or(|only| only == task.partner_key)
+        let metadata = &self.cache.metadata;
+        let stopped = metadata.tasks.values().filter(|task| {
+            let shown_at = metadata.partners[&task.partner].showed_restore_at;
+            shown_at.or(task.handshake.restores.recovery_noticed_at).is_some()
+                && only.is_none_or(|only| only == task.partner)
         });
-        let (partners, names) = stopped.map(|task| (task.partner_key, task.dap().name.clone())).unzip();
+        let (partners, names): (BTreeSet<_>, _) =
+            stopped.map(|task| (task.partner, task.settings.task.name.clone())).unzip();
+        let partners = partners.into_iter().collect();
         self.propose_as_admin(&AcceptRestore { partners, expires: call.drop_reports }).await?;
         Ok(names)
     }

@@ -85,6 +85,8 @@ pub struct TaskRestores {
     pub(super) earliest_start: Option<Time>,
     /// Whether either cluster may have had it before, and forgotten it.
     pub past: Past,
+    /// When control heard of a [recovery](super::NoteRecoveries) that has stopped the task, until its operator lets it go on.
+    pub recovery_noticed_at: Option<Time>,
 }
 
 /// One step of filling a control that has just been founded with the identity that a backup has.
@@ -256,6 +258,7 @@ impl Founded {
         // Any of them may have been revoked since.
         self.metadata.grants.clear();
         self.key_holders.clear();
+        self.timelines.recoveries.clear();
         self.selections.values_mut().for_each(super::selection::Selection::forget_jobs);
         let era = self.metadata.era() + 1;
         let metadata = &mut self.metadata;
@@ -330,7 +333,7 @@ impl Founded {
     }
 
     /// Unlike an expiry, this does not wait for a batch that the Helper has been asked for, since one side's sums are gone.
-    fn lose_before(&mut self, task: TaskKey, edge: Bucket) {
+    pub(super) fn lose_before(&mut self, task: TaskKey, edge: Bucket) {
         let TaskRecord { closed, handshake, .. } = self.change_task(task);
         if edge > closed.expired_before() {
             let start = handshake.restores.lost.map_or(closed.expired_before(), |earlier| earlier.start);

@@ -37,6 +37,7 @@ mod partners;
 mod placement;
 mod policy;
 mod put;
+mod recoveries;
 mod repair;
 mod requests;
 mod restores;
@@ -108,6 +109,7 @@ pub use self::{
     },
     policy::{ChangePolicy, DemandNoise, Policy},
     put::{Put, PutTask},
+    recoveries::{HearOfLoss, NoteRecoveries},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     restores::{AcceptRestore, BeginEpoch, HearTestimony, ReadTimeline},
     results::{ListResults, ReadFirstResult},
@@ -169,6 +171,7 @@ const HANDLERS: &[Handler] = &[
     placement::HANDLER,
     policy::HANDLER,
     put::HANDLER,
+    recoveries::HANDLER,
     requests::HANDLER,
     second_copies::HANDLER,
     restores::HANDLER,

@@ -10,7 +10,7 @@ use super::{
     Founded, PartnerKey, TaskSettings,
     timeline::{Recollection, Testimony, Timeline},
 };
-use crate::message::requests;
+use crate::{GroupId, message::requests};
 
 requests! {
     since V6;
@@ -31,6 +31,8 @@ handlers! {
 pub(crate) struct Timelines {
     pub(super) own: Timeline,
     partners: BTreeMap<PartnerKey, Recollection>,
+    /// How often each lane and shard is known to have been [recovered](super::recoveries).
+    pub(super) recoveries: BTreeMap<GroupId, u16>,
 }
 
 impl Timelines {
@@ -64,7 +66,7 @@ pub struct HearTestimony {
     pub now: Time,
 }
 
-/// Lets the tasks go on that were stopped because the cluster had been restored.
+/// Lets the tasks go on that were stopped because the cluster had been restored, or a group [recovered](super::NoteRecoveries).
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AcceptRestore {
     /// Whose tasks.
@@ -100,22 +102,24 @@ impl Founded {
     }
 
     fn accept_restore(&mut self, AcceptRestore { partners, expires }: AcceptRestore) {
-        let mut shown_at = BTreeMap::new();
         for key in partners {
             let partner = self.change_metadata().partners.get_mut(&key);
-            if let Some(time) = partner.and_then(|it| it.showed_restore_at.take()) {
+            let shown_at = partner.and_then(|it| it.showed_restore_at.take());
+            if shown_at.is_some() {
                 self.timelines.partners.entry(key).and_modify(Recollection::give_up_loss);
-                shown_at.insert(key, time);
             }
-        }
-        let edges = self.metadata.tasks.iter().filter_map(|(&key, record)| {
-            let latest = shown_at.get(&record.partner)?.plus(TaskSettings::MAX_LEAD_SECS);
-            Some((key, latest, record.settings.task.bucket_of(latest).next()))
-        });
-        for (task, latest, edge) in Vec::from_iter(edges) {
-            self.skip_numbers(task, latest);
-            if expires {
-                self.expire_buckets(task, edge);
+            for task in Vec::from_iter(self.metadata.tasks.of_partner(key).map(|(task, _)| task)) {
+                let noticed_at = self.change_task(task).handshake.restores.recovery_noticed_at.take();
+                let Some(time) = shown_at.max(noticed_at) else { continue };
+                let latest = time.plus(TaskSettings::MAX_LEAD_SECS);
+                if shown_at.is_some() {
+                    self.skip_numbers(task, latest);
+                }
+                match &self.metadata.tasks[&task].settings.task {
+                    _ if !expires => {}
+                    dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
+                    dap => self.expire_buckets(task, dap.bucket_of(latest).next()),
+                }
             }
         }
     }

@@ -47,7 +47,7 @@ pub enum AlarmKind {
     HelperClock,
     /// The wall clocks of this cluster's nodes disagree.
     ClocksDisagree,
-    /// The other operator has shown that this whole cluster was restored from an old copy.
+    /// The other operator has shown that this whole cluster was restored from an old copy, or `recover` has stopped tasks.
     ClusterRestored,
     /// Backups are in use, and a task, a key or a token is newer than the latest.
     BackupOutdated,
@@ -162,7 +162,7 @@ impl AlarmKind {
             ),
             Self::ClocksDisagree => ("This cluster's clocks disagree", "Mend their time service"),
             Self::ClusterRestored => (
-                "The cluster came back from an old copy, so tasks have stopped",
+                "The cluster came back from an old copy or a recovery, so tasks have stopped",
                 "Follow the manual's guide to recovery",
             ),
             Self::TaskWithoutStart => {

@@ -339,6 +339,7 @@ impl BatchDriver {
             count: sums.aggregation.count,
             checksum: sums.aggregation.checksum,
         };
+        crate::restores::check_sums(&self.context.core, task, &sums).await?;
         let named = NamedRequest::of(&self.context.core, task, request).await?;
         let source = Source { helper: &self.context.helper, task, request: &named };
         let helper_share = match self.fetcher.fetch(source).await {

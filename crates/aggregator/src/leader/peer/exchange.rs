@@ -4,8 +4,8 @@ use dap::Time;
 use state::{
     Capability, GroupId, TaskKey,
     control::{
-        Handshake, HearGeneration, HearOfPast, LeaderId, NoteDifference, NoteHelperEnd, NoteHelperVouches,
-        NoteNamed, NoteTest, Phase, Standing, StartTask, TaskRecord, TaskSettings,
+        Handshake, HearGeneration, HearOfLoss, HearOfPast, LeaderId, NoteDifference, NoteHelperEnd,
+        NoteHelperVouches, NoteNamed, NoteTest, Phase, Standing, StartTask, TaskRecord, TaskSettings,
     },
     format,
 };
@@ -175,6 +175,11 @@ pub(super) async fn record(
         && generation.is_some_and(|heard| handshake.restores.is_news(heard))
     {
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before }).await?;
+    } else if let Some(Status { lost_before: Some(edge), .. }) = finding.status
+        && settings.task.is_leader_selected()
+        && core.task(task).await?.closed.end_of_expired(dap::Bucket(edge.0.saturating_sub(1))).is_none()
+    {
+        core.propose_idempotent(GroupId::CONTROL, &HearOfLoss(task, edge)).await?;
     }
     let differs = finding.agreement.differs();
     if core.format().has(Capability::Partners) {
