@@ -49,6 +49,13 @@ A restored Leader first gave each unknown number the oldest full batch, so that 
 a number from after the backup then had two results. Now the Leader skips every number that it may have used, and says where to go
 on. A count of eras would repeat when one backup is restored twice, so the next number comes from the clock.
 
+That left out a task that is moved, or added again. And the jump was also at least a million, which put numbers ahead of the clock,
+so two restores of a restored Leader's backup shared theirs. One rule now covers all of these: no batch begins with a number above
+the seconds since 2026 began. Any Leader can then skip to its task's start, without knowing its predecessor. The price is that a task
+whose numbers have jumped averages at most a batch a second. Finer units would outgrow 31 bits within years, and a name for each
+numbering would have changed every collector's position. A start is skipped to only with the first batch, since until then it can be
+lifted, or the Helper can show that the task is new. A Helper's numbers appear only in its own records, and can repeat after a loss.
+
 `recover` can leave control and the lanes with different counts. Giving up the filling batch at each recovery would lose reports even
 when nothing was forgotten, and control does not hear of a lane's. So the size is checked once, on the very sums that would be released.
 

@@ -27,6 +27,7 @@ mod keyless;
 mod keys;
 mod late;
 mod losses;
+mod numbering;
 mod operators;
 mod options;
 mod padding;

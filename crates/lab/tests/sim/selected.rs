@@ -189,7 +189,7 @@ fn a_restore_loses_uncollected_batches_and_refuses_every_timestamp_that_may_have
     }
 }
 
-async fn successor_of(sim: &Sim, task: &TaskInfo, lost: u64) -> u64 {
+pub async fn successor_of(sim: &Sim, task: &TaskInfo, lost: u64) -> u64 {
     match obstacle_of(sim, task, lost).await {
         Some(Obstacle::LostBefore { batch }) => batch.into(),
         other => panic!("batch {lost} is not skipped: {other:?}"),

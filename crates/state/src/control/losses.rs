@@ -292,7 +292,7 @@ impl Founded {
         }
         self.record_loss(now);
         for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
-            self.skip_numbers(task, now);
+            self.skip_numbers(task, now.plus(TaskSettings::MAX_LEAD_SECS));
         }
         let ClusterMetadata { losses, watermark, tasks, .. } = self.change_metadata();
         let earlier = losses.dated.map(|(_, at)| at.plus(1)).max(losses.restored.map(|it| it.backed_up_at));
@@ -316,6 +316,8 @@ impl Founded {
             let (now, lost_at) = (now.plus(lead), lost_at.map(|at| at.plus(lead)));
             let edge = Loss { now, lost_at, releases_early, keeps_last: partner_resets && is_settled }
                 .first_open(|time| settings.task.bucket_of(time));
+            let resumes_at = settings.task.start_of(edge);
+            self.skip_numbers(task, resumes_at);
             self.lose_before(task, edge);
         }
     }

@@ -7,7 +7,8 @@
 //! - A batch's valid reports and the places that are held in it never add up to more than `batch_size`.
 //! - A job keeps its places until its lane has closed it, so every send of it names one batch.
 //! - A batch is given to one collector's key at most, and only once it is full. A key keeps its batch.
-//! - A number names one batch for good. A Leader that may have forgotten batches [skips](Founded::skip_numbers) their numbers.
+//! - A Leader's number names one batch for good. None is ever [ahead of the clock](last_number_at), so a Leader that may have
+//!   forgotten batches, or that takes over from another, can [skip](Founded::skip_numbers) all of theirs.
 //! - A batch without a result ends when the bucket of its oldest valid report expires or is lost. One that is filling also ends
 //!   with the [first report](Places::first) of a job that still holds places in it.
 //!
@@ -46,16 +47,17 @@ handlers! {
     number_batch,
 }
 
-/// Each era's numbers start at least this far after the last one's. Control may have forgotten batches whose sums still exist.
+/// How far apart a Helper's eras start their numbers. Control may have forgotten batches whose sums still exist.
 const NUMBERS_AN_ERA: u32 = 1_000_000;
-/// The start of 2026. After a loss, a Leader's numbers exceed the seconds since then, which tells two restores of one backup apart.
+/// The start of 2026.
 const NUMBERS_BEGAN_SECS: u64 = 1_767_225_600;
 /// The most that the sums of a task's uncollected batches should take in one lane or shard.
 const UNCOLLECTED_BYTES: u64 = 64_000_000;
 /// The bounds on how many batches that allows.
 const UNCOLLECTED_BATCHES: [u64; 2] = [4, 10_000];
 
-/// Gives an open job places in the batch that is filling, unless it has some. The reply is `None` if none is free.
+/// Gives an open job places in the batch that is filling, unless it has some. The reply is `None` if none is free, or if a
+/// new batch's number is not due.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct TakePlaces {
     /// The job's task.
@@ -70,6 +72,8 @@ pub struct TakePlaces {
     pub first: Bucket,
     /// A random ID, in case this begins a batch.
     pub new_batch: BatchId,
+    /// Cluster time when the request was made.
+    pub now: Time,
 }
 
 /// A job's places.
@@ -209,6 +213,11 @@ fn number_of(key: &[u8]) -> Option<BatchNumber> {
     number_in(key)?.try_into().ok().map(BatchNumber)
 }
 
+/// The highest number that any Leader can have given a batch by `time`.
+fn last_number_at(time: Time) -> BatchNumber {
+    BatchNumber(time.minus(NUMBERS_BEGAN_SECS).0.min(BatchNumber::MAX.0.into()) as u32)
+}
+
 impl TaskSettings {
     /// How many selected batches may wait for a collector. Each keeps a sum in memory for every bucket that it has reports of.
     pub fn most_uncollected(&self) -> u64 {
@@ -242,15 +251,21 @@ impl Founded {
         Some(BatchNumber(next)).filter(|&next| has_room && next <= BatchNumber::MAX)
     }
 
-    /// Goes past every number that the Leader may have used and forgotten by `now`.
-    pub(super) fn skip_numbers(&mut self, task: TaskKey, now: Time) {
+    /// Goes past every number that a Leader may have used by `time`. No batch begins until then.
+    pub(super) fn skip_numbers(&mut self, task: TaskKey, time: Time) {
         if self.metadata.identity.role == Role::Leader
             && self.metadata.tasks[&task].settings.task.is_leader_selected()
         {
             let selection = self.selections.entry(task).or_default();
-            let last = now.minus(NUMBERS_BEGAN_SECS).0.max((selection.last_number() + NUMBERS_AN_ERA).into());
-            selection.skipped = BatchNumber(last.min(BatchNumber::MAX.0.into()) as u32);
+            selection.skipped = selection.skipped.max(last_number_at(time));
         }
+    }
+
+    /// The task's start, if it may have had batches before. Until it has a report, it can still be shown to be new.
+    fn taken_over_at(&self, task: TaskKey) -> Option<Time> {
+        let record = self.metadata.tasks.get(&task)?;
+        let may_have_moved = record.imported_at.is_some() || self.metadata.needs_start(&record.settings.task);
+        record.starts_at.filter(|_| may_have_moved || record.handshake.restores.past.forgotten.is_some())
     }
 
     pub(super) fn find_successor(&self, FindSuccessor(task, query): FindSuccessor) -> Option<BatchNumber> {
@@ -278,13 +293,19 @@ impl Founded {
     }
 
     fn take_places(&mut self, command: TakePlaces) -> Option<Places> {
-        let TakePlaces { task, job, lane, count, first, new_batch } = command;
+        let TakePlaces { task, job, lane, count, first, new_batch, now } = command;
         let Occupancy { mut batch, held, free } = self.occupancy(ReadPlaces(task));
         if held.contains_key(&job) || free == 0 {
             return held.get(&job).copied();
         }
 
         if batch == BatchNumber(0) {
+            if let Some(start) = self.taken_over_at(task) {
+                self.skip_numbers(task, start);
+            }
+            if self.next_number(task)? > last_number_at(now) {
+                return None;
+            }
             batch = self.begin_batch(task, new_batch, Bucket(u64::MAX))?;
             self.selections.get_mut(&task)?.filling = Some(Filling { batch, aggregated: BTreeMap::new() });
         }
@@ -347,7 +368,7 @@ impl Founded {
     }
 
     /// A key that [has a number](number_in) gets the batch with that number, so that collectors and the ledger agree. It gets the
-    /// oldest that is left if another key has that one, or if the collector may be counting on from another cluster's batches.
+    /// oldest that is left if another key has that one.
     pub(super) fn find_batch(&self, FindBatch(task, query): FindBatch) -> Option<BatchNumber> {
         let (selection, record) = self.selections.get(&task).zip(self.metadata.tasks.get(&task))?;
         let key = match query {
@@ -362,15 +383,10 @@ impl Founded {
             return Some(number);
         }
         let is_filling = |number| selection.filling(record).is_some_and(|it| it.batch == number);
-        if let Some(number) = number_of(&key) {
-            let began_here = record.imported_at.or(record.handshake.restores.earliest_start).is_none();
-            match selection.batches.get(&number) {
-                Some(Selected { key: None, .. }) => return (!is_filling(number)).then_some(number),
-                None if began_here || number <= selection.skipped || self.metadata.is_era_undated() => {
-                    return None;
-                }
-                _ => {}
-            }
+        if let Some(number) = number_of(&key)
+            && selection.batches.get(&number)?.key.is_none()
+        {
+            return (!is_filling(number)).then_some(number);
         }
         let mut left = selection.batches.iter().filter(|(_, it)| it.key.is_none() && !it.has_ended(record));
         left.next().map(|(&number, _)| number).filter(|&number| !is_filling(number))

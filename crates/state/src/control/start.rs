@@ -180,6 +180,7 @@ impl Founded {
             self.change_task(key).standing.repairs += 1;
         } else if may_expire {
             self.expire_before(key, to)?;
+            self.skip_numbers(key, to);
         } else {
             return Err(Declined(
                 "a later start expires the task's earlier uncollected buckets: give --expire-earlier".into(),

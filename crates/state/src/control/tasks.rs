@@ -359,9 +359,12 @@ impl Founded {
         handshake.restores.earliest_start = earliest_start;
         let mut closed = Closed::default();
         closed.expire_before(settings.expired_before(watermark));
+        // Batches' numbers outlast their buckets.
+        let has_numbers = self.metadata.identity.role == Role::Leader && settings.task.is_leader_selected();
         let lost = earliest_start
-            .map(|edge| Interval { start: closed.expired_before(), end: settings.task.bucket_of(edge) })
-            .filter(|lost| lost.start < lost.end && !has_new_id);
+            .map(|edge| settings.task.bucket_of(edge))
+            .map(|end| Interval { start: closed.expired_before().min(end), end })
+            .filter(|lost| (lost.start < lost.end || has_numbers) && !has_new_id);
         let forgotten = self.metadata.blank().zip(lost);
         if self.metadata.format.has(Capability::Backups) {
             handshake.restores.past = Past { added_at: watermark, forgotten, forgotten_by_helper: None };

@@ -82,7 +82,8 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
         .and_then(|at| loaded.reports.buckets().nth(at as usize))
         .expect("a job has a report");
     let new_batch = BatchId([random(), random()].as_flattened().try_into().expect("each half has 16 bytes"));
-    let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch };
+    let now = core.now().ok_or(TransientError::Starting)?;
+    let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch, now };
     let places = core.propose_idempotent(GroupId::CONTROL, &command).await?.ok_or(Failure::NoPlace)?;
     if places.count < loaded.job.count() {
         let cut = CutJob { id, keep: places.count, rest: JobId(random()) };

@@ -50,6 +50,7 @@ pub use self::{
     foreign::{ForeignLeader, Verdicts},
     liar::{Liar, Lie},
     marks::Mark,
+    restoring::Backup,
     seams::{Hold, Leg},
     task::{COLLECTOR_TOKEN, DRAFTS, LEADER_TOKEN, Report, TaskInfo, TaskSpec},
     users::{Refusal, Upload, problem},

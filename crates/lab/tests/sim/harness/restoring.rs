@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use crypto::hpke::PrivateKey;
 use dap::{Role, Time};
 use state::{
     Format, NodeId, TaskKey,
     control::{Control, Finished, NoteBackup, ReadSnapshot, Restore},
 };
 
-use super::{Cluster, Report, Sim, until};
+use super::{Cluster, Report, Sim, TaskInfo, until};
 
 pub struct Backup {
     snapshot: Bytes,
@@ -57,6 +58,16 @@ impl Sim {
             cluster.join(id).await;
         }
         until("the restored cluster is ready", async || cluster.is_ready()).await;
+    }
+
+    /// The only task, under the key that the Leader has given it since a loss.
+    pub fn with_leaders_key(&self, task: &TaskInfo) -> Arc<TaskInfo> {
+        let key = self.leader.metadata().tasks.key_of(&task.dap.id).unwrap();
+        let collector = PrivateKey::new(dap::KeyKind::X25519, &task.collector.to_secret()).unwrap();
+        let task =
+            Arc::new(TaskInfo::with(key, task.settings.clone(), collector, &self.leader, &self.helper));
+        self.history.record.lock().tasks = vec![task.clone()];
+        task
     }
 
     /// Tells the history that these reports must be in no result.
