@@ -211,6 +211,9 @@ async fn a_leader_deletes_a_task_at_both_operators_once_nothing_would_be_lost_an
         assert_eq!(alarms.contains("\"sums\""), is_named, "{alarms}");
     }
     clusters.json(leader, "task delete sums --drop-reports").await;
+    succeeds(dir, &clusters.uploading("a/z", 1)).await;
+    clusters.json(leader, "task delete z --drop-reports").await;
+    fails(dir, &clusters.uploading("a/z", 1), &[]).await;
     let is_clean = async || {
         is_healthy(leader).await
             && is_healthy(helper).await

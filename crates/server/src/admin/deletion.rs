@@ -18,20 +18,24 @@ impl Session<'_> {
         if !self.node.can(Capability::Archives) {
             return Err(aggregator::TransientError::NotRaised(Format::V6).into());
         }
+        let (is_leader, at) = (self.cache.role() == Role::Leader, self.node.time_bounds()?.earliest);
         if !call.drop_reports {
             Declined::unless(
-                self.cache.role() == Role::Leader,
+                is_leader,
                 "any reports that wait at the Leader would be lost, and a Helper cannot see them: give --drop-reports",
             )?;
-            let at = self.node.time_bounds()?.earliest;
             Declined::unless(
                 record.closed.has_ended() || record.first_end().is_some_and(|end| end <= at),
                 "it still takes reports: run `task end` and collect what is left, or give --drop-reports",
             )?;
             self.check_is_collected(task).await?;
+        }
+        if is_leader {
             // Until every lane has heard of the end, a node that is behind can still store an upload.
             self.propose_as_admin(&EndTaskNow(EndTask { task, at })).await??;
             self.node.close_lanes(&[task]).await?;
+        }
+        if !call.drop_reports {
             self.check_is_collected(task).await?;
         }
         self.propose_as_admin(&DeleteTasks(vec![task])).await
