@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::slowness::Timed;
 use super::{Cipher, Disk, Pool, files};
 use crate::api::{Config, GroupId};
 use crate::raft::{LogId, ReplicaId};
@@ -135,9 +136,10 @@ impl Witness {
         self.state.lock().record.replicas.iter().find(|it| (it.0, it.1) == (group, id)).map(|it| it.2)
     }
 
-    /// How long the last write took, and how long the one under way has taken so far.
-    pub(super) fn write_times(&self) -> (Duration, Duration) {
-        (self.state.lock().took, self.thread.longest_running())
+    /// The last write, and how long the one under way has taken so far.
+    pub(super) fn write_times(&self) -> (Timed, Duration) {
+        let State { last_write: began, took, .. } = *self.state.lock();
+        (Timed { began, took }, self.thread.longest_running())
     }
 
     /// Notes an entry that the replica knows to be committed.

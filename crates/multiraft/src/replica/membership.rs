@@ -183,12 +183,11 @@ impl Reconciler<'_> {
             || !group.voters.contains(&self.replica.id);
         let transferee = if must_go {
             ready.max_by_key(|one| (group.is_wanted(one.id), !stands_back(one), one.matched))
-        } else if self.context.disk.sync_time().0 > SLOW_SYNC_TICKS * self.context.timing.tick {
-            None
         } else {
             let preferred =
                 ready.find(|one| Some(&one.id.node) == group.wanted.first() && one.fit_acks >= STABLE_ACKS);
-            preferred.filter(|one| !stands_back(one) && !self.is_catching_up(one.id.node))
+            let is_slow = || self.context.disk.syncs_slower_than(SLOW_SYNC_TICKS * self.context.timing.tick);
+            preferred.filter(|one| !stands_back(one) && !is_slow() && !self.is_catching_up(one.id.node))
         };
         transferee.map(|transferee| transferee.id)
     }
