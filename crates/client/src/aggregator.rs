@@ -24,6 +24,9 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// The longest wait between tries, and so about how late a client notices that an outage has ended.
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// The waits of a bulk upload grow by one part in this many. That fits 60 tries in 30 s, where doubling fits about 26. If
+/// two tries in three fail by chance, all 60 do so less than once in 10^10 requests.
+const GENTLEST_GROWTH: usize = 12;
 
 /// One operator's server, as a list of addresses.
 ///
@@ -140,13 +143,41 @@ impl Backoff {
 
     /// Waits before another try, for at least as long as the server `asked`, or says at once that there is no time.
     pub async fn pause(&mut self, asked: Option<Duration>) -> bool {
+        self.pause_for(1, asked).await
+    }
+
+    /// The same for a sender that stands for this many `reports`, and whose waits therefore grow more slowly. It makes
+    /// fewer tries than they would if each came from a client of its own.
+    pub(crate) async fn pause_for(&mut self, reports: usize, asked: Option<Duration>) -> bool {
         // The random part keeps clients that failed together from coming back together.
         let wait = asked.unwrap_or_default() + self.step.mul_f64(rand::random_range(0.5..1.0));
-        self.step = (self.step * 2).min(MAX_BACKOFF);
+        self.step = (self.step + self.step / reports.clamp(1, GENTLEST_GROWTH) as u32).min(MAX_BACKOFF);
         let in_time = self.began.elapsed() + wait < self.patience;
         if in_time {
             sleep(wait).await;
         }
         in_time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn tries_in_30_secs(reports: usize, asked: Option<Duration>) -> i32 {
+        let (mut backoff, mut tries) = (Backoff::new(Duration::from_secs(30)), 1);
+        while backoff.pause_for(reports, asked).await {
+            tries += 1;
+        }
+        tries
+    }
+
+    /// Each bound holds whatever the jitter draws.
+    #[tokio::test(start_paused = true)]
+    async fn a_bulk_upload_of_100_000_requests_outlasts_two_failures_in_three_and_a_lone_report_tries_less() {
+        let tries = tries_in_30_secs(400, None).await;
+        assert!(100_000.0 * 0.67_f64.powi(tries) < 1e-5 && tries <= 80, "{tries}");
+        assert!(tries_in_30_secs(1, None).await <= 36);
+        assert_eq!(tries_in_30_secs(400, Some(Duration::from_secs(7))).await, 5);
     }
 }
