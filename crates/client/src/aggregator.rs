@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use http::{HeaderMap, Response, Uri, request, uri::PathAndQuery};
+use http::{HeaderMap, Request, Response, Uri, request, uri::PathAndQuery};
 
 use crate::{
     Error,
@@ -20,6 +20,8 @@ use crate::{
 
 /// How long a first try may take, from connecting to the end of the reply.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// How many addresses are tried in place of one that is slow to connect.
+const STAND_INS: usize = 2;
 /// The first wait between tries. It is short, since the next address is likely to work.
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// The longest wait between tries, and so about how late a client notices that an outage has ended.
@@ -90,11 +92,9 @@ impl Aggregator {
         timeout: Duration,
         inspect: impl FnOnce(&HeaderMap),
     ) -> Result<Response<Bytes>, Failure> {
-        let current = self.current();
-        let mut url = self.bases[current].clone().into_parts();
-        url.path_and_query = Some(PathAndQuery::try_from(path).map_err(Error::input)?);
-        let request = head.uri(url).body(body).map_err(Error::input)?;
-        let result = self.http.send(request, timeout).await.map_err(|error| Failure {
+        let path = PathAndQuery::try_from(path).map_err(Error::input)?;
+        let (current, result) = self.reach(&head.uri(path).body(body).map_err(Error::input)?, timeout).await;
+        let result = result.map_err(|error| Failure {
             is_unavailable: matches!(error, crate::http::Error::Connect(_)),
             ..Error::from(error).into()
         });
@@ -104,6 +104,34 @@ impl Aggregator {
             self.pass_over(current);
         }
         result
+    }
+
+    /// Sends `request` at most once, and says to which address. If the current one is slow to connect, and so may hang, the
+    /// next few get a short try each before it gets a patient one.
+    async fn reach(
+        &self,
+        request: &Request<Bytes>,
+        timeout: Duration,
+    ) -> (usize, Result<Response<Bytes>, crate::http::Error>) {
+        let send = |place: usize, is_hurried| {
+            let (mut request, mut url) = (request.clone(), self.bases[place].clone().into_parts());
+            url.path_and_query = request.uri().path_and_query().cloned();
+            *request.uri_mut() = url.try_into().expect("each base has a scheme and a host");
+            Http::hurried(is_hurried, self.http.send(request, timeout))
+        };
+        let (first, count) = (self.current(), self.bases.len());
+        let result = send(first, count > 1).await;
+        if !result.as_ref().is_err_and(crate::http::Error::is_slow_to_connect) {
+            return (first, result);
+        }
+        for place in (1..count).take(STAND_INS).map(|step| (first + step) % count) {
+            let result = send(place, true).await;
+            if !matches!(result, Err(crate::http::Error::Connect(_))) {
+                self.current.store(place, Relaxed);
+                return (place, result);
+            }
+        }
+        (first, send(first, false).await)
     }
 
     /// The place of the address that the next request goes to.

@@ -20,6 +20,9 @@ pub const UNTRUSTED: &str = "no trusted authority has signed the server's certif
 /// What it holds if the certificate cannot serve for this URL, whatever the time and the authorities.
 pub const UNFIT: &str = "the server's certificate cannot be accepted";
 
+/// What it is if a [hurried](Http::hurried) request was given up.
+const SLOW: &str = "the handshake got no prompt answer";
+
 /// Why a request got no complete response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -47,6 +50,11 @@ impl Error {
     /// Whether the server may have acted on the request.
     pub fn may_have_arrived(&self) -> bool {
         matches!(self, Self::Timeout(_) | Self::Broken(_) | Self::TooLarge)
+    }
+
+    /// Whether the request was given up, unsent, only because it was [hurried](Http::hurried).
+    pub fn is_slow_to_connect(&self) -> bool {
+        matches!(self, Self::Connect(cause) if cause == SLOW)
     }
 }
 

@@ -45,6 +45,18 @@ async fn errors_say_whether_the_request_can_have_arrived() {
 }
 
 #[tokio::test]
+async fn a_hurried_request_is_given_up_only_while_it_has_no_connection() {
+    let (http, silent) = (http(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (address, timeout) = (silent.local_addr().unwrap(), Duration::from_secs(6));
+    let hurried = async |scheme| {
+        Http::hurried(true, get(&http, &format!("{scheme}://{address}/"), timeout)).await.unwrap_err()
+    };
+    let (unconnected, sent) = tokio::join!(hurried("https"), hurried("http"));
+    assert!(unconnected.is_slow_to_connect() && !unconnected.may_have_arrived(), "{unconnected}");
+    assert_eq!(sent, Error::Timeout(timeout));
+}
+
+#[tokio::test]
 async fn a_response_past_the_limit_is_refused() {
     let server = StandIn::start(|_, _| reply(200, vec![0; (64 << 20) + 1])).await;
     assert_eq!(get(&http(), &server.url, Duration::from_secs(60)).await, Err(Error::TooLarge));

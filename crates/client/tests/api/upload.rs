@@ -150,6 +150,18 @@ async fn a_dead_address_is_stepped_around() {
 }
 
 #[tokio::test]
+async fn two_addresses_that_never_shake_hands_cost_no_try() {
+    let server = StandIn::start(|_, _| reply(200, "")).await;
+    let sockets = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let [first, second] = sockets.each_ref().map(|it| format!("https://{}", it.local_addr().unwrap()));
+    let operator = || Aggregator::new(http(), [&first, &second, &server.url]).unwrap();
+    let client = Client::via(server.task(Draft::V18), operator(), operator()).unwrap();
+    // One whole try at such an address would outlast this.
+    client.with_patience(Duration::from_secs(9)).upload(&SLOW_PAGE).await.unwrap();
+    assert_eq!(server.bodies().len(), 1);
+}
+
+#[tokio::test]
 async fn a_measurement_that_does_not_fit_sends_nothing() {
     let server = StandIn::start(|_, _| reply(200, "")).await;
     let result =

@@ -30,6 +30,11 @@ impl Http {
     /// Always asks the server.
     pub const UNCACHED: Self = Self(RequestCache::NoStore);
 
+    /// Just runs `work`, since a browser does not tell whether a request has a connection.
+    pub fn hurried<F: Future>(_: bool, work: F) -> F {
+        work
+    }
+
     /// Sends `request`, and reads the whole response within `timeout`. A redirect is an error.
     ///
     /// A browser does not tell how far a failed request has come, so each one may have arrived.

@@ -21,13 +21,17 @@ use hyper_util::{
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
-use super::{Error, UNFIT, UNTRUSTED, check_url, literal_address};
+use super::{Error, SLOW, UNFIT, UNTRUSTED, check_url, literal_address};
 use crate::dial::{Dialer, system_resolver};
 
 /// How long an unused connection is kept: less than the minute after which most servers and proxies close an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(25);
 /// The most that a server can make this side hold in memory for one response.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
+/// How long a [hurried](Http::hurried) request waits for its connection. It allows for one lost packet.
+const HURRIED_CONNECT: Duration = Duration::from_millis(1500);
+
+tokio::task_local!(static IS_HURRIED: bool);
 
 /// An HTTP/1.1 client with keep-alive, which trusts one set of certificate authorities.
 ///
@@ -73,6 +77,12 @@ impl Http {
         Self(Arc::new(Shared { pool: Mutex::new(new_pool(&dialer)), dialer }))
     }
 
+    /// Runs `work`. If it `is_hurried`, since the caller has another address to try, each request in it that has no
+    /// connection after 1.5 s fails [unsent](Error::is_slow_to_connect).
+    pub fn hurried<F: Future>(is_hurried: bool, work: F) -> impl Future<Output = F::Output> {
+        IS_HURRIED.scope(is_hurried, work)
+    }
+
     /// Sends `request` once, and reads the whole response within `timeout`. Redirects are not followed.
     pub async fn send(
         &self,
@@ -109,7 +119,17 @@ impl Http {
             })?;
             Ok(Response::from_parts(head, body.to_bytes()))
         };
-        let outcome = tokio::time::timeout(timeout, exchange).await;
+        let is_hurried = IS_HURRIED.try_with(|&it| it) == Ok(true);
+        let is_unconnected = async {
+            tokio::time::sleep(HURRIED_CONNECT).await;
+            // The pool notes a request's connection before it hands the request over.
+            connection.connection_metadata().is_none()
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = tokio::time::timeout(timeout, exchange) => outcome,
+            true = is_unconnected, if is_hurried => return Err(Error::Connect(SLOW.into())),
+        };
         if outcome.is_err() && is_named {
             self.retire(&pool);
         }

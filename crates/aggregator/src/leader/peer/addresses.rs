@@ -16,6 +16,8 @@ const COSTLY: Duration = Duration::from_secs(1);
 /// How long others are preferred to an address that may refuse what they would take. It outlasts the wait before a
 /// refused request is sent again.
 const AVOID: Duration = Duration::from_secs(30);
+/// An address that has answered within this time is only busy if it is slow to connect.
+const LATELY: Duration = Duration::from_secs(5);
 /// A node keeps to this many of the Helper's addresses while they work, so its connections are few.
 const NEAR_ADDRESSES: usize = 4;
 /// Another is used once each of those has this many requests. Every Helper node with jobs adds its own rounds of claims.
@@ -63,6 +65,8 @@ pub(super) struct InUse<'a> {
     pub url: &'a str,
     /// It has failed a moment ago.
     pub is_shunned: bool,
+    /// It has not answered lately, so it may hang, and the call has an address left that is in no doubt.
+    pub has_stand_in: bool,
 }
 
 impl Addresses {
@@ -88,10 +92,13 @@ impl Addresses {
         let start = if urls.len() > NEAR_ADDRESSES { first % urls.len() } else { 0 };
         let in_order = urls[start..].iter().chain(&urls[..start]).enumerate();
         let (_, url) = in_order.filter(|(_, url)| !tried.contains(&url.as_str())).min_by_key(load)?;
+        let is_sound = |url| known.get(url).is_none_or(|at| !at.is_in_doubt());
+        let has_other = urls.iter().any(|it| it != url && !tried.contains(&it.as_str()) && is_sound(it));
         let address = known.entry(url.clone()).or_default();
+        let has_stand_in = has_other && address.answered_at.is_none_or(|at| now >= at + LATELY);
         let is_shunned = address.is_shunned(now);
         (address.in_flight, address.last_used) = (address.in_flight + 1, Some(now));
-        Some(InUse { addresses: self, urls, began: now, url, is_shunned })
+        Some(InUse { addresses: self, urls, began: now, url, is_shunned, has_stand_in })
     }
 
     /// Notes that `url` has refused a request which another address took, or might have.
@@ -171,6 +178,20 @@ mod tests {
         );
         run(&addresses, 90, |_| false).await;
         assert_eq!(run(&addresses, 5, |_| false).await.2, [1, 2, 3, 4]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_is_waited_for_if_it_has_just_answered_or_all_others_have_failed() {
+        let (addresses, urls) = (Addresses::default(), ["a", "b"].map(String::from));
+        let turn = |is_answered| {
+            let address = addresses.pick(NodeId(1), &urls, &[]).unwrap();
+            address.note(is_answered);
+            (address.url, address.has_stand_in)
+        };
+        assert_eq!([true; 3].map(turn), [("a", true), ("b", true), ("a", false)]);
+        sleep(LATELY).await;
+        assert_eq!([false; 3].map(turn), [("a", true), ("b", false), ("a", false)]);
+        assert!(!Addresses::default().pick(NodeId(1), &urls, &["a"]).unwrap().has_stand_in);
     }
 
     #[tokio::test(start_paused = true)]
