@@ -170,7 +170,10 @@ impl<'a> Tally<'a> {
                 self.untold
             );
         }
-        if !self.left.is_empty() {
+        if !self.left.is_empty() && !self.may_be_stored {
+            // The next run draws a seed of its own, and lines that were sent under both would count twice.
+            text += "\nnothing was stored, so run it again as a new upload, without the options above";
+        } else if !self.left.is_empty() {
             text += &format!(
                 "\nto send the rest, run it again; on another machine, add `{}`",
                 self.options(&self.left)
