@@ -4,6 +4,8 @@
 //! client's certificate. Any [hello](offer) that is not plainly of that kind goes to `rustls`, as does one whose keys are invalid.
 //! So nothing here negotiates, or refuses a hello. Once the client has [finished](unconfirmed), [`records`] takes over.
 
+#[cfg(any(test, feature = "fuzzing"))]
+pub(super) mod harness;
 mod offer;
 mod secret;
 #[cfg(test)]

@@ -3,10 +3,10 @@
 use super::{BROTLI, GROUP, LEGACY_VERSION, PROTOCOL, SCHEME, SUITE, VERSION};
 use crate::tls::hello::Fields;
 
-const GROUPS: u16 = 10;
-const SCHEMES: u16 = 13;
+pub(super) const GROUPS: u16 = 10;
+pub(super) const SCHEMES: u16 = 13;
 pub(super) const ALPN: u16 = 16;
-const COMPRESSION: u16 = 27;
+pub(super) const COMPRESSION: u16 = 27;
 pub(super) const VERSIONS: u16 = 43;
 pub(super) const KEY_SHARE: u16 = 51;
 /// Extensions that would change the handshake: two for the types of certificates, then a pre-shared key, early data and a cookie.
@@ -14,7 +14,7 @@ const UNUSUAL: [u16; 5] = [19, 20, 41, 42, 44];
 /// Twice as many as a browser sends.
 const MAX_EXTENSIONS: usize = 40;
 /// ML-KEM's key and X25519's.
-const SHARE_BYTES: usize = size_of::<crypto::mlkem::Key>() + 32;
+pub(super) const SHARE_BYTES: usize = size_of::<crypto::mlkem::Key>() + 32;
 
 /// A hello that offers all that the narrow handshake chooses.
 pub(super) struct Offer<'a> {

@@ -115,3 +115,17 @@ impl Keys {
         wire.extend(tag);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_server_s_handshake_keys_are_those_of_rfc_8448_section_3() {
+        let shared = hex::decode("8bd4054fb55b9d63fdfbacf9f04b9f0d35e6d63f537563efd46272900f89492d").unwrap();
+        let hellos = hex::decode("860c06edc07858ee8e78f0e7428c58edd6b43f2ca3e6e95f02ed063cf0e1cad8").unwrap();
+        let keys = Secret::from(&Secret::of_handshake(&shared).expand(b"s hs traffic", &hellos)).keys();
+        assert_eq!(hex::encode(*keys.key), "3fce516009c21727d0f2e4e86ee403bc");
+        assert_eq!(hex::encode(keys.iv), "5d313eb2671276ee13000b30");
+    }
+}

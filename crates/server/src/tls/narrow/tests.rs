@@ -230,3 +230,14 @@ fn no_damaged_hello_is_taken_that_rustls_would_answer_otherwise() {
     }
     assert!(taken > 1000, "{taken}");
 }
+
+#[test]
+fn the_fuzzer_s_scripts_reach_hellos_that_are_taken() {
+    let (mut rng, mut taken) = (StdRng::seed_from_u64(0), 0);
+    for _ in 0..5000 {
+        let script = [(); 2].map(|()| [rng.random(), 2, rng.random_range(0..64), rng.random()]).concat();
+        harness::fuzz_handshake(&script);
+        taken += usize::from(Offer::parse(&harness::hello(&script)).is_some());
+    }
+    assert!((500..4500).contains(&taken), "{taken}");
+}
