@@ -29,10 +29,23 @@ failures. It now goes no further than four times the largest request that has go
 
 The time is mostly the waits after long runs of failures. Restoring only what the last success's speed would carry was tried first, and did too little, since a small request's time is all latency.
 
+**A fourth fix.** The upload still gave up now and then. Doubling waits fit 26 tries in 30 s, as a balancer that failed every request showed. At 0.67 all of those fail
+once in 33,000, and 100,000 lines need about 260 requests to get through, so one upload in 130 failed.
+
+| Option | Verdict |
+|---|---|
+| More patience | `--timeout` would no longer hold. |
+| Shorter waits for everyone | Millions of lone clients would ask a dead server over twice as often. |
+| Quick tries that earlier successes earn | The first request has earned none, and alone fails once in 33,000. |
+| Waits that grow by a twelfth, for a sender of twelve reports or more | Built. At least 60 tries fit, so even 100,000 requests all get through but for 4 in a million. |
+
+After a 429, a 503, a `Retry-After` or no connection, the waits still double. A balancer with no backend gets about 67 tries in place of 26, and all but the first
+ten hold one report.
+
 **Cost.** A limit that appears in the middle of an upload takes five more tries to find. Behind a real limit, each failure by chance [can cost one more try](bug-bulk-forgets-a-size-limit.md).
 
 **Tests.** `bulk_requests_keep_their_size_while_the_leader_is_unavailable`,
 `bulk_requests_stay_large_when_every_other_one_fails_whatever_its_size`,
 `bulk_requests_shrink_below_a_size_that_has_got_through_if_a_limit_comes_later`,
 `bulk_requests_regain_their_size_once_a_small_one_has_failed_and_then_got_through` and `requests_stay_large_when_two_in_three_fail_whatever_their_size`.
-The case `bulk-upload-crawls-behind-502s` allows 90 s, and still fails in some runs.
+The case `bulk-upload-crawls-behind-502s` runs it on real processes.

@@ -450,8 +450,12 @@ impl Client {
                         streak.note_lone_failure(body.len());
                     }
                     // One long run of chance failures would end the whole upload. A Leader that is plainly down or busy is spared.
-                    let may_be_chance = !is_unavailable && matches!(error, Error::Unknown { after: None, .. });
-                    if backoff.pause_for(if may_be_chance { reports.len() } else { 1 }, error.retry_after()).await {
+                    let may_be_chance =
+                        !is_unavailable && matches!(error, Error::Unknown { after: None, .. });
+                    if backoff
+                        .pause_for(if may_be_chance { reports.len() } else { 1 }, error.retry_after())
+                        .await
+                    {
                         continue;
                     }
                     let unsent = Err(unsent());
