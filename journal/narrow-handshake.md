@@ -26,4 +26,7 @@ on a public port, which only models have read.
 
 Chromium and Firefox both get it. A test that damages hellos and asks `rustls` found one mistake before it landed: the top byte of a hello's length was dropped.
 
+A second model read it against RFC 8446, and found no fault. It is stricter than the RFC in one place, where it refuses a second ChangeCipherSpec. Its keys
+match RFC 8448's. The `handshake` fuzzer found nothing in three million runs, and the browsers' drill kept all five promises with the setting on.
+
 The product gained about 650 lines and lost 30.
