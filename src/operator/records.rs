@@ -23,7 +23,8 @@ pub(crate) struct AuditArgs {
 pub(crate) struct ReleasesArgs {
     #[command(flatten)]
     listing: Listing,
-    /// The task's name or ID [default: all]
+    /// The task's name or ID, even if it has been deleted [default: all]
+    #[arg(allow_hyphen_values = true)]
     task: Option<String>,
     /// Only this partner's tasks
     #[arg(long, value_name = "NAME")]

@@ -194,7 +194,12 @@ async fn a_leader_deletes_a_task_at_both_operators_once_nothing_would_be_lost_an
     for operator in [leader, helper] {
         let rows = clusters.json(operator, "partner usage a --from 2020-01-01 --by-task").await;
         assert_eq!(json!([rows[0]["task"], rows[0]["reports"], rows[0]["batches"]]), json!(["t", 10, 1]));
+        for word in ["t", "a/t", id.as_str().unwrap()] {
+            let rows = clusters.json(operator, &format!("releases {word}")).await;
+            assert_eq!(json!([rows[0]["task_id"], rows[0]["count"], rows[1]]), json!([id, 10, null]));
+        }
     }
+    fails(dir, &format!("releases b/t {LEADER}"), &["no task has the name"]).await;
 
     // A task without an agreement goes from one operator at a time, here while its reports wait.
     let client = clusters.local.client("sums").unwrap();

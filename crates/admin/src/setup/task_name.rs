@@ -25,6 +25,12 @@ pub fn composed(name: &str) -> String {
     name.nfc().collect()
 }
 
+/// Whether a command's `word` is this name, alone or as `PARTNER/NAME`.
+pub fn fits(word: &str, name: &str, partner: Option<&str>) -> bool {
+    is_same(name, word)
+        || word.split_once('/').is_some_and(|(owner, rest)| partner == Some(owner) && is_same(name, rest))
+}
+
 /// Finds the task that a command's `word` means: an ID, a name, or `PARTNER/NAME`. `parts` gives a task's parameters and its
 /// partner's name. It fails if several fit.
 pub fn find<'a, T>(
@@ -32,16 +38,14 @@ pub fn find<'a, T>(
     tasks: impl IntoIterator<Item = T>,
     parts: impl Fn(&T) -> (&'a Task, Option<&'a str>),
 ) -> Result<Option<T>> {
-    let (id, qualified) = (word.parse().ok(), word.split_once('/'));
+    let id = word.parse().ok();
     let mut fitting = Vec::new();
     for item in tasks {
         let (task, partner) = parts(&item);
         if id == Some(task.id) {
             return Ok(Some(item));
         }
-        let is_qualified =
-            qualified.is_some_and(|(owner, name)| partner == Some(owner) && is_same(&task.name, name));
-        fitting.extend((is_qualified || is_same(&task.name, word)).then_some(item));
+        fitting.extend(fits(word, &task.name, partner).then_some(item));
     }
     if fitting.len() > 1 {
         let words = fitting.iter().take(MAX_SHOWN).map(|item| match parts(item) {

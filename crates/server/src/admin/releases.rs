@@ -1,23 +1,45 @@
 //! The call that lists the batches which this operator has released. Their rows outlast results and tasks, so it can miss none.
 
-use admin::{api, setup::collector_fingerprint};
+use std::collections::BTreeSet;
+
+use admin::{
+    api,
+    setup::{collector_fingerprint, task_name},
+};
 use dap::{Bucket, Interval, Time};
+use http::StatusCode;
 use state::{
     GroupId, TaskKey,
-    control::{ListResults, ReadEarlierCollectors},
+    control::{ListResults, ReadEarlierCollectors, TaskLabel},
 };
 
-use super::{Outcome, Session};
+use super::{ApiError, Outcome, Session};
 
 impl Session<'_> {
+    /// The task that `word` means, and the deleted ones that it has meant.
+    fn tasks_ever_called(&self, word: &str) -> Outcome<BTreeSet<TaskKey>> {
+        let id = word.parse().ok();
+        let fits = |label: &TaskLabel| {
+            self.sees(label.partner)
+                && (id == Some(label.id) || task_name::fits(word, &label.name, Some(&label.partner_title)))
+        };
+        let deleted = self.cache.metadata.deleted.iter().filter(|(_, it)| fits(&it.label));
+        let mut keys = BTreeSet::from_iter(deleted.map(|(&key, _)| key));
+        match self.task(word) {
+            Err(ApiError(StatusCode::NOT_FOUND, _)) if !keys.is_empty() => {}
+            held => _ = keys.insert(held?.0),
+        }
+        Ok(keys)
+    }
+
     pub(super) async fn releases(&self, call: api::ListReleases) -> Outcome<api::Releases> {
         self.require_fresh()?;
         let partner = call.partner.map(|name| self.partner(&name)).transpose()?;
-        let task = call.task.map(|word| self.task(&word)).transpose()?;
+        let tasks = call.task.map(|word| self.tasks_ever_called(&word)).transpose()?;
         let is_wanted = |key, of| {
             self.sees(of)
                 && partner.is_none_or(|(wanted, _)| of == wanted)
-                && task.is_none_or(|(wanted, _)| key == wanted)
+                && tasks.as_ref().is_none_or(|wanted| wanted.contains(&key))
         };
         let from = call.after.map_or(TaskKey(0), |(task, _)| task);
         let Some((first, _)) =
