@@ -299,6 +299,45 @@ fn sound_reports_that_wait_with_them_at_the_last_release_go_before_they_expire()
     });
 }
 
+/// Their job leaves just as the Helper is replaced, or because its other reports would expire. A proxy holds back the reply,
+/// and repeats the job after the import. 0.5.0 then calls them replays in every later job.
+#[test]
+fn those_that_the_last_release_spoils_are_in_the_ledger_and_the_others_total_is_exact() {
+    for is_replaced_late in [true, false] {
+        each_draft_with(short_lived, async |sim, task| {
+            meet_the_last_release(sim).await;
+            let (time, batch) = sim.past(task);
+            let key = lose_a_key(sim, task, time, 2).await;
+            let record = is_replaced_late.then(|| sim.leader.hold::<NoteHelperKeys>(Leg::Request, None));
+            let mut is_judged = false;
+            sim.wire.proxy(move |sent| {
+                is_judged |= sent.reports.len() == 5;
+                match sent.reports.len() {
+                    3 => Act::VouchForRejection(Reason::ReportReplayed),
+                    _ => answer_as_v5(sent, is_replaced_late && !is_judged),
+                }
+            });
+            if !is_replaced_late {
+                sleep(secs(60)).await;
+                assert_eq!(sim.counts(&sim.leader, task).await.pending, 5);
+                // A skip could fall within the send.
+                sleep(secs(task.settings.max_report_age_secs)).await;
+            }
+            until_helper_rejects(sim, task, 3).await;
+            restore(sim, task, &key).await;
+            drop(record);
+            sim.history.record.lock().abandons_keyless = true;
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
+            let counts = sim.counts(&sim.leader, task).await;
+            assert_eq!(
+                (counts.stored, counts.pending, counts.rejected.values().sum()),
+                (8, 0, 3),
+                "{counts:?}"
+            );
+        });
+    }
+}
+
 /// The Helper is replaced just as their job leaves. It would claim their IDs at a send after the import, and never release them.
 /// So there must be no second send.
 #[test]

@@ -73,6 +73,17 @@ fn a_task_that_moves_here_or_moves_back_skips_the_other_leaders_numbers() {
 }
 
 #[test]
+fn so_does_one_that_began_here_when_it_moves_back() {
+    scenario(Setup::new([spec(Draft::V18)]), async |sim| {
+        let task = &sim.task(0);
+        collect_first(sim, task).await;
+        start_at(sim, task, sim.leader.time()).await;
+        sleep(secs(120)).await;
+        collect_past(sim, task, 2).await;
+    });
+}
+
+#[test]
 fn a_task_whose_distant_start_is_lifted_as_it_never_ran_elsewhere_begins_with_batch_1_at_once() {
     scenario(Setup::new([]), async |sim| {
         let task = &import(sim, &spec(Draft::V18), sim.leader.time().plus(30 * DAY_SECS)).await;

@@ -10,6 +10,7 @@ mod guards;
 mod late;
 mod many_tasks;
 mod moving;
+mod open_sums;
 mod race;
 mod restoring;
 mod start;

@@ -203,6 +203,23 @@ fn damage_that_leaves_a_foreign_helpers_reply_sound_gets_its_batch_withheld() {
     });
 }
 
+/// A limit: only a digest could show it.
+#[test]
+fn damage_that_leaves_a_job_sound_gets_its_report_rejected_by_both() {
+    each_foreign(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        sim.wire.script(|sent| if sent.reports.is_empty() { Act::Pass } else { Act::DamageUnnoticed });
+        sim.upload(NodeId(1), &sim.reports(task, time, 4)).await;
+        sim.drain(task).await;
+        for cluster in [&sim.leader, &sim.helper] {
+            let rows = cluster.any_node().unwrap().ledger(task.key).await.unwrap();
+            let row = rows.iter().find(|row| row.start == task.dap.start_of(batch.start)).unwrap();
+            assert_eq!(row.counts.aggregated, 3);
+        }
+        assert_eq!(sim.counts(&sim.leader, task).await.rejected.values().sum::<u64>(), 1);
+    });
+}
+
 /// A limit: only the Helper can tell such a report in time, and the Leader must not count it.
 #[test]
 fn a_report_that_only_the_leader_finds_invalid_gets_only_its_bucket_withheld() {

@@ -87,8 +87,12 @@ pub enum Act {
     RefuseEarly(Problem),
     /// Each report gets this verdict, though the Helper's nodes never see it.
     RejectAs(Reason),
+    /// The same, with the Helper's receipt.
+    VouchForRejection(Reason),
     /// Changes the last byte of the request's body.
     Damage,
+    /// The same, for a Helper that checks no digest and gives no receipt.
+    DamageUnnoticed,
     /// Changes the body of a successful reply.
     Rewrite(Box<dyn FnOnce(Bytes) -> Bytes + Send>),
 }
@@ -347,16 +351,29 @@ impl Wire {
                 });
                 Ok(refusal(&problem))
             }
-            Act::RejectAs(reason) => {
+            act @ (Act::RejectAs(reason) | Act::VouchForRejection(reason)) => {
                 let inits = dap::job::decode_request(&sent.task.dap, sent.request.body()).unwrap();
                 let answers = inits.iter().map(|init| (init.share.metadata.id, Answer::Reject(reason)));
-                Ok(Response::new(encode_response(&sent.task.dap, answers).into()))
+                let mut reply = Response::new(encode_response(&sent.task.dap, answers).into());
+                if matches!(act, Act::VouchForRejection(_)) {
+                    use aggregator::vouching::{Digest, receipt};
+                    let receipt = receipt(&sent.task.settings, Digest::of(sent.request.body()), &reply);
+                    reply.headers_mut().insert(RECEIPT_HEADER, receipt);
+                }
+                Ok(reply)
             }
-            Act::Damage => {
+            act @ (Act::Damage | Act::DamageUnnoticed) => {
                 self.history.helper_refused(&sent);
                 let damage =
                     |body: Bytes| [&body[..body.len() - 1], &[!body[body.len() - 1]]].concat().into();
-                self.helper.serve(to, sent.request.clone().map(damage)).await.ok_or_else(broken)
+                let mut request = sent.request.clone().map(damage);
+                if matches!(act, Act::Damage) {
+                    return self.helper.serve(to, request).await.ok_or_else(broken);
+                }
+                request.headers_mut().remove("content-digest");
+                let mut reply = self.helper.serve(to, request).await.ok_or_else(broken)?;
+                reply.headers_mut().remove(RECEIPT_HEADER);
+                Ok(reply)
             }
             Act::Unreachable => {
                 self.history.helper_refused(&sent);

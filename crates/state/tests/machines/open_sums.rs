@@ -1,0 +1,26 @@
+//! The bound on the memory that the sums of long vectors can take.
+
+use dap::{Role, Task, TaskId, Vdaf};
+use splitsum_state::{Format, control::*};
+
+use crate::fixture::*;
+
+#[test]
+fn a_histogram_of_100_000_may_have_twenty_open_buckets_and_one_of_10_000_any_number() {
+    for role in [Role::Leader, Role::Helper] {
+        for (length, hours, is_taken) in [(100_000, 19, true), (100_000, 20, false), (10_000, 1000, true)] {
+            let mut control = control(role, 1);
+            raise(&mut control, Format::LATEST);
+            let held = metadata(&control);
+            let mut settings = held.settings_of(&held.tasks[&TASK]);
+            let vdaf = Vdaf::Histogram { length, chunk_length: 300 };
+            settings.task = Task { id: TaskId([2; 32]), name: "long".into(), vdaf, ..settings.task };
+            settings.max_report_age_secs = hours * 3600;
+            settings.expire_after_secs = TaskSettings::DEFAULT_EXPIRE_AFTER_SECS;
+            let refusal =
+                control.run(&PutTask { settings, software: Software::Splitsum, how: Put::Add }).err();
+            assert_eq!(refusal.is_none(), is_taken, "{length} for {hours} hours: {refusal:?}");
+            assert!(refusal.is_none_or(|it| it.0.contains("32 MB")));
+        }
+    }
+}
