@@ -154,6 +154,8 @@ pub(crate) enum Tag {
     ReadExtent = 174,
     ReadSpan = 175,
     ReadAwaited = 176,
+    CountRuns = 177,
+    CountRunsByTask = 178,
     Switch = 180,
     Raise = 181,
     ReadFormat = 182,

@@ -17,7 +17,10 @@ use futures::future::join_all;
 use parking_lot::RwLock;
 use state::{Capability, GroupId, TaskKey, format, lane::ReadBacklogBytes};
 
-use super::job_memory::{HELD_PER_FREE, Holder};
+use super::{
+    backlog_memory,
+    job_memory::{HELD_PER_FREE, Holder},
+};
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::TransientError,
@@ -44,25 +47,34 @@ pub(crate) fn check(cache: &MetadataCache, task: TaskKey) -> Result<(), Transien
         && cache.metadata.tasks.get(&task).is_some_and(|it| holders.read().contains(&Holder::of(it)))
     {
         return Err(TransientError::Busy(
-            "the reports that wait for this task's Helper fill its share of the disks",
+            "the reports that wait for this task's Helper fill its share of the disks or the memory",
         ));
     }
     Ok(())
 }
 
-/// The encoded list of the partners that are over their share of this node's disk.
+/// The encoded list of the partners that are over their share of this node's disk or memory.
 pub(crate) async fn verdict(core: &Core) -> Option<Bytes> {
-    let (cache, mut held) = (core.cache()?, BTreeMap::<_, u64>::new());
+    let cache = core.cache()?;
+    let mut over = BTreeSet::from_iter(backlog_memory::over_share(core, &cache).await);
+    if cache.has_several_partners() {
+        over.extend(over_share_of_disk(core, &cache).await.into_iter().flatten());
+    }
+    (!over.is_empty()).then(|| format::append(&over, Vec::new()).into())
+}
+
+async fn over_share_of_disk(core: &Core, cache: &MetadataCache) -> Option<Vec<Holder>> {
+    let mut held = BTreeMap::<_, u64>::new();
     // A disk with no room takes nobody's uploads, and those must stay free to go to other lanes.
     let most = Some(core.env.platform.room_bytes().saturating_mul(HELD_PER_FREE)).filter(|&most| most > 0)?;
     if cache.lanes.iter().map(|&lane| core.env.groups.log_bytes_from(lane, 0)).sum::<u64>() <= most {
         return None;
     }
     for &lane in &cache.lanes {
-        add_backlog(core, &cache, lane, &mut held).await;
+        add_backlog(core, cache, lane, &mut held).await;
     }
     held.retain(|_, bytes| *bytes > most);
-    Some(format::append(&Vec::from_iter(held.into_keys()), Vec::new()).into())
+    Some(held.into_keys().collect())
 }
 
 /// Adds the bytes that wait in this node's replica of a lane to each partner's.
@@ -85,7 +97,9 @@ pub(crate) async fn watch(core: Arc<Core>) {
         core.rest(JUDGE_EVERY).await;
         let Some(cache) = core.cache().filter(|cache| cache.role() == dap::Role::Leader) else { continue };
         let mut over = BTreeSet::new();
-        if core.can(Capability::Partners) && cache.has_several_partners() {
+        if core.can(Capability::Partners)
+            && (cache.has_several_partners() || backlog_memory::may_be_short(&core, &cache).await)
+        {
             let nodes = BTreeSet::from_iter(
                 cache.lanes.iter().flat_map(|&lane| cache.metadata.placement.nodes(lane)),
             );

@@ -2,7 +2,7 @@
 //!
 //! - [`memory`] bounds the bytes that bodies, uploads and jobs hold.
 //! - [`job_memory`] shares a Leader's memory for jobs among its partners.
-//! - [`disk_share`] does the same for its disks.
+//! - [`disk_share`] does the same for its disks and, with [`backlog_memory`], for the memory that waiting reports take.
 //! - [`verify`] shares the compute threads fairly among partners, and then among their tasks, by [`shares`].
 //! - [`quota`] holds each of a Helper's partners to its rate.
 //! - [`aimd`] adapts the jobs in flight to what a Helper can take.
@@ -11,6 +11,7 @@
 //! - [`turns`] keeps large uploads from delaying small ones.
 
 pub(crate) mod aimd;
+mod backlog_memory;
 pub(crate) mod disk_share;
 pub(crate) mod job_memory;
 pub mod memory;

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::harness::*;
 
 /// How many tasks get reports.
-const TASKS: usize = 70;
+pub const TASKS: usize = 70;
 
 /// Runs a story with [`TASKS`] tasks of both drafts under one agreement, which has this many `others`.
 fn among(others: usize, story: impl AsyncFnOnce(&Arc<Sim>, &[Arc<TaskInfo>])) {
@@ -26,11 +26,11 @@ fn among(others: usize, story: impl AsyncFnOnce(&Arc<Sim>, &[Arc<TaskInfo>])) {
     });
 }
 
-async fn fill(sim: &Sim, tasks: &[Arc<TaskInfo>], time: dap::Time) {
+pub async fn fill(sim: &Sim, tasks: &[Arc<TaskInfo>], time: dap::Time) {
     join_all(tasks.iter().map(|task| sim.store(task, time, 2))).await;
 }
 
-async fn assert_counts(sim: &Sim, tasks: &[Arc<TaskInfo>], count: u64) {
+pub async fn assert_counts(sim: &Sim, tasks: &[Arc<TaskInfo>], count: u64) {
     for task in tasks {
         sim.drain(task).await;
         for cluster in [&sim.leader, &sim.helper] {
@@ -158,4 +158,40 @@ fn no_report_is_sent_that_a_helper_with_a_slow_clock_would_call_too_early() {
         sleep(secs(300)).await;
         assert_counts(sim, &tasks, 2).await;
     });
+}
+
+/// Node 4 is a spare, and holds no lane.
+#[test]
+fn uploads_are_deferred_before_an_outage_s_backlog_fills_the_memory_but_not_another_partner_s() {
+    for has_other in [false, true] {
+        scenario(Setup { nodes: [4, 3], shards: [3, 1], ..Setup::new([]) }, async |sim| {
+            let spec = TaskSpec::new(Draft::V18);
+            let other = if has_other { Some(sim.add_task(&spec).await) } else { None };
+            let tasks = sim.launch_among(&vec![spec; TASKS], 0).await.split_off(has_other.into());
+            // One partner may then have 50 runs.
+            sim.leader
+                .ids()
+                .into_iter()
+                .for_each(|id| sim.leader.host(id, |it| it.memory_bytes = Some(64_500)));
+            sim.leader.lanes().into_iter().for_each(|id| sim.leader.group(id, |it| it.entry_bytes = 1000));
+            *sim.wire.link_fails.lock() = Some("refused");
+            let time = sim.past(&tasks[0]).0;
+            let all_answer = async |task, answer: Upload| {
+                sleep(secs(5)).await;
+                for id in sim.leader.ids() {
+                    assert_eq!(sim.upload(id, &sim.reports(task, time, 1)).await[0], answer, "at {id:?}");
+                }
+            };
+            fill(sim, &tasks[1..40], time).await;
+            all_answer(&tasks[0], Upload::Stored).await;
+            fill(sim, &tasks[40..55], time).await;
+            all_answer(&tasks[0], Upload::Unknown).await;
+            if let Some(other) = &other {
+                all_answer(other, Upload::Stored).await;
+            }
+            *sim.wire.link_fails.lock() = None;
+            assert_counts(sim, &tasks[1..55], 2).await;
+            all_answer(&tasks[0], Upload::Stored).await;
+        });
+    }
 }

@@ -64,12 +64,25 @@ pub struct ReadAwaited {
     pub now: Time,
 }
 
+/// Asks how many runs are queued. Each takes memory.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CountRuns;
+
+/// Asks the same for each task that has any.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CountRunsByTask;
+
 fn due_queues(queues: &TaskQueues, now: Time) -> impl Iterator<Item = &Queue> {
     let is_held = move |name: &QueueName| matches!(*name, QueueName::Bucket { due, .. } if due > now);
     queues.iter().filter(move |(name, _)| !is_held(name)).map(|(_, queue)| queue)
 }
 
 impl Lane {
+    pub(super) fn runs_by_task(&self) -> Vec<(TaskKey, u64)> {
+        let count = |queues: &TaskQueues| queues.values().map(|queue| queue.runs.len() as u64).sum();
+        self.pending.tasks().iter().map(|(&task, queues)| (task, count(queues))).collect()
+    }
+
     pub(super) fn extent(&self, ReadExtent(from): ReadExtent) -> Extent {
         Extent { first: self.pending.needed_from(from), written: self.written }
     }
@@ -87,8 +100,8 @@ impl Lane {
                 break;
             }
             let queues = due_queues(queues, now).filter(|_| !except.contains(&task));
-            let runs = queues.flat_map(|queue| queue.runs.range((span.start, false)..(span.end, false)));
-            let mut runs = Vec::from_iter(runs.map(|(_, stretch)| stretch.clone()));
+            let runs = queues.flat_map(|queue| queue.runs.beginning_in(&span));
+            let mut runs = Vec::from_iter(runs.cloned());
             runs.sort_by_key(|stretch| stretch.run.first);
             size += 1 + runs.len();
             page.runs.extend((!runs.is_empty()).then_some((task, runs)));

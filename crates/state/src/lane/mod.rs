@@ -12,6 +12,7 @@ mod crowd;
 mod job;
 mod pending;
 mod queue;
+mod runs;
 mod section;
 mod selected;
 mod store;
@@ -27,7 +28,7 @@ use serde_with::As;
 
 pub(crate) use self::pending::PendingReports;
 pub use self::{
-    crowd::{Extent, ReadAwaited, ReadExtent, ReadSpan, ReadWorkOf, SpanPage},
+    crowd::{CountRuns, CountRunsByTask, Extent, ReadAwaited, ReadExtent, ReadSpan, ReadWorkOf, SpanPage},
     job::Job,
     queue::{BLOCK_BYTES, Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
@@ -92,6 +93,8 @@ requests! {
     Query ReadExtent => Extent;
     Query ReadSpan => SpanPage;
     Query ReadAwaited => Vec<TaskKey>;
+    Query CountRuns => u64;
+    Query CountRunsByTask => Vec<(TaskKey, u64)>;
 }
 
 /// Makes a job of runs whose IDs have been claimed. The reply is the job, or `None` if some of the
@@ -313,6 +316,8 @@ impl Machine for Lane {
             ReadExtent::TAG => message.answer(|query| self.extent(query)),
             ReadSpan::TAG => message.answer(|query| self.span(query)),
             ReadAwaited::TAG => message.answer(|query| self.awaited(query)),
+            CountRuns::TAG => message.answer(|CountRuns| self.pending.queued().runs),
+            CountRunsByTask::TAG => message.answer(|CountRunsByTask| self.runs_by_task()),
             ReadWaiting::TAG => message.answer(|ReadWaiting(task)| self.waiting(task)),
             ReadJob::TAG => message.answer(|ReadJob(id)| self.pending.jobs().get(&id).cloned()),
             ReadOldest::TAG => message.answer(|ReadOldest| self.oldest().map(|(_, source)| source)),

@@ -163,11 +163,15 @@ impl PendingReports {
             let names = self.tasks.get(&task).into_iter().flat_map(|queues| queues.keys().copied());
             for name in Vec::from_iter(names) {
                 *left += self.change_queue(task, name, |queue| {
-                    for (_, gone) in
-                        queue.runs.extract_if(.., |_, stretch| has_expired(task, stretch.buckets))
-                    {
-                        queued.get_mut().into_iter().for_each(|totals| totals.remove(&gone));
-                    }
+                    queue.runs.retain(|stretch| {
+                        let is_over = has_expired(task, stretch.buckets);
+                        queued
+                            .get_mut()
+                            .filter(|_| is_over)
+                            .into_iter()
+                            .for_each(|totals| totals.remove(stretch));
+                        !is_over
+                    });
                     queue.stretches().map(|stretch| u64::from(stretch.run.count)).sum::<u64>()
                 });
             }

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, io};
 use dap::{Bucket, Interval, Time};
 use serde::{Deserialize, Serialize};
 
-use super::require;
+use super::{require, runs::Runs};
 use crate::TaskKey;
 
 /// The most entries of other queues that a run reaches across, since reading a run reads every entry in it.
@@ -168,6 +168,7 @@ pub(super) struct Growth {
 /// What some runs come to together.
 #[derive(Clone, Default)]
 pub(super) struct Totals {
+    pub runs: u64,
     pub reports: u64,
     pub bytes: u64,
     /// How many of them have [waited since](Stretch::waiting_since) each time.
@@ -176,12 +177,14 @@ pub(super) struct Totals {
 
 impl Totals {
     pub(super) fn add(&mut self, stretch: &Stretch) {
+        self.runs += 1;
         self.reports += u64::from(stretch.run.count);
         self.bytes += stretch.run.bytes;
         *self.since.entry(stretch.waiting_since()).or_default() += 1;
     }
 
     pub(super) fn remove(&mut self, stretch: &Stretch) {
+        self.runs -= 1;
         self.reports -= u64::from(stretch.run.count);
         self.bytes -= stretch.run.bytes;
         if *self.since.entry(stretch.waiting_since()).and_modify(|runs| *runs -= 1).or_default() == 0 {
@@ -190,10 +193,10 @@ impl Totals {
     }
 }
 
-/// The runs of one queue, by [`Run::name`].
+/// One queue.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Queue {
-    pub(crate) runs: BTreeMap<(u64, bool), Stretch>,
+    pub(crate) runs: Runs,
     /// The last upload. Only a run that ends there may grow, or it would cover reports that were taken or refused.
     pub(crate) tail: u64,
 }
@@ -201,7 +204,7 @@ pub(crate) struct Queue {
 impl Queue {
     /// In the order of the log.
     pub(super) fn stretches(&self) -> impl Iterator<Item = &Stretch> {
-        self.runs.values()
+        self.runs.iter()
     }
 
     /// The first entry that it needs.
@@ -215,7 +218,7 @@ impl Queue {
         if !new.run.moved {
             self.tail = new.run.last;
         }
-        match self.runs.values_mut().next_back() {
+        match self.runs.last_mut() {
             Some(Stretch { run, filter, buckets })
                 if !(run.moved || new.run.moved)
                     && run.last == tail
@@ -235,14 +238,14 @@ impl Queue {
             }
             _ => {
                 totals.into_iter().for_each(|totals| totals.add(&new));
-                self.runs.insert(new.run.name(), new);
+                self.runs.insert(new);
             }
         }
     }
 
     /// Whether `seen`, an earlier sight of a run, is still wholly here. The run may have grown since.
     pub(super) fn holds(&self, seen: &Stretch) -> bool {
-        self.runs.get(&seen.run.name()).is_some_and(|held| seen.run.last <= held.run.last)
+        self.runs.get(seen.run.name()).is_some_and(|held| seen.run.last <= held.run.last)
     }
 
     /// Removes the reports of a stretch that it holds, and keeps those that joined the run later.
@@ -251,7 +254,7 @@ impl Queue {
         Stretch { run: seen, filter, .. }: &Stretch,
         mut totals: Option<&mut Totals>,
     ) -> io::Result<()> {
-        let Some(held) = self.runs.remove(&seen.name()) else {
+        let Some(held) = self.runs.remove(seen.name()) else {
             return require(false, "a run is taken twice");
         };
         let run = held.run;
@@ -272,7 +275,7 @@ impl Queue {
             };
             let rest = Stretch { run: rest, ..held };
             totals.into_iter().for_each(|totals| totals.add(&rest));
-            self.runs.insert(rest.run.name(), rest);
+            self.runs.insert(rest);
         }
         Ok(())
     }

@@ -57,6 +57,7 @@ pub struct Host {
     pub disk_is_full: bool,
     /// Its logs have left only this much room.
     pub room_bytes: Option<u64>,
+    pub memory_bytes: Option<u64>,
     pub cannot_found: bool,
     /// It agrees to a format, and then fails to mark its data directory.
     pub cannot_mark: bool,

@@ -98,7 +98,7 @@ impl Limits {
 }
 
 /// The machine's memory, or the limit of the process's cgroup if that is less.
-fn memory_bytes() -> Result<usize> {
+pub(crate) fn memory_bytes() -> Result<usize> {
     let mut system = System::new()?;
     let this = sysinfo::Pid::from_u32(std::process::id());
     system.refresh_memory();

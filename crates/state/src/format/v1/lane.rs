@@ -32,7 +32,7 @@ impl From<LaneV1> for LaneV2 {
         let mut pending = PendingReports::default();
         for (key @ QueueKey { task, bucket, due }, QueueV1 { runs, tail }) in queues {
             pending.change_queue(task, QueueName::Bucket { bucket, due }, |queue| {
-                queue.runs = runs.into_iter().map(|(name, run)| (name, Stretch::of(key, run))).collect();
+                runs.into_values().for_each(|run| queue.runs.insert(Stretch::of(key, run)));
                 queue.tail = tail;
             });
         }
