@@ -89,6 +89,11 @@ pub fn bundle_in(agreement: &Agreement, body: &[u8]) -> Option<Bundle> {
     }
 }
 
+/// The body of a request with this bundle.
+pub fn request_with(agreement: &Agreement, bundle: Bundle, nonce: [u8; 16]) -> Vec<u8> {
+    seal(agreement, None, &Request { nonce, question: Question::Jobs(bundle) })
+}
+
 /// The answers in the `reply` to such a request.
 pub fn answers_in(agreement: &Agreement, body: &[u8], reply: &[u8]) -> Option<Answers> {
     open(agreement, Some(Digest::of(body)), reply)

@@ -5,6 +5,7 @@
 
 mod abandoned;
 mod agreements;
+mod bundles;
 mod collection;
 mod collector_key;
 mod deleting;

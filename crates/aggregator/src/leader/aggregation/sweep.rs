@@ -156,6 +156,11 @@ impl Sweeper {
             // By the end of the wait, most of what has just been shipped is done.
             let (mut from, limit) = (0, self.front.load(Relaxed));
             core.rest(core.settings.paced(LOOK_BACK_EVERY)).await;
+            if let Some(cache) = core.cache() {
+                self.lines
+                    .lock()
+                    .retain(|&partner, _| cache.metadata.tasks.of_partner(partner).next().is_some());
+            }
             // An alarm must end even if the partner's last jobs have gone by themselves.
             self.lines
                 .lock()

@@ -4,6 +4,7 @@
 //! while it is not, so the reports of an outage stay in their queues.
 
 use std::{
+    fmt::Display,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
@@ -22,7 +23,7 @@ use tokio::{task::JoinSet, time::Instant};
 use crate::{
     agreement::{MAX_BODY_BYTES, Question},
     bundle::{Answers, Bundle, BundledJob, JobAnswer},
-    core::alarms::AlarmKind,
+    core::alarms::{AlarmKind, Trouble},
     failure_watch::FailureWatch,
     leader::{aggregation::attempt::JobContext, peer::client::PeerError},
     limits::patience::Patience,
@@ -129,34 +130,35 @@ impl Line {
                 heard.time = answers.time.map(|time| (time, now));
                 heard.patience.note_answer(now, now - began);
                 if heard.failing_since.take().is_some() {
-                    self.clear_alarm();
+                    self.clear_alarm(&self.name);
                 }
             }
             Err(error) if now - *heard.failing_since.get_or_insert(now) >= ALARM_AFTER => {
-                let url = partner.agreement.as_ref().map(|it| &*it.helper_url);
-                let name = partner.name.as_deref().unwrap_or_default();
-                let detail = format!("the Helper {name} takes no jobs: {error}");
-                core.alarms.raise_with(
-                    url,
-                    (AlarmKind::HelperUnavailable, error.trouble()),
-                    None,
-                    &self.name,
-                    detail,
-                );
+                self.raise_alarm(&self.name, error.trouble(), format_args!("takes no jobs: {error}"));
             }
             Err(_) => {}
         }
         outcome.map(|answers| answers.jobs)
     }
 
-    fn clear_alarm(&self) {
-        self.context.core.alarms.clear_for(AlarmKind::HelperUnavailable, None, &self.name);
+    /// Raises an alarm that says `what` the Helper does. It lasts until this `source` clears it.
+    pub(super) fn raise_alarm(&self, source: &str, trouble: Trouble, what: impl Display) {
+        let core = &self.context.core;
+        let Some(cache) = core.cache() else { return };
+        let Some(partner) = cache.metadata.partners.get(&self.partner) else { return };
+        let url = partner.agreement.as_ref().map(|it| &*it.helper_url);
+        let detail = format!("the Helper {} {what}", partner.name.as_deref().unwrap_or_default());
+        core.alarms.raise_with(url, (AlarmKind::HelperUnavailable, trouble), None, source, detail);
+    }
+
+    pub(super) fn clear_alarm(&self, source: &str) {
+        self.context.core.alarms.clear_for(AlarmKind::HelperUnavailable, None, source);
     }
 }
 
 impl Drop for Line {
     /// The lane's next leader raises it again, if it still has cause.
     fn drop(&mut self) {
-        self.clear_alarm();
+        self.clear_alarm(&self.name);
     }
 }

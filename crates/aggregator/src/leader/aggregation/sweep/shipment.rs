@@ -4,7 +4,7 @@
 //! [bundle](crate::bundle). Each has its send counted before it leaves, and none is ever changed here.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -44,6 +44,8 @@ const RESEND_AFTER: [Duration; 2] = [Duration::from_millis(100), Duration::from_
 const MOST_FAILURES: u32 = 5;
 /// That is this many, or half of their load.
 const FEW_JOBS: usize = 8;
+/// After this many failures, which take about half a minute, even the shortest bundles have been tried.
+const LASTING_FAILURES: u32 = 2 * MOST_FAILURES + 2;
 
 /// What one load holds until its jobs are done.
 pub(super) struct Shipment {
@@ -52,6 +54,8 @@ pub(super) struct Shipment {
     memory: Arc<JobPermit>,
     charge: u64,
     runs: Vec<(TaskKey, u64)>,
+    /// Its name among the sources of alarms, once it has raised one.
+    alarm: OnceLock<String>,
 }
 
 /// A job that is open in the lane, with its request.
@@ -88,7 +92,14 @@ impl Shipment {
         let runs = Vec::from_iter(runs);
         sweeper.under_way.lock().extend(&runs);
         line.under_way.fetch_add(load.charge, Relaxed);
-        Self { sweeper: sweeper.clone(), line, memory: memory.into(), charge: load.charge, runs }
+        Self {
+            sweeper: sweeper.clone(),
+            line,
+            memory: memory.into(),
+            charge: load.charge,
+            runs,
+            alarm: OnceLock::new(),
+        }
     }
 
     /// A later sweep finds whatever this leaves pending.
@@ -178,7 +189,7 @@ impl Shipment {
             drop(cache);
             // A proxy may answer a large body with any status, or not at all.
             let most_bytes = self.line.request_bytes.load(Relaxed) >> (failures / 2).min(MOST_FAILURES);
-            let mut unsent = std::mem::take(&mut jobs);
+            let (mut unsent, mut is_answered) = (std::mem::take(&mut jobs), true);
             while !unsent.is_empty() {
                 let sizes = unsent.iter().scan(0, |sum, job| {
                     *sum += job.prepared.request.len();
@@ -187,10 +198,21 @@ impl Shipment {
                 let count = sizes.take_while(|&bytes| bytes <= most_bytes).count().max(1);
                 if !self.send(unsent.drain(..count).collect(), failures, &mut jobs).await {
                     jobs.append(&mut unsent);
+                    is_answered = false;
                 }
             }
-            if jobs.is_empty() || failures >= MOST_FAILURES && jobs.len() <= few {
+            let is_lasting = failures >= LASTING_FAILURES;
+            // If only an empty bundle gets through, a job by itself may too.
+            let is_barred = is_lasting && !is_answered && self.line.send(Vec::new(), 0).await.is_ok();
+            if jobs.is_empty() || is_barred || failures >= MOST_FAILURES && jobs.len() <= few {
                 return self.sweeper.attend(jobs.iter().map(|job| job.task.key));
+            } else if is_lasting && is_answered {
+                let source = self.alarm.get_or_init(|| jobs[0].attempt.id.to_string());
+                self.line.raise_alarm(
+                    source,
+                    Default::default(),
+                    "puts off most jobs: its own `status` may say why",
+                );
             }
             sleep((RESEND_AFTER[0] * (1 << failures.min(MOST_FAILURES))).min(RESEND_AFTER[1])).await;
         }
@@ -252,6 +274,7 @@ async fn finish(
 
 impl Drop for Shipment {
     fn drop(&mut self) {
+        self.alarm.get().into_iter().for_each(|source| self.line.clear_alarm(source));
         self.line.under_way.fetch_sub(self.charge, Relaxed);
         let mut under_way = self.sweeper.under_way.lock();
         self.runs.iter().for_each(|run| _ = under_way.remove(run));
