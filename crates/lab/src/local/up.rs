@@ -407,7 +407,9 @@ impl Builder<'_> {
             .map(|side| side.admin().map(|admin| admin.with_patience(SETUP_TIMEOUT)));
         let collector = CollectorPlan::Credential(credential.clone());
         let terms = Terms { waive_all: true, ..Terms::default() };
-        let proposal = setup::propose(&leader_admin?, spec, helper, out, &collector, terms).await?;
+        let leader_admin = leader_admin?;
+        let proposal = setup::propose(&leader_admin, spec, helper, out, &collector, terms).await?;
+        spec.set_keep_results(&leader_admin, proposal.task.id).await?;
         setup::accept(&helper_admin?, &Offer::read(&proposal.offer_file)?, terms).await?;
         let task = proposal.task;
         Ok(LocalTask {
