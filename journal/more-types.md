@@ -31,7 +31,9 @@ Microseconds to verify a report as Leader / Helper under DAP-18, from the `prio3
 | Histogram of 100,000 | 17,579 / 23,140 | 2,191 / 2,613 | 1,502 / 1,419 | 8,109 / 9,594 |
 
 A lone report pays for eight lanes, and can be slower than with the stock crate. A job of long reports waits for eight,
-so that happens only under light traffic.
+so that happens only under light traffic. We tried sending a lone multi-proof report to the portable back end. In three paired runs,
+8 bytes took the Leader 14 to 19 µs in place of 30 to 42, against `prio`'s 21 to 31. But a plan's constants fit only one back end,
+so its results were wrong, as the differential tests showed. A second plan was not built, since it would still fall short of twice.
 
 The older types cost what they did. In five alternating runs of the `reports` example, the Leader took 3.6 to 5.8 µs for
 a histogram of 32 before this and X-Wing, and 3.7 to 5.1 after, in batches of 64. Both medians were 4.2.
