@@ -52,10 +52,11 @@ export class Outbox {
   }
 
   /** Opens the outbox of a task, given the text of its public file. This contacts neither operator. */
-  static async open(task: string, { maxBytes, patienceMs }: OutboxOptions = {}): Promise<Outbox> {
+  static async open(task: string, options: OutboxOptions = {}): Promise<Outbox> {
     if (!globalThis.isSecureContext)
       throw new Error("splitsum runs only in pages from https:// or localhost");
     if (typeof task !== "string") throw new RangeError("the task is not the text of its public file");
+    const { maxBytes, patienceMs } = known(options, ["maxBytes", "patienceMs"]);
     for (const [name, limit = 0] of Object.entries({ maxBytes, patienceMs })) {
       if (!(limit >= 0)) throw new RangeError(`${name} is not a number from 0 up`);
     }
@@ -72,7 +73,8 @@ export class Outbox {
    *
    * @throws A `RangeError` if the value does not fit the task, or a `QuotaExceededError` if the outbox is full.
    */
-  async record(value: Value, { by = {}, time }: RecordOptions = {}): Promise<string> {
+  async record(value: Value, options: RecordOptions = {}): Promise<string> {
+    const { by, time } = known(options, ["by", "time"]);
     const seconds = time === undefined ? undefined : secondsOf(time);
     // The core reads them a moment later, by when the caller may have changed them.
     const copy = Array.isArray(value) ? [...value] : value;
@@ -91,6 +93,7 @@ export class Outbox {
    * awaited. If it throws, so does the flush, and the value stays. By default, refusals go to the console.
    */
   async flush(settled: (outcome: Outcome) => void = logRefusal): Promise<Flush> {
+    if (typeof settled !== "function") throw new RangeError("flush takes only a function for the outcomes");
     return navigator.locks.request(this.#name, { ifAvailable: true }, async (lock): Promise<Flush> => {
       if (!lock) return { state: "busy" };
       const pause = await this.#core.flush(this.#database, this.#options.patienceMs, (id, refusal) =>
@@ -101,6 +104,13 @@ export class Outbox {
         : { state: "done" };
     });
   }
+}
+
+/** A misspelt `time` would otherwise count the value in another hour. */
+function known<T extends object>(options: T, names: (keyof T & string)[]): T {
+  const isPlain = Object.prototype.toString.call(options) === "[object Object]";
+  if (isPlain && Object.keys(options).every((given) => names.some((name) => name === given))) return options;
+  throw new RangeError(`the options are not an object with only ${names.join(" and ")}`);
 }
 
 function secondsOf(time: Date): bigint {

@@ -45,6 +45,8 @@ pub fn task_from_json(json: &[u8]) -> Result<Task, Error> {
 }
 
 fn from_task_file<T: serde::de::DeserializeOwned>(json: &[u8]) -> Result<T, Error> {
+    // Editors on Windows may add a byte order mark.
+    let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
     serde_json::from_slice(json).map_err(|error| {
         Error::input(format!("not a task's public file: {}", transport::without_secrets(&error.to_string())))
     })

@@ -15,7 +15,7 @@ use dap::{Measurement, MeasurementError, ReportId, Shape, Task, Time};
 #[cfg(not(target_family = "wasm"))]
 pub use self::on_disk::Outbox;
 pub use self::queue::{Item, Queue};
-use crate::{Client, Error};
+use crate::{Client, Error, runtime::is_offline};
 
 /// The default bound, which holds about 16,000 values of a histogram.
 pub const DEFAULT_MAX_BYTES: u64 = 1 << 20;
@@ -110,6 +110,10 @@ pub async fn flush<S: Store>(
 }
 
 async fn pause<S: Store>(store: &S, cause: Error) -> Result<Flush, S::Error> {
+    // A pause spares the operators, which a device with no network does not reach. It would only delay its return.
+    if is_offline() {
+        return Ok(Flush::Paused { until: crate::now(), cause: Some(cause) });
+    }
     let asked = cause.retry_after();
     let until = store.change(move |queue| queue.pause(crate::now(), asked, rand::random())).await?;
     Ok(Flush::Paused { until, cause: Some(cause) })

@@ -10,3 +10,8 @@ pub(crate) use tokio::{
 pub(crate) const REPORTS_A_PART: usize = 64;
 /// How many threads make one call's reports.
 pub(crate) const PARTS_AT_ONCE: usize = 8;
+
+/// Whether the device is known to have no network. Only a browser tells.
+pub(crate) fn is_offline() -> bool {
+    false
+}

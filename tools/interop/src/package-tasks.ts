@@ -46,7 +46,7 @@ export const cases = Object.entries(KINDS).flatMap(([kind, [first, keys, values,
 );
 
 /** Tests of faults each have a task. */
-const others = ["tabs", "offline", "proxy", "old-file", "cleared", "keys"].map((name) => ({
+const others = ["tabs", "offline", "no-network", "proxy", "old-file", "cleared", "keys"].map((name) => ({
   name,
   dap: 18,
   keys: "mean = { max = 1000 }",

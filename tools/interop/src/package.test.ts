@@ -25,6 +25,9 @@ const PAGE = `<!doctype html>
 <script>
   var [realFetch, realNow] = [fetch.bind(window), Date.now];
   var setClockBack = (hours) => { Date.now = () => realNow() - hours * 3600_000; };
+  var isOnline = true;
+  Object.defineProperty(navigator, "onLine", { get: () => isOnline });
+  var setOnline = (is) => { [isOnline, fetch] = [is, is ? realFetch : () => Promise.reject(new TypeError())]; };
   var time = new Date(Date.now() - 2 * 3600_000);
   var fileOf = async (name) => (await realFetch(name + ".task.json")).text();
   var openFile = async (...given) => (await import("/node_modules/splitsum/dist/index.js")).Outbox.open(...given);
@@ -87,6 +90,10 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
       ["sum-21", "outbox.record(-1n)", /a value is a number/],
       ["sum-21", "outbox.record(2n ** 64n)", /a value is a number/],
       ["sum-21", "outbox.record(1, { time: Date.now() })", /not a Date/],
+      ["sum-21", "outbox.record(1, time)", /only by and time/],
+      ["sum-21", "outbox.record(1, { timestamp: time })", /only by and time/],
+      ["sum-21", "outboxOf('sum-21', { max_bytes: 10 })", /only maxBytes and patienceMs/],
+      ["sum-21", "outbox.flush(new Event('online'))", /only a function/],
       ["histogram-18", "outbox.record(2 ** 32)", /bucket/],
       ["sum-9", "(await outboxOf('sum-9', { maxBytes: 10 })).record(1)", /^QuotaExceededError.*full/],
       ["sum-9", "outboxOf('sum-9', { maxBytes: NaN })", /maxBytes/],
@@ -104,6 +111,12 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
       assert.match(error, cause);
       assert.deepEqual(queued, []);
     }
+  },
+
+  async "a task's file may begin with a byte order mark"(open) {
+    const tab = await open();
+    const opened = `await openFile(String.fromCharCode(0xfeff) + (await fileOf("sum-9")))`;
+    assert.deepEqual(await tab.run(`return (${opened}).queued()`), []);
   },
 
   async "a tab that is closed during its upload leaves the same IDs and date to another"(open) {
@@ -160,6 +173,20 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
     assert.deepEqual(paused, { state: "paused", until: failed.until });
     assert.deepEqual(await tab.run("setClockBack(2); return outbox.flush()"), DONE);
     await assertCollected("offline", 2, [3]);
+  },
+
+  async "flushes that fail with no network do not delay the one at its return"(open) {
+    const tab = await open();
+    const flushes = await tab.run(`
+      const outbox = await outboxOf("no-network", { patienceMs: 0 });
+      for (const value of [1, 2]) await outbox.record(value, { time });
+      setOnline(false);
+      const { state } = await outbox.flush();
+      setOnline(true);
+      return [state, await (await outboxOf("no-network")).flush()];
+    `);
+    assert.deepEqual(flushes, ["paused", DONE]);
+    await assertCollected("no-network", 2, [3]);
   },
 
   async "only the Leader's own word removes a value, and its refusal reaches the caller"(open) {

@@ -4,7 +4,7 @@ use std::{cell::Cell, convert::Infallible, time::Duration};
 
 pub(crate) use futures::future::LocalBoxFuture as BoxFuture;
 pub(crate) use gloo_timers::future::sleep;
-use js_sys::Promise;
+use js_sys::{Promise, Reflect};
 use wasm_bindgen_futures::JsFuture;
 use web_sys::MessageChannel;
 pub(crate) use web_time::Instant;
@@ -14,6 +14,11 @@ pub(crate) const REPORTS_A_PART: usize = 1;
 pub(crate) const PARTS_AT_ONCE: usize = 1;
 /// How long a page is kept waiting: half a frame.
 const BUDGET: Duration = Duration::from_millis(8);
+
+pub(crate) fn is_offline() -> bool {
+    let navigator = Reflect::get(&js_sys::global(), &"navigator".into());
+    navigator.and_then(|navigator| Reflect::get(&navigator, &"onLine".into())) == Ok(false.into())
+}
 
 pub(crate) async fn timeout<T>(limit: Duration, work: impl Future<Output = T>) -> Result<T, ()> {
     tokio::select! {
