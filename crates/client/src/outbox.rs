@@ -80,14 +80,20 @@ pub async fn flush<S: Store>(
     }
     // Reports that are too early stay at the head of the queue, and hold up no others.
     let (mut early, mut too_early) = (0, None);
+    let (mut done, mut failure) = (HashSet::new(), None);
     for _ in 0..rounds {
         let now = rounded(client.task(), crate::now());
-        let items = store.change(move |queue| queue.stamp(early, most, now)).await?;
+        // Each change rewrites and syncs the whole queue, so one ends the last round and begins this one.
+        let earlier = std::mem::take(&mut done);
+        let advance = move |queue: &mut Queue| {
+            queue.settle(&earlier);
+            queue.stamp(early, most, now)
+        };
+        let items = store.change(advance).await?;
         let outcomes = match client.upload_items(&items).await {
             Ok(outcomes) => outcomes,
             Err(cause) => return pause(store, cause).await,
         };
-        let (mut done, mut failure) = (HashSet::new(), None);
         for (&(id, time, _), outcome) in items.iter().zip(outcomes) {
             if Queue::is_final(&outcome, time, now) {
                 settled(id, outcome.map(drop))?;
@@ -98,12 +104,14 @@ pub async fn flush<S: Store>(
                 failure = failure.or(outcome.err());
             }
         }
-        store.change(move |queue| queue.settle(&done)).await?;
-        if let Some(cause) = failure {
-            return pause(store, cause).await;
+        if failure.is_some() {
+            break;
         }
     }
-    match too_early {
+    if !done.is_empty() {
+        store.change(move |queue| queue.settle(&done)).await?;
+    }
+    match failure.or(too_early) {
         Some(cause) => pause(store, cause).await,
         None => Ok(Flush::Done),
     }
