@@ -43,8 +43,31 @@ servers are development builds. Every total was exact.
 | `flush` of 200 under DAP-09 | 970 to 1,370 | 840 to 1,150 | 164 to 210 |
 | The longest delay of a page's timer during those three | 26 to 91 | 13 to 24 | |
 
-The worst gap is a long queue, at 15 to 20 times the command's time, since the page has one thread and portable cryptography. That gap stays. A flush lets the
+The worst gap is a long queue, at 15 to 20 times the command's time, since the page has one thread and portable cryptography. A flush lets the
 page run between reports, once 8 ms have passed.
+
+## Narrowing that gap
+
+In Chromium's profile of a flush of 2,000, X25519 took 57%, Prio3 11%, the rest of HPKE 5%, and all waiting, for the Leader or IndexedDB, 11%. For each share, `hpke`
+multiplies by the base point twice, and did so without tables.
+
+These are milliseconds for a flush of 2,000 with 32 buckets, in three alternating runs against release servers, with exact totals. Chromium had eight cores
+for itself and the servers. Firefox ran on shared ones, at a load of 100 to 300. "Sealing" runs from a round's stored dates to its first request, and is the floor on one thread.
+
+| Module | With gzip | Chromium | Of that, sealing | Firefox |
+|---|---|---|---|---|
+| Before | 445 kB | 2,713, 3,236, 2,304 | 2,398, 2,894, 2,024 | 5,611, 3,746, 2,158 |
+| With `curve25519-dalek`'s tables | 478 kB | 2,194, 2,318, 1,549 | 1,824, 1,960, 1,275 | |
+| And that crate at `opt-level` 3, chosen | 482 kB | 1,868, 1,807, 1,334 | 1,523, 1,500, 1,081 | 3,551, 1,890, 1,211 |
+| And Prio3, the client, the hashes and AES too | 534 kB | 2,086, 1,815, 2,103 | 1,677, 1,511, 1,704 | |
+| The command, beside each | | 153, 159, 229 | | 339, 212, 153 |
+
+The last two modules also [rewrite the queue less often](outbox.md). A long flush is 1.5 to 2 times as fast, for 8% more to download and no code. It still takes 6 to 12 times
+as long as the command. In Chromium, nothing clearly changed for a flush of one (35 to 38 ms once warm), of 50 with 5,000 buckets (1,000 to 1,220, mostly Prio3's 128-bit
+products), or of 200 under DAP-09 (930 to 1,400, mostly its 200 requests).
+
+Three ways were not built. Tables for the operators' keys, and the browser's own X25519, would each put an HPKE of our own [on devices](stock-client.md). Workers would need
+more of a site's bundler and security policy. WebAssembly's SIMD was not tried, since `curve25519-dalek` has no code for it.
 
 ## Kills
 
