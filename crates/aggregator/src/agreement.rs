@@ -177,7 +177,7 @@ impl Deriver {
     }
 
     fn at_once(core: &Core) -> usize {
-        core.settings.cores.div_ceil(2).into()
+        core.settings.cores().div_ceil(2)
     }
 
     /// The launches must have been [judged](state::control::ClusterMetadata::judge_launch).

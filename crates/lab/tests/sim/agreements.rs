@@ -76,6 +76,17 @@ fn two_partners_tasks_of_one_name_count_apart_and_neither_token_opens_the_others
 }
 
 #[test]
+fn a_task_is_launched_with_the_default_settings() {
+    scenario(Setup { settings: Default::default(), ..Setup::new([]) }, async |sim| {
+        let partner = sim.agree("a", LIMITS).await;
+        let task = sim.launch(&partner, sim.launch_of(&partner, "task", &TaskSpec::new(Draft::V18))).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 3).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 3);
+    });
+}
+
+#[test]
 fn a_partner_that_names_anothers_task_gets_neither_its_id_nor_its_status_nor_its_end() {
     with_a_task(async |sim, _, task| {
         let b = sim.agree("b", LIMITS).await;
