@@ -23,7 +23,7 @@ export async function open(operator: Operator) {
 }
 
 export async function signIn(page: Page, token: string) {
-  await page.getByLabel("Admin token").fill(token);
+  await page.getByLabel("Token", { exact: true }).fill(token);
   await page.getByRole("button", { name: "Show status" }).click();
 }
 

@@ -15,6 +15,19 @@ test("the page shows nothing without the operator's own token", async () => {
   await photograph(page, "sign-in");
 });
 
+test("a token that only reads shows the page, all but the test of the Helper", async () => {
+  const profile = `${localDir}/reader.toml`;
+  splitsum("token", "new", "reader", "--out", profile, "--profile", local.leader.profile);
+  const { page, token, faults } = await open({ ...local.leader, profile });
+  await signIn(page, token);
+  await choose(page, "errors");
+  await shows(page, "#nodes", /leader-1.*leader-2.*leader-3/s);
+  await shows(page, "#peer", /^Testing the Helper needs the admin token/);
+  assert.deepEqual(faults, []);
+  await photograph(page, "reader");
+  await page.close();
+});
+
 test("the page shows nodes, rates, the Helper and the ledger, and a name with markup as text", async () => {
   const fleet = ["fleet", "--dir", localDir, MARKUP, "--rate", "500", "--seconds", "4"];
   splitsum(...fleet, "--at", "3h ago", "--invalid", "0.1", "--repeated", "0.05");

@@ -7,6 +7,7 @@ const TIMEOUT_MS = 10000;
 export const session = { token: "" };
 
 export class Unauthorized extends Error {}
+export class Forbidden extends Error {}
 
 /** @template {keyof Calls} Name @param {Name} name @param {object} body @returns {Promise<Calls[Name]>} */
 export async function call(name, body = {}) {
@@ -27,7 +28,7 @@ export async function call(name, body = {}) {
   const answer = await reply.json().catch(() => undefined);
   if (reply.ok && answer !== undefined) return answer;
   const unreadable = `the reply (HTTP ${reply.status}) was cut short, or came from a proxy and not from the node`;
-  throw new (reply.status === 401 ? Unauthorized : Error)(answer?.error ?? unreadable);
+  throw new ({ 401: Unauthorized, 403: Forbidden }[reply.status] ?? Error)(answer?.error ?? unreadable);
 }
 
 /** @param {unknown} error */

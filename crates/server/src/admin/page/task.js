@@ -1,6 +1,6 @@
 // One task's parameters, peer and ledger.
 
-import { call, cause } from "./call.js";
+import { call, cause, Forbidden } from "./call.js";
 import { bars } from "./chart.js";
 import { find, html, show, table } from "./dom.js";
 import { count, exactDuration, sum, utc } from "./format.js";
@@ -39,7 +39,11 @@ export function showTask(task, status) {
 
 /** @param {Task} task */
 async function helperCheck(task) {
-  const findings = await call("check-task", { task: task.id });
+  const findings = await call("check-task", { task: task.id }).catch((error) => {
+    if (!(error instanceof Forbidden)) throw error;
+  });
+  if (!findings)
+    return [html("p", "note", "Testing the Helper needs the admin token. Any alarm is shown above.")];
   const verdict = (/** @type {string} */ address) => {
     const own = findings.filter((finding) => finding.address === address);
     const faults = own.filter((finding) => !finding.ok).map(({ subject, detail }) => `${subject}: ${detail}`);
