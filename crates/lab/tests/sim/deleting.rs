@@ -153,6 +153,27 @@ fn a_helper_that_deletes_a_task_ends_it_at_the_leader_whose_results_stay() {
 }
 
 #[test]
+fn the_alarm_for_reports_of_a_task_that_the_helper_has_deleted_names_the_way_out() {
+    scenario(Setup::new([]), async |sim| {
+        let partner = sim.agree("a", LIMITS).await;
+        let task = sim.launch(&partner, sim.launch_of(&partner, "old", &TaskSpec::new(Draft::V18))).await;
+        sim.store(&task, sim.leader.time(), 3).await;
+        sim.drain(&task).await;
+        sim.wire.script(|_| Act::Lose);
+        sim.store(&task, sim.leader.time(), 2).await;
+        sleep(secs(5)).await;
+        sim.history.record.lock().gone_at_helper = Some(task.key);
+        sim.helper.order(&DeleteTasks(vec![task.key])).await;
+        sim.wire.heal();
+        until("the alarm says what to do", async || {
+            let mut alarms = sim.leader.nodes().into_iter().flat_map(|node| node.alarms());
+            alarms.any(|alarm| alarm.detail.contains("task delete --drop-reports"))
+        })
+        .await;
+    });
+}
+
+#[test]
 fn no_partner_deletes_anothers_task_at_the_helper() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
         let (partner, stranger) = (sim.agree("a", LIMITS).await, sim.task(0).key);

@@ -96,7 +96,7 @@ async fn send_empty_job(Prober { client, task, .. }: Prober<'_>, url: &str) -> R
     match call.send_to(client, url, Purpose::Real).await.outcome {
         Err(error) if error.is_invalid_body() => Ok("it knows the task and takes our token".into()),
         Err(PeerError::Refused(problem)) if problem.is(ProblemType::UnrecognizedTask) => {
-            bail!("it does not know the task: has it accepted the offer?")
+            bail!("it does not know the task: has it accepted the offer, and not deleted the task?")
         }
         Err(PeerError::Refused(problem))
             if problem.is(ProblemType::UnauthorizedRequest) || matches!(problem.status, 401 | 403) =>

@@ -98,7 +98,7 @@ impl AlarmKind {
             ),
             Self::JobRefused => (
                 "The Helper refuses a job, which is kept and sent again",
-                "Run `splitsum task check`. Usually the token has changed",
+                "Follow the detail, or run `splitsum task check`, which finds a changed token or a missing task",
             ),
             Self::HelperDisagrees => (
                 "The Helper has counted other reports, so a batch is withheld",

@@ -150,6 +150,11 @@ impl Attempt {
         // Ending such a task does not end its alarm, since its reports still wait.
         let way_out = if task.standing.phase == Phase::Unused {
             ". No report of the task has been sent: if none ever can be, run `splitsum task withdraw`"
+        } else if task.closed.has_ended()
+            && matches!(failure, Failure::Peer(PeerError::Refused(it)) if it.is(dap::ProblemType::UnrecognizedTask))
+        {
+            ". If the Helper's operator has deleted the task, these reports can never count: collect what \
+             has been released, and run `splitsum task delete --drop-reports`"
         } else {
             ""
         };

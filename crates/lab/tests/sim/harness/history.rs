@@ -85,6 +85,8 @@ struct Job {
 pub struct Record {
     /// The story gives the Leader a token that the Helper does not take.
     pub tokens_may_differ: bool,
+    /// The story deletes this task at the Helper while the Leader has reports of it.
+    pub gone_at_helper: Option<state::TaskKey>,
     pub tasks: Vec<Arc<TaskInfo>>,
     pub fates: BTreeMap<ReportKey, Fate>,
     jobs: BTreeMap<JobKey, Job>,
@@ -290,7 +292,8 @@ impl History {
                 && (is_fence(&sent.request) || !record.jobs[&job_key(&sent.request)].is_decided)
         };
         let is_locked_out = reply.status() == 401 && self.record.lock().tokens_may_differ;
-        if is_locked_out || (reply.status() == 409 && is_shut_out()) {
+        let is_gone = reply.status() == 400 && self.record.lock().gone_at_helper == Some(sent.task.key);
+        if is_locked_out || is_gone || (reply.status() == 409 && is_shut_out()) {
             return self.helper_refused(sent);
         }
         if is_fence(&sent.request) && reply.status().is_success() {
