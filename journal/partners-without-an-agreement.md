@@ -17,7 +17,7 @@ other software nor a peer of 0.5.0 has. Control's leader therefore still goes th
 
 A fixed share would waste the disks of a Leader whose other partners are well. A partner may instead hold three times the
 room that is left, as for the memory of jobs. So one stuck partner stops at three quarters, and each further one leaves a
-quarter of the rest.
+quarter of the rest. That left [too little for copying](copying-a-backlog.md).
 
 The first design had each node go by its own disk. A spare, or a node with a larger disk, would then have gone on filling
 the others. So each node asks the nodes of its lanes once a second, and goes by most of them. A node whose logs are short

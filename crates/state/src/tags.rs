@@ -141,12 +141,14 @@ pub(crate) enum Tag {
     ChangePolicy = 155,
     KeepMembers = 160,
     ReturnOrder = 161,
-    // 162 to 169: limited tokens and the audit log.
+    // 162 to 166: limited tokens and the audit log.
     ChangeGrants = 162,
     RecordCall = 163,
     RecordOutcome = 164,
     ReadAudit = 165,
     ReadEarlierCollectors = 166,
+    // 167 to 169: a backlog's share of the disks.
+    ReadOldestMany = 167,
     CountRefusals = 170,
     ReadRefusals = 171,
     HearOfPast = 172,

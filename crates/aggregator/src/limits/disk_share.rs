@@ -1,4 +1,4 @@
-//! Shares a Leader's disks among its partners, by the rule of [`job_memory`](super::job_memory).
+//! Shares a Leader's disks among its partners. Each may hold about as much as is still free.
 //!
 //! Each node judges its own disk. A lane needs room on most of its disks, so a node defers a partner's uploads while most of
 //! its lanes' nodes say that the partner is over its share. No answer counts as no, so a fault never stops a partner.
@@ -17,10 +17,7 @@ use futures::future::join_all;
 use parking_lot::RwLock;
 use state::{Capability, GroupId, TaskKey, format, lane::ReadBacklogBytes};
 
-use super::{
-    backlog_memory,
-    job_memory::{HELD_PER_FREE, Holder},
-};
+use super::{backlog_memory, job_memory::Holder};
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::TransientError,
@@ -30,6 +27,27 @@ use crate::{
 pub(crate) const CALL_TAG: u8 = b'F';
 /// How often the verdicts are asked for, and how long a node has to give its own.
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
+/// What copying a backlog takes until its old place is freed: 128 MB between two checkpoints of each lane, and a few seconds' copies.
+const COPYING_BYTES: u64 = 1 << 30;
+
+/// The most that one partner may hold of a disk that has `room_bytes` left.
+///
+/// The others' finished reports are freed only once the backlog has been copied past them. The room must hold the first copies,
+/// the finished reports that make copying worth while, and all that arrives until it is done. A small disk has room for
+/// a whole copy instead.
+fn share_beside(room_bytes: u64) -> u64 {
+    room_bytes.saturating_sub(COPYING_BYTES).max(room_bytes / 3)
+}
+
+/// Keeps the partners that hold more than their share. The largest backlog is what keeps finished reports and spent copies
+/// in the log, so those count against it alone.
+fn keep_those_over(held: &mut BTreeMap<Holder, u64>, log_bytes: u64, room_bytes: u64) {
+    let largest = held.values().copied().max();
+    let compacted_room = room_bytes.saturating_add(log_bytes.saturating_sub(held.values().sum()));
+    held.retain(|_, &mut bytes| {
+        bytes > share_beside(if Some(bytes) == largest { room_bytes } else { compacted_room })
+    });
+}
 
 /// The partners whose uploads this node defers.
 #[derive(Default)]
@@ -66,14 +84,15 @@ pub(crate) async fn verdict(core: &Core) -> Option<Bytes> {
 async fn over_share_of_disk(core: &Core, cache: &MetadataCache) -> Option<Vec<Holder>> {
     let mut held = BTreeMap::<_, u64>::new();
     // A disk with no room takes nobody's uploads, and those must stay free to go to other lanes.
-    let most = Some(core.env.platform.room_bytes().saturating_mul(HELD_PER_FREE)).filter(|&most| most > 0)?;
-    if cache.lanes.iter().map(|&lane| core.env.groups.log_bytes_from(lane, 0)).sum::<u64>() <= most {
+    let room_bytes = Some(core.env.platform.room_bytes()).filter(|&bytes| bytes > 0)?;
+    let log_bytes: u64 = cache.lanes.iter().map(|&lane| core.env.groups.log_bytes_from(lane, 0)).sum();
+    if log_bytes <= share_beside(room_bytes) {
         return None;
     }
     for &lane in &cache.lanes {
         add_backlog(core, cache, lane, &mut held).await;
     }
-    held.retain(|_, bytes| *bytes > most);
+    keep_those_over(&mut held, log_bytes, room_bytes);
     Some(held.into_keys().collect())
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use dap::Draft;
 use futures::FutureExt;
 use http_body_util::StreamBody;
-use state::{NodeId, control::Limits};
+use state::{NodeId, control::Limits, lane::Move};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -47,6 +47,91 @@ fn a_partner_whose_backlog_fills_its_share_of_most_disks_is_deferred_alone_until
         sim.drain(&stuck).await;
         all_answer(&stuck, Upload::Stored).await;
         assert_eq!(sim.collect(&stuck, batch).await.unwrap().count, 108);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_backlog_is_deferred_while_the_room_would_still_hold_a_copy_of_it() {
+    scenario(Setup::new([]), async |sim| {
+        let (stuck, other) = (task_of(sim, "a", LIMITS).await, task_of(sim, "b", LIMITS).await);
+        let time = sim.past(&stuck).0;
+        sim.wire.script(|_| Act::Lose);
+        let bytes = 100 * sim.store(&stuck, time, 100).await[0].bytes.len() as u64;
+        for (room, answer) in [(4 * bytes, Upload::Stored), (2 * bytes, Upload::Unknown)] {
+            sim.leader
+                .ids()
+                .into_iter()
+                .for_each(|id| sim.leader.host(id, |host| host.room_bytes = Some(room)));
+            sleep(secs(3)).await;
+            assert_eq!(sim.upload(NodeId(1), &sim.reports(&stuck, time, 1)).await, [answer]);
+            assert_eq!(sim.upload(NodeId(1), &sim.reports(&other, time, 1)).await, [Upload::Stored]);
+        }
+        sim.wire.heal();
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn the_finished_reports_that_the_largest_backlog_keeps_defer_no_other_partner() {
+    scenario(Setup::new([]), async |sim| {
+        let (stuck, other) = (task_of(sim, "a", LIMITS).await, task_of(sim, "b", LIMITS).await);
+        let time = sim.past(&stuck).0;
+        sim.wire.script(|_| Act::Lose);
+        let report_bytes = sim.store(&stuck, time, 100).await[0].bytes.len() as u64;
+        sim.store(&other, time, 20).await;
+        // Three logs of 40 reports hold nothing that is finished.
+        for (in_each_log, answer) in [(40, Upload::Unknown), (100, Upload::Stored)] {
+            for id in sim.leader.ids() {
+                sim.leader.host(id, |host| {
+                    host.room_bytes = Some(10 * report_bytes);
+                    host.lane_log_bytes = Some(in_each_log * report_bytes);
+                });
+            }
+            sleep(secs(3)).await;
+            assert_eq!(sim.upload(NodeId(1), &sim.reports(&stuck, time, 1)).await, [Upload::Unknown]);
+            assert_eq!(sim.upload(NodeId(1), &sim.reports(&other, time, 1)).await, [answer]);
+        }
+        sim.wire.heal();
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn a_backlogs_runs_are_copied_without_waiting_for_each_other_and_newer_ones_stay() {
+    copies_at_once(false, 20);
+}
+
+#[test]
+fn a_disk_that_has_spent_its_reserve_copies_one_run_at_a_time() {
+    copies_at_once(true, 1);
+}
+
+fn copies_at_once(has_spent_reserve: bool, moves: u64) {
+    let mut setup = Setup::new([]);
+    // Each upload is a run of its own, and only some of them fit in jobs.
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (0, 1);
+    scenario(setup, async |sim| {
+        let (stuck, other) = (task_of(sim, "a", LIMITS).await, task_of(sim, "b", LIMITS).await);
+        let (key, (time, batch), lane) = (stuck.key, sim.past(&stuck), sim.leader.lanes()[0]);
+        let node = sim.leader.leader_of(lane);
+        sim.leader.host(node, |host| host.has_spent_reserve = has_spent_reserve);
+        sim.wire.script(move |sent| if sent.task.key == key { Act::Lose } else { Act::Pass });
+        let reports = sim.reports(&stuck, time, 21);
+        for report in reports[..20].chunks(1) {
+            sim.upload(node, report).await;
+        }
+        let slow_commit = sim.leader.hold::<Move>(Leg::Request, None);
+        sim.upload(node, &sim.reports(&other, time, 100)).await;
+        sim.upload(node, &reports[20..]).await;
+        slow_commit.caught().await;
+        sleep(secs(1)).await;
+        assert_eq!(sim.leader.sent::<Move>(), moves);
+        drop(slow_commit);
+        let backlog: usize = reports.iter().map(|report| report.bytes.len()).sum();
+        until("the log shrinks", async || sim.leader.group(lane, |it| it.pinned_bytes()) <= backlog).await;
+        sim.wire.heal();
+        assert_eq!(sim.collect(&stuck, batch).await.unwrap().count, 21);
         sim.finish().await;
     });
 }

@@ -35,8 +35,8 @@ pub use self::{
     selected::{CutJob, ReadTally, Tally},
     store::{HoldUploads, NotStarted, Store},
     work::{
-        Backlog, OpenJob, ReadBacklog, ReadBacklogBytes, ReadJob, ReadOldest, ReadWaiting, ReadWork, Ready,
-        TaskWork, Urgency, Waiting, join_touching,
+        Backlog, OpenJob, ReadBacklog, ReadBacklogBytes, ReadJob, ReadOldest, ReadOldestMany, ReadWaiting,
+        ReadWork, Ready, TaskWork, Urgency, Waiting, join_touching,
     },
 };
 use crate::{
@@ -88,6 +88,7 @@ requests! {
 requests! {
     since V6;
     Query ReadBacklogBytes => std::collections::BTreeMap<TaskKey, u64>;
+    Query ReadOldestMany => Vec<Source>;
     Command WaiveProof => Option<bool>;
     Query ReadWorkOf => BTreeMap<TaskKey, TaskWork>;
     Query ReadExtent => Extent;
@@ -321,6 +322,7 @@ impl Machine for Lane {
             ReadWaiting::TAG => message.answer(|ReadWaiting(task)| self.waiting(task)),
             ReadJob::TAG => message.answer(|ReadJob(id)| self.pending.jobs().get(&id).cloned()),
             ReadOldest::TAG => message.answer(|ReadOldest| self.oldest().map(|(_, source)| source)),
+            ReadOldestMany::TAG => message.answer(|ReadOldestMany(count)| self.oldest_many(count)),
             ReadAccepted::TAG => {
                 message.answer(|ReadAccepted(task)| self.accepted.get(&task).map_or(0, |&n| n))
             }

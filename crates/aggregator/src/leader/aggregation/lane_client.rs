@@ -5,8 +5,11 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use dap::JobId;
 use state::{
-    Command, GroupId, Several, Stamped, TaskKey,
-    lane::{CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldest, ReadWork, Source, TaskWork},
+    Capability, Command, GroupId, Several, Stamped, TaskKey,
+    lane::{
+        CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldest, ReadOldestMany, ReadWork, Source,
+        TaskWork,
+    },
 };
 
 use crate::{batching::proposals::ProposalBatcher, core::Core, error::TransientError};
@@ -63,9 +66,12 @@ impl LaneClient {
         self.ask_replica(replica, lane, &ReadJob(id)).await
     }
 
-    /// What lies furthest back in the log of this node's replica.
-    pub(super) async fn oldest_in(&self, lane: GroupId) -> Result<Option<Source>, TransientError> {
-        self.core.read_stale(lane, &ReadOldest).await
+    /// The `count` runs and jobs that lie furthest back in the log of this node's replica. Format 5 can name only one.
+    pub(super) async fn oldest_in(&self, lane: GroupId, count: usize) -> Result<Vec<Source>, TransientError> {
+        match self.core.format().has(Capability::Partners) {
+            true => self.core.read_stale(lane, &ReadOldestMany(count)).await,
+            false => self.core.read_stale(lane, &ReadOldest).await.map(Vec::from_iter),
+        }
     }
 
     /// Makes a job. The lane counts its first send only with `counts_send`.

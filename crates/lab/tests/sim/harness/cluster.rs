@@ -55,8 +55,11 @@ pub struct Host {
     pub paused_until: Option<Instant>,
     pub clock_error_secs: i64,
     pub disk_is_full: bool,
+    pub has_spent_reserve: bool,
     /// Its logs have left only this much room.
     pub room_bytes: Option<u64>,
+    /// The size of each of those logs, unless it is huge.
+    pub lane_log_bytes: Option<u64>,
     pub memory_bytes: Option<u64>,
     pub cannot_found: bool,
     /// It agrees to a format, and then fails to mark its data directory.
