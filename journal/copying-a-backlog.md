@@ -18,6 +18,8 @@ and the margin for copies is 1 GB.
 
 Rounds of a fixed size then stalled `a_paused_task_stops_no_other_while_its_reports_fit` for good, in one run of two. No checkpoint
 parts a round, so its spent copies stayed in front of the oldest report. A round is now a 64th of the room and the backlog at most.
+It still stalled in two runs of six on a starved machine, whose checkpoints came 10 s apart. So a lone partner, whose backlog has no
+share, still has one run copied at a time.
 
 A log for each partner would need no copying, but a lane's one log is what lets uploads share a sync. We did not build it.
 
