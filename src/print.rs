@@ -23,7 +23,11 @@ pub(crate) use say;
 
 /// Writes to standard output. A reader that has seen enough, such as `head`, is no error.
 pub(crate) fn text(text: String) -> Result<()> {
-    match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+    unless_unread(writeln!(std::io::stdout(), "{}", text.trim_end()))
+}
+
+fn unless_unread(written: std::io::Result<()>) -> Result<()> {
+    match written {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
@@ -46,7 +50,12 @@ pub(crate) fn report<T: serde::Serialize>(
     value: &T,
     describe: impl FnOnce(&T) -> String,
 ) -> Result<()> {
-    text(if json { serde_json::to_string_pretty(value)? } else { describe(value) })
+    if !json {
+        return text(describe(value));
+    }
+    let mut out = std::io::BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
+    let written = serde_json::to_writer_pretty(&mut out, value).map_err(Into::into);
+    unless_unread(written.and_then(|()| writeln!(out)).and_then(|()| out.flush()))
 }
 
 /// Lines up `rows` under `headings`.

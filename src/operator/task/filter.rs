@@ -12,8 +12,8 @@ use crate::{
     print,
 };
 
-/// How many pages are asked for at once, so that some are read while the node writes the next.
-const PAGES_AT_ONCE: usize = 6;
+/// How many pages are asked for at once. Each waits for the node's next read of control, of which there are ten a second.
+const PAGES_AT_ONCE: usize = 20;
 
 #[derive(Default, clap::Args)]
 pub(crate) struct Conditions {
