@@ -218,8 +218,8 @@ impl Queue {
         if !new.run.moved {
             self.tail = new.run.last;
         }
-        match self.runs.last_mut() {
-            Some(Stretch { run, filter, buckets })
+        match self.runs.last() {
+            Some(Stretch { run, filter, .. })
                 if !(run.moved || new.run.moved)
                     && run.last == tail
                     && *filter == new.filter
@@ -227,10 +227,7 @@ impl Queue {
                     && run.bytes + new.run.bytes <= growth.run_bytes
                     && (!growth.ends_with_block || run.block() == new.run.block()) =>
             {
-                (run.last, run.until) = (new.run.last, new.run.until);
-                run.count += new.run.count;
-                run.bytes += new.run.bytes;
-                *buckets = buckets.spanning(new.buckets);
+                self.runs.extend_last(&new);
                 if let Some(totals) = totals {
                     totals.reports += u64::from(new.run.count);
                     totals.bytes += new.run.bytes;

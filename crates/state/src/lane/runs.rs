@@ -14,67 +14,87 @@ type Name = (u64, bool);
 /// It is stored as a map from each run's name.
 #[derive(Clone, Default, Deserialize)]
 #[serde(from = "Vec<(Name, Stretch)>")]
-pub(crate) struct Runs(VecDeque<Stretch>);
+pub(crate) struct Runs {
+    all: VecDeque<Stretch>,
+    bytes: u64,
+}
 
 impl Runs {
     pub(super) fn len(&self) -> usize {
-        self.0.len()
+        self.all.len()
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Stretch> {
-        self.0.iter()
+        self.all.iter()
     }
 
     /// Those that begin at these indexes of the log.
     pub(super) fn beginning_in(&self, span: &Range<u64>) -> impl Iterator<Item = &Stretch> {
-        let start = self.0.partition_point(|it| it.run.first < span.start);
-        self.0.range(start..).take_while(|it| it.run.first < span.end)
+        let start = self.all.partition_point(|it| it.run.first < span.start);
+        self.all.range(start..).take_while(|it| it.run.first < span.end)
     }
 
-    /// Its name must stay as it is.
-    pub(super) fn last_mut(&mut self) -> Option<&mut Stretch> {
-        self.0.back_mut()
+    /// The size of their reports.
+    pub(super) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub(super) fn last(&self) -> Option<&Stretch> {
+        self.all.back()
+    }
+
+    /// Has the last run, which must exist, take in the reports of a `later` one.
+    pub(super) fn extend_last(&mut self, later: &Stretch) {
+        let Stretch { run, buckets, .. } = self.all.back_mut().expect("there is a run to extend");
+        (run.last, run.until) = (later.run.last, later.run.until);
+        run.count += later.run.count;
+        run.bytes += later.run.bytes;
+        *buckets = buckets.spanning(later.buckets);
+        self.bytes += later.run.bytes;
     }
 
     fn find(&self, name: Name) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&name, |it| it.run.name())
+        self.all.binary_search_by_key(&name, |it| it.run.name())
     }
 
     pub(super) fn get(&self, name: Name) -> Option<&Stretch> {
-        self.0.get(self.find(name).ok()?)
+        self.all.get(self.find(name).ok()?)
     }
 
     /// Adds a run, in the place of any with its name.
     pub(crate) fn insert(&mut self, new: Stretch) {
+        self.bytes += new.run.bytes;
         match self.find(new.run.name()) {
-            Ok(at) => self.0[at] = new,
+            Ok(at) => self.bytes -= std::mem::replace(&mut self.all[at], new).run.bytes,
             Err(at) => {
-                if self.0.len() == self.0.capacity() {
-                    self.0.reserve_exact(1 + self.0.len() / 4);
+                if self.all.len() == self.all.capacity() {
+                    self.all.reserve_exact(1 + self.all.len() / 4);
                 }
-                self.0.insert(at, new);
+                self.all.insert(at, new);
             }
         }
     }
 
     pub(super) fn remove(&mut self, name: Name) -> Option<Stretch> {
-        self.0.remove(self.find(name).ok()?)
+        self.all.remove(self.find(name).ok()?).inspect(|gone| self.bytes -= gone.run.bytes)
     }
 
     pub(super) fn retain(&mut self, keeps: impl FnMut(&Stretch) -> bool) {
-        self.0.retain(keeps);
+        self.all.retain(keeps);
+        self.bytes = self.iter().map(|it| it.run.bytes).sum();
     }
 }
 
 impl From<Vec<(Name, Stretch)>> for Runs {
     fn from(stored: Vec<(Name, Stretch)>) -> Self {
-        Self(stored.into_iter().map(|(_, stretch)| stretch).collect())
+        let bytes = stored.iter().map(|(_, it)| it.run.bytes).sum();
+        Self { all: stored.into_iter().map(|(_, stretch)| stretch).collect(), bytes }
     }
 }
 
 impl Serialize for Runs {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_seq(self.0.iter().map(|it| (it.run.name(), it)))
+        to.collect_seq(self.all.iter().map(|it| (it.run.name(), it)))
     }
 }
 
