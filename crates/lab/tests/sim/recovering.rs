@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use aggregator::AlarmKind;
-use dap::{BatchId, JobId, Obstacle, Reason, selected::key_of};
+use dap::{BatchId, Draft, JobId, Obstacle, Reason, selected::key_of};
 use state::{
     GroupId, GroupKind,
     control::{AcceptRestore, NoteRecoveries},
@@ -106,4 +106,65 @@ fn a_recovery_stops_no_task_whose_batches_are_intervals() {
         sim.store(task, time, 5).await;
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
     });
+}
+
+/// Recovers the lanes to a moment when a job was open that has since filled batch 2. It then names a later batch than before.
+async fn goes_on_after_a_job_is_reopened(sim: &Sim, task: &Arc<TaskInfo>, expires: bool) {
+    count(sim, task, 7).await;
+    let sends = sim.wire.always(|| Act::LoseReply);
+    let reports = sim.reports(task, sim.leader.time(), 8);
+    assert_eq!(sim.upload(sim.leader.any_id(), &reports).await, [Upload::Stored; 8]);
+    until("a job is sent", async || sends() > 0).await;
+    let while_open = lengths(&sim.leader, GroupKind::Lane);
+    sim.wire.heal();
+    sim.drain(task).await;
+
+    sim.history.forget_jobs(&reports);
+    recover(&sim.leader, &while_open).await;
+    // A lane that tells control only after the operator has chosen stops the task again.
+    until("control has heard of each lane", async || {
+        let notes = sim.leader.committed::<NoteRecoveries>();
+        while_open.iter().all(|(lane, _)| notes.iter().any(|(note, _)| note.counts.contains_key(lane)))
+    })
+    .await;
+    go_on(&sim.leader, task, expires).await;
+    if expires {
+        sim.skip(secs(DAY_SECS + 1200)).await;
+    }
+    sim.drain(task).await;
+    count(sim, task, 10).await;
+    assert_eq!(obstacle_of(sim, task, 2).await, Some(Obstacle::Lost));
+    // The job may have begun batch 4 before its reports were dropped, which ends that batch too.
+    let mut collected = 0;
+    for number in 4..=6 {
+        collected += sim.ask_for_batch(task, number).await.map_or(0, |batch| batch.count);
+    }
+    assert_eq!(collected, 10);
+}
+
+#[test]
+fn a_job_that_a_recovery_has_moved_to_another_batch_holds_up_no_later_report() {
+    for expires in [false, true] {
+        each_draft_with(of_five, async |sim, task| goes_on_after_a_job_is_reopened(sim, task, expires).await);
+    }
+}
+
+fn reopen_a_job_at_other_software(expires: bool) {
+    let mut spec = TaskSpec::new(Draft::V09);
+    of_five(&mut spec);
+    scenario(Setup::new([spec]), async |sim| {
+        sim.make_helper_foreign().await;
+        goes_on_after_a_job_is_reopened(sim, &sim.task(0), expires).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "never true that nothing is pending")]
+fn a_moved_job_holds_up_no_report_at_other_software() {
+    reopen_a_job_at_other_software(false);
+}
+
+#[test]
+fn dropping_the_reports_ends_a_moved_job_at_other_software() {
+    reopen_a_job_at_other_software(true);
 }

@@ -96,6 +96,10 @@ pub struct Record {
     fences: BTreeSet<String>,
     /// Under DAP-09, the body that went to each job's path.
     bodies: BTreeMap<String, Bytes>,
+    /// Those of the jobs that a recovered Leader may have forgotten.
+    forgotten_bodies: BTreeMap<String, Bytes>,
+    /// The reports that the Helper counted in such jobs, and their batches.
+    pub forgotten: BTreeMap<ReportId, Option<BatchId>>,
     shares: BTreeMap<(TaskKey, Interval), Bytes>,
     /// Each reply that turned uploads away.
     pub refusals: Vec<HeardRefusal>,
@@ -179,6 +183,16 @@ impl History {
         self.record.lock().jobs.values_mut().for_each(|job| (job.reply, job.is_decided) = (None, false));
     }
 
+    /// A recovered Leader may send these reports again, which have all counted, in other requests and for other batches.
+    pub fn forget_jobs(&self, reports: &[Arc<Report>]) {
+        let record = &mut *self.record.lock();
+        record.forgotten_bodies.append(&mut record.bodies);
+        for report in reports {
+            let batch = record.fate(report).batch();
+            record.forgotten.insert(report.id, batch);
+        }
+    }
+
     pub fn report_made(&self, report: &Arc<Report>) {
         let (report, key) = (report.clone(), (report.task.key, report.id, report.bucket()));
         let fate = Fate {
@@ -245,7 +259,7 @@ impl History {
                 Mark::JobResentByAnotherNode
             });
         } else {
-            for report in &reports {
+            for report in reports.iter().filter(|it| !record.forgotten.contains_key(&it.1)) {
                 let fate = record.fates.get_mut(report).expect("the Leader sends only what clients made");
                 assert!(fate.may_be_stored(), "R2: a report that was only ever refused is in a job");
                 assert!(fate.report.time <= times[0], "the Leader sends a report before its time");
@@ -293,7 +307,11 @@ impl History {
         };
         let is_locked_out = reply.status() == 401 && self.record.lock().tokens_may_differ;
         let is_gone = reply.status() == 400 && self.record.lock().gone_at_helper == Some(sent.task.key);
-        if is_locked_out || is_gone || (reply.status() == 409 && is_shut_out()) {
+        let has_other_body = || {
+            let (path, body) = job_key(&sent.request);
+            self.record.lock().forgotten_bodies.get(&path).is_some_and(|first| *first != body)
+        };
+        if is_locked_out || is_gone || (reply.status() == 409 && (is_shut_out() || has_other_body())) {
             return self.helper_refused(sent);
         }
         if is_fence(&sent.request) && reply.status().is_success() {
@@ -400,6 +418,10 @@ impl History {
         let is_cancelled = job.is_cancelled;
         for (key, mut verdict) in record.keys_of(task, &key.1).iter().zip(verdicts) {
             assert!(verdict.is_err() || !is_cancelled, "R5: the Helper counts a job that it has cancelled");
+            if record.forgotten.contains_key(&key.1) {
+                assert!(verdict.is_err(), "P1: the Helper counts a report in a second job");
+                continue;
+            }
             let time = record.fates[key].report.time;
             if verdict.is_err() && Some(time) < not_started_before {
                 let start = record.helper_starts.get(&task.key);

@@ -43,7 +43,8 @@ impl Record {
             Err(refusal) => {
                 let has_expired = |fate: &&Fate| now >= task.settings.expires_at(fate.report.bucket());
                 assert!(
-                    self.batches(task)[&id].iter().any(has_expired),
+                    self.batches(task)[&id].iter().any(has_expired)
+                        || self.forgotten.values().any(|it| *it == Some(id)),
                     "the Helper refuses a sound batch: {refusal:?}"
                 );
             }

@@ -6,7 +6,7 @@
 //!
 //! | Helper | Proof |
 //! |---|---|
-//! | splitsum | It [vouches](crate::vouching) that it has cancelled the job. |
+//! | splitsum | It [vouches](crate::vouching) that it has cancelled the job, or has another request under a selected job's ID. |
 //! | Other software, DAP-09 | It has taken a [fence](super::fence) under the job's ID, and refuses another body there. |
 //! | Other software, DAP-18 | There is none, since a job is named by its body. |
 //!
@@ -168,6 +168,7 @@ impl Objection {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Word {
     Verdicts,
+    /// This request will never count.
     Cancelled,
     /// The job may still count, or the inquiry has failed.
     Nothing,
