@@ -65,7 +65,7 @@ pub(super) struct InUse<'a> {
     pub url: &'a str,
     /// It has failed a moment ago.
     pub is_shunned: bool,
-    /// It has not answered lately, so it may hang, and the call has an address left that is in no doubt.
+    /// It has not answered lately, so it may hang, and the call has an address left that neither fails nor refuses.
     pub has_stand_in: bool,
 }
 
@@ -92,7 +92,8 @@ impl Addresses {
         let start = if urls.len() > NEAR_ADDRESSES { first % urls.len() } else { 0 };
         let in_order = urls[start..].iter().chain(&urls[..start]).enumerate();
         let (_, url) = in_order.filter(|(_, url)| !tried.contains(&url.as_str())).min_by_key(load)?;
-        let is_sound = |url| known.get(url).is_none_or(|at| !at.is_in_doubt());
+        let is_sound =
+            |url| known.get(url).is_none_or(|at| !at.is_in_doubt() && at.avoided_until <= Some(now));
         let has_other = urls.iter().any(|it| it != url && !tried.contains(&it.as_str()) && is_sound(it));
         let address = known.entry(url.clone()).or_default();
         let has_stand_in = has_other && address.answered_at.is_none_or(|at| now >= at + LATELY);
@@ -192,6 +193,15 @@ mod tests {
         sleep(LATELY).await;
         assert_eq!([false; 3].map(turn), [("a", true), ("b", false), ("a", false)]);
         assert!(!Addresses::default().pick(NodeId(1), &urls, &["a"]).unwrap().has_stand_in);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_is_waited_for_if_the_only_other_one_refuses() {
+        let (addresses, urls) = (Addresses::default(), ["a", "b"].map(String::from));
+        addresses.pick(NodeId(1), &urls, &["b"]).unwrap().note(true);
+        addresses.avoid("a");
+        let address = addresses.pick(NodeId(1), &urls, &[]).unwrap();
+        assert_eq!((address.url, address.has_stand_in), ("b", false));
     }
 
     #[tokio::test(start_paused = true)]
