@@ -392,6 +392,15 @@ async fn a_failure_by_chance_does_not_send_bulk_requests_past_a_size_that_was_to
     assert!(times < 3.0, "the bytes were sent {times} times over");
 }
 
+/// Waits that double would take over 30 s, and these take under 6 s.
+#[tokio::test]
+async fn a_bulk_upload_outlasts_forty_failures_in_a_row() {
+    let server = StandIn::start(|n, _| reply(if n < 40 { 502 } else { 200 }, "")).await;
+    let client = client(&server, Draft::V18).with_patience(Duration::from_secs(30));
+    let outcomes = client.upload_all(&[SLOW_PAGE; 20], Time(0)).await.unwrap();
+    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
+}
+
 /// Such a limit looks like a run of failures by chance, so it costs more.
 #[tokio::test]
 async fn a_bulk_upload_gets_through_a_limit_that_shows_only_as_502() {
