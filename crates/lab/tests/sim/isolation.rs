@@ -136,6 +136,32 @@ fn copies_at_once(has_spent_reserve: bool, moves: u64) {
     });
 }
 
+/// A log is deleted only up to a checkpoint. A replica whose checkpoints lagged has none among the copies, so it frees the
+/// finished log in front of them only if they all move again.
+#[test]
+#[should_panic(expected = "the old log is still needed")]
+fn a_moved_backlog_that_stands_still_at_the_reserve_lets_go_of_the_old_log() {
+    const RUNS: usize = 20;
+    let mut setup = Setup::new([]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (0, 1);
+    scenario(setup, async |sim| {
+        let (stuck, other) = (task_of(sim, "a", LIMITS).await, task_of(sim, "b", LIMITS).await);
+        let (key, (time, _), lane) = (stuck.key, sim.past(&stuck), sim.leader.lanes()[0]);
+        let node = sim.leader.leader_of(lane);
+        sim.wire.script(move |sent| if sent.task.key == key { Act::Lose } else { Act::Pass });
+        for report in sim.reports(&stuck, time, RUNS).chunks(1) {
+            sim.upload(node, report).await;
+        }
+        sim.upload(node, &sim.reports(&other, time, 100)).await;
+        sleep(secs(60)).await;
+        let moves = || sim.leader.group(lane, |it| it.entries::<Move>());
+        assert_eq!(moves(), RUNS, "with room, each run is copied once");
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.host(id, |host| host.disk_is_full = true));
+        sleep(secs(120)).await;
+        assert!(moves() >= 2 * RUNS, "the old log is still needed");
+    });
+}
+
 #[test]
 fn a_partner_holds_a_quarter_of_a_helpers_connections_at_most() {
     scenario(Setup::new([]), async |sim| {
