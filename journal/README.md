@@ -24,6 +24,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Running CI's steps side by side](ci-side-by-side.md)
 - [A step of all of an operator's clocks](clock-steps.md)
 - [Idle and stalled connections](connections.md)
+- [Copying a stuck backlog fast enough](copying-a-backlog.md)
 - [What a request costs at the door, and what binds it](cost-of-a-request.md)
 - [Deleting tasks and results](deleting.md)
 - [The threads that wait for the disk](disk-threads.md)
@@ -43,6 +44,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The figures of b80844cf](figures-of-b80844cf.md)
 - [Five copies](five-copies.md)
 - [The fleet and the benchmark](fleet.md)
+- [What stops the front door](floors-of-the-front-door.md)
 - [A follower that lets a rush pass, and a name whose first address hangs](following-a-rush.md)
 - [A follower skips only on proof](following-on-proof.md)
 - [Format 3: serve two formats, and read the rest](format-3.md)
@@ -93,6 +95,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Pacing the front door](pacing-the-front-door.md)
 - [Partners without an agreement, and shares of disks and connections](partners-without-an-agreement.md)
 - [When a retired HPKE key closes](pinned-keys.md)
+- [Power cuts at format 6](power-cuts-at-format-6.md)
 - [Prio3 in vector lanes](prio3.md)
 - [A job that has been sent changes only on proof](proof-before-a-change.md)
 - [The Python package, and whole spans](python.md)
@@ -100,6 +103,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Quiet tasks' jobs go in bundles](quiet-tasks-in-bundles.md)
 - [Reading format 4 against the promises](reading-format-4.md)
 - [A full cluster stays in the balancer](ready-when-full.md)
+- [A recovery stops tasks with a batch size](recovery-and-selected-batches.md)
 - [Recovery is told, or waits](recovery-is-told.md)
 - [Replicas that come back: the model, and what it changed](recovery-model.md)
 - [Thin or fat link-time optimisation](release-profile.md)
@@ -134,6 +138,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Try a key at upload, and pay for it once](try-a-key-once.md)
 - [What an upload costs, once cryptography is cheap](upload-path.md)
 - [Collection jobs that wait, and that pile up](waiting-batches.md)
+- [What stops the engine](what-stops-the-engine.md)
 - [What the disk costs a report, and writing without a copy](writing-without-a-copy.md)
 - [X-Wing beside X25519](x-wing.md)
 
