@@ -8,7 +8,7 @@ use dap::{Draft, Problem};
 use futures::future::{join, join_all};
 use state::{
     control::PauseTask,
-    lane::{CreateJob, Resend},
+    lane::{CreateJob, ReadSpan, Resend},
 };
 use tokio::time::sleep;
 
@@ -96,6 +96,21 @@ fn an_outage_makes_no_jobs_and_raises_an_alarm_until_it_is_over() {
         *sim.wire.link_fails.lock() = None;
         assert_counts(sim, tasks, 2).await;
         until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::HelperUnavailable)).await;
+    });
+}
+
+/// A known issue: the whole backlog is listed every few seconds, though none of it can be sent.
+#[test]
+#[should_panic(expected = "the backlog is listed again and again")]
+fn a_backlog_is_left_alone_while_the_helper_is_away() {
+    among(0, async |sim, tasks| {
+        *sim.wire.link_fails.lock() = Some("refused");
+        fill(sim, tasks, sim.past(&tasks[0]).0).await;
+        sleep(secs(30)).await;
+        let early = sim.leader.read_with::<ReadSpan>();
+        sleep(secs(120)).await;
+        let late = sim.leader.read_with::<ReadSpan>() - early;
+        assert!(late <= early, "the backlog is listed again and again: {early} bytes, then {late}");
     });
 }
 

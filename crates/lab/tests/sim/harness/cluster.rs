@@ -82,6 +82,8 @@ pub struct Machines {
     pub stalled_work: Option<Vec<Box<dyn FnOnce() + Send>>>,
     /// How many of the messages that each node has sent to groups held each tag.
     pub requests: BTreeMap<(NodeId, u8), u64>,
+    /// How many bytes nodes have read from their own replicas, by the query's tag.
+    pub stale_bytes: BTreeMap<u8, usize>,
     /// How many answers to one node's calls of another have been over a kilobyte long.
     pub long_answers: u64,
     /// How far all of this operator's clocks are from the true time.

@@ -128,6 +128,8 @@ pub struct Wire {
     pub passes_empty_requests: AtomicBool,
     /// A proxy strips the headers of replies whose names begin like this.
     pub strips: Mutex<Option<&'static str>>,
+    /// Replies have a `Date`, which is wrong by this many seconds.
+    pub date_error_secs: Mutex<Option<i64>>,
     /// A proxy answers this one of the Leader's nodes with this status, whenever the path holds this text.
     pub barred: Mutex<Option<(NodeId, u16, &'static str)>>,
     /// That proxy lets each GET through.
@@ -163,6 +165,7 @@ impl Wire {
             poison,
             status_of_keys,
             strips,
+            date_error_secs: Default::default(),
             cut_off,
             passes_empty_requests: Default::default(),
             barred,
@@ -235,6 +238,11 @@ impl Wire {
             request.headers_mut().remove(name);
         }
         let mut reply = self.pass_on(from, now, request).await?;
+        if let Some(error) = *self.date_error_secs.lock() {
+            let secs = self.helper.time().0.saturating_add_signed(error);
+            let date = httpdate::fmt_http_date(std::time::UNIX_EPOCH + Duration::from_secs(secs));
+            reply.headers_mut().insert(http::header::DATE, date.parse().unwrap());
+        }
         if let Some(prefix) = *self.strips.lock() {
             let names =
                 Vec::from_iter(reply.headers().keys().filter(|it| it.as_str().starts_with(prefix)).cloned());

@@ -203,6 +203,42 @@ fn nor_do_they_if_the_leader_runs_other_software() {
     });
 }
 
+/// A known issue: after a long stop, the seal rightly waits for the Helper's word on the time, but nobody is told.
+#[test]
+#[should_panic(expected = "the batch has waited without an alarm")]
+fn a_batch_that_waits_for_a_foreign_helpers_clock_raises_an_alarm() {
+    const STOP_SECS: i64 = 20 * 3600;
+    scenario(Setup::new([TaskSpec::new(dap::Draft::V09)]), async |sim| {
+        sim.make_helper_foreign().await;
+        *sim.wire.strips.lock() = Some("splitsum");
+        for cluster in [&sim.leader, &sim.helper] {
+            cluster.ids().into_iter().for_each(|id| cluster.crash(id));
+            sim.set_clocks(cluster, STOP_SECS);
+            cluster.heal();
+        }
+        until("both serve", async || sim.leader.is_ready() && sim.helper.is_ready()).await;
+        let task = sim.task(0);
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 4).await;
+        sim.drain(&task).await;
+
+        let (mut job, mut silent) = (sim.collection(&task, batch), Vec::new());
+        for error in [None, Some(-STOP_SECS)] {
+            *sim.wire.date_error_secs.lock() = error;
+            sim.keeps_waiting(&mut job, secs(900)).await;
+            if sim.leader.nodes().iter().all(|node| node.alarms().is_empty()) {
+                silent.push(error);
+            }
+        }
+        *sim.wire.date_error_secs.lock() = Some(0);
+        assert_eq!(sim.wait(&mut job).await.unwrap().count, 4);
+        assert!(
+            silent.is_empty(),
+            "the batch has waited without an alarm, with these errors in `Date`: {silent:?}"
+        );
+    });
+}
+
 #[test]
 fn a_helpers_clock_that_is_years_ahead_while_a_voter_is_down_expires_nothing_and_lets_nothing_count_twice() {
     each_draft(async |sim, task| {
