@@ -41,6 +41,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The figures after 0.5.0](figures-after-0.5.0.md)
 - [The figures of 0.1.0](figures-of-0.1.0.md)
 - [The figures of 0.4.0](figures-of-0.4.0.md)
+- [The figures of 0044f9e2](figures-of-0044f9e2.md)
 - [The figures of b80844cf](figures-of-b80844cf.md)
 - [Five copies](five-copies.md)
 - [The fleet and the benchmark](fleet.md)
