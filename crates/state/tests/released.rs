@@ -83,7 +83,7 @@ fn replay<M: Machine, S: Checkpoint>(
                 let (ours, theirs) = (saved_part(&mut machine), load(checkpoint).unwrap());
                 if checkpoint[0] == u8::from(Format::V1) {
                     assert_eq!(comparable(ours), comparable(&theirs), "the state at step {at}");
-                } else if checkpoint[0] < u8::from(Format::PREVIOUS) {
+                } else if checkpoint[0] < u8::from(Format::OLDEST_SERVED) {
                     assert_eq!(save(ours), save(&theirs), "the state at step {at}");
                 } else {
                     assert_eq!(save(ours), checkpoint, "the checkpoint at step {at}");
@@ -142,7 +142,7 @@ fn a_group_saves_the_last_releases_layout_until_its_first_new_command() {
         if format > Format::V1 {
             lane.apply(1, &Switch.encode_for(format)).unwrap();
         }
-        assert_eq!(save(&lane)[0], u8::from(format.max(Format::PREVIOUS)));
+        assert_eq!(save(&lane)[0], u8::from(format.max(Format::OLDEST_SERVED)));
         assert_eq!(load::<Lane>(&save(&lane)).unwrap().format(), format);
     }
 }
@@ -154,7 +154,7 @@ fn trailing_bytes_and_unknown_formats_are_refused_as_unsupported() {
     empty_shard().apply(1, &close).unwrap();
     for (command, cause) in [
         ([&close[..], &[0]].concat(), "follow the last known field"),
-        ([&[7], &close[1..]].concat(), "state format 7"),
+        ([&[8], &close[1..]].concat(), "state format 8"),
         ([&[2], &close[1..]].concat(), "request 1 of format 2 is unknown"),
         (Raise { marked: Default::default() }.encode(), "is unknown"),
     ] {

@@ -264,7 +264,7 @@ impl Upgrade {
         start.args(["node", "--config"]).arg(&node.config);
         let refusal = tokio::time::timeout(PATIENCE, common::output(start)).await.expect("it does not run");
         let said = String::from_utf8_lossy(&refusal.stderr);
-        assert!(said.contains("is in format 6, and this release reads format 5"), "{said}");
+        assert!(said.contains("is in format 7, and this release reads format 6"), "{said}");
 
         // With an empty disk it starts, and the members shut it out.
         let aside = node.data_dir.with_extension("aside");

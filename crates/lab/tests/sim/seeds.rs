@@ -48,7 +48,7 @@ fn draw_setup(env: &Env) -> Setup {
         nodes: [(); 2].map(|()| env.one_of([3, 3, 3, 4, 6])),
         clock_error_secs: env.one_of([[0, 0], [0, 0], [0, 0], [0, 0], [0, 600], [600, 0]]),
         founder_error_secs: [(); 2].map(|()| if env.chance(0.15) { clock_error(env) } else { 0 }),
-        format: env.one_of([Format::PREVIOUS, Format::PREVIOUS, Format::LATEST, Format::LATEST]),
+        format: env.one_of([Format::V5, Format::V5, Format::LATEST, Format::LATEST]),
         settings: Settings {
             cores: 2,
             job_kb: env.one_of([0, 0, 6, 2048]),

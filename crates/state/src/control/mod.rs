@@ -132,7 +132,7 @@ pub use self::{
 use crate::{
     Format, Machine, NodeId, Request, Step, TaskKey,
     archive::Archive,
-    format::{StoredLayout, damaged, unsupported},
+    format::{AddedToControl, AddedToMetadata, StoredLayout, damaged, unsupported},
     message::{Message, requests},
 };
 
@@ -304,6 +304,8 @@ pub struct ClusterMetadata {
     pub policy: Policy,
     /// Cluster time, followed at a limited pace. IDs and buckets expire by this alone.
     pub watermark: Option<Time>,
+    #[serde(skip)]
+    pub(crate) added: AddedToMetadata,
 }
 
 /// Control's state machine. It is empty until the cluster is founded.
@@ -344,6 +346,8 @@ pub(crate) struct Founded {
     pub restoring: Vec<bytes::Bytes>,
     /// The index of the entry being applied.
     pub index: u64,
+    #[serde(skip)]
+    pub added: AddedToControl,
 }
 
 impl Machine for Control {
@@ -490,6 +494,7 @@ impl Control {
             losses: Losses::default(),
             rotate_keys_every_secs: Some(Key::DEFAULT_ROTATION_SECS),
             watermark: None,
+            added: Default::default(),
         };
         self.0 = Some(Founded {
             metadata,
@@ -512,6 +517,7 @@ impl Control {
             selections: BTreeMap::new(),
             restoring: Vec::new(),
             index,
+            added: Default::default(),
         });
         true
     }
@@ -529,7 +535,7 @@ impl Founded {
     fn enter(&mut self, to: Format, pins: BTreeMap<NodeId, KeyPin>) {
         self.change_metadata().format = to;
         match to {
-            Format::V1 | Format::V3 => {}
+            Format::V1 | Format::V3 | Format::V7 => {}
             Format::V6 => {
                 self.inherit_differences();
                 // Format 5 stores no revisions, so replicas that started from different checkpoints differ in them.

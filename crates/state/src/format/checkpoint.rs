@@ -5,7 +5,7 @@ use std::io;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    Format, append, decode,
+    AddedToAggregates, AddedToControl, Format, append, decode,
     v1::{aggregates::AggregatesV1, control::ControlV1, lane::LaneV1},
     v2::{aggregates::AggregatesV2, lane::LaneV2},
     v3::control::ControlV3,
@@ -22,6 +22,7 @@ pub fn save(state: &impl Checkpoint) -> Vec<u8> {
             encode_as(Format::V5, &state.to_v5())
         }
         Format::V6 => encode_as(Format::V6, state),
+        Format::V7 => encode_as(Format::V7, &(state, state.added())),
     }
 }
 
@@ -47,11 +48,12 @@ pub fn load<T: Checkpoint>(bytes: &[u8]) -> io::Result<T> {
         (Format::V4, rest) => decode(rest),
         (Format::V5, rest) => return decode(rest).map(T::from_v5),
         (Format::V6, rest) => return decode(rest),
+        (Format::V7, rest) => return decode(rest).map(|(state, added)| T::with_added(state, added)),
     };
     v4.map(T::v4_to_v5).map(T::from_v5)
 }
 
-/// A state with a layout for each version. The latest is that of its own fields.
+/// A state with a layout for each version. That of version 6 is its own fields.
 pub trait Checkpoint: Serialize + DeserializeOwned {
     /// Its layout in version 1.
     type V1: DeserializeOwned;
@@ -63,7 +65,13 @@ pub trait Checkpoint: Serialize + DeserializeOwned {
     type V4: DeserializeOwned;
     /// Its layout in version 5.
     type V5: Serialize + DeserializeOwned;
+    /// What version 7 stores after the layout of version 6.
+    type Added: Serialize + DeserializeOwned;
 
+    /// The part of the state that its own fields' layout skips.
+    fn added(&self) -> Self::Added;
+    /// Puts that part back.
+    fn with_added(self, added: Self::Added) -> Self;
     /// The version that the group has switched to.
     fn format(&self) -> Format;
     /// Converts a checkpoint of version 1 to the next layout.
@@ -88,6 +96,18 @@ impl Checkpoint for Control {
     type V3 = Option<ControlV3>;
     type V4 = Option<ControlV4>;
     type V5 = Option<ControlV5>;
+    type Added = AddedToControl;
+
+    fn added(&self) -> Self::Added {
+        self.0.as_ref().map(|state| state.added.clone()).unwrap_or_default()
+    }
+
+    fn with_added(mut self, added: Self::Added) -> Self {
+        if let Some(state) = &mut self.0 {
+            state.added = added;
+        }
+        self
+    }
 
     fn format(&self) -> Format {
         self.0.as_ref().map_or(Format::V1, |state| state.metadata.format)
@@ -130,6 +150,16 @@ impl Checkpoint for Lane {
     type V3 = Self::V4;
     type V4 = LaneV4;
     type V5 = LaneV5;
+    type Added = AddedToAggregates;
+
+    fn added(&self) -> Self::Added {
+        self.aggregates.added.clone()
+    }
+
+    fn with_added(mut self, added: Self::Added) -> Self {
+        self.aggregates.added = added;
+        self
+    }
 
     fn format(&self) -> Format {
         self.aggregates.format
@@ -166,6 +196,16 @@ impl Checkpoint for Accounts {
     type V3 = Self::V4;
     type V4 = AccountsV4;
     type V5 = AccountsV5;
+    type Added = AddedToAggregates;
+
+    fn added(&self) -> Self::Added {
+        self.0.added.clone()
+    }
+
+    fn with_added(mut self, added: Self::Added) -> Self {
+        self.0.added = added;
+        self
+    }
 
     fn format(&self) -> Format {
         self.0.format
@@ -203,6 +243,16 @@ impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for 
     type V3 = (T::V3, Extra);
     type V4 = (T::V4, Extra);
     type V5 = (T::V5, Extra);
+    type Added = T::Added;
+
+    fn added(&self) -> Self::Added {
+        self.0.added()
+    }
+
+    fn with_added(mut self, added: Self::Added) -> Self {
+        self.0 = self.0.with_added(added);
+        self
+    }
 
     fn format(&self) -> Format {
         self.0.format()

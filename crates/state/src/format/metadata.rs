@@ -32,6 +32,7 @@ impl Serialize for ClusterMetadata {
                 (0_u64, 0_u64, Format::V5, MetadataV5::from(self.clone())).serialize(to)
             }
             Format::V6 => (0_u64, 0_u64, Format::V6, LatestRef(self)).serialize(to),
+            Format::V7 => (0_u64, 0_u64, Format::V7, (LatestRef(self), &self.added)).serialize(to),
         }
     }
 }
@@ -64,6 +65,9 @@ impl<'de> Visitor<'de> for AnyLayout {
             Format::V4 => next(&mut parts).map(from_v4),
             Format::V5 => next::<MetadataV5, _>(&mut parts).map(Into::into),
             Format::V6 => next(&mut parts).map(|Latest(metadata)| metadata),
+            Format::V7 => {
+                next(&mut parts).map(|(Latest(metadata), added)| ClusterMetadata { added, ..metadata })
+            }
         }
     }
 }

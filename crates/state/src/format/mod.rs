@@ -5,10 +5,11 @@
 //! their old meaning and writes its checkpoints in the old layout, so that a node can still go back.
 //!
 //! The requests of a released version never change, nor do the types inside them. The machines' own types do, so
-//! each released version has a folder here with a frozen copy of its layouts. A build *serves* the latest version and
-//! the one before, which means that it writes them. It only *reads* older ones, and raises such a cluster a step at a
+//! each released version has a folder here with a frozen copy of its layouts. A build *serves* the versions from
+//! [`Format::OLDEST_SERVED`] on, which means that it writes them. It only *reads* older ones, and raises such a cluster a step at a
 //! time before it takes any work.
 
+mod added;
 mod capability;
 mod checkpoint;
 mod metadata;
@@ -23,11 +24,15 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+pub(crate) use self::{
+    added::{AddedToAggregates, AddedToControl, AddedToMetadata},
+    stored::StoredLayout,
+    v5::task::AsSettingsV5,
+};
 pub use self::{
     capability::Capability,
     checkpoint::{Checkpoint, comparable, load, save},
 };
-pub(crate) use self::{stored::StoredLayout, v5::task::AsSettingsV5};
 
 /// A format version. It is the first byte of every request and checkpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,17 +49,21 @@ pub enum Format {
     V4 = 4,
     /// That of release 0.5.0.
     V5 = 5,
-    /// What this build adds.
+    /// That of release 0.6.0.
     V6 = 6,
+    /// What this build adds.
+    V7 = 7,
 }
 
 impl Format {
     /// The newest version that this build reads.
-    pub const LATEST: Self = Self::V6;
-    /// The last release's version, which is the oldest that this build serves.
-    pub const PREVIOUS: Self = Self::V5;
+    pub const LATEST: Self = Self::V7;
+    /// The last release's version.
+    pub const PREVIOUS: Self = Self::V6;
+    /// The oldest version at which a cluster takes work.
+    pub const OLDEST_SERVED: Self = Self::V5;
     /// Every version, the oldest first.
-    pub const ALL: [Self; 6] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6];
+    pub const ALL: [Self; 7] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6, Self::V7];
 
     /// Whether a cluster or a group at this version has `capability`.
     pub fn has(self, capability: Capability) -> bool {
@@ -63,7 +72,7 @@ impl Format {
 
     /// Whether a cluster at this version takes work. An older one only raises its version.
     pub fn is_served(self) -> bool {
-        self >= Self::PREVIOUS
+        self >= Self::OLDEST_SERVED
     }
 
     /// The version that this one is raised to, unless it is the latest.

@@ -129,7 +129,7 @@ fn a_foreign_helper_that_cannot_decrypt_the_test_report_pauses_the_task() {
 
 #[test]
 fn a_task_pauses_before_the_format_is_raised_too() {
-    scenario(Setup { format: Format::PREVIOUS, ..Setup::new([]) }, async |sim| {
+    scenario(Setup { format: Format::V5, ..Setup::new([]) }, async |sim| {
         let task = add_task(sim, Draft::V18, &[Role::Helper], SLASH).await;
         sim.store(&task, sim.past(&task).0, 4).await;
         sleep(secs(60)).await;

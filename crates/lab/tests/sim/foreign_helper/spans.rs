@@ -99,7 +99,7 @@ fn a_helpers_clock_raises_its_alarm_though_it_holds_back_every_job() {
 /// A Helper of 0.5.0 ends a task without asking.
 #[test]
 fn a_node_without_control_hears_of_an_end_after_its_test_was_refused() {
-    scenario(Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
+    scenario(Setup { format: Format::V5, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
         let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
         let _news = sim.leader.hold::<ReadMetadata>(Leg::Request, None);
         let _record = sim.leader.hold::<NoteHelperEnd>(Leg::Request, None);

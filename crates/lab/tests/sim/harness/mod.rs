@@ -154,7 +154,7 @@ impl Sim {
         let software = if is_foreign { Software::Other } else { Software::Splitsum };
         for (cluster, settings) in [&self.helper, &self.leader].into_iter().zip(settings) {
             let add = async || match cluster.metadata().format {
-                Format::LATEST => {
+                format if format.has(state::Capability::Partners) => {
                     cluster.order(&PutTask { settings: settings.clone(), software, how: Put::Add }).await
                 }
                 _ => cluster.order(&AddTask(settings.clone())).await,
@@ -190,7 +190,7 @@ impl Sim {
         for task in self.tasks() {
             let link = task.leader_settings(&self.helper).helper.unwrap();
             self.leader.order(&state::control::SetHelperLink { task: task.key, link }).await.unwrap();
-            if self.leader.metadata().format == Format::LATEST {
+            if self.leader.metadata().format.has(state::Capability::Partners) {
                 let partner = self.leader.metadata().tasks[&task.key].partner;
                 self.leader.order(&DeclareSoftware { partner, software: Software::Other }).await.unwrap();
             }

@@ -68,6 +68,7 @@ impl From<ControlV5> for Founded {
             selections: BTreeMap::new(),
             restoring: Vec::new(),
             index: stored.index,
+            added: Default::default(),
         };
         for (key, batch) in std::mem::take(&mut live.batches.batches) {
             match batch {

@@ -91,6 +91,7 @@ impl From<MetadataV5> for ClusterMetadata {
             rotate_keys_every_secs: stored.rotate_keys_every_secs,
             policy: stored.policy,
             watermark: stored.watermark,
+            added: Default::default(),
         }
     }
 }
