@@ -178,7 +178,7 @@ impl Backoff {
     /// fewer tries than they would if each came from a client of its own.
     pub(crate) async fn pause_for(&mut self, reports: usize, asked: Option<Duration>) -> bool {
         // The random part keeps clients that failed together from coming back together.
-        let wait = asked.unwrap_or_default() + self.step.mul_f64(rand::random_range(0.5..1.0));
+        let wait = asked.unwrap_or_default() + self.step.mul_f64((1.0 + transport::random::fraction()) / 2.0);
         self.step = (self.step + self.step / reports.clamp(1, GENTLEST_GROWTH) as u32).min(MAX_BACKOFF);
         let in_time = self.began.elapsed() + wait < self.patience;
         if in_time {

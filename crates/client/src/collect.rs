@@ -126,7 +126,7 @@ impl CollectionJob {
     pub fn new(query: Interval) -> Self {
         Self {
             query,
-            id: JobId(rand::random()),
+            id: JobId(transport::random::bytes()),
             path: None,
             stands: None,
             is_in_doubt: false,
@@ -144,7 +144,7 @@ impl CollectionJob {
     /// Like [`Self::new`], but a splitsum Leader at format 5 drops the request a few seconds after its last poll. At a later
     /// format, every job closes its interval only while it is polled.
     pub fn attended(query: Interval) -> Self {
-        Self { id: attended::marked(rand::random()), ..Self::new(query) }
+        Self { id: attended::marked(transport::random::bytes()), ..Self::new(query) }
     }
 
     fn is_attended(&self) -> bool {
@@ -438,7 +438,8 @@ impl Collector {
     /// nobody has. The refusal's words show any release, even behind a proxy that hides headers.
     pub async fn finds_leader_splitsum(&self) -> Result<bool, Error> {
         if !self.trust.is_splitsum.load(Relaxed) {
-            let keys = self.leader.path(&format!("hpke_config?task_id={}", TaskId(rand::random())));
+            let keys =
+                self.leader.path(&format!("hpke_config?task_id={}", TaskId(transport::random::bytes())));
             match self.send(Request::builder(), &keys, Bytes::new(), &mut None).await {
                 Err(Failure { error: Error::Refused(problem), .. }) => {
                     if problem.is(ProblemType::UnrecognizedTask) && problem.detail == NO_SUCH_TASK {

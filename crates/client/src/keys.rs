@@ -135,7 +135,7 @@ impl Caches {
             // Some caches ignore the header, and others the query. The number is random, so it names no client.
             head = head.header(CACHE_CONTROL, "no-cache");
             let mark = if path.contains('?') { '&' } else { '?' };
-            path = format!("{path}{mark}fresh={}", rand::random::<u64>());
+            path = format!("{path}{mark}fresh={}", transport::random::number());
         }
         operator.send(head, &path, Bytes::new(), REQUEST_TIMEOUT).await
     }

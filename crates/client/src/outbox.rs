@@ -11,6 +11,7 @@ mod queue;
 use std::collections::HashSet;
 
 use dap::{Measurement, MeasurementError, ReportId, Shape, Task, Time};
+use transport::random;
 
 #[cfg(not(target_family = "wasm"))]
 pub use self::on_disk::Outbox;
@@ -57,7 +58,7 @@ impl Item {
     /// Checks a measurement, and draws its ID.
     pub fn new(task: &Task, measurement: Measurement, time: Option<Time>) -> Result<Self, MeasurementError> {
         measurement.check(&task.vdaf)?;
-        Ok(Self { id: ReportId(rand::random()), time: time.map(|time| rounded(task, time)), measurement })
+        Ok(Self { id: ReportId(random::bytes()), time: time.map(|time| rounded(task, time)), measurement })
     }
 }
 
@@ -123,7 +124,7 @@ async fn pause<S: Store>(store: &S, cause: Error) -> Result<Flush, S::Error> {
         return Ok(Flush::Paused { until: crate::now(), cause: Some(cause) });
     }
     let asked = cause.retry_after();
-    let until = store.change(move |queue| queue.pause(crate::now(), asked, rand::random())).await?;
+    let until = store.change(move |queue| queue.pause(crate::now(), asked, random::fraction())).await?;
     Ok(Flush::Paused { until, cause: Some(cause) })
 }
 

@@ -69,6 +69,8 @@ impl Prio3 {
         use {Instance::*, Measurement::*};
         // `prio` would refuse an invalid measurement too, but its errors may quote the value.
         measurement.check(&self.task.vdaf)?;
+        // `prio` draws its masks from the thread's generator, which a fork copies. Two shares with one mask show both measurements.
+        prio_rand::rng().reseed().expect("the system has randomness");
         let context = &self.context;
         Ok(match (&self.instance, measurement) {
             (Count08(vdaf), Count(flag)) => shard08(vdaf, flag, id),

@@ -11,7 +11,7 @@ use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::{StreamExt, future::join_all, stream};
 use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE, request};
 use tokio::sync::Mutex;
-use transport::receipt::Receipt;
+use transport::{random, receipt::Receipt};
 
 use crate::{
     Aggregator, Backoff, Error, LeaderSoftware, LeaderTraits, Measurement, Relay, SavedKeys, Sharder,
@@ -238,7 +238,10 @@ impl Client {
 
     fn with_new_ids(&self, measurements: &[Measurement], time: Time) -> Vec<(ReportId, Time, Measurement)> {
         let time = self.task.start_of(self.task.bucket_of(time));
-        measurements.iter().map(|measurement| (ReportId(rand::random()), time, measurement.clone())).collect()
+        measurements
+            .iter()
+            .map(|measurement| (ReportId(random::bytes()), time, measurement.clone()))
+            .collect()
     }
 
     async fn seal_items(&self, items: &[(ReportId, Time, Measurement)]) -> Result<Vec<SealedReport>, Error> {

@@ -50,13 +50,13 @@ impl CollectorCredential {
     pub fn generate_for(kem: Kem, aead: Aead) -> Self {
         let (private_key, public_key) = kem.gen_keypair().into_parts();
         Self {
-            id: rand::random(),
+            id: u8::from_ne_bytes(crate::random::bytes()),
             kem,
             kdf: Kdf::Sha256,
             aead,
             public_key: Secret::new(public_key),
             private_key: Secret::new(private_key),
-            token: Secret::new(BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; 32]>())),
+            token: Secret::new(BASE64_URL_SAFE_NO_PAD.encode(crate::random::bytes::<32>())),
         }
     }
 

@@ -22,7 +22,6 @@ use hyper_util::{
     },
     rt::TokioIo,
 };
-use rand::seq::SliceRandom;
 use tokio::{net::TcpStream, time::timeout};
 use tower::{BoxError, Service, ServiceExt, service_fn};
 
@@ -66,7 +65,7 @@ impl Dialer {
             None => (self.resolve)(host.into()).await?,
         };
         // A random order spreads connections over the nodes, and lets a retry reach another one.
-        addresses.shuffle(&mut rand::rng());
+        addresses.sort_by_cached_key(|_| crate::random::number());
         let mut attempts = FuturesUnordered::new();
         let mut failure = BoxError::from("the name has no address");
         loop {

@@ -11,6 +11,7 @@ pub mod fingerprint;
 mod headers;
 pub mod http;
 pub mod oblivious;
+pub mod random;
 pub mod receipt;
 mod secrecy;
 mod stage;
