@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Builds the Python package's wheel, installs it outside this repository, and checks its types. Then it runs its tests, its README's
-# example and the tutorial, on clusters of the command $1. It publishes nothing.
+# Builds the Python package's wheel, installs it outside this repository, and checks its types. Then it runs its tests, its cases, its
+# README's example and the tutorial, on clusters of the command $1. It publishes nothing.
 set -euo pipefail
 splitsum=$(realpath "$1")
 package=$(realpath "$(dirname "$0")/../../crates/python")
@@ -20,3 +20,4 @@ stubtest splitsum._core
 # The files run side by side, since they mostly wait.
 basename -a "$package"/tests/test_*.py |
   xargs --max-procs 0 --max-args 1 python -B -m unittest discover --verbose --start-directory "$package/tests" --pattern
+SPLITSUM_PYTHON=$outside/venv/bin/python "$package/../../tests/cases/run" "$splitsum" --needing "the Python package"
