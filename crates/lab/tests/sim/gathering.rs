@@ -3,7 +3,7 @@
 use dap::Draft;
 use futures::future::join_all;
 use state::lane::Store;
-use tokio::time::{Duration, sleep};
+use tokio::time::{Duration, Instant, sleep, sleep_until};
 
 use crate::harness::*;
 
@@ -17,7 +17,8 @@ fn bulk_uploads_share_entries_only_if_their_senders_can_wait() {
         let body = bytes::Bytes::from(reports[0].bytes.repeat((130 << 10) / reports[0].bytes.len()));
         let known = node.cache().unwrap().task(&task.dap.id).unwrap().clone();
         let entries_for = async |is_patient| {
-            sleep(secs(1)).await;
+            // Periods end on the grid, so where a burst begins decides how many of them it spans.
+            sleep_until(node.grid().next(Instant::now() + secs(1), secs(1))).await;
             let before = sim.leader.sent::<Store>();
             let upload = async |nth: u64| {
                 sleep(Duration::from_millis(5 * nth)).await;

@@ -89,6 +89,7 @@ pub struct Machines {
     /// How far all of this operator's clocks are from the true time.
     pub clock_error_secs: i64,
     pub disputes: super::disputes::Disputes,
+    pub copies: Copies,
 }
 
 pub struct Cluster {
@@ -111,6 +112,7 @@ impl Cluster {
     /// Does what the set-up commands do, and returns once control has all its voters.
     pub async fn found(self: &Arc<Self>, setup: &super::Setup, side: usize) {
         let (shards, format) = (setup.shards[side], setup.format);
+        self.machines.lock().copies = setup.copies;
         let first = self.boot();
         self.host(first, |host| {
             host.clock_error_secs = setup.founder_error_secs[side];

@@ -23,22 +23,31 @@ pub struct Disputes {
 }
 
 impl Disputes {
-    pub fn note(&mut self, asker: NodeId, asked_at: Instant, error_secs: Option<i64>, now: Time) {
+    pub fn note(
+        &mut self,
+        asker: NodeId,
+        voters: usize,
+        asked_at: Instant,
+        error_secs: Option<i64>,
+        now: Time,
+    ) {
         let round = self.rounds.entry(asker).or_insert((asked_at, Vec::new()));
         if round.0 != asked_at {
             *round = (asked_at, Vec::new());
         }
         round.1.push(error_secs);
-        let heard = Vec::from_iter(round.1.iter().flatten().copied());
-        if round.1.len() < 3 || heard.len() < 2 {
+        let mut heard = Vec::from_iter(round.1.iter().flatten().copied());
+        if round.1.len() < voters || heard.len() <= voters / 2 {
             return;
         }
         for earlier in self.all.iter_mut().filter(|dispute| dispute.asker == asker) {
             earlier.ended_at.get_or_insert(now);
         }
-        if let [first, second] = heard[..]
-            && first != second
-            && let Ok(lead_secs) = first.max(second).try_into()
+        heard.sort_unstable();
+        // The median, if the silent clocks are all behind, and if they are all ahead.
+        let (earliest, latest) = (heard[heard.len() - 1 - voters / 2], heard[voters / 2]);
+        if earliest < latest
+            && let Ok(lead_secs) = latest.try_into()
         {
             self.all.push(Dispute { asker, lead_secs, ended_at: None });
         }
