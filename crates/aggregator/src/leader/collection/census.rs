@@ -33,7 +33,14 @@ const IN_FLIGHT_SECS: u64 = 20;
 /// When every report of `interval` that the Leader will ever acknowledge has been stored.
 pub(crate) fn last_report_at(task: &KnownTask, interval: Interval) -> Time {
     let too_old_at = task.settings.admits_until(Bucket(interval.end.0.saturating_sub(1)));
-    task.ends_at.map_or(too_old_at, |end| end.min(too_old_at)).plus(IN_FLIGHT_SECS)
+    last_report_of(task).into_iter().fold(too_old_at.plus(IN_FLIGHT_SECS), Time::min)
+}
+
+/// The same for all of a task's reports, if it has an end that cannot be put off.
+pub(crate) fn last_report_of(task: &KnownTask) -> Option<Time> {
+    let too_old_at =
+        task.dap().options.task_interval.map(|it| it.end.plus(task.settings.max_report_age_secs));
+    Some(task.lasting_end.into_iter().chain(too_old_at).min()?.plus(IN_FLIGHT_SECS))
 }
 
 /// One task's counts, from the lanes that answered. The counts of aggregated reports only grow, so these are a floor.

@@ -11,7 +11,7 @@ use state::{
 use transport::Stage;
 
 use super::{
-    census::{Censuses, last_report_at},
+    census::{Censuses, last_report_of},
     jobs::CollectionState,
 };
 use crate::{
@@ -48,7 +48,7 @@ pub(super) async fn assign(
         }
         // Each step covers all that the one before has seen: the last upload, its job's end, and the batch that this has filled.
         let dated = Interval { start: Bucket(0), end: BatchNumber::BUCKETS.start };
-        let is_over = task.ends_at.and(core.clock.proven()) >= Some(last_report_at(task, dated));
+        let is_over = last_report_of(task).is_some_and(|last| core.clock.proven() >= Some(last));
         let census = censuses.take(task.key, &[dated]).await?;
         let is_drained = census.fill(dated).pending == 0 && census.check_complete(core).await.is_ok();
         if settle_all(core, task).await? && is_drained {

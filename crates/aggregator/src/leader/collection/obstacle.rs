@@ -9,7 +9,7 @@ use state::{
 };
 use tokio::time::timeout;
 
-use super::census::{Censuses, last_report_at};
+use super::census::{Censuses, last_report_of};
 use crate::{
     core::{Core, metadata::KnownTask},
     error::{RequestError, TransientError},
@@ -83,7 +83,7 @@ pub(super) async fn of_short(
     // Reports that came before the task's end may be dated after it, so all later buckets are counted.
     let rest = Interval { end: Bucket(u64::MAX), ..interval };
     let is_nothing_left = async {
-        task.ends_at.and(core.clock.proven()).filter(|&now| now >= last_report_at(task, rest))?;
+        last_report_of(task).filter(|&last| core.clock.proven() >= Some(last))?;
         let census = censuses.take(task.key, &[rest]).await.ok()?;
         census.check_complete(core).await.ok()?;
         let has_result = core.refresh().await.ok()?.task_by_key(task.key)?.closed.any_collected(rest);
