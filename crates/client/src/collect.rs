@@ -114,6 +114,8 @@ pub struct CollectionJob {
     #[serde(skip)]
     is_in_doubt: bool,
     #[serde(skip)]
+    is_repeated: bool,
+    #[serde(skip)]
     was_denied: bool,
     #[serde(skip)]
     has_overflowed: bool,
@@ -130,6 +132,7 @@ impl CollectionJob {
             path: None,
             stands: None,
             is_in_doubt: false,
+            is_repeated: false,
             was_denied: false,
             has_overflowed: false,
             stage: None,
@@ -145,6 +148,12 @@ impl CollectionJob {
     /// format, every job closes its interval only while it is polled.
     pub fn attended(query: Interval) -> Self {
         Self { id: attended::marked(transport::random::bytes()), ..Self::new(query) }
+    }
+
+    /// The same job, for a numbered batch that the caller has had. A Leader of other software forgets a job in time, and
+    /// would then give its number to a new batch. So there this job is only polled, and never made.
+    pub fn repeated(self) -> Self {
+        Self { is_repeated: true, ..self }
     }
 
     fn is_attended(&self) -> bool {
@@ -264,6 +273,7 @@ impl Collector {
     }
 
     /// The same for a task that has a `batch_size`. Its batches are numbered from 1, and are to be asked for in that order.
+    /// To ask a Leader of other software for one again, [wait](Self::wait) for its [repeated](CollectionJob::repeated) job.
     pub async fn collect_batch(&self, number: u64, patience: Duration) -> Result<Batch, Error> {
         if !self.task.is_leader_selected() {
             return Err(Error::input("the task has no batch_size, so ask for an interval of time"));
@@ -359,6 +369,12 @@ impl Collector {
             let reason = Some("the interval has not ended".into());
             return Ok(Progress::Waiting { reason, retry_after: Some(wait) });
         }
+        if job.is_repeated {
+            if !self.finds_leader_splitsum().await? {
+                return self.ask_again(job).await.map(Progress::Ready);
+            }
+            *job = CollectionJob::new(job.query);
+        }
         let naming = self.task.draft.rules().job_naming;
         // The job has lapsed or was cancelled, or under DAP-18 another collector of the interval has withdrawn it.
         let is_withdrawn = |failure: &Failure| failure.is(StatusCode::NOT_FOUND) && failure.is_dap;
@@ -422,6 +438,30 @@ impl Collector {
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
     }
 
+    /// Fetches the result of a finished job from a Leader of other software.
+    async fn ask_again(&self, job: &mut CollectionJob) -> Result<Batch, Error> {
+        let forgotten = || {
+            Error::input(
+                "this batch was collected before, and its job is not found: \
+                 asking anew would give its number to another batch",
+            )
+        };
+        match self.fetch(self.poll_method(), &self.known_path(job).ok_or_else(forgotten)?, &mut None).await {
+            Ok(response) => self.decrypt_result(
+                job,
+                Collection::decode(&self.task, response.body()).map_err(|_| forgotten())?,
+            ),
+            Err(failure) if failure.is(StatusCode::NOT_FOUND) => Err(forgotten()),
+            Err(failure) => Err(judge(failure)),
+        }
+    }
+
+    /// Where any Leader would have the job, if that can be told.
+    fn known_path(&self, job: &CollectionJob) -> Option<String> {
+        let is_named = self.task.draft.rules().job_naming == JobNaming::ByRequester;
+        job.path.clone().or_else(|| is_named.then(|| self.usual_path(job)))
+    }
+
     /// How long to wait before the job is made. DAP lets a Leader close an interval that is still running, which would refuse
     /// the rest of its reports. Only a splitsum Leader is known to wait by itself, or to have been told not to.
     async fn wait_before_asking(&self, job: &CollectionJob) -> Result<Option<Duration>, Error> {
@@ -460,8 +500,7 @@ impl Collector {
 
     /// Whether a Leader that may be of other software has finished the job. It never makes a request.
     async fn holds_only_result(&self, job: &CollectionJob) -> Result<bool, Error> {
-        let is_named = self.task.draft.rules().job_naming == JobNaming::ByRequester;
-        let path = job.path.clone().or_else(|| is_named.then(|| self.usual_path(job)));
+        let path = self.known_path(job);
         let Some(path) = path.filter(|_| !self.trust.is_splitsum.load(Relaxed)) else { return Ok(false) };
         match self.fetch(self.poll_method(), &path, &mut None).await {
             Ok(response) => Ok(Collection::decode(&self.task, response.body()).is_ok()),

@@ -45,6 +45,20 @@ impl Default for Settings {
     }
 }
 
+impl Settings {
+    /// The first bucket of the span of [`Self::align`] that holds `bucket`. A new follower must start at one, or its first
+    /// batch closes part of a span.
+    pub fn start_of_span(&self, task: &Task, bucket: Bucket) -> Bucket {
+        let Some(secs) = self.span_secs(task) else { return bucket };
+        let time = task.start_of(bucket);
+        task.bucket_of(time.minus(time.0 % secs).plus(task.time_precision_secs - 1))
+    }
+
+    fn span_secs(&self, task: &Task) -> Option<u64> {
+        self.align.filter(|_| !task.is_leader_selected()).map(|span| span.as_secs().max(1))
+    }
+}
+
 /// What a follower needs to go on after a restart. Store it before each poll, if it has changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
@@ -293,7 +307,12 @@ impl Follower {
             }
             Obstacle::Ended => return Some(Step::Ended),
         };
-        Some(Step::Record(self.advance(edge, Err(gap))))
+        let entry = self.advance(edge, Err(gap));
+        // The buckets that were joined are still short. Joining them anew could take until the next has expired.
+        if gap == Gap::Expired && self.query().end < end {
+            self.ask_until(end);
+        }
+        Some(Step::Record(entry))
     }
 
     /// Meets a refusal that proves nothing. The request's start stays.
@@ -332,8 +351,7 @@ impl Follower {
 
     /// The first edge after `edge` at which a batch may end.
     fn end_after(&self, edge: Bucket) -> Bucket {
-        let align = self.settings.align.filter(|_| !self.task.is_leader_selected());
-        let Some(secs) = align.map(|span| span.as_secs().max(1)) else { return edge.next() };
+        let Some(secs) = self.settings.span_secs(&self.task) else { return edge.next() };
         let time = self.task.start_of(edge);
         self.task.bucket_of(time.plus(secs - 1 - time.0 % secs)).next()
     }

@@ -15,6 +15,13 @@ pub struct LeaderTraits {
     pub expire_after_secs: Option<u64>,
 }
 
+impl LeaderTraits {
+    /// How soon a bucket that has no result can expire, if the file says.
+    pub fn shortest_expiry_secs(&self) -> Option<u64> {
+        self.expiry_secs.into_iter().chain(self.expire_after_secs).min()
+    }
+}
+
 /// What a Leader runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]

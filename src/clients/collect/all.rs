@@ -16,11 +16,7 @@ use std::{
 
 use admin::files;
 use anyhow::{Context, Result, ensure};
-use client::{
-    Aggregator,
-    follow::{Follower, Position},
-    http::Http,
-};
+use client::{Aggregator, follow::Follower, http::Http};
 use dap::{Bucket, Task, TaskId, Time};
 use tokio::task::JoinHandle;
 
@@ -157,17 +153,17 @@ impl Pipeline<'_> {
     fn start(&mut self, path: &Path, now: Time) -> Result<TaskId> {
         let task: Task = files::read_json(path)?;
         task.check().map_err(anyhow::Error::msg)?;
-        let id = task.id;
+        let (id, settings) = (task.id, self.args.settings(&task, files::read_json(path)?)?);
         let position = match self.shared.journal.standing(id) {
             _ if self.workers.contains_key(&id) => return Ok(id),
             Some(Standing::At(position) | Standing::Ended(position)) => position,
-            None => Position::at(self.first_bucket(&task, now)),
+            None => self.args.first_position(&task, &settings, self.first_bucket(&task, now))?,
         };
         let aggregator = Aggregator::new(self.http.clone(), [&task.leader_url])?;
         let leader =
             self.leaders.entry(task.leader_url.clone()).or_insert_with(|| Leader::new(aggregator).into());
         let skip_to = self.args.skip_edge(&task)?;
-        let follower = Follower::new(task, self.args.settings(files::read_json(path)?)?, position);
+        let follower = Follower::new(task, settings, position);
         let files = [path.into(), credential_of(path, self.args.credential.as_deref())];
         let worker = Worker::new(self.shared.clone(), leader.clone(), follower, files);
         self.workers.insert(id, (path.into(), tokio::spawn(worker.run(skip_to))));

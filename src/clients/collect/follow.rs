@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use anyhow::{Context, Result};
 use client::{
     Backoff, Collector, Error,
-    follow::{Answer, Follower, Position, Step},
+    follow::{Answer, Follower, Step},
 };
 use dap::{Bucket, ProblemType};
 
@@ -28,9 +28,9 @@ pub(super) async fn run(
     let task = &collector.task().clone();
     let skip_to = args.skip_edge(task)?;
     let present = task.bucket_of(client::now());
-    let settings = args.settings(args.source.leader_traits()?)?;
+    let settings = args.settings(task, args.source.leader_traits()?)?;
     let usual = Bucket(if task.is_leader_selected() { 1 } else { present.0.saturating_sub(1) });
-    let first = Position::at(first.unwrap_or(usual));
+    let first = || args.first_position(task, &settings, first.unwrap_or(usual));
     let mut file = PositionFile::open(path, args.printer(task), first).await?;
     let follower = kept.insert(Follower::new(task.clone(), settings, file.position().clone()));
     if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
@@ -39,6 +39,7 @@ pub(super) async fn run(
 
     let mut leader = Leader { args, collector, is_under_way: false };
     loop {
+        seen.guard(task, follower.job())?;
         let query = follower.query();
         let (mut narrator, mut backoff) = (Narrator::new(task, query), Backoff::new(Duration::MAX));
         // A blocked follower may go round the same few requests, which is said only once.

@@ -2,12 +2,11 @@
 //!
 //! The position is a write-ahead log of one entry. It moves on in the same atomic write that stores the entry and the length
 //! of each output. The entry is then appended, and a follower that was killed meanwhile appends whatever is missing.
+//! For that time the record has a second name, by which the next follower finds it even if it has been rotated.
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Seek, SeekFrom, Write, stdout},
-    os::fd::{AsFd, AsRawFd},
-    path::Path,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -20,7 +19,10 @@ use client::{
 use dap::TaskId;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
-use super::output::{self, Printer};
+use super::{
+    output::{self, Printer},
+    sink::{Sink, missing},
+};
 use crate::print::say;
 
 /// The version of the file's layout. The first had no [`Contents::unwritten`], and is read too.
@@ -62,17 +64,22 @@ pub(super) struct PositionFile<'a> {
 impl<'a> PositionFile<'a> {
     /// Takes the position at `path` until this process ends, and finishes what the last follower was writing. A new file
     /// starts at `first`.
-    pub(super) async fn open(path: &'a Path, printer: Printer<'a>, first: Position) -> Result<Self> {
+    pub(super) async fn open(
+        path: &'a Path,
+        printer: Printer<'a>,
+        first: impl FnOnce() -> Result<Position>,
+    ) -> Result<Self> {
         let _lock = lock(path).await?;
         let saved = if path.try_exists()? {
             read(path, printer.task.id)?
         } else {
-            Output::standard()?.append_unless_last(printer.header().as_bytes())?;
+            let position = first()?;
+            Sink::standard()?.append_unless_last(printer.header().as_bytes())?;
             let (unwritten, quantiles, recording_at, printing_at) = Default::default();
             Contents {
                 version: VERSION,
                 task: printer.task.id,
-                position: first,
+                position,
                 unwritten,
                 quantiles,
                 recording_at,
@@ -101,34 +108,82 @@ impl<'a> PositionFile<'a> {
 
     /// Records and prints an entry, and moves on to `next`.
     pub(super) fn record(&mut self, entry: Entry, next: &Position) -> Result<()> {
-        self.saved.recording_at = self.open_record()?.len()?;
+        self.saved.recording_at = None;
         // A file of the first layout may say where this very batch was being printed.
-        self.saved.printing_at = self.saved.printing_at.or(Output::standard()?.len()?);
+        self.saved.printing_at = self.saved.printing_at.or(Sink::standard()?.len()?);
         (self.saved.position, self.saved.unwritten) = (next.clone(), Some(entry));
         self.saved.quantiles = self.printer.quantiles.into();
-        self.write()?;
         self.finish_entry()
     }
 
     fn finish_entry(&mut self) -> Result<()> {
-        if let Some(entry) = self.saved.unwritten.take() {
-            let quantiles = &std::mem::take(&mut self.saved.quantiles);
+        if let Some(entry) = self.saved.unwritten.clone() {
+            let quantiles = &self.saved.quantiles.clone();
             let printer = Printer { quantiles, ..self.printer };
             let (line, mut text) = (printer.entry(&entry).line(), Vec::new());
-            let recorded = self.open_record()?.append_once(line.as_bytes(), self.saved.recording_at.take());
+            let recorded = self.record_once(line.as_bytes());
             recorded.with_context(|| format!("cannot write the record beside {}", self.path.display()))?;
             match &entry.result {
                 Ok(batch) => text = printer.batch(entry.interval, batch)?,
                 Err(gap) => say!("skipped: {} {gap}", output::name(self.printer.task, entry.interval)),
             }
-            Output::standard()?.append_once(&text, self.saved.printing_at.take())?;
+            Sink::standard()?.append_once(&text, self.saved.printing_at.take())?;
+            (self.saved.unwritten, self.saved.quantiles, self.saved.recording_at) = Default::default();
         }
-        self.write()
+        self.write()?;
+        if self.second_name().try_exists()? {
+            fs::remove_file(self.second_name())?;
+        }
+        Ok(())
+    }
+
+    /// Stores the position with the place of the unwritten entry's `line`, and sees that exactly one record has that line.
+    fn record_once(&mut self, line: &[u8]) -> Result<()> {
+        let second_name = self.second_name();
+        loop {
+            let current = self.open_record()?;
+            if !second_name.try_exists()? {
+                match fs::hard_link(
+                    self.record_path().canonicalize().unwrap_or(self.record_path()),
+                    &second_name,
+                ) {
+                    // It has just been rotated.
+                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+                    linked => linked.context("it needs a hard link in the position's folder")?,
+                }
+            }
+            let begun = Sink::open(&second_name)?;
+            let len = begun.len()?;
+            let Some(at) = self.saved.recording_at.filter(|&at| Some(at) <= len) else {
+                self.saved.recording_at = len;
+                self.write()?;
+                continue;
+            };
+            let rest = missing(line, &begun.read_from(at)?);
+            if rest.is_empty() || begun.is_same_file(&current)? {
+                return Ok(begun.append(rest)?);
+            }
+            // A rotated file may have been read for the last time, so the whole line goes to the current one.
+            if rest.len() < line.len() {
+                begun.truncate(at)?;
+            }
+            fs::remove_file(&second_name)?;
+            self.saved.recording_at = None;
+        }
+    }
+
+    fn record_path(&self) -> PathBuf {
+        self.path.with_added_extension("record.jsonl")
+    }
+
+    /// No pattern for rotated records, such as `FILE.record.*`, matches it.
+    fn second_name(&self) -> PathBuf {
+        self.path.with_added_extension("appending")
     }
 
     /// It is opened anew for each entry, so that it can be rotated like a log.
-    fn open_record(&self) -> Result<Output> {
-        let path = self.path.with_added_extension("record.jsonl");
+    fn open_record(&self) -> Result<Sink> {
+        let path = self.record_path();
         let context = || format!("cannot write {}", path.display());
         if !path.try_exists().with_context(context)? {
             ensure!(!path.is_symlink(), "{} is a link to nothing", path.display());
@@ -136,7 +191,7 @@ impl<'a> PositionFile<'a> {
             files::keep_owner(&path, self.path).with_context(context)?;
         }
         ensure!(path.is_file(), "{} must be a regular file", path.display());
-        Ok(Output(File::options().append(true).open(&path).with_context(context)?))
+        Sink::open(&path).with_context(context)
     }
 
     fn write(&self) -> Result<()> {
@@ -188,76 +243,4 @@ fn read(path: &Path, task: TaskId) -> Result<Contents> {
     let contents: Contents = files::read_json(path)?;
     ensure!(contents.task == task, "{file} follows another task, {}", contents.task);
     Ok(Contents { version: VERSION, ..contents })
-}
-
-/// The record, or standard output. Only a regular file can be read back, so any other may get a text twice.
-struct Output(File);
-
-impl Output {
-    fn standard() -> io::Result<Self> {
-        Ok(Self(stdout().as_fd().try_clone_to_owned()?.into()))
-    }
-
-    /// Its length, if it is a regular file.
-    fn len(&self) -> io::Result<Option<u64>> {
-        self.0.metadata().map(|file| file.is_file().then_some(file.len()))
-    }
-
-    /// Appends what is missing of `text`, which a process began to append when the length was `begun_at`.
-    fn append_once(&self, text: &[u8], begun_at: Option<u64>) -> io::Result<()> {
-        let Some((at, len)) = begun_at.zip(self.len()?) else { return self.append(text) };
-        // Another user may have opened the file. If it has then grown by any other length, writing again loses nothing.
-        let by_length = |_| if len == at + text.len() as u64 { text.into() } else { Vec::new() };
-        self.append(missing(text, &self.read_from(at).unwrap_or_else(by_length)))
-    }
-
-    /// Appends the line `text`, less as much of it as the file is seen to end with.
-    fn append_unless_last(&self, text: &[u8]) -> io::Result<()> {
-        let tail = self.len()?.and_then(|len| self.read_from(len.saturating_sub(text.len() as u64)).ok());
-        let tail = tail.unwrap_or_default();
-        self.append(missing(
-            text,
-            tail.split_inclusive(|&byte| byte == b'\n').next_back().unwrap_or_default(),
-        ))
-    }
-
-    fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        (&self.0).write_all(bytes)?;
-        self.len()?.map_or(Ok(()), |_| self.0.sync_data())
-    }
-
-    /// The file is open only for writing, so it is opened again.
-    fn read_from(&self, offset: u64) -> io::Result<Vec<u8>> {
-        let mut file = File::open(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?;
-        let mut tail = Vec::new();
-        file.seek(SeekFrom::Start(offset))?;
-        file.read_to_end(&mut tail)?;
-        Ok(tail)
-    }
-}
-
-/// The part of `text` that `tail` lacks. Other programs may have added lines of their own to the same file.
-fn missing<'a>(text: &'a [u8], tail: &[u8]) -> &'a [u8] {
-    if text.is_empty() || tail.windows(text.len()).any(|window| window == text) {
-        &[]
-    } else {
-        text.strip_prefix(tail).unwrap_or(text)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_what_the_file_lacks_is_appended() {
-        for (tail, added) in
-            [("", "a,1\n"), ("a,", "1\n"), ("a,1\n", ""), ("b\na,1\nc\n", ""), ("b\n", "a,1\n")]
-        {
-            let output = Output(tempfile::tempfile().unwrap());
-            output.append(format!("a,1\n{tail}").as_bytes()).unwrap();
-            output.append_once(b"a,1\n", Some(4)).unwrap();
-            assert_eq!(output.read_from(4).unwrap(), format!("{tail}{added}").as_bytes(), "{tail:?}");
-        }
-    }
 }

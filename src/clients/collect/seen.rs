@@ -3,7 +3,7 @@
 //! The operators release a bucket once. If both are restored from backups they forget that, and only the collector can tell.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     fs::File,
     io::{BufRead, BufReader, Write},
     os::unix::fs::OpenOptionsExt,
@@ -12,12 +12,15 @@ use std::{
 
 use admin::files;
 use anyhow::{Context, Result, ensure};
-use client::Batch;
+use client::{Batch, CollectionJob};
 use dap::{Bucket, Interval, Task, Time};
 
 use crate::print::say;
 
-/// One task's results, in a file with a line for each: its start, its end and its hash. Passed batches have no hash.
+/// One task's results, in a file with a line for each: its start, its end and its hash.
+///
+/// A selected batch may also have a line with the job that fetched it. It then counts as had only once a line with its bare
+/// edges follows, as one does for a batch that will never have a result.
 pub(super) struct SeenResults(Option<PathBuf>);
 
 impl SeenResults {
@@ -37,40 +40,83 @@ impl SeenResults {
     }
 
     /// The number of the first selected batch that has had no result, and has not been passed.
-    pub(super) fn first_unseen(&self, task: &Task) -> Result<Bucket> {
+    /// Another run that asks for it is refused, for as long as the returned lock is held.
+    pub(super) async fn claim_next(&self, task: &Task) -> Result<(Bucket, File)> {
         let path = self
             .0
             .as_ref()
             .context("--next needs a folder to remember batches in: see --state, or use --batch")?;
-        let text = std::io::read_to_string(open(path)?)
-            .with_context(|| format!("cannot read {}", path.display()))?;
-        let edges = |line| {
-            serde_json::from_str::<Line>(line)
-                .map(|it| (it.0, it.1))
-                .or_else(|_| serde_json::from_str(line))
-                .ok()
-        };
-        let done = BTreeSet::from_iter(text.lines().filter_map(edges));
+        let lock = super::position::lock(path).await.context("only one --next runs at a time")?;
         let pass = |next: u64, (start, end)| if start <= next { next.max(end) } else { next };
-        Ok(task.bucket_of(Time(done.into_iter().fold(task.start_of(Bucket(1)).0, pass))))
+        let next = self.had(task)?.into_keys().fold(task.start_of(Bucket(1)).0, pass);
+        Ok((task.bucket_of(Time(next)), lock))
     }
 
-    /// Remembers that these selected batches will never have a result.
+    /// Keeps the job of a selected batch that has been had from taking a new one.
+    pub(super) fn guard(&self, task: &Task, job: &mut CollectionJob) -> Result<()> {
+        if task.is_leader_selected()
+            && let Some(earlier) = self.had(task)?.remove(&edges(task, job.query))
+        {
+            *job = earlier.unwrap_or_else(|| job.clone()).repeated();
+        }
+        Ok(())
+    }
+
+    /// The edges of all that has been had or passed, each with its job if that is known.
+    fn had(&self, task: &Task) -> Result<BTreeMap<Edges, Option<CollectionJob>>> {
+        let (mut had, mut jobs) = (BTreeMap::new(), BTreeMap::new());
+        let Some(path) = &self.0 else { return Ok(had) };
+        for line in BufReader::new(open(path)?).lines() {
+            let line = line.with_context(|| format!("cannot read {}", path.display()))?;
+            if let Ok((start, end, _)) = serde_json::from_str::<Line>(&line) {
+                if !jobs.contains_key(&(start, end)) {
+                    had.insert((start, end), None);
+                }
+            } else if let Ok(edges) = serde_json::from_str::<Edges>(&line) {
+                had.insert(edges, jobs.get(&edges).cloned());
+            } else if let Ok(job) = serde_json::from_str::<CollectionJob>(&line) {
+                jobs.insert(edges(task, job.query), job);
+            }
+        }
+        Ok(had)
+    }
+
+    /// [Checks](Self::check) the result of `job`, and has it printed. A selected batch counts as had only after that.
+    pub(super) fn show(
+        &self,
+        task: &Task,
+        job: &CollectionJob,
+        batch: &Batch,
+        print: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let path = self.0.as_ref().filter(|_| task.is_leader_selected());
+        path.map_or(Ok(()), |path| append(&mut open(path)?, path, job))?;
+        self.check(task, job.query, batch)?;
+        print()?;
+        path.map_or(Ok(()), |_| self.pass(task, job.query))
+    }
+
+    /// Has `--next` go past these selected batches.
     pub(super) fn pass(&self, task: &Task, batches: Interval) -> Result<()> {
         let Some(path) = &self.0 else { return Ok(()) };
-        append(&mut open(path)?, path, &[batches.start, batches.end].map(|edge| task.start_of(edge).0))
+        append(&mut open(path)?, path, &edges(task, batches))
     }
 
     /// Remembers the result for `query`, and fails if any of its buckets has had another.
     pub(super) fn check(&self, task: &Task, query: Interval, batch: &Batch) -> Result<()> {
         let Some(path) = &self.0 else { return Ok(()) };
-        let [start, end] = [query.start, query.end].map(|edge| task.start_of(edge).0);
+        let (start, end) = edges(task, query);
         let hash = blake3::hash(&serde_json::to_vec(&(batch.count, &batch.totals))?).to_hex();
         remember(path, (start, end, hash[..32].into())).with_context(|| super::output::name(task, query))
     }
 }
 
 type Line = (u64, u64, String);
+type Edges = (u64, u64);
+
+fn edges(task: &Task, interval: Interval) -> Edges {
+    (task.start_of(interval.start).0, task.start_of(interval.end).0)
+}
 
 fn remember(path: &Path, new: Line) -> Result<()> {
     let mut file = open(path)?;
