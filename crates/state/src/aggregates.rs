@@ -50,6 +50,15 @@ requests! {
     Query ReadRevisionsOf => Revisions;
 }
 
+requests! {
+    since V7;
+    Query CountSelectedSums => u64;
+}
+
+/// Asks a shard how many sums it keeps for a task's selected batches.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CountSelectedSums(pub TaskKey);
+
 /// Asks a lane what has become of a task's reports, in the next few buckets that have any. Junk can fill millions of
 /// buckets, and a group does nothing else while it answers.
 #[derive(Debug, Serialize, Deserialize)]
@@ -457,6 +466,22 @@ impl Aggregates {
                 rows.peeking_take_while(|next| next.0 == bucket).for_each(|(_, counts)| sum.add(&counts));
                 Some((bucket, sum))
             })
+    }
+
+    /// The first of these buckets that has counts, even if they have gone to the archive.
+    pub(crate) fn first_with_counts(&self, task: TaskKey, buckets: Interval) -> Option<Bucket> {
+        let live = self.of(task)?.accounts.range(buckets.range()).next().map(|(&bucket, _)| bucket);
+        let past = self.past.read::<Counts>(task, Kind::Counts, buckets.start).next();
+        past.map(|(bucket, _)| bucket)
+            .filter(|&bucket| buckets.contains(bucket))
+            .into_iter()
+            .chain(live)
+            .min()
+    }
+
+    pub(crate) fn selected_sums(&self, CountSelectedSums(task): CountSelectedSums) -> u64 {
+        let parts = self.of(task).into_iter().flat_map(|it| it.accounts.range(BatchNumber::BUCKETS.range()));
+        parts.filter(|(_, part)| part.aggregation.count > 0).count() as u64
     }
 
     /// A bucket may have several counts for one reason.

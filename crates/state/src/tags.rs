@@ -139,6 +139,7 @@ pub(crate) enum Tag {
     ReopenKey = 152,
     ImportKey = 153,
     ChangePolicy = 155,
+    CountSelectedSums = 156,
     KeepMembers = 160,
     ReturnOrder = 161,
     // 162 to 166: limited tokens and the audit log.

@@ -6,7 +6,8 @@ use dap::{
     selected::{Query, Selector},
 };
 use state::{
-    GroupId,
+    Capability, GroupId,
+    aggregates::CountSelectedSums,
     control::{FindBatch, NumberBatch},
 };
 
@@ -15,6 +16,16 @@ use crate::{
     error::{RequestError, TransientError},
     share::NamedRequest,
 };
+
+const TOO_MANY: TransientError =
+    TransientError::Busy("the task has too many batches that have not been collected");
+
+/// Fails while the shard `home` keeps as many of the task's sums as it may. Collecting a batch, or its expiry, ends that.
+pub(super) async fn check_room(core: &Core, task: &KnownTask, home: GroupId) -> Result<(), TransientError> {
+    let is_full = core.can(Capability::CountedSums)
+        && core.read(home, &CountSelectedSums(task.key)).await? >= task.settings.most_selected_sums();
+    if is_full { Err(TOO_MANY) } else { Ok(()) }
+}
 
 /// The number of the batch that a job names, whose valid reports begin in the bucket `oldest`.
 pub(super) async fn number(
@@ -27,7 +38,7 @@ pub(super) async fn number(
         return Ok(known);
     }
     let new = core.propose_idempotent(GroupId::CONTROL, &NumberBatch { task: task.key, id, oldest }).await?;
-    new.ok_or(TransientError::Busy("the task has too many batches that have not been collected"))
+    new.ok_or(TOO_MANY)
 }
 
 /// Decodes the Leader's request for a share, in either batch mode.

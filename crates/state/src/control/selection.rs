@@ -24,7 +24,7 @@ use dap::{
 use serde::{Deserialize, Serialize};
 
 use super::{BatchError, Founded, TaskRecord, TaskSettings};
-use crate::{GroupId, TaskKey, lane::Tally, message::requests};
+use crate::{Capability, GroupId, TaskKey, lane::Tally, message::requests};
 
 requests! {
     since V6;
@@ -55,6 +55,8 @@ const NUMBERS_BEGAN_SECS: u64 = 1_767_225_600;
 const UNCOLLECTED_BYTES: u64 = 64_000_000;
 /// The bounds on how many batches that allows.
 const UNCOLLECTED_BATCHES: [u64; 2] = [4, 10_000];
+/// A Helper allows this many times as much, so that it is the Leader that waits.
+const HELPER_SLACK: u64 = 2;
 
 /// Gives an open job places in the batch that is filling, unless it has some. The reply is `None` if none is free, or if a
 /// new batch's number is not due.
@@ -221,13 +223,22 @@ fn last_number_at(time: Time) -> BatchNumber {
 impl TaskSettings {
     /// How many selected batches may wait for a collector. Each keeps a sum in memory for every bucket that it has reports of.
     pub fn most_uncollected(&self) -> u64 {
-        let task = &self.task;
+        let (task, sums) = (&self.task, self.most_sums_of_a_batch());
         let length = task.vdaf.vector().map_or(1, |(length, _)| length);
         let sum_bytes = u64::from(length) * Field::of(task.draft, &task.vdaf).bytes() as u64;
-        let buckets = self.max_report_age_secs.saturating_add(Self::MAX_LEAD_SECS) / task.time_precision_secs;
-        let sums = buckets.saturating_add(1).min(task.options.batch_size.unwrap_or(1));
         let [least, most] = UNCOLLECTED_BATCHES;
         (UNCOLLECTED_BYTES / sum_bytes.saturating_mul(sums).max(1)).clamp(least, most)
+    }
+
+    /// How many sums of selected batches one of a Helper's shards keeps.
+    pub fn most_selected_sums(&self) -> u64 {
+        (HELPER_SLACK * self.most_uncollected()).saturating_mul(self.most_sums_of_a_batch())
+    }
+
+    fn most_sums_of_a_batch(&self) -> u64 {
+        let buckets =
+            self.max_report_age_secs.saturating_add(Self::MAX_LEAD_SECS) / self.task.time_precision_secs;
+        buckets.saturating_add(1).min(self.task.options.batch_size.unwrap_or(1))
     }
 }
 
@@ -240,13 +251,21 @@ impl Founded {
         let waits = |(number, batch): &(&BatchNumber, &Selected)| {
             !batch.has_ended(record) && !record.closed.any_collected(number.interval())
         };
-        let (slack, least) = match self.metadata.identity.role {
-            // It allows more, so that it is the Leader that waits.
-            Role::Helper => (2, u32::from(self.metadata.era()).checked_mul(NUMBERS_AN_ERA)?),
+        let role = self.metadata.identity.role;
+        let (slack, least) = match role {
+            Role::Helper => (HELPER_SLACK, u32::from(self.metadata.era()).checked_mul(NUMBERS_AN_ERA)?),
             _ if self.metadata.is_era_undated() => return None,
             _ => (1, 0),
         };
-        let has_room = (batches.filter(waits).count() as u64) < slack * record.settings.most_uncollected();
+        let has_room = if role == Role::Helper && self.metadata.format.has(Capability::CountedSums) {
+            // Other software leaves batches unfilled for good. Shards limit their sums, and this only how fast they come.
+            let is_recent = |(_, batch): &(_, &Selected)| {
+                batch.oldest.map(|oldest| record.settings.remembers_until(oldest)) > self.metadata.watermark
+            };
+            (batches.filter(waits).filter(is_recent).count() as u64) < slack * UNCOLLECTED_BATCHES[1]
+        } else {
+            (batches.filter(waits).count() as u64) < slack * record.settings.most_uncollected()
+        };
         let next = selection.map_or(0, Selection::last_number).max(least) + 1;
         Some(BatchNumber(next)).filter(|&next| has_room && next <= BatchNumber::MAX)
     }

@@ -84,4 +84,6 @@ capabilities! {
     Partners: V6,
     /// No node takes a send out of doubt because it was refused.
     LastingDoubt: V6,
+    /// A Helper limits the sums that selected batches have, and not those that they could have.
+    CountedSums: V7,
 }

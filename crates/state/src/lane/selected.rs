@@ -58,11 +58,7 @@ impl Lane {
     pub(super) fn tally(&self, ReadTally { task, batch, mut jobs }: ReadTally) -> Tally {
         jobs.retain(|id| !self.pending.jobs().contains_key(id));
         let fills = self.aggregates.fills(ReadFills { task, intervals: vec![batch.interval()] });
-        let first = self
-            .aggregates
-            .tasks
-            .get(&task)
-            .and_then(|it| it.accounts.range(batch.interval().range()).next());
-        Tally { closed: jobs, aggregated: fills[0].aggregated, oldest: first.map(|(part, _)| part.dated()) }
+        let first = self.aggregates.first_with_counts(task, batch.interval());
+        Tally { closed: jobs, aggregated: fills[0].aggregated, oldest: first.map(Bucket::dated) }
     }
 }

@@ -68,6 +68,10 @@ pub(super) async fn wait(attempt: &Attempt) -> Result<(), Failure> {
         }
         places = core.read(GroupId::CONTROL, &ReadPlaces(task)).await?;
     }
+    // The date of a closed job's reports may end the batch that has the free places.
+    if waiter.is_none() && places.free > 0 {
+        settle(core, task, &places).await?;
+    }
     has_room(&places).then_some(()).ok_or(Failure::NoPlace)
 }
 
