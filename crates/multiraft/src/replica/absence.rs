@@ -12,6 +12,9 @@
 //! price: if too many of them are down by then, the group waits for them. It does not wait for one that is empty. A replica
 //! that hears this from too many *recalls* the absent ones, and a recovery then needs their answers too.
 //!
+//! The absent ones hear of no new incarnation, so they would elect a replica whose disk is an old copy. So a replica recalls
+//! them only if every present voter has just answered, and neither a log nor an empty one's witness goes beyond its own log.
+//!
 //! To Raft, all this is only lost messages. `tests/recovery_model` checks that recoveries stay safe.
 
 use std::collections::BTreeMap;
@@ -90,6 +93,7 @@ pub(super) fn is_absent(log: &Log, member: ReplicaId) -> bool {
 
 /// If some voters are absent, asks all whether they are empty. Returns whether a recalled one cannot stand, and would refuse its
 /// vote since its log is further on. This replica must then recover, in order to [borrow](crate::recovery::borrowing) from it.
+/// It also must if a witness goes beyond its log.
 pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
     let voters = Vec::from_iter(replica.log.membership().voter_ids().filter(|&id| id != replica.id));
     if !voters.iter().any(|&id| is_absent(&replica.log, id)) {
@@ -102,11 +106,25 @@ pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
             Err(Refusal::Empty) => None,
             answer => Some(answer.ok()?).filter(|status| status.id == id),
         };
-        // The entry is gone if the voter has been heard from meanwhile.
-        replica.recall.0.lock().entry(id).and_modify(|is_empty| *is_empty = status.is_none());
-        status
+        if status.is_some() {
+            replica.recall.hear_from(id);
+        }
+        Some((id, status))
     };
-    join_all(voters.into_iter().map(&ask)).await.into_iter().flatten().any(|other| {
+    let answers = BTreeMap::from_iter(join_all(voters.iter().copied().map(&ask)).await.into_iter().flatten());
+    let last = replica.log.position().last;
+    let witnessed = voters.iter().filter_map(|id| replica.witnessed.lock().get(id).copied()).max();
+    let is_no_further = |id| answers.get(id).is_some_and(|it| it.as_ref().is_none_or(|it| it.last <= last));
+    if witnessed > last {
+        return !replica.recovery_status().recovering;
+    }
+    if voters.iter().all(|id| is_absent(&replica.log, *id) || is_no_further(id)) {
+        for (&id, status) in &answers {
+            // The entry is gone if the voter has been heard from meanwhile.
+            replica.recall.0.lock().entry(id).and_modify(|is_empty| *is_empty = status.is_none());
+        }
+    }
+    answers.into_values().flatten().any(|other| {
         presence(other.membership.membership(), other.id) != Presence::Present
             && other.last > replica.log.position().last
             && is_absent(&replica.log, other.id)
