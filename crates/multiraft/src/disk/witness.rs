@@ -2,7 +2,8 @@
 //!
 //! A mark proves that a disk is an old copy only until the next reboot. The witness is synced, so it outlasts one. A leader
 //! writes it before it answers a proposal. Any replica does every few seconds, at a stop, before it is deleted, and before it applies
-//! an entry that begins a term or is [irrevocable](crate::Machines::is_irrevocable). A node that cannot write it is out of service.
+//! an entry that begins a term or is [irrevocable](crate::Machines::is_irrevocable). A node that cannot write it is out of service,
+//! and one that cannot read it does not start.
 //! It only ever lags, so an old copy of it, or none, accuses no disk wrongly.
 //!
 //! The file has two *slots*, which are written over in turn. So a write costs one sync, and one that is torn leaves the last.
@@ -70,10 +71,27 @@ impl Record {
         files::decode(&encrypted[..length]).ok()
     }
 
-    /// The newer slot of a file. One that cannot be read is as good as none.
-    fn load(cipher: &Cipher, path: &Path) -> Option<Self> {
-        let mut bytes = files::patiently(|| fs::read(path)).ok()?;
-        bytes.chunks_mut(SLOT_BYTES).filter_map(|slot| Self::read(cipher, slot)).max_by_key(|it| it.number)
+    /// The newer slot of a file, or `None` if no write of it has ever ended.
+    fn load(cipher: &Cipher, path: &Path) -> io::Result<Option<Self>> {
+        let unreadable = |cause: &dyn std::fmt::Display| {
+            io::Error::other(format!(
+                "cannot read the witness, {}, without which old copies of the data would pass for current: {cause}. \
+                 If it cannot be mended, and no data_dir has been put back from a copy, delete it",
+                path.display()
+            ))
+        };
+        let mut bytes = match files::patiently(|| fs::read(path)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.map_err(|error| unreadable(&error))?,
+        };
+        let slots = bytes.chunks_mut(SLOT_BYTES).filter_map(|slot| Self::read(cipher, slot));
+        match slots.max_by_key(|it| it.number) {
+            // The second slot is begun only once the first is whole.
+            None if bytes.len() > SLOT_BYTES => {
+                Err(unreadable(&"it is damaged, or this is the wrong storage key"))
+            }
+            newer => Ok(newer),
+        }
     }
 
     fn write(&self, disk: &Disk) -> io::Result<()> {
@@ -98,7 +116,7 @@ impl Record {
 impl Witness {
     /// Reads it, and carries over what an earlier file holds.
     pub(super) fn open(cipher: &Cipher, config: &Config) -> io::Result<Self> {
-        let last = Record::load(cipher, &config.witness_file);
+        let last = Record::load(cipher, &config.witness_file)?;
         let record = last.map(|last| Record { number: last.number + 1, ..last }).unwrap_or_default();
         let state = State {
             record,
@@ -114,7 +132,8 @@ impl Witness {
             turn: Default::default(),
             state: state.into(),
         };
-        let earlier = config.earlier_witness_file.as_ref().and_then(|path| Record::load(cipher, path));
+        let earlier =
+            config.earlier_witness_file.as_ref().map_or(Ok(None), |path| Record::load(cipher, path))?;
         for (group, id, committed) in earlier.unwrap_or_default().replicas {
             witness.note(group, id, Some(committed));
         }

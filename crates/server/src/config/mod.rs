@@ -27,6 +27,8 @@ pub use crate::tls::{Certificate, CertificateFiles};
 
 /// The name of the witness in `keys_dir`.
 const WITNESS: &str = "witness";
+/// An empty file in `data_dir`, which says that the node has a witness in a `witness_dir`.
+const HAS_WITNESS: &str = "has-witness";
 
 /// The contents of `node.toml`. Relative paths in it start at the file's own folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -236,12 +238,14 @@ impl Config {
     fn witness_file(&self, storage_key: &[u8; 32]) -> Result<PathBuf> {
         let (dir, name) = match &self.witness_dir {
             Some(dir) => {
-                files::create_private_dir(dir).context("witness_dir")?;
                 (dir, format!("{WITNESS}-{}", hex::encode(&derive(storage_key, WITNESS).as_ref()[..12])))
             }
             None => (&self.keys_dir, WITNESS.into()),
         };
         let path = dir.join(name);
+        if self.witness_dir.is_some() {
+            self.keep_witness_apart(dir, &path).context("witness_dir")?;
+        }
         rustix::fs::access(if path.exists() { &path } else { dir }, rustix::fs::Access::WRITE_OK).with_context(|| {
             format!(
                 "cannot write the witness, {}, without which old copies of the data would pass for current. Set \
@@ -250,6 +254,28 @@ impl Config {
             )
         })?;
         Ok(path)
+    }
+
+    /// Makes the witness at `path` once. If it is missing after that, its volume may only not be mounted yet.
+    fn keep_witness_apart(&self, dir: &Path, path: &Path) -> Result<()> {
+        let note = self.data_dir.join(HAS_WITNESS);
+        if !path.try_exists()? {
+            ensure!(
+                !note.try_exists()?,
+                "the witness, {}, is missing, and without it old copies of the data would pass for current. Mount its \
+                 volume. If it is lost, and no data_dir has been put back from a copy, make an empty file in its place",
+                path.display()
+            );
+            files::create_private_dir(dir)?;
+            files::write(path, "", files::Access::Private)?;
+        }
+        if !note.exists() {
+            // A node starts on a full disk too, and its next start tries again.
+            _ = files::create_private_dir(&self.data_dir)
+                .and_then(|()| files::write(&note, "", files::Access::Private))
+                .inspect_err(|error| tracing::warn!("a missing witness would not be noticed: {error:#}"));
+        }
+        Ok(())
     }
 
     /// The token with which this node lets the admin token be reset, and does nothing else. It is derived
