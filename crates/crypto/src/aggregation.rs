@@ -26,9 +26,13 @@ pub struct BatchAggregation {
 }
 
 impl BatchAggregation {
-    /// The aggregation of the reports with these IDs and encoded output shares.
+    /// The aggregation of the reports with these IDs and encoded output shares. That of none is the default, which has no
+    /// share, so that rejected reports leave no vector in their buckets.
     pub(crate) fn of<'a>(shape: &Shape, ids: &[[u8; 16]], outputs: impl Iterator<Item = &'a [u8]>) -> Self {
         assert!(ids.len() < 1 << 31, "no job has so many reports");
+        if ids.is_empty() {
+            return Self::default();
+        }
         let backend = Backend::best();
         let words = backend.run(AddWords { words: shape.output_bytes() / 8, outputs });
         let share = shape.field.reduce_words(&words);
