@@ -222,10 +222,13 @@ fn a_collector_is_told_that_an_old_result_was_deleted_and_its_interval_stays_clo
         }
         sleep(secs(590)).await;
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 3);
-        until("the results go", async || {
-            [&sim.leader, &sim.helper].iter().all(|it| releases(it) == [(3, false)])
-        })
-        .await;
+        until("the result goes", async || releases(&sim.leader) == [(3, false)]).await;
+        sleep(secs(180)).await;
+        assert_eq!(
+            releases(&sim.helper),
+            [(3, true)],
+            "the Helper cannot know that the Leader had its share"
+        );
         let backup = sim.leader.back_up(&[]).await;
         for _ in 0..2 {
             let refusal = sim.collect(task, batch).await.unwrap_err();

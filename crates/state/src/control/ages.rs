@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use dap::{Bucket, Interval};
+use dap::{Bucket, Interval, Role};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Advance, Declined, Founded,
+    Advance, ClusterMetadata, Declined, Founded, TaskRecord, TaskSettings,
     collection_jobs::{MAX_JOBS, Sequence},
 };
 use crate::{Capability, TaskKey, archive::Kind, message::requests};
@@ -48,6 +48,21 @@ pub(crate) struct Ages {
 impl Ages {
     pub(super) fn forget(&mut self, task: TaskKey) {
         self.jobs.remove(&task);
+    }
+}
+
+impl ClusterMetadata {
+    /// How long after its release each of a task's results is deleted.
+    ///
+    /// A Helper never learns that its share has reached the Leader's disks, and cannot make it again. So it keeps the share at
+    /// least until the batch would have expired without one. The batch's first bucket may only have begun at the release.
+    pub(super) fn keeps_results_for(&self, record: &TaskRecord) -> Option<u64> {
+        let (asked, settings) = (record.keep_results_secs?, &record.settings);
+        if self.identity.role == Role::Leader || !self.format.has(Capability::LastingShares) {
+            return Some(asked);
+        }
+        let until_end = settings.task.time_precision_secs.saturating_add(TaskSettings::MAX_LEAD_SECS);
+        Some(asked.max(settings.expire_after_secs.saturating_add(until_end)))
     }
 }
 

@@ -21,7 +21,11 @@ impl Founded {
         let mut unswept = tasks.range(self.sweeps_from..);
         let swept = Vec::from_iter(unswept.by_ref().take(count).map(|(&key, record)| {
             let edge = record.settings.expired_before(watermark);
-            (key, (edge > record.closed.expired_before()).then_some(edge), record.keep_results_secs)
+            (
+                key,
+                (edge > record.closed.expired_before()).then_some(edge),
+                self.metadata.keeps_results_for(record),
+            )
         }));
         self.sweeps_from = unswept.next().map_or(TaskKey(0), |(&key, _)| key);
         drop(unswept);

@@ -50,6 +50,10 @@ capabilities! {
     TaskTable: V6,
     /// Groups keep their history in an archive, which leaves memory and can be deleted.
     Archives: V6,
+    /// A Helper keeps each share for as long as its Leader may lack it.
+    LastingShares: V7,
+    /// Control remembers the collectors' tokens that have been replaced, and gives them to nothing new.
+    ReplacedTokens: V7,
     /// Every group answers many queries in one message, and control applies many commands in one entry.
     Bundles: V6,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.
