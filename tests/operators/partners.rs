@@ -97,13 +97,15 @@ async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
 
     write(199..400);
     fails(dir, &format!("{apply} --prune {LEADER}"), &["t199: it has ended", "nothing has changed"]).await;
-    for (span, ending) in [("30d", 1), ("30d", 0), ("60d", 0), ("1d", 1)] {
+    for (span, ending) in [("30d", 1), ("30d", 0), ("1d", 1)] {
         fs::write(dir.join("tasks.toml"), format!("{}\nends_after = \"{span}\"", sum_task("t200", 9)))
             .unwrap();
         for options in [" --dry-run", ""] {
             assert_eq!(count(&clusters.json(leader, &format!("{apply}{options}")).await, "ending"), ending);
         }
     }
+    fs::write(dir.join("tasks.toml"), format!("{}\nends_after = \"60d\"", sum_task("t200", 9))).unwrap();
+    fails(dir, &format!("{apply} {LEADER}"), &["an end is never put off", "nothing has changed"]).await;
 
     let hour = clusters.time.0 / 3600 * 3600;
     for operator in [leader, helper] {

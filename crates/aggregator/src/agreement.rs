@@ -12,7 +12,7 @@ use dap::{Secret, Task, TaskId, Time};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
-    control::{Agreement, AgreementId, KeyName, Launch, LeaderId, Room, Testimony},
+    control::{Agreement, AgreementId, KeyName, Launch, LaunchTasks, LeaderId, Room, Testimony},
     format,
 };
 use tokio::sync::Semaphore;
@@ -180,27 +180,34 @@ impl Deriver {
         core.settings.cores().div_ceil(2)
     }
 
-    /// The launches must have been [judged](state::control::ClusterMetadata::judge_launch).
+    /// The command for launches that have been [judged](state::control::ClusterMetadata::judge_launch). One of a task that the
+    /// cluster holds comes with its ID, since the task may have been moved under the agreement.
     pub(crate) async fn complete(
         &self,
         core: &Core,
         agreement: &Agreement,
-        launches: Vec<Launch>,
-    ) -> Vec<(Launch, Secret)> {
+        launches: Vec<(Launch, Option<TaskId>)>,
+    ) -> LaunchTasks {
         let agreement = std::sync::Arc::new(agreement.clone());
-        let complete = |mut launch: Launch| {
+        let complete = |(mut launch, held): (Launch, Option<TaskId>)| {
             let agreement = agreement.clone();
             async move {
-                let _turn = self.0.acquire().await;
                 let work = move || {
-                    launch.task.id = task_id(&agreement, &launch.task);
+                    launch.task.id = held.unwrap_or_else(|| task_id(&agreement, &launch.task));
                     let key = verify_key(&agreement, &launch.task);
                     (launch, key)
                 };
+                if held.is_some() {
+                    return work();
+                }
+                let _turn = self.0.acquire().await;
                 core.compute(work).await
             }
         };
-        stream::iter(launches).map(complete).buffered(Self::at_once(core)).collect().await
+        let tasks: Vec<_> =
+            stream::iter(launches).map(complete).buffered(Self::at_once(core)).collect().await;
+        let now = if tasks.is_empty() { None } else { steady_time(core).await };
+        LaunchTasks { agreement: agreement.id, tasks, now }
     }
 }
 

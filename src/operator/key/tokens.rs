@@ -166,6 +166,10 @@ async fn rotate_credential(
         Ok(())
     };
     staging.replace(contents, activate).await?;
+    let public = file.with_extension("pub.json");
+    if CollectorKey::read(&public).is_ok_and(|old| Some(old.hpke_config) == task.collector) {
+        files::write_json(&public, &key_in(file)?, Access::Public)?;
+    }
     // One that is left only names tokens that are no task's newest.
     _ = std::fs::remove_file(trail);
     for other in others {

@@ -20,7 +20,7 @@ pub(crate) struct Args {
     /// Their collector's public file [default: the agreement's only collector]
     #[arg(long, value_name = "FILE")]
     collector_key: Option<PathBuf>,
-    /// End, for good, each of the partner's tasks that the file lacks. Its stored reports can still be collected
+    /// End, for good, each task of this partner and collector that the file lacks. Its stored reports can still be collected
     #[arg(long)]
     prune: bool,
     /// Show what would change, and what either operator would refuse
@@ -54,6 +54,10 @@ fn describe(it: &Applied) -> String {
         (verb("launched", "to launch"), it.launched.clone()),
         (verb("retired", "to retire"), it.retired.clone()),
         (verb("given an end", "to give an end"), it.ending.clone()),
+        (
+            "ending unmoved",
+            it.ends_in_secs.iter().map(|(name, &left)| format!("{name}: in {}", print::span(left))).collect(),
+        ),
         ("kept otherwise", it.keeping.clone()),
         ("already ended", it.ended.clone()),
         (
@@ -72,5 +76,7 @@ fn describe(it: &Applied) -> String {
     }
     counts.push(format!("{} already running", it.running));
     counts.extend((it.unlisted > 0).then(|| format!("{} not in the file, which --prune ends", it.unlisted)));
+    let others = it.of_other_collectors;
+    counts.extend((others > 0).then(|| format!("{others} of other collectors, which go on")));
     format!("{text}{}: {}", it.partner, counts.join(", "))
 }

@@ -116,6 +116,16 @@ pub struct PartnerTask {
     pub keep_results_secs: Option<u64>,
     /// The later of their starts, if that is still to come.
     pub starts_at: Option<Time>,
+    /// The fingerprint of its collector's key. A node of 0.6.0 gives neither this nor what follows.
+    pub collector: Option<String>,
+    /// The time from its launch to the end that this cluster has given it.
+    pub lifetime_secs: Option<u64>,
+    /// Whether it is known to count towards the Helper's limit on running tasks.
+    #[serde(default)]
+    pub takes_room: bool,
+    /// Whether it is meant to run, and the Helper has yet to confirm it.
+    #[serde(default)]
+    pub is_unconfirmed: bool,
 }
 
 /// Has a Leader launch tasks at its Helper, and then add them itself.

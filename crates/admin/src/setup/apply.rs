@@ -15,7 +15,9 @@ use dap::{HpkeConfig, Role, Task, TaskId, Time};
 use serde::Serialize;
 use state::control::{Launch, Room};
 
-use super::{TaskSpec, offer::refresh_task_file, task_file::file_stem, task_name::Names};
+use super::{
+    TaskSpec, collector_fingerprint, offer::refresh_task_file, task_file::file_stem, task_name::Names,
+};
 use crate::{
     Admin,
     api::{self, PartnerInfo, PartnerTask, Verdict},
@@ -24,6 +26,8 @@ use crate::{
 
 /// How long a run waits for a Helper that confirms or ends no further task.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a run that lacks room waits for the Helper to hear of earlier ends. It never does of a task that it has deleted.
+const UNTOLD_ENDS_PATIENCE: Duration = Duration::from_secs(5);
 /// How often it looks meanwhile.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// How many tasks one call ends.
@@ -38,7 +42,7 @@ pub struct ApplyPlan {
     pub collector: Option<HpkeConfig>,
     /// The folder for each task's public file.
     pub out: PathBuf,
-    /// End the partner's tasks that the file lacks.
+    /// End the collector's tasks that the file lacks.
     pub prune: bool,
     /// Change nothing.
     pub dry_run: bool,
@@ -57,6 +61,8 @@ pub struct Applied {
     pub retired: Vec<String>,
     /// Those of the running tasks whose `ends_after` sets their end, or brings it forward.
     pub ending: Vec<String>,
+    /// How long each of the other running tasks with an `ends_after` has left.
+    pub ends_in_secs: BTreeMap<String, u64>,
     /// Those of the file's tasks with an `ends_after` that have ended, and so stay as they are.
     pub ended: Vec<String>,
     /// Those of the known tasks whose `keep_results` changes.
@@ -65,6 +71,8 @@ pub struct Applied {
     pub running: usize,
     /// How many go on although the file lacks them.
     pub unlisted: usize,
+    /// How many more go on because they have another collector.
+    pub of_other_collectors: usize,
     /// Why each task is refused that is.
     pub refused: BTreeMap<String, String>,
     /// When each of the file's tasks starts, if that is still to come.
@@ -83,24 +91,53 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
     let listed = BTreeSet::from_iter(specs.iter().map(|spec| &spec.name));
     let mut dropped = Vec::from_iter(held.values().filter(|it| !it.has_ended && !listed.contains(&it.name)));
     let mut report = Applied { partner: partner.name.clone(), ..Applied::default() };
+    // A file has one collector, and so cannot list another's tasks.
+    let fingerprint = collector_fingerprint(collector);
+    report.of_other_collectors =
+        dropped.extract_if(.., |it| it.collector.as_ref().is_some_and(|its| *its != fingerprint)).count();
     if !plan.prune {
         report.unlisted = std::mem::take(&mut dropped).len();
     }
-    report.retired = dropped.iter().map(|it| it.name.clone()).collect();
+    ensure!(
+        partner.collectors.len() == 1 || dropped.iter().all(|it| it.collector.is_some()),
+        "a node of 0.6.0 does not say which collector a task has: finish the upgrade before you use --prune"
+    );
     let specs = sift(specs, &held, &mut report);
-    let launches = Vec::from_iter(specs.iter().map(|spec| launch_of(spec, &partner, collector)));
+    let launches = Vec::from_iter(specs.iter().map(|spec| {
+        let mut launch = launch_of(spec, &partner, collector);
+        // An end that stays needs no date, which the cluster cannot always give.
+        let has_ended = held.get(&spec.name).is_some_and(|it| it.has_ended);
+        launch.ends_after_secs.take_if(|_| has_ended || report.ends_in_secs.contains_key(&spec.name));
+        launch
+    }));
 
-    let (verdicts, mut room) = run.launch(&launches, true).await?;
-    room.running = room.running.saturating_add((dropped.len() + partner.untold_ends) as i64);
-    for (spec, verdict) in specs.iter().zip(verdicts) {
+    let (verdicts, mut free) = run.launch(&launches, true).await?;
+    let new = verdicts.iter().filter(|it| matches!(it, Verdict::New(_))).count();
+    if shortfall(free, new) > 0 && partner.untold_ends > 0 {
+        wait_while_falling(UNTOLD_ENDS_PATIENCE, async || Ok(run.info().await?.untold_ends)).await?;
+        free = run.room().await?;
+    }
+    dropped.sort_by_key(|it| !it.takes_room);
+    let freed = dropped.iter().filter(|it| it.takes_room).count() as i64;
+    let mut room = Room { running: free.running.saturating_add(freed), ..free };
+    let (mut fitting, mut waiting, mut names_by_id) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for ((spec, launch), verdict) in specs.into_iter().zip(launches).zip(verdicts) {
         let name = spec.name.clone();
         let file = plan.out.join(format!("{}.task.json", spec.file_stem()));
         // It may be another partner's task of this name, whose clients would then upload to this one.
         let is_anothers =
             |public: Task| !matches!(verdict, Verdict::Known(id) | Verdict::New(Some(id)) if id == public.id);
         let is_taken = file.exists() && files::read_json(&file).is_ok_and(is_anothers);
+        let must_wait = matches!(verdict, Verdict::New(_)) && shortfall(free, report.launched.len() + 1) > 0;
+        if must_wait { &mut waiting } else { &mut fitting }.push((spec, launch));
         match verdict {
             Verdict::Refused(cause) => _ = report.refused.insert(name, cause),
+            // A long file is judged in several calls.
+            Verdict::New(Some(id)) if let Some(other) = names_by_id.insert(id, &spec.name) => {
+                report
+                    .refused
+                    .insert(name, format!("it would have the ID of {other:?}: give it another task_info"));
+            }
             _ if is_taken => {
                 let cause = format!("{} is another task's: delete it, or give another --out", file.display());
                 report.refused.insert(name, cause);
@@ -115,32 +152,56 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         }
     }
     if plan.dry_run || !report.refused.is_empty() {
+        report.retired = dropped.iter().map(|it| it.name.clone()).collect();
         return Ok(report);
     }
 
     let _lock = LockedDir::new(&plan.out).await?;
     report.applied = true;
-    for tasks in dropped.chunks(RETIRED_AT_ONCE) {
-        let tasks = tasks.iter().map(|it| it.id).collect();
-        admin.call(&api::RetireTasks { partner: partner.name.clone(), tasks }).await?;
-    }
-    if room.running < (dropped.len() + partner.untold_ends) as i64 {
-        run.wait_for("hear of the end of", |it| it.untold_ends).await?;
-    }
-    let (verdicts, _) = run.launch(&launches, false).await?;
-    for ((spec, mut launch), verdict) in specs.into_iter().zip(launches).zip(verdicts) {
-        match verdict {
-            Verdict::New(Some(id)) | Verdict::Known(id) => {
-                launch.task.id = id;
-                refresh_task_file(&plan.out, spec, &launch.task, collector)?;
+    // A task that is about to be pruned may never be confirmed.
+    let unconfirmed = async || match run.info().await?.unconfirmed {
+        all if all == 0 || all > dropped.len() => Ok(all),
+        _ => Ok(run
+            .tasks()
+            .await?
+            .values()
+            .filter(|it| it.is_unconfirmed && listed.contains(&it.name))
+            .count()),
+    };
+    let mut taken = BTreeSet::new();
+    let mut launch = async |tasks: Vec<(&TaskSpec, Launch)>| {
+        let (specs, launches): (Vec<_>, Vec<_>) = tasks.into_iter().unzip();
+        let (verdicts, _) = run.launch(&launches, false).await?;
+        for ((spec, mut launch), verdict) in specs.into_iter().zip(launches).zip(verdicts) {
+            match verdict {
+                Verdict::New(Some(id)) | Verdict::Known(id) => {
+                    launch.task.id = id;
+                    refresh_task_file(&plan.out, spec, &launch.task, collector)?;
+                    taken.insert(spec.name.clone());
+                }
+                Verdict::Refused(cause) => _ = report.refused.insert(spec.name.clone(), cause),
+                Verdict::New(None) => bail!("the cluster has given task {:?} no ID", spec.name),
             }
-            Verdict::Refused(cause) => _ = report.refused.insert(spec.name.clone(), cause),
-            Verdict::New(None) => bail!("the cluster has given task {:?} no ID", spec.name),
+        }
+        files::sync_folder(&plan.out)?;
+        run.wait_for("confirm", &unconfirmed).await?;
+        Ok(report.refused.is_empty())
+    };
+    // An end cannot be undone, so only the tasks whose room is needed end before the whole file runs.
+    let (making_room, others) = dropped.split_at(shortfall(free, new));
+    if launch(fitting).await? {
+        report.retired.extend(run.retire(making_room).await?);
+        if !waiting.is_empty() {
+            run.wait_for("hear of the end of", async || Ok(shortfall(run.room().await?, waiting.len())))
+                .await?;
+        }
+        if launch(waiting).await? {
+            report.retired.extend(run.retire(others).await?);
         }
     }
-    files::sync_folder(&plan.out)?;
-    report.launched.retain(|name| !report.refused.contains_key(name));
-    run.wait_for("confirm", |it| it.unconfirmed).await?;
+    for names in [&mut report.launched, &mut report.ending, &mut report.keeping] {
+        names.retain(|name| taken.contains(name));
+    }
     let tasks = run.tasks().await?.into_values().filter(|it| listed.contains(&it.name));
     report.starts = tasks.filter_map(|it| Some((it.name, it.starts_at?))).collect();
     Ok(report)
@@ -187,9 +248,23 @@ fn sift<'a>(
                     "it has ended, and never runs again: drop it from the file, or give it a new name";
                 report.refused.insert(name(), cause.into());
             }
+            Some(PartnerTask { lifetime_secs: Some(lifetime), .. })
+                if spec.ends_after.is_some_and(|span| span.as_secs() > *lifetime) =>
+            {
+                let cause = format!(
+                    "ends_after: the task ends {lifetime} s after its launch, and an end is never put off: give at most \
+                     that, and a new name to a task that is to go on"
+                );
+                report.refused.insert(name(), cause);
+            }
             Some(task) => {
-                let is_sooner = |span: Duration| task.ends_in_secs.is_none_or(|left| span.as_secs() < left);
-                report.ending.extend(spec.ends_after.is_some_and(is_sooner).then(name));
+                match (spec.ends_after, task.ends_in_secs) {
+                    (Some(span), Some(left)) if left <= span.as_secs() => {
+                        _ = report.ends_in_secs.insert(name(), left)
+                    }
+                    (Some(_), _) => report.ending.push(name()),
+                    (None, _) => {}
+                }
                 sent.push(spec);
             }
             None => match check_new(spec) {
@@ -257,19 +332,51 @@ impl Run<'_> {
         Ok((verdicts, room))
     }
 
-    /// Waits for as long as `count` keeps falling, until it is zero.
-    async fn wait_for(&self, step: &str, count: fn(&PartnerInfo) -> usize) -> Result<()> {
-        let (mut least, mut since) = (usize::MAX, Instant::now());
-        loop {
-            match count(&find_partner(self.admin, Some(self.partner.into())).await?) {
-                0 => return Ok(()),
-                left if left < least => (least, since) = (left, Instant::now()),
-                left => ensure!(
-                    since.elapsed() < PATIENCE,
-                    "the Helper has yet to {step} {left} tasks: mend what `splitsum status` shows, and run this again"
-                ),
-            }
-            tokio::time::sleep(LOOK_EVERY).await;
+    /// Ends these tasks, and returns their names.
+    async fn retire(&self, all: &[&PartnerTask]) -> Result<Vec<String>> {
+        for tasks in all.chunks(RETIRED_AT_ONCE) {
+            let tasks = tasks.iter().map(|it| it.id).collect();
+            self.admin.call(&api::RetireTasks { partner: self.partner.into(), tasks }).await?;
         }
+        Ok(all.iter().map(|it| it.name.clone()).collect())
+    }
+
+    async fn info(&self) -> Result<PartnerInfo> {
+        find_partner(self.admin, Some(self.partner.into())).await
+    }
+
+    async fn room(&self) -> Result<Room> {
+        let nothing = api::LaunchTasks { partner: self.partner.into(), tasks: Vec::new() };
+        Ok(self.admin.call(&api::JudgeTasks(nothing)).await?.room)
+    }
+
+    /// Waits for `count` to reach zero, and fails if it stops falling.
+    async fn wait_for(&self, step: &str, count: impl AsyncFn() -> Result<usize>) -> Result<()> {
+        let left = wait_while_falling(PATIENCE, count).await?;
+        ensure!(
+            left == 0,
+            "the Helper has yet to {step} {left} tasks: mend what `splitsum status` shows, and run this again"
+        );
+        Ok(())
+    }
+}
+
+/// How many running tasks must end before `wanted` new ones fit. The limit may have been lowered below what is in use.
+fn shortfall(room: Room, wanted: usize) -> usize {
+    if wanted == 0 { 0 } else { (wanted as i64).saturating_sub(room.running).max(0) as usize }
+}
+
+/// Waits until `count` is zero, or has not fallen for this long, and returns it.
+async fn wait_while_falling(patience: Duration, count: impl AsyncFn() -> Result<usize>) -> Result<usize> {
+    let (mut least, mut since) = (usize::MAX, Instant::now());
+    loop {
+        let left = count().await?;
+        if left < least {
+            (least, since) = (left, Instant::now());
+        }
+        if left == 0 || since.elapsed() >= patience {
+            return Ok(left);
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
     }
 }

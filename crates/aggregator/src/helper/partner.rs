@@ -7,17 +7,12 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use state::{
     GroupId,
-    control::{
-        Agreement, AgreementId, ClusterMetadata, Declined, DeleteTasks, Launch, LaunchTasks, LeaderId,
-        PartnerKey,
-    },
+    control::{Agreement, AgreementId, ClusterMetadata, Declined, DeleteTasks, Launch, LeaderId, PartnerKey},
 };
 
 use super::{keys, status};
 use crate::{
-    agreement::{
-        self, Admissions, Changes, ChangesAsk, Cursor, Deriver, MAX_TASKS, Question, Request, steady_time,
-    },
+    agreement::{self, Admissions, Changes, ChangesAsk, Cursor, Deriver, MAX_TASKS, Question, Request},
     background::era,
     core::{Core, metadata::MetadataCache},
     error::{RequestError, TransientError},
@@ -91,25 +86,31 @@ impl Partners {
         for (place, text) in tasks.iter().enumerate() {
             verdicts.push(judge(&cache.metadata, id, text).and_then(|(launch, held)| {
                 let record = held.and_then(|id| cache.metadata.tasks.with_id(&id));
-                if !is_trial && record.is_none_or(|(_, it)| it.keep_results_secs != launch.keep_results_secs)
-                {
-                    held.map_or_else(|| room.take(), |_| Ok(()))?;
+                if record.is_none_or(|(_, it)| it.keep_results_secs != launch.keep_results_secs) {
+                    if held.is_none() && !is_trial {
+                        room.take()?;
+                    }
                     places.push(place);
-                    new.push(launch);
+                    new.push((launch, held));
                 }
                 Ok(held)
             }));
         }
         if !new.is_empty() {
             era::check(core).await?;
-            let tasks = self.deriver.complete(core, agreement, new).await;
-            let command = LaunchTasks { agreement: id, tasks, now: steady_time(core).await };
-            let outcomes = core.propose_idempotent(GroupId::CONTROL, &command).await?;
-            for ((place, outcome), (launch, _)) in places.into_iter().zip(outcomes).zip(&command.tasks) {
-                verdicts[place] = outcome.map(|()| Some(launch.task.id));
+            let command = self.deriver.complete(core, agreement, new).await;
+            if is_trial {
+                for (place, outcome) in places.into_iter().zip(cache.metadata.rehearse(command)) {
+                    outcome.unwrap_or_else(|declined| verdicts[place] = Err(declined));
+                }
+            } else {
+                let outcomes = core.propose_idempotent(GroupId::CONTROL, &command).await?;
+                for ((place, outcome), (launch, _)) in places.into_iter().zip(outcomes).zip(&command.tasks) {
+                    verdicts[place] = outcome.map(|()| Some(launch.task.id));
+                }
+                cache = core.refresh().await?;
+                room = cache.metadata.room_for_tasks(id);
             }
-            cache = core.refresh().await?;
-            room = cache.metadata.room_for_tasks(id);
         }
         Ok(Admissions {
             tasks: verdicts.into_iter().map(|it| it.map_err(|Declined(why)| why)).collect(),

@@ -114,7 +114,7 @@ fn a_trial_or_a_refusal_leaves_nothing_and_a_launch_that_was_cut_short_can_be_re
         launches[1].task.min_batch_size = 1;
         let counts = || [&sim.leader, &sim.helper].map(|cluster| cluster.metadata().tasks.len());
         let refusal = Verdict::Refused("min_batch_size: 1 is below the floor of 2".into());
-        assert_eq!(sim.launch_all(&partner, &launches, true).await, [Verdict::New(None), refusal.clone()]);
+        let trial = sim.launch_all(&partner, &launches, true).await;
         assert_eq!(counts(), [0, 0]);
 
         let (node, metadata) = (sim.leader.any_node().unwrap(), sim.leader.metadata());
@@ -123,6 +123,7 @@ fn a_trial_or_a_refusal_leaves_nothing_and_a_launch_that_was_cut_short_can_be_re
         assert_eq!(counts(), [0, 1]);
         assert_eq!(sim.launch_all(&partner, &launches, false).await, first);
         let id = sim.helper.metadata().tasks[&TaskKey(1)].settings.task.id;
+        assert_eq!(trial, [Verdict::New(Some(id)), refusal.clone()]);
         assert_eq!(sim.launch_all(&partner, &launches, false).await, [Verdict::Known(id), refusal]);
         assert_eq!(counts(), [1, 1]);
     });

@@ -2,7 +2,7 @@
 
 use admin::{
     api,
-    setup::{agreement_fingerprint, base_url, check_sum_fits},
+    setup::{agreement_fingerprint, base_url, check_sum_fits, collector_fingerprint},
 };
 use aggregator::{agreement, leader::PeerError};
 use dap::{Role, Time};
@@ -23,6 +23,23 @@ fn has_ended(record: &TaskRecord, now: Time) -> bool {
 fn check_keys(collectors: &[control::Collector]) -> Result<(), control::Declined> {
     let are_usable = collectors.iter().all(|collector| collector.key.is_usable());
     control::Declined::unless(are_usable, "a collector's key is not a usable key of a standard cipher suite")
+}
+
+/// Refuses another token for a collector that has tasks with this partner, since its file may be from before a rotation.
+fn check_tokens_in_force(
+    metadata: &ClusterMetadata,
+    partner: PartnerKey,
+    collectors: &[control::Collector],
+) -> Result<(), control::Declined> {
+    let held = Vec::from_iter(metadata.partners[&partner].agreement.iter().flat_map(|it| &it.collectors));
+    collectors.iter().filter(|it| it.token.is_some() && !held.contains(it)).try_for_each(|collector| {
+        let tasks = metadata.tasks.of_partner(partner).map(|(_, record)| &record.settings);
+        let mut own = tasks.filter(|it| it.collector == collector.key).peekable();
+        control::Declined::unless(
+            own.peek().is_none() || own.any(|it| it.tokens.last() == collector.token.as_ref()),
+            control::Collector::STALE_TOKEN,
+        )
+    })
 }
 
 fn check_agreement(new: &control::Agreement) -> Outcome<()> {
@@ -75,6 +92,7 @@ impl Session<'_> {
                 if self.cache.role() == Role::Helper {
                     all.iter_mut().for_each(|collector| collector.token = None);
                 }
+                check_tokens_in_force(&self.cache.metadata, self.partner(&call.partner)?.0, all)?;
             }
             _ => {}
         }
@@ -150,6 +168,12 @@ impl Session<'_> {
             keep_results_secs: record.keep_results_secs,
             ends_in_secs: record.first_end().map(|end| end.minus(now.0).0),
             starts_at: record.starts_at.max(record.standing.helper_starts_at).filter(|&start| start > now),
+            collector: Some(collector_fingerprint(&record.settings.collector)),
+            lifetime_secs: record.ends_at.map(|end| end.minus(record.handshake.restores.past.added_at.0).0),
+            is_unconfirmed: record.handshake.awaits_helper && !has_ended(record, now),
+            takes_room: !record.handshake.awaits_helper
+                && record.helper_ends_at.is_none()
+                && record.settings.task.options.task_interval.is_none_or(|it| it.end > now),
         });
         Ok(page.collect())
     }
@@ -170,9 +194,7 @@ impl Session<'_> {
             .iter()
             .try_for_each(|it| check_sum_fits(it.task.draft, it.task.vdaf))
             .map_err(ApiError::invalid)?;
-        if !is_trial {
-            self.node.check_era().await?;
-        }
+        self.node.check_era().await?;
         let offered = leader.launcher.offer(&self.cache.metadata, partner, tasks, is_trial).await;
         let mut offered = offered.map_err(|error| match error {
             PeerError::Unavailable { .. } => ApiError::unavailable(format!("the Helper {name}: {error}")),

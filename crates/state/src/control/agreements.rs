@@ -12,7 +12,7 @@ use super::{
     Bearer, ClusterMetadata, Declined, Founded, HelperLink, Identity, Partner, PartnerKey, Policy, Software,
     TokenHash,
 };
-use crate::{TaskKey, format::StoredLayout, message::requests};
+use crate::{Capability, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
     since V6;
@@ -146,6 +146,12 @@ pub struct MoveTask {
     pub to: String,
 }
 
+impl Collector {
+    /// The refusal of a file from before a rotation.
+    pub const STALE_TOKEN: &str = "a collector's token is not the one in force: `key new-collector CREDENTIAL` writes its \
+                                   public file anew, and only `key rotate-collector` changes a token";
+}
+
 impl Agreement {
     /// The most collectors that one may have.
     pub const MAX_COLLECTORS: usize = 64;
@@ -258,6 +264,7 @@ impl Founded {
             return Ok(key);
         }
         Declined::unless(namesake.is_none(), format_args!("another partner is named {name:?}"))?;
+        self.check_not_replaced(agreement.iter().flat_map(|it| &it.collectors).flat_map(|it| &it.token))?;
         let next = self.metadata.partners.last_key_used().map_or(Some(0), |last| last.0.checked_add(1));
         let next = next.ok_or_else(|| Declined("the cluster has had too many agreements".into()))?;
         let key = PartnerKey(next).max(PartnerKey::FIRST_AGREED);
@@ -293,6 +300,7 @@ impl Founded {
             PartnerChange::Suspended(is_suspended) => limits?.is_suspended = is_suspended,
             PartnerChange::Collectors(collectors) => {
                 check_collectors(&collectors, self.metadata.identity.role)?;
+                self.check_not_replaced(collectors.iter().flat_map(|it| &it.token))?;
                 let agreement = agreement?;
                 Declined::unless(
                     !agreement.is_taskprov || collectors.len() == 1,
@@ -314,15 +322,45 @@ impl Founded {
         Ok(())
     }
 
-    /// Keeps the later tasks of this task's agreement from taking a token that has been replaced.
+    /// Keeps later tasks from taking the `older` tokens that this task's collector has had. Another agreement keeps one only
+    /// while a task of its own still relies on it.
     pub(super) fn replace_collector_token(&mut self, task: TaskKey, older: &[TokenHash], token: TokenHash) {
-        let key = self.metadata.tasks[&task].settings.collector.clone();
-        let agreement = self.change_metadata().partner_of_mut(task).and_then(|it| it.agreement.as_mut());
-        for collector in agreement.into_iter().flat_map(|it| &mut it.collectors) {
-            if collector.key == key && collector.token.is_some_and(|held| older.contains(&held)) {
-                collector.token = Some(token);
+        let metadata = &self.metadata;
+        let (record, remembers) = (&metadata.tasks[&task], metadata.format.has(Capability::ReplacedTokens));
+        if remembers && metadata.identity.role == Role::Leader {
+            self.added.replaced_tokens.extend(older);
+            self.added.replaced_tokens.remove(&token);
+        }
+        let mut stale = Vec::new();
+        for (key, partner) in metadata.named_partners() {
+            for (place, collector) in partner.agreement.iter().flat_map(|it| &it.collectors).enumerate() {
+                let Some(held) = collector.token.filter(|held| older.contains(held)) else { continue };
+                let is_unused =
+                    || metadata.tasks.of_partner(key).all(|(_, it)| it.settings.tokens.last() != Some(&held));
+                if collector.key == record.settings.collector
+                    && (key == record.partner || remembers && is_unused())
+                {
+                    stale.push((key, place));
+                }
             }
         }
+        // Every rotation gives the task's own partner a new revision, as in format 6.
+        self.change_metadata().partner_of_mut(task);
+        for (key, place) in stale {
+            let agreement = self.metadata.partners.get_mut(&key).and_then(|it| it.agreement.as_mut());
+            agreement.expect("it was just found").collectors[place].token = Some(token);
+        }
+    }
+
+    /// Refuses a collector's token that has been replaced, unless it is still some task's newest.
+    pub(super) fn check_not_replaced<'a>(
+        &self,
+        tokens: impl IntoIterator<Item = &'a TokenHash>,
+    ) -> Result<(), Declined> {
+        let is_in_force =
+            |token| self.metadata.tasks.values().any(|it| it.settings.tokens.last() == Some(token));
+        let mut replaced = tokens.into_iter().filter(|token| self.added.replaced_tokens.contains(token));
+        Declined::unless(replaced.all(is_in_force), Collector::STALE_TOKEN)
     }
 
     /// Removes a partner whose Leader, if it is one, is this `bearer`.

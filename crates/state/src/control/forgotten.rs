@@ -32,7 +32,7 @@ pub struct Blank {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Past {
     /// Control added it at this time or later.
-    pub(super) added_at: Time,
+    pub added_at: Time,
     /// When control may have had it before, and the buckets that it has then lost.
     pub forgotten: Option<(Blank, Interval)>,
     /// On the Leader, the buckets of which the Helper says so.

@@ -51,7 +51,7 @@ pub struct Launch {
 }
 
 /// Adds those of the tasks that the agreement allows, and says of each whether the cluster now has it.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LaunchTasks {
     /// Whose tasks they are.
     pub agreement: AgreementId,
@@ -171,6 +171,12 @@ impl ClusterMetadata {
         Ok(None)
     }
 
+    /// What control would reply to `command` if there were [room](Self::room_for_tasks). The command itself is applied to a
+    /// copy, so that a trial can miss none of its checks.
+    pub fn rehearse(&self, command: LaunchTasks) -> Vec<Result<(), Declined>> {
+        Founded::new(self.clone(), 0).launch_within(Room::UNLIMITED, command)
+    }
+
     /// How many more of a partner's tasks this cluster takes.
     pub fn room_for_tasks(&self, id: AgreementId) -> Room {
         self.agreement(id).map_or(Room::UNLIMITED, |(partner, _)| self.room_of(partner))
@@ -219,11 +225,15 @@ impl Room {
 }
 
 impl Founded {
-    fn launch_tasks(
+    fn launch_tasks(&mut self, command: LaunchTasks) -> Vec<Result<(), Declined>> {
+        self.launch_within(self.metadata.room_for_tasks(command.agreement), command)
+    }
+
+    fn launch_within(
         &mut self,
+        mut room: Room,
         LaunchTasks { agreement, tasks, now }: LaunchTasks,
     ) -> Vec<Result<(), Declined>> {
-        let mut room = self.metadata.room_for_tasks(agreement);
         let now = now.map(|now| self.no_earlier_than_watermark(now));
         tasks.into_iter().map(|(launch, key)| self.launch(agreement, &launch, key, now, &mut room)).collect()
     }

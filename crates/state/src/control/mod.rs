@@ -496,7 +496,15 @@ impl Control {
             watermark: None,
             added: Default::default(),
         };
-        self.0 = Some(Founded {
+        self.0 = Some(Founded::new(metadata, index));
+        true
+    }
+}
+
+impl Founded {
+    /// A state that holds nothing but this metadata.
+    fn new(metadata: ClusterMetadata, index: u64) -> Self {
+        Self {
             metadata,
             batches: Default::default(),
             archive: Archive::default(),
@@ -518,12 +526,9 @@ impl Control {
             restoring: Vec::new(),
             index,
             added: Default::default(),
-        });
-        true
+        }
     }
-}
 
-impl Founded {
     fn raise(&mut self, Raise { marked }: Raise, to: Format) -> bool {
         if self.metadata.format.next() == Some(to) && marked.keys().eq(self.metadata.members.keys()) {
             self.enter(to, marked);

@@ -354,6 +354,9 @@ impl Founded {
             return other.has_same_parameters(&settings).then_some((key, false)).ok_or_else(taken);
         }
         let (starts_at, earliest_start) = self.metadata.start_after_loss(&settings, has_new_id)?.unzip();
+        if partner.is_none() {
+            self.check_not_replaced(&settings.tokens)?;
+        }
         let key = self.metadata.next_task_key()?;
         let mut handshake = Handshake::default();
         handshake.restores.earliest_start = earliest_start;

@@ -10,7 +10,10 @@ pub(crate) struct AddedToMetadata {}
 
 /// Follows control's state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct AddedToControl {}
+pub struct AddedToControl {
+    /// Each collector's token that a rotation has replaced.
+    pub(crate) replaced_tokens: std::collections::BTreeSet<crate::control::TokenHash>,
+}
 
 /// Follows the state of a lane or a shard.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -9,16 +9,21 @@ use serde::{Deserialize, Serialize};
 use state::control::{ClusterMetadata, Launch, LaunchTasks, Partner, Room};
 
 use super::client::{HelperClient, PeerError};
-use crate::agreement::{self, Admissions, Deriver, Question, steady_time};
+use crate::agreement::{Admissions, Deriver, Question, steady_time};
 
 /// How long each of the Helper's addresses has. An admin call has time to try a second.
 const TIMEOUT: Duration = Duration::from_secs(4);
+
+const HAS_ANOTHER_ID: &str = "the Helper has another ID for it, so it has an older task of this name, or runs a release that \
+                              lacks one of its parameters";
+const AWAITS_MOVE: &str =
+    "it was moved under this agreement here, and the Helper's operator has yet to run `task move` too";
 
 /// What becomes of one task of a launch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// One of the operators lacked it. In a trial, it may have no ID yet.
+    /// One of the operators lacked it. In a trial, a node of 0.6.0 gives no ID.
     New(Option<TaskId>),
     /// Both had it.
     Known(TaskId),
@@ -57,50 +62,54 @@ impl Launcher {
     ) -> Result<Offered, PeerError> {
         let core = &self.client.core;
         let agreement = partner.agreement.as_ref().expect("only a partner with an agreement takes launches");
-        let judged = Vec::from_iter(launches.into_iter().map(|launch| {
-            let key = metadata.judge_launch(agreement.id, &launch).map_err(|declined| declined.0)?;
-            Ok((launch, key.map(|key| metadata.tasks[&key].settings.task.id)))
-        }));
-        let taken = || judged.iter().flatten();
-        let text = |(launch, _): &(Launch, _)| serde_json::to_string(launch).expect("a task is plain data");
-        let question = Question::Launch { tasks: taken().map(text).collect(), is_trial };
-        let new = taken().filter(|(_, held)| held.is_none() && !is_trial).map(|(launch, _)| launch.clone());
-        let (admissions, completed) = tokio::join!(
-            self.client.ask_partner::<Admissions>(partner, question, TIMEOUT),
-            self.deriver.complete(core, agreement, new.collect()),
-        );
-        let Admissions { tasks: admitted, room } = admissions?;
-        let (mut admitted, mut completed) = (admitted.into_iter(), completed.into_iter());
-        let mut tasks = Vec::new();
-        let conclude = |judged: Result<(Launch, Option<TaskId>), String>| {
-            let (mut launch, held) = judged?;
-            let own = held.or_else(|| Some(completed.next()?.0.task.id));
-            let verdict =
-                compare(held.is_some(), own, admitted.next().ok_or("the Helper has not answered")??)?;
-            if let Some(id) = own.filter(|_| !is_trial) {
-                launch.task.id = id;
-                let key = agreement::verify_key(agreement, &launch.task);
-                tasks.push((launch, key));
+        let (mut verdicts, mut places, mut judged) = (Vec::new(), Vec::new(), Vec::new());
+        for (place, launch) in launches.into_iter().enumerate() {
+            verdicts.push(match metadata.judge_launch(agreement.id, &launch) {
+                Ok(key) => {
+                    let held = key.map(|key| metadata.tasks[&key].settings.task.id);
+                    places.push(place);
+                    judged.push((launch, held));
+                    held.map_or(Verdict::New(None), Verdict::Known)
+                }
+                Err(declined) => Verdict::Refused(declined.0),
+            });
+        }
+        let mut command = self.deriver.complete(core, agreement, judged).await;
+        let outcomes = metadata.rehearse(command.clone());
+        let mut offered = Vec::new();
+        for ((place, outcome), task) in places.into_iter().zip(outcomes).zip(command.tasks.drain(..)) {
+            match outcome {
+                Ok(()) => offered.push((place, task)),
+                Err(declined) => verdicts[place] = Verdict::Refused(declined.0),
             }
-            Ok(verdict)
-        };
-        // A refusal's words may be the Helper's, and go to a terminal.
-        let refuse = |cause: String| Verdict::Refused(cause.replace(char::is_control, " "));
-        let verdicts = judged.into_iter().map(conclude).map(|it| it.unwrap_or_else(refuse)).collect();
-        let now = if tasks.is_empty() { None } else { steady_time(core).await };
-        Ok(Offered { verdicts, room, command: LaunchTasks { agreement: agreement.id, tasks, now } })
-    }
-}
-
-/// The verdict on a task that has these IDs at the two operators, as far as they are known.
-fn compare(is_held: bool, own: Option<TaskId>, helpers: Option<TaskId>) -> Result<Verdict, String> {
-    match own.zip(helpers) {
-        Some((own, helpers)) if own != helpers => Err(
-            "the Helper has another ID for it, so it has an older task of this name, or runs a release that lacks one \
-             of its parameters"
-                .into(),
-        ),
-        Some((id, _)) if is_held => Ok(Verdict::Known(id)),
-        _ => Ok(Verdict::New(own.or(helpers))),
+        }
+        let text = |launch: &Launch| serde_json::to_string(launch).expect("a task is plain data");
+        let tasks = offered.iter().map(|(_, (launch, _))| text(launch)).collect();
+        let Admissions { tasks: admitted, room } =
+            self.client.ask_partner(partner, Question::Launch { tasks, is_trial }, TIMEOUT).await?;
+        let mut admitted = admitted.into_iter();
+        for (place, (launch, verify_key)) in offered {
+            let (id, held) = (launch.task.id, metadata.tasks.with_id(&launch.task.id));
+            let was_moved =
+                held.is_some_and(|(_, it)| it.settings.verify_key.expose() != verify_key.expose());
+            verdicts[place] = match admitted.next() {
+                None => Verdict::Refused("the Helper has not answered".into()),
+                // The Helper's words go to a terminal.
+                Some(Err(cause)) => Verdict::Refused(cause.replace(char::is_control, " ")),
+                Some(Ok(Some(other))) if other != id => Verdict::Refused(HAS_ANOTHER_ID.into()),
+                // A launch would give the Helper a second task of this name, which would bar the move.
+                Some(Ok(None)) if was_moved => Verdict::Refused(AWAITS_MOVE.into()),
+                Some(Ok(Some(_))) if held.is_some() => Verdict::Known(id),
+                Some(Ok(_)) => Verdict::New(Some(id)),
+            };
+            if !is_trial && !matches!(verdicts[place], Verdict::Refused(_)) {
+                command.tasks.push((launch, verify_key));
+            }
+        }
+        if !command.tasks.is_empty() {
+            // A start is counted from this time, so it must not be from before the wait for the Helper.
+            command.now = steady_time(core).await;
+        }
+        Ok(Offered { verdicts, room, command })
     }
 }
