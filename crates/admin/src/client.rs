@@ -37,8 +37,6 @@ const RETRY_GAP: Duration = Duration::from_millis(100);
 const MAX_TURN_GAP: Duration = Duration::from_secs(2);
 /// Such a call waits this many times longer than in an outage, since the cluster works and the others are finishing.
 const TURN_PATIENCES: u32 = 4;
-/// Nodes of 0.5.0 know no revisions, and take a change only with this header, which numbers a call's tries.
-const TRY_HEADER: &str = "splitsum-try";
 
 /// The contents of `admin.toml`: one cluster's admin addresses, certificate authority and credential.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -96,14 +94,6 @@ impl std::fmt::Display for Overtaken {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("other commands keep changing the cluster: run this one again")
     }
-}
-
-/// One try of a call.
-#[derive(Clone, Copy)]
-struct Try {
-    call: u64,
-    number: u32,
-    revision: AdminRevision,
 }
 
 /// Why one attempt failed.
@@ -180,12 +170,12 @@ impl Admin {
     async fn call_past<C: Call>(&self, call: &C, is_stale: fn(&C::Reply) -> bool) -> Result<C::Reply> {
         let started = Instant::now();
         let mut later = None;
-        let mut this = Try { call: rand::random(), number: 0, revision: AdminRevision::default() };
+        let mut revision = AdminRevision::default();
         loop {
             let mut unreachable = Vec::new();
             let urls = &self.profile.urls;
             for (at, url) in urls.iter().enumerate().cycle().skip(self.first.load(Relaxed)).take(urls.len()) {
-                match self.attempt_in_turn(url, call, &mut this, started).await {
+                match self.attempt_in_turn(url, call, &mut revision, started).await {
                     Ok(reply) if is_stale(&reply) => later = Some(NO_CONTROL.into()),
                     Ok(reply) => {
                         self.first.store(at, Relaxed);
@@ -196,7 +186,6 @@ impl Admin {
                     Err(AttemptError::Later(cause)) => later = Some(cause),
                     Err(AttemptError::Unreachable(cause)) => unreachable.push(format!("{url}: {cause}")),
                 }
-                this.number += 1;
             }
             // A node that was only just started gets a moment, but a cluster that is down is reported quickly.
             let limit = if later.is_some() { self.patience } else { self.patience / 6 };
@@ -214,14 +203,14 @@ impl Admin {
         &self,
         url: &str,
         call: &C,
-        this: &mut Try,
+        revision: &mut AdminRevision,
         started: Instant,
     ) -> Result<C::Reply, AttemptError> {
         let (mut gap, mut is_just_told) = (RETRY_GAP, false);
         // What gets ahead of a reset may be a thief.
         let patience = self.patience * if C::NAME == ResetAdmin::NAME { 1 } else { TURN_PATIENCES };
         loop {
-            this.revision = match self.attempt(url, call, Some(*this), ATTEMPT_TIMEOUT).await {
+            *revision = match self.attempt(url, call, Some(*revision), ATTEMPT_TIMEOUT).await {
                 Err(AttemptError::Outdated(latest)) if !is_just_told || started.elapsed() < patience => {
                     latest
                 }
@@ -258,10 +247,10 @@ impl Admin {
         &self,
         url: &str,
         call: &C,
-        this: Option<Try>,
+        revision: Option<AdminRevision>,
         timeout: Duration,
     ) -> Result<C::Reply, AttemptError> {
-        let request = self.request(url, call, this).map_err(AttemptError::Refused)?;
+        let request = self.request(url, call, revision).map_err(AttemptError::Refused)?;
         let response = self.http.send(request, timeout).await;
         let response = response.map_err(|error| AttemptError::Unreachable(error.to_string()))?;
         let status = response.status();
@@ -284,13 +273,17 @@ impl Admin {
         }
     }
 
-    fn request<C: Call>(&self, url: &str, call: &C, this: Option<Try>) -> Result<Request<Bytes>> {
+    fn request<C: Call>(
+        &self,
+        url: &str,
+        call: &C,
+        revision: Option<AdminRevision>,
+    ) -> Result<Request<Bytes>> {
         let mut bearer = HeaderValue::from_bytes(&[b"Bearer ", self.profile.token.expose()].concat())?;
         bearer.set_sensitive(true);
         let mut request = Request::post(format!("{}{PREFIX}{}", url.trim_end_matches('/'), C::NAME));
-        if let Some(Try { call, number, revision: AdminRevision(revision) }) = this {
+        if let Some(AdminRevision(revision)) = revision {
             request = request.header(header::IF_MATCH, format!("\"{revision}\""));
-            request = request.header(TRY_HEADER, format!("{call}-{number}"));
         }
         Ok(request
             .header(header::AUTHORIZATION, bearer)

@@ -177,7 +177,11 @@ impl AdminEndpoint {
         let token = token_hash(bearer);
         let name =
             head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
-        let session = Session::open(self, token, call_of(&head.headers)).await?;
+        let mut session = Session::open(self, token, call_of(&head.headers)).await?;
+        // Only commands of 0.6.0 and earlier send this. They would make their change, and then fail to read its outcome.
+        if head.headers.contains_key("splitsum-try") && session.cache.metadata.format > state::Format::V6 {
+            session.call = None;
+        }
         let body = CallBody { body, audited_in: None };
         if name == api::Join::NAME {
             session.check_invitation().await?;
