@@ -57,30 +57,43 @@ async fn the_helper_and_then_the_leader_upgrade_under_load_and_lose_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "builds the last release, and takes a minute"]
-async fn a_collect_that_is_stopped_or_killed_leaves_no_request_before_the_raise() {
+async fn a_collect_that_is_stopped_leaves_no_request_and_one_that_is_killed_closes_nothing_before_the_raise()
+{
     let upgrade = Upgrade::from_release().await;
     let leader = &upgrade.clusters.local.leader;
-    let leaves_none = async |task: &str| {
+    let leaves_none = async |task: &str, hour: Time| {
         let list = api::ListRequests { task: task.into() };
-        let is_listed = async || !leader.admin().unwrap().call(&list).await.unwrap().is_empty();
-        let follow = format!("--follow {task}.position");
+        let requests = async || leader.admin().unwrap().call(&list).await.unwrap().len();
+        let before = requests().await;
+        let is_listed = async || requests().await > before;
+        let follow = format!("--follow {task}-{}.position", hour.0);
         for (options, signal) in [("--json", Signal::TERM), (&follow, Signal::TERM), ("--json", Signal::KILL)]
         {
-            let line = format!("collect --dir . {task} --at {} {options}", client::now().minus(3600).0);
+            let line = format!("collect --dir . {task} --at {} {options}", hour.0);
             let mut collect = tokio::process::Command::from(common::command(upgrade.clusters.dir(), &line));
             let mut collect = collect.kill_on_drop(true).spawn().unwrap();
             eventually("the request is listed", is_listed).await;
             kill_process(Pid::from_raw(collect.id().unwrap().cast_signed()).unwrap(), signal).unwrap();
             collect.wait().await.unwrap();
             assert!(signal == Signal::KILL || !is_listed().await, "`{line}` has left its request");
-            eventually("the request has lapsed", async || !is_listed().await).await;
         }
     };
-    join_all(TASKS.map(leaves_none)).await;
+    let closes_nothing = async |hour: Time| {
+        join_all(TASKS.map(|task| leaves_none(task, hour))).await;
+        // The first reports fill the batch that the killed command has asked for, and the later ones must still be taken.
+        for pause in [10, 5] {
+            tokio::time::sleep(Duration::from_secs(pause)).await;
+            let fleet =
+                Fleet::start(Plan { installs: Some(100), ..plan(&upgrade.clusters.local, hour) }).await;
+            let summary = fleet.unwrap().finish().await.unwrap();
+            assert_eq!(summary.accepted, summary.sent, "{:?}", summary.failures);
+        }
+    };
+    closes_nothing(client::now().minus(3600)).await;
     for node in &leader.nodes {
         upgrade.restart(leader, node, Build::Holding).await;
     }
-    join_all(TASKS.map(leaves_none)).await;
+    closes_nothing(client::now().minus(3 * 3600)).await;
 }
 
 async fn go_forward_back_and_forward_again(first: Role) {
