@@ -30,7 +30,8 @@ const ASK_ANYWAY_SECS: u64 = 60;
 pub(super) struct Polled {
     /// The keys in the last reply.
     pub keys: Vec<KeyName>,
-    /// Every address has since given them too. Only then are they believed, of a Helper that cannot be asked.
+    /// They have since come again, from every address that gave any keys. Only then are they believed, of a Helper that cannot
+    /// be asked. An address that is down has no say, since reports go on through the others.
     is_confirmed: bool,
 }
 
@@ -52,8 +53,9 @@ impl Polled {
                 async move { client.get(task, &base, resource, timeout).await.map(|it| names_in(it.body())) }
             };
             let replies = join_all(Vec::from_iter(addresses_of(task).iter().map(ask))).await;
-            let has_all = |given: Vec<KeyName>| self.keys.iter().all(|name| given.contains(name));
-            self.is_confirmed = replies.into_iter().all(|given| given.is_ok_and(has_all));
+            let lists = Vec::from_iter(replies.into_iter().flatten().filter(|given| !given.is_empty()));
+            let has_all = |given: &Vec<KeyName>| self.keys.iter().all(|name| given.contains(name));
+            self.is_confirmed = !lists.is_empty() && lists.iter().all(has_all);
         }
     }
 }

@@ -134,6 +134,8 @@ struct Watched {
     dealings: Dealings,
     /// The last review of its keys that has ended.
     reviewed: Option<Review>,
+    /// How many reviews in a row have not ended. A Helper may be much slower over them than over a poll.
+    failed_reviews: u32,
     /// What is behind the last failure.
     trouble: crate::Trouble,
     alarm: Option<RaisedAlarm>,
@@ -221,6 +223,7 @@ impl Watcher {
                 outdated => Watched {
                     dealings: Dealings::new(under.clone()),
                     reviewed: None,
+                    failed_reviews: 0,
                     trouble: Default::default(),
                     alarm: outdated.and_then(|it| it.alarm),
                 },
@@ -254,7 +257,7 @@ impl Watcher {
     /// Does what the last answer calls for. If control cannot be told, the next round tries again.
     async fn act(&mut self, task: &KnownTask, is_live: bool) {
         let core = &self.client.core;
-        let Some(Watched { dealings, reviewed, trouble, alarm }) = self.tasks.get_mut(&task.key) else {
+        let Some(Watched { dealings, reviewed, trouble, alarm, .. }) = self.tasks.get_mut(&task.key) else {
             return;
         };
         let awaits_helper = task.handshake.awaits_helper;
@@ -288,10 +291,10 @@ impl Watcher {
     /// Reviews the keys of each task that needs it.
     async fn review_keys(&mut self, tasks: &[&Arc<KnownTask>]) {
         let Some(now) = self.client.core.now().filter(|_| self.outage.is_none()) else { return };
-        let timeout = self.patience.timeout(Instant::now(), TIMEOUT, 0);
         let mut due = Vec::new();
         for &task in tasks {
-            let Watched { dealings, reviewed, .. } = &self.tasks[&task.key];
+            let Watched { dealings, reviewed, failed_reviews, .. } = &self.tasks[&task.key];
+            let timeout = self.patience.timeout(Instant::now(), TIMEOUT, *failed_reviews);
             let review = Review::new(task, &self.polled, task.partner.is_splitsum(), now);
             if dealings.is_answered() && reviewed.as_ref() != Some(&review) {
                 let (client, task) = (self.client.clone(), task.clone());
@@ -300,7 +303,10 @@ impl Watcher {
         }
         let mut outcomes = stream::iter(due).buffer_unordered(QUESTIONS_AT_ONCE);
         while let Some((task, reviewed)) = outcomes.next().await {
-            self.tasks.entry(task).and_modify(|watched| watched.reviewed = reviewed);
+            self.tasks.entry(task).and_modify(|watched| {
+                watched.failed_reviews = if reviewed.is_some() { 0 } else { watched.failed_reviews + 1 };
+                watched.reviewed = reviewed;
+            });
         }
     }
 
