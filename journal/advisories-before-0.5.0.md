@@ -56,7 +56,7 @@ only to a party that you trust not to do this: see [the threat model](../docs/co
 
 These were found in 0.4.0. Earlier releases were mostly not tested, so assume that they have them too. Upgrade every node and
 every copy of the command, and let the cluster raise its format to 5. That corrects no total that was already released.
-The [changelog](../CHANGELOG.md) has the lesser faults, and [Known issues](../docs/reference/known-issues.md) has what is still open.
+The [changelog](../CHANGELOG.md) has the lesser faults, and [Known issues](../README.md#known-issues) has what is still open.
 
 ### A total is wrong
 

@@ -1,0 +1,11 @@
+# Open: dap 21 uploads outlive the helpers end
+
+Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+
+**How it showed.** Under DAP-21, uploads are acknowledged after the Helper's end, and earlier ones are stranded.
+
+**Cause.** `peer/finding.rs:130`
+
+**Fix.** None has been tried yet.
+
+**Test.** `tests/cases/dap-21-uploads-outlive-the-helpers-end`, expected to fail.

@@ -1,0 +1,11 @@
+# Open: move skips the agreements terms
+
+Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+
+**How it showed.** `task move` checks neither the agreement's collectors nor its limits.
+
+**Cause.** A move does not share the checks of a launch.
+
+**Fix.** None has been tried yet.
+
+**Test.** `tests/cases/move-skips-the-agreements-terms`, expected to fail.

@@ -1,0 +1,15 @@
+# Open: move spends the reserve
+
+Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+
+**How it showed.** A Leader of six nodes, with equal, small disks, has a backlog because the Helper is away. No disk is
+down to its reserve. The operator drains one node, and control moves that triple's lanes to the other, whatever its
+room. The Helper returns. No node has failed, so the move must fill no disk, and the backlog must drain by itself, to an
+exact total. The move may be refused, or wait. It needs root.
+
+**Cause.** `background.rs:65` uses an old checkpoint's size. Placement and learners ignore room
+(`replica/requests.rs:187`).
+
+**Fix.** None has been tried yet.
+
+**Test.** `tests/cases/move-spends-the-reserve`, expected to fail.
