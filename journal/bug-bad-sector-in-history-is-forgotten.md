@@ -1,11 +1,15 @@
-# Open: bad sector in history is forgotten
+# A bad sector in history failed a backup, and was then forgotten
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester.
 
-**How it showed.** A bad sector in history fails `backup`, and is then forgotten.
+**How it showed.** `backup` failed, the replica was not rebuilt, and `status` was healthy.
 
-**Cause.** `env/history/reads.rs:65`
+**Cause.** A replica is rebuilt once the device has stopped it three times. After it had opened again, nothing read that
+sector. The failed read was also final for its caller.
 
-**Fix.** None has been tried yet.
+**Fix.** A replica that an error of the disk has stopped is scrubbed as soon as it opens, so a lasting fault recurs
+within seconds. The read is tried again at the next leader.
 
-**Test.** `tests/cases/bad-sector-in-history-is-forgotten`, expected to fail.
+**Cost.** One more scrub after each passing fault.
+
+**Test.** `bad-sector-in-history-is-forgotten`, also with `--flip`.

@@ -1,12 +1,17 @@
-# Open: damaged verdict blocks its job
+# One flipped bit at the Helper blocked a resent job
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester.
 
-**How it showed.** After a Leader's crash, one flipped bit at the Helper blocks the resent job and its hour, while
-`status` is healthy.
+**How it showed.** After a Leader's crash, the resent job was never answered, and its hour never collected. The Helper's
+`status` was healthy.
 
-**Cause.** A query's storage error never stops the replica (`replica/requests.rs:137`).
+**Cause.** The job's verdict is read by a query, and a query's error never stopped its replica. So the damaged one kept
+the lead.
 
-**Fix.** None has been tried yet.
+**Fix.** A query that fails to read prompts a scrub, whose error stops the replica. The caller is told to try again, and
+reaches the next leader. The query's own error is not believed, since a malformed query gives the same kind, and would
+stop each replica in turn.
 
-**Test.** `tests/cases/damaged-verdict-blocks-its-job`, expected to fail.
+**Cost.** A malformed query between nodes now fails only at its timeout.
+
+**Test.** `damaged-verdict-blocks-its-job`, also with `--eio`.

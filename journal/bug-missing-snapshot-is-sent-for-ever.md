@@ -1,11 +1,14 @@
-# Open: missing snapshot is sent for ever
+# A snapshot whose folder was missing was retried without end
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester.
 
-**How it showed.** A missing snapshot is retried without end.
+**How it showed.** A drain never ended, and the lane's leader logged no error.
 
-**Cause.** `replica/snapshot.rs:53`
+**Cause.** The sender took a missing folder as proof that compaction had deleted it.
 
-**Fix.** None has been tried yet.
+**Fix.** It asks the replica's own list of checkpoints. One that is listed must be there, and otherwise the replica is
+rebuilt.
 
-**Test.** `tests/cases/missing-snapshot-is-sent-for-ever`, expected to fail.
+**Cost.** None.
+
+**Test.** `missing-snapshot-is-sent-for-ever`.

@@ -1,11 +1,14 @@
-# Open: rebuilt node never starts again
+# A node that had rebuilt a replica with a bad inode never started again
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester.
 
-**How it showed.** A node that rebuilt a replica with a bad inode never starts again.
+**How it showed.** The replica was rebuilt, and the node exited at its next start.
 
-**Cause.** `disk/mod.rs:160`
+**Cause.** The damaged folder had been moved to scratch space, and a start demanded that all of that be deleted. The
+file system refuses to delete a bad inode.
 
-**Fix.** None has been tried yet.
+**Fix.** A leftover that cannot be deleted is logged and left. Names there are random, so nothing ever reads it.
 
-**Test.** `tests/cases/rebuilt-node-never-starts-again`, expected to fail.
+**Cost.** None.
+
+**Test.** `rebuilt-node-never-starts-again`.

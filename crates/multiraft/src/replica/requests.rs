@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use super::liveness::Follower;
 use super::{Raft, Replica, snapshot};
 use crate::api::{Entry, NO_ROOM, Need, NodeId};
+use crate::disk::files;
 use crate::message::{RaftMessage, Refusal, reply};
 use crate::net::Packet;
 use crate::raft::{ReplicaId, Types, Vote, is_quorum};
@@ -134,7 +135,14 @@ impl Replica {
         let raft = self.raft_if_leading().ok_or_else(|| self.redirect())?;
         let confirmed = timeout_at(deadline, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await;
         confirmed.ok().and_then(Result::ok).ok_or_else(|| self.redirect())?;
-        self.applier.query(query).await.map_err(|error| Refusal::Failed(error.to_string()))
+        self.applier.query(query).await.map_err(|error| {
+            // A scrub is about to stop this replica, and the next leader has a copy of its own.
+            if files::is_unreadable(&error) {
+                Refusal::Unavailable
+            } else {
+                Refusal::Failed(error.to_string())
+            }
+        })
     }
 
     /// Raft, if it last said that it leads. A follower's would refuse a request too, but not while it waits for its disk to

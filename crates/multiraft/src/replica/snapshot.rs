@@ -47,10 +47,10 @@ pub(crate) async fn send(
     sender.step(SnapshotStep::Begin(manifest.clone()), to_blob(&checkpoint.is_inherited)).await?;
     sender.wait_until_at_most(0).await?;
     let owner = disk.clone();
-    let (dir, files_dir) = (checkpoint.dir.clone(), checkpoint.files_dir());
-    // A checkpoint that was deleted meanwhile is not damaged. Raft tries again, with the next.
+    let (index, files_dir) = (checkpoint.index(), checkpoint.files_dir());
+    // A checkpoint that compaction has deleted meanwhile is not damaged. Raft tries again, with the next.
     let unreadable = |error: io::Error| {
-        if dir.exists() {
+        if client.network.applier.keeps_checkpoint(index) {
             client.network.latch.report(&error);
         }
         Refusal::Failed(error.to_string())
