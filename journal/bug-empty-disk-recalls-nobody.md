@@ -1,11 +1,16 @@
-# Open: empty disk recalls nobody
+# An empty disk beside an excused voter left control down
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester.
 
-**How it showed.** The manual's remedy of an empty disk leaves all three nodes running, and control down.
+**How it showed.** The operator started a failed node with an empty `data_dir`, as `status` said. All three nodes ran,
+and control stayed down.
 
-**Cause.** `replica/membership.rs:306` waits without end, so the recall never runs.
+**Cause.** The leader had begun to take the excused voter back when it lost its quorum. Raft waits for such a change
+without end, and the task that waited is the one that recalls absent voters.
 
-**Fix.** None has been tried yet.
+**Fix.** The wait ends once the replica no longer leads with a quorum. The entry stays in the log, and the next step
+starts from whatever that holds.
 
-**Test.** `tests/cases/empty-disk-recalls-nobody`, expected to fail.
+**Cost.** None.
+
+**Test.** `empty-disk-recalls-nobody`, also with `--hung`.

@@ -1,11 +1,15 @@
-# Open: recover counts excused voters
+# `recover` refused groups that were down for good
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester.
 
-**How it showed.** `recover` says "is not down" of groups that are down for good.
+**How it showed.** It said "is not down" of a group that had one voter in service and one excused.
 
-**Cause.** `recovery/survey.rs:57` counts excused voters.
+**Cause.** The survey counted every voter that answered and was not recovering. An absent voter is part of no commit
+until a quorum of the others has taken it back.
 
-**Fix.** None has been tried yet.
+**Fix.** Only voters that the furthest log calls present are in service. The check before a member's removal had the
+same mistake, and shares the rule.
 
-**Test.** `tests/cases/recover-counts-excused-voters`, expected to fail.
+**Cost.** None.
+
+**Test.** `recover-counts-excused-voters`.

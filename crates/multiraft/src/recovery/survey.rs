@@ -9,7 +9,7 @@ use futures::future::join_all;
 use super::status_of;
 use crate::api::{GroupId, NodeId};
 use crate::message::RecoveryStatus;
-use crate::raft::{ReplicaId, awaited, is_quorum, members, term_of};
+use crate::raft::{Presence, ReplicaId, awaited, is_quorum, members, presence, term_of};
 use crate::replica::Context;
 
 /// The answers of those replicas of one group that could be reached. Its members are those of the furthest log.
@@ -55,7 +55,14 @@ impl Survey {
 
     /// Whether a quorum of the voters is in service.
     pub fn is_up(&self) -> bool {
-        self.has_quorum_of(|answer| !answer.recovering)
+        self.has_quorum_of(|answer| self.is_in_service(answer))
+    }
+
+    /// Whether a replica can be part of a commit. An absent one cannot, until a quorum of the others has taken it back.
+    fn is_in_service(&self, answer: &RecoveryStatus) -> bool {
+        let is_present =
+            |it: &RecoveryStatus| presence(it.membership.membership(), answer.id) == Presence::Present;
+        !answer.recovering && self.furthest().is_some_and(is_present)
     }
 
     /// Whether a quorum of the voters has answered.
@@ -78,7 +85,7 @@ impl Survey {
             None => self.has_quorum_of(|answer| !counts_it(answer)),
             Some(furthest) => {
                 !awaited(&furthest.membership).is_empty()
-                    && self.has_quorum_of(|answer| !answer.recovering && answer.id.node != node)
+                    && self.has_quorum_of(|answer| self.is_in_service(answer) && answer.id.node != node)
             }
         }
     }

@@ -303,7 +303,16 @@ impl Reconciler<'_> {
         self.replica.confirm_lead(self.raft).await.ok()?;
         let unchanged =
             openraft::Precondition::LastMembershipLogId { last_membership_log_id: *seen.log_id() };
-        let result = self.raft.change_membership_if(change, true, [unchanged]).await;
+        // Raft's leader waits for a quorum without end, and only this task can recall the absent voters that would make one.
+        let loses_lead = async {
+            while self.replica.leader() == Some(self.context.node) {
+                self.context.timing.sleep(1).await;
+            }
+        };
+        let result = tokio::select! {
+            result = self.raft.change_membership_if(change, true, [unchanged]) => result,
+            () = loses_lead => return None,
+        };
         let failed =
             |error: &_| tracing::debug!(group = %self.replica.group, %error, "a membership change failed");
         result.inspect_err(failed).ok().map(|response| response.log_id)
