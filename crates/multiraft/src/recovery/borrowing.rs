@@ -22,6 +22,8 @@ use crate::replica::{Context, Replica};
 
 /// Roughly the most that one loan holds.
 const LOAN_BYTES: usize = 2 << 20;
+/// The most entries in one loan. Each is two of the parts of a frame, whose number is limited.
+const LOAN_ENTRIES: u64 = 256;
 /// How long a lender has to read and send that.
 const LOAN_TICKS: u32 = 50;
 
@@ -108,7 +110,8 @@ pub(crate) async fn lend(
     let starts = [after, committed.max(before.purged)];
     let find = replica.log.write(move |store| Ok(starts.into_iter().find(|&id| reaches(store, id))));
     let previous = find.await.ok().flatten().ok_or(Refusal::Unavailable)?;
-    let mut entries = replica.log.read(previous.next_index()..u64::MAX, LOAN_BYTES).await.unwrap_or_default();
+    let first = previous.next_index();
+    let mut entries = replica.log.read(first..first + LOAN_ENTRIES, LOAN_BYTES).await.unwrap_or_default();
     replica.log.add_finishers(&mut entries).await.map_err(|_| Refusal::Unavailable)?;
     let is_unchanged = replica.log.position().last == before.last;
     let (Some(vote), Some(end), true) = (before.vote, before.last, is_unchanged && !entries.is_empty())
