@@ -1,11 +1,16 @@
-# Open: long loan never arrives
+# A long loan of the log never arrived
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester.
 
-**How it showed.** A long loan of the log never arrives. It shows in some runs.
+**How it showed.** In some runs, replicas that lacked 6,000 small entries never got them from the full node that had
+them.
 
-**Cause.** Probably a frame's 4,096 parts (`recovery/borrowing.rs:111`)
+**Cause.** By reading: a loan was limited only in bytes. Each entry is two parts of a frame, and a frame of over 4,096
+parts is refused.
 
-**Fix.** None has been tried yet.
+**Fix.** A loan starts with at most 256 entries. The finishers of thin entries are still added beyond that.
 
-**Test.** `tests/cases/long-loan-never-arrives`, expected to fail.
+**Cost.** A long loan takes more calls.
+
+**Test.** `long-loan-never-arrives`, which is still marked as one that may fail. It passed its one run with the change,
+but that run made no loan, so the fix is unproven. A steady test must force the loan.
