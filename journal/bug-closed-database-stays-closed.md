@@ -1,12 +1,11 @@
-# Open: closed database stays closed
+# A closed database stayed closed
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. After a connection to IndexedDB ended with no event, every call failed.
 
-**How it showed.** The outbox's connection to IndexedDB ends with no event, as is reported of tabs that Safari has
-suspended. The page stands in for Safari, and closes it. One call may fail, but the next must connect again.
+**Cause.** Only an event made the package connect again.
 
-**Cause.** `outbox/folder.rs:77,94,97`, `browser/ts/database.ts:56`
+**Fix.** It connects again if a transaction cannot begin.
 
-**Fix.** None has been tried yet.
+**Cost.** None.
 
-**Test.** `tests/cases/closed-database-stays-closed`, expected to fail.
+**Test.** `tests/cases/closed-database-stays-closed`.

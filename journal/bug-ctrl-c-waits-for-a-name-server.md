@@ -1,12 +1,11 @@
-# Open: ctrl c waits for a name server
+# Ctrl-C waited for a name server
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. A Python flush ended 19 s after it.
 
-**How it showed.** A device's name servers are silent, as on a network that is half gone. Ctrl-C must end `flush` at
-once, as the package's README says. In the control they answer, and the Leader is down. It needs root.
+**Cause.** Dropping the runtime waited for the thread in `getaddrinfo`.
 
-**Cause.** `python/lib.rs:38`, `browser/ts/index.ts:63`
+**Fix.** A call waits half a second for its threads, and leaves the lookup to end by itself.
 
-**Fix.** None has been tried yet.
+**Cost.** None.
 
-**Test.** `tests/cases/ctrl-c-waits-for-a-name-server`, expected to fail.
+**Test.** `tests/cases/ctrl-c-waits-for-a-name-server`.

@@ -1,11 +1,11 @@
-# Open: flush in a signal handler
+# A flush in a signal handler aborted Python
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. The signal came during another flush.
 
-**How it showed.** `flush` in a SIGTERM handler aborts the Python program.
+**Cause.** Handlers, and the function for outcomes, ran inside Tokio's runtime, where starting another panics.
 
-**Cause.** `python/lib.rs:44` runs handlers inside the runtime, and the wheel aborts on a panic.
+**Fix.** Python's code is called through `block_in_place`, which leaves the runtime.
 
-**Fix.** None has been tried yet.
+**Cost.** Each call starts one more thread.
 
-**Test.** `tests/cases/flush-in-a-signal-handler`, expected to fail.
+**Test.** `tests/cases/flush-in-a-signal-handler`. Also `test_the_function_for_outcomes_may_flush`.

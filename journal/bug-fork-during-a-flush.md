@@ -1,13 +1,13 @@
-# Open: fork during a flush
+# A fork during a flush left the outbox busy
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. A Python worker that was forked while a thread flushed blocked every later flush.
 
-**How it showed.** A Python program flushes in a thread, and forks a worker while that flush waits for the Helper's key,
-which is a second late. Later the worker flushes too. Another process then records 20 values, and its flushes must send
-them.
+**Cause.** The worker inherited the client's locked keys, and hung with the turn. It also inherited the turn's `flock`, and kept
+it if its parent was killed.
 
-**Cause.** `upload.rs:303`, `outbox/folder.rs:85`, `browser/ts/index.ts:97`
+**Fix.** A forked Python process makes its own client and connections. The turn is a lock of `fcntl`, which no fork inherits. The
+queue's own lock stays an `flock`, since 0.6.0 may share the folder.
 
-**Fix.** None has been tried yet.
+**Cost.** A flush of 0.6.0 can overlap with a newer one. That repeats work, and counts nothing twice.
 
-**Test.** `tests/cases/fork-during-a-flush`, expected to fail.
+**Test.** `tests/cases/fork-during-a-flush`.

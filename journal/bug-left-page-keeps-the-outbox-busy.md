@@ -1,12 +1,11 @@
-# Open: left page keeps the outbox busy
+# A page that Firefox had left kept the outbox busy
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. The page flushed as it was hidden.
 
-**How it showed.** A page in Firefox flushes when it is hidden, as telemetry usually does, and the visitor follows a
-link within the site. No tab is flushing after that, so the next page's flushes must send what both pages have recorded.
+**Cause.** Firefox froze the page with its Web Lock.
 
-**Cause.** `upload.rs:303`, `outbox/folder.rs:85`, `browser/ts/index.ts:97`
+**Fix.** A flush that finds the lock taken asks its holder over a `BroadcastChannel`, and steals it after two seconds of silence.
 
-**Fix.** None has been tried yet.
+**Cost.** `busy` takes a message and its answer.
 
-**Test.** `tests/cases/left-page-keeps-the-outbox-busy`, expected to fail.
+**Test.** `tests/cases/left-page-keeps-the-outbox-busy`.

@@ -1,11 +1,12 @@
-# Open: outbox after a restore
+# An outbox deleted its queue at a restored Leader
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. The present bucket was closed, or the task was not yet applied again, and every value was
+refused for good.
 
-**How it showed.** The outbox deletes its queue at a restored Leader, or on `unrecognizedTask`.
+**Cause.** Values were dated into a closed bucket, and `unrecognizedTask` was final.
 
-**Cause.** `outbox/queue.rs:109` calls those refusals final.
+**Fix.** The probe holds undated values. `unrecognizedTask` and a proxy's 413 only pause the flush.
 
-**Fix.** None has been tried yet.
+**Cost.** The queue of a deleted task stays on the device, and is tried about once an hour.
 
-**Test.** `tests/cases/outbox-after-a-restore`, expected to fail.
+**Test.** `tests/cases/outbox-after-a-restore`. Also `a_dated_value_outlasts_a_leader_that_has_forgotten_its_task`.

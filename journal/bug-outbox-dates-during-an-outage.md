@@ -1,11 +1,19 @@
-# Open: outbox dates during an outage
+# An outbox dated its values while the Leader was down
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. A node without a quorum, or a cache, served the Leader's key. The flush dated 50 values and
+failed, and all were refused once that bucket was collected.
 
-**How it showed.** The outbox dates its values while the Leader is down, and loses them all once that hour is collected.
+**Cause.** A key was taken as proof that the Leader could store.
 
-**Cause.** A key is taken as proof that the Leader can store (`upload.rs:336`). Undo a date that provably never left.
+**Fix.** A flush asks the Leader whether it would store a report of the date, in a query that no cache can answer. It takes back a
+date whose report never got a connection, unless another flush has read the queue since. A Leader that does not know the question
+gets one value alone first, so that one is still at risk there.
 
-**Fix.** None has been tried yet.
+**What did not work.** A junk report as the probe was ruled out, since it would enter the ledger and look like a lost key. So was
+a new date after a 503 or a 429, since the report may have been stored.
 
-**Test.** `tests/cases/outbox-dates-during-an-outage`, expected to fail.
+**Cost.** An extension to the protocol, and one more request for a client that has no saved key. At other Leaders, a flush has one
+more upload and one more rewrite of its queue.
+
+**Test.** `tests/cases/outbox-dates-during-an-outage`. Also
+`a_leader_that_answers_no_probe_gets_one_value_until_it_has_taken_that`.

@@ -1,11 +1,11 @@
-# Open: outbox drops a value an hour early
+# An outbox dropped a value that was an hour early
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. It took buckets of over a day.
 
-**How it showed.** With buckets of over a day, a value that is an hour early is dropped.
+**Cause.** The limit of a day was counted from the start of the present bucket.
 
-**Cause.** `outbox.rs:85,98` compare with a rounded time.
+**Fix.** It is counted from the clock.
 
-**Fix.** None has been tried yet.
+**Cost.** None.
 
-**Test.** `tests/cases/outbox-drops-a-value-an-hour-early`, expected to fail.
+**Test.** `tests/cases/outbox-drops-a-value-an-hour-early`.

@@ -1,12 +1,11 @@
-# Open: outbox folder is cleared
+# An outbox never recovered from the deletion of its folder
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. Every later call failed until the program started again.
 
-**How it showed.** A cleaner deletes an empty outbox's folder while its program runs. Later values must be stored and
-sent, as the browser package's are once its database is deleted.
+**Cause.** Only `open` made the folder.
 
-**Cause.** `outbox/folder.rs:77,94,97`, `browser/ts/database.ts:56`
+**Fix.** Taking either lock makes it again.
 
-**Fix.** None has been tried yet.
+**Cost.** None.
 
-**Test.** `tests/cases/outbox-folder-is-cleared`, expected to fail.
+**Test.** `tests/cases/outbox-folder-is-cleared`.

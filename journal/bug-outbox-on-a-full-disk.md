@@ -1,12 +1,12 @@
-# Open: outbox on a full disk
+# An outbox sent nothing from a full disk
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. Every flush failed, so the queue never freed its room.
 
-**How it showed.** A device's disk fills up while 200 values are queued. Both operators are up, so flushes must send the
-values and free their room. It needs root.
+**Cause.** Dates must be stored before they are sent, and that writes a copy of the queue.
 
-**Cause.** `outbox/folder.rs:77,94,97`, `browser/ts/database.ts:56`
+**Fix.** A file of twice the queue's size is held in reserve, and is deleted when a rewrite finds no room. Another program can
+still take that room first, and a file system that compresses holds back less.
 
-**Fix.** None has been tried yet.
+**Cost.** An outbox takes three times its queue's size, and at least 16 KB.
 
-**Test.** `tests/cases/outbox-on-a-full-disk`, expected to fail.
+**Test.** `tests/cases/outbox-on-a-full-disk`.

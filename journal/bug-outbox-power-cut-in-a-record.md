@@ -1,11 +1,11 @@
-# Open: outbox power cut in a record
+# A power cut during `record` deleted the value before it
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. The file had its new length, and zeros after the last confirmed line.
 
-**How it showed.** A power cut during `record` deletes the confirmed value before it.
+**Cause.** A line had no end, so the zeros became part of it.
 
-**Cause.** `outbox/queue.rs:51,76`. End and checksum each line. Old queues must still open.
+**Fix.** The reader takes each whole object, whatever is around it. That also saves such values in queues of 0.6.0.
 
-**Fix.** None has been tried yet.
+**Cost.** None.
 
-**Test.** `tests/cases/outbox-power-cut-in-a-record`, expected to fail.
+**Test.** `tests/cases/outbox-power-cut-in-a-record`. Also `a_queue_of_release_0_6_0_opens_whole_even_with_zeros_after_it`.

@@ -1,12 +1,11 @@
-# Open: signal fails record
+# A harmless signal failed `record`
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. A timer's signal gave `InterruptedError`.
 
-**How it showed.** Two threads record, in a program that has an interval timer whose handler does nothing. No `record`
-may fail for that signal, as no call of Python's own does.
+**Cause.** The wait for the queue's lock was not retried after `EINTR`.
 
-**Cause.** `outbox/folder.rs:77,94,97`, `browser/ts/database.ts:56`
+**Fix.** It is retried.
 
-**Fix.** None has been tried yet.
+**Cost.** None.
 
-**Test.** `tests/cases/signal-fails-record`, expected to fail.
+**Test.** `tests/cases/signal-fails-record`.

@@ -53,7 +53,12 @@ export class Database {
 
   /** Returns once `work` is on the disk. */
   async #transact<T>(mode: IDBTransactionMode, work: (pieces: IDBObjectStore) => Promise<T>): Promise<T> {
-    const transaction = (await this.#connect()).transaction(PIECES, mode, { durability: "strict" });
+    const begin = async () => (await this.#connect()).transaction(PIECES, mode, { durability: "strict" });
+    const transaction = await begin().catch(() => {
+      // A connection can close with no event.
+      this.#connection = undefined;
+      return begin();
+    });
     return new Promise((resolve, reject) => {
       const result = work(transaction.objectStore(PIECES));
       transaction.oncomplete = () => resolve(result);

@@ -1,11 +1,12 @@
 import init, { Core } from "../wasm/core.js";
 import { Database } from "./database.js";
+import { inTurn } from "./turn.js";
 
 /** A number for `buckets` or a `mean`, a label, a boolean for a `rate`, or a vector. Above 2^53, use a `bigint`. */
 export type Value = number | bigint | string | boolean | readonly (number | bigint)[];
 
 export interface OutboxOptions {
-  /** The size at which `record` fails. The default, 1 MB, holds about 16,000 values of a histogram. */
+  /** The size at which `record` fails. The default, 1 MB, holds about 13,000 values of a histogram. */
   maxBytes?: number;
   /** How long a flush tries a failing request again before it pauses. The default is 30 seconds. */
   patienceMs?: number;
@@ -94,8 +95,7 @@ export class Outbox {
    */
   async flush(settled: (outcome: Outcome) => void = logRefusal): Promise<Flush> {
     if (typeof settled !== "function") throw new RangeError("flush takes only a function for the outcomes");
-    return navigator.locks.request(this.#name, { ifAvailable: true }, async (lock): Promise<Flush> => {
-      if (!lock) return { state: "busy" };
+    const flush = await inTurn(this.#name, async (): Promise<Flush> => {
       const pause = await this.#core.flush(this.#database, this.#options.patienceMs, (id, refusal) =>
         settled({ id, refusal }),
       );
@@ -103,6 +103,7 @@ export class Outbox {
         ? { state: "paused", until: new Date(pause.until * 1000), cause: pause.cause }
         : { state: "done" };
     });
+    return flush ?? { state: "busy" };
   }
 }
 

@@ -112,7 +112,11 @@ impl Error {
     pub(crate) fn in_doubt(self, why: &str) -> Self {
         let start = match &self {
             Self::Unknown { .. } => return self,
-            Self::Refused(problem) if problem.uri == KEY_PROBLEM => "",
+            Self::Refused(problem)
+                if problem.uri == KEY_PROBLEM || problem.is(ProblemType::UnrecognizedTask) =>
+            {
+                ""
+            }
             _ if self.is_too_early() => "",
             _ if self.is_outdated_config() => KEY_OUTDATED,
             Self::Refused(_) | Self::Rejected(_) => NO_LONGER_TAKEN,

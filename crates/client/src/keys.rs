@@ -22,7 +22,7 @@ use crate::{
     Aggregator, Backoff, Error,
     aggregator::REQUEST_TIMEOUT,
     error::is_labelled,
-    relay::Route,
+    relay::{Route, url_of},
     runtime::{Instant, timeout},
 };
 
@@ -58,7 +58,7 @@ pub(crate) struct FetchedKey {
     usable_until: Time,
     /// Its operator is a Leader that gives [receipts](transport::receipt).
     #[serde(default)]
-    promises_receipts: bool,
+    pub(crate) promises_receipts: bool,
 }
 
 impl FetchedKey {
@@ -148,9 +148,7 @@ impl KeySource<'_> {
                 caches.get(operator, operator.path(&task.hpke_config_resource())).await
             }
             Self::Relayed(route, task) => {
-                let url =
-                    format!("{}/{}", task.leader_url.trim_end_matches('/'), task.hpke_config_resource());
-                route.send(Request::get(url), &[]).await
+                route.send(Request::get(url_of(task, &task.hpke_config_resource())), &[]).await
             }
             Self::Gateway(leader) => caches.get(leader, GATEWAY_PATH.into()).await,
         }

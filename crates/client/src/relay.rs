@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use dap::HpkeConfig;
+use dap::{HpkeConfig, Task};
 use http::{Request, Response, Uri, header::CONTENT_TYPE, request};
 use tokio::sync::Mutex;
 use transport::oblivious::{self, KEY_PROBLEM, REQUEST_TYPE};
@@ -124,6 +124,11 @@ impl<'a> Route<'a> {
         }
         outcome
     }
+}
+
+/// The URL by which a relayed request names one of the Leader's resources.
+pub(crate) fn url_of(task: &Task, resource: &str) -> String {
+    format!("{}/{resource}", task.leader_url.trim_end_matches('/'))
 }
 
 /// The failure of a second try, after a relay or a proxy has had the first, whatever it said of that.

@@ -55,6 +55,18 @@ struct Keys {
     sharder: Option<Arc<Sharder>>,
 }
 
+/// What is known of a failed request, besides its error.
+#[derive(Default)]
+struct Attempt {
+    /// The Leader is down or busy, so a smaller request would have failed too.
+    is_unavailable: bool,
+    /// No connection was made, so nothing has left this machine.
+    is_unsent: bool,
+}
+
+/// Gets the reports of each request that may have left this machine.
+type NoteSent<'a> = &'a (dyn Fn(&[SealedReport]) + Sync);
+
 /// An encoded report, whose shares only the two operators can decrypt.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SealedReport {
@@ -175,19 +187,20 @@ impl Client {
         measurements: &[Measurement],
         time: Time,
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
-        self.upload_items(&self.with_new_ids(measurements, time)).await
+        self.upload_items(&self.with_new_ids(measurements, time), &|_| {}).await
     }
 
     pub(crate) async fn upload_items(
         &self,
         items: &[(ReportId, Time, Measurement)],
+        note_sent: NoteSent<'_>,
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
         let reports = &self.seal_items(items).await?;
         let remake = |places: Vec<usize>| async move {
             // A relay or a proxy may have delivered the first report before its key was closed, and only one of an ID counts.
             self.seal_items(&Vec::from_iter(places.into_iter().map(|place| items[place].clone()))).await
         };
-        Ok(self.send_or_remake(reports, remake).await)
+        Ok(self.send_or_remake(reports, remake, note_sent).await)
     }
 
     /// Like [`Client::upload_all`], for a program that has a faster way to make reports than [`Client::seal`]. Each call
@@ -203,7 +216,7 @@ impl Client {
         let remake = |places: Vec<usize>| async move {
             seal(&Vec::from_iter(places.into_iter().map(|place| measurements[place].clone()))).await
         };
-        Ok(self.send_or_remake(&seal(measurements).await?, remake).await)
+        Ok(self.send_or_remake(&seal(measurements).await?, remake, &|_| {}).await)
     }
 
     /// Sends `reports`, and then what `remake` gives for the places of those whose key is outdated.
@@ -213,14 +226,15 @@ impl Client {
         &self,
         reports: &[SealedReport],
         remake: impl FnOnce(Vec<usize>) -> F,
+        note_sent: NoteSent<'_>,
     ) -> Vec<Result<ReportId, Error>> {
-        let mut outcomes = self.send(reports).await;
+        let mut outcomes = self.send_noting(reports, note_sent).await;
         let is_outdated = |index: &usize| outcomes[*index].as_ref().is_err_and(Error::needs_new_key);
         let outdated: Vec<_> = (0..outcomes.len()).filter(is_outdated).collect();
         if !outdated.is_empty() {
             self.forget_keys().await;
             let second = match remake(outdated.clone()).await {
-                Ok(reports) => self.send(&reports).await,
+                Ok(reports) => self.send_noting(&reports, note_sent).await,
                 Err(error) => vec![Err(error); outdated.len()],
             };
             for (index, outcome) in outdated.into_iter().zip(second) {
@@ -275,6 +289,14 @@ impl Client {
     /// A proxy may have delivered a report just before it was refused for an outdated key. Make it again
     /// under the same ID, with [`Client::sharder`].
     pub async fn send(&self, reports: &[SealedReport]) -> Vec<Result<ReportId, Error>> {
+        self.send_noting(reports, &|_| {}).await
+    }
+
+    async fn send_noting(
+        &self,
+        reports: &[SealedReport],
+        note_sent: NoteSent<'_>,
+    ) -> Vec<Result<ReportId, Error>> {
         let (per_part, most_at_once) = match self.task.draft.rules().uploads {
             Uploads::Bulk => (reports.len().max(1), 1),
             Uploads::Single => (1, SINGLE_REQUESTS_AT_ONCE),
@@ -284,7 +306,7 @@ impl Client {
         // The first request goes alone, so that a Leader that is down leaves only its outcome unknown.
         let mut at_once = 1;
         while at_once > 0 && parts.len() > 0 {
-            let wave = Vec::from_iter(parts.by_ref().take(at_once).map(|part| self.deliver(part)));
+            let wave = Vec::from_iter(parts.by_ref().take(at_once).map(|part| self.deliver(part, note_sent)));
             at_once = most_at_once;
             for (of_part, has_given_up) in join_all(wave).await {
                 outcomes.extend(of_part);
@@ -335,14 +357,28 @@ impl Client {
         keys.helper.doubt();
     }
 
-    /// Fails unless the Leader answers now, whatever keys are cached, and reports can be made.
-    pub(crate) async fn reach_operators(&self) -> Result<(), Error> {
-        let mut fresh = KeySlot::default();
-        self.key_of("Leader", &self.leader, self.leader_key_source(), &mut fresh, Instant::now()).await?;
-        let mut keys = self.keys.lock().await;
-        keys.leader.key = keys.leader.key.take().or(fresh.key);
-        drop(keys);
-        self.sharder().await.map(drop)
+    /// Gets one of the Leader's resources once, directly or through the relay.
+    pub(crate) async fn get(&self, resource: &str) -> Result<Response<Bytes>, Error> {
+        match self.route(REQUEST_TIMEOUT) {
+            Some(route) => route.send(Request::get(relay::url_of(&self.task, resource)), &[]).await,
+            None => {
+                self.leader
+                    .send(Request::builder(), &self.leader.path(resource), Bytes::new(), REQUEST_TIMEOUT)
+                    .await
+            }
+        }
+    }
+
+    /// Whether the task's file, or else the last reply with keys, says that the Leader runs splitsum.
+    pub(crate) async fn has_splitsum_leader(&self) -> bool {
+        match self.leader_software {
+            Some(software) => software == LeaderSoftware::Splitsum,
+            None => self.keys.lock().await.leader.key.as_ref().is_some_and(|key| key.promises_receipts),
+        }
+    }
+
+    pub(crate) fn backoff(&self) -> Backoff {
+        Backoff::new(self.patience)
     }
 
     fn leader_key_source(&self) -> KeySource<'_> {
@@ -369,24 +405,31 @@ impl Client {
         Some(Route { relay, leader: &self.leader, key: &self.gateway_key, patience: self.patience, timeout })
     }
 
-    /// Sends one upload once, directly or through the relay. It notes if the Leader `is_unavailable`, whatever the size.
+    /// Sends one upload once, directly or through the relay.
     async fn post(
         &self,
         body: &Bytes,
         timeout: Duration,
-        is_unavailable: &mut bool,
+        attempt: &mut Attempt,
     ) -> Result<Response<Bytes>, Error> {
         let (head, path) = (head(self.task.draft), resource(&self.task));
         match self.route(timeout) {
             Some(route) => {
-                let url = format!("{}/{path}", self.task.leader_url.trim_end_matches('/'));
-                route.send(head.uri(url), body).await
+                let result = route.send(head.uri(relay::url_of(&self.task, &path)), body).await;
+                // Once the relay has had the request, a failure is an unknown outcome.
+                attempt.is_unsent = matches!(result, Err(Error::Retry { .. }));
+                result
             }
             None => {
                 let path = self.leader.path(&path);
-                let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, |_| {}).await;
+                let mut has_reply = false;
+                let result = self
+                    .leader
+                    .send_inspecting(head, &path, body.clone(), timeout, |_| has_reply = true)
+                    .await;
                 result.map_err(|failure| {
-                    *is_unavailable = failure.is_unavailable;
+                    attempt.is_unavailable = failure.is_unavailable;
+                    attempt.is_unsent = failure.is_unavailable && !has_reply;
                     if failure.is(StatusCode::PAYLOAD_TOO_LARGE) {
                         self.bulk_size.note_too_large(body.len());
                     }
@@ -402,9 +445,9 @@ impl Client {
         reports: &[SealedReport],
         body: &Bytes,
         timeout: Duration,
-        is_unavailable: &mut bool,
+        attempt: &mut Attempt,
     ) -> Reply {
-        let response = self.post(body, timeout, is_unavailable).await?;
+        let response = self.post(body, timeout, attempt).await?;
         let refused = check_names(read_reply(self.task.draft, &response)?, reports)?;
         // A list of refusals names reports of this request, and a relayed reply is encrypted by the gateway.
         if !refused.is_empty() || self.relay.is_some() || Receipt::of(body).is_in(response.headers()) {
@@ -427,7 +470,11 @@ impl Client {
 
     /// Sends `reports` in as many requests as the path needs, one after another, each until it gets a final reply. Returns
     /// their outcomes, and whether patience has run out.
-    async fn deliver(&self, reports: &[SealedReport]) -> (Vec<Result<ReportId, Error>>, bool) {
+    async fn deliver(
+        &self,
+        reports: &[SealedReport],
+        note_sent: NoteSent<'_>,
+    ) -> (Vec<Result<ReportId, Error>>, bool) {
         let mut outcomes = Vec::with_capacity(reports.len());
         // Each report has its own history, since a try may hold fewer than the one before.
         let mut deliveries = vec![Delivery::default(); reports.len()];
@@ -438,8 +485,12 @@ impl Client {
             let sent = &rest[..rest.len().min(self.bulk_size.reports(first.bytes.len()))];
             let deliveries = &mut deliveries[outcomes.len()..];
             let (body, address, began) = (join(sent), self.leader.current(), Instant::now());
-            let mut is_unavailable = false;
-            let reply = self.try_once(sent, &body, timeout, &mut is_unavailable).await;
+            let mut attempt = Attempt::default();
+            let reply = self.try_once(sent, &body, timeout, &mut attempt).await;
+            let Attempt { is_unavailable, is_unsent } = attempt;
+            if !is_unsent {
+                note_sent(sent);
+            }
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             deliveries[..sent.len()].iter_mut().for_each(|delivery| delivery.note(&reply));
             match &reply {

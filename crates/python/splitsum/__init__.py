@@ -11,6 +11,7 @@ from typing import Literal, TypeAlias
 
 from . import _core
 from ._core import OutboxFullError, RefusedError
+from ._values import labels, plain, seconds
 from .results import Batch
 
 __all__ = ["Batch", "Collector", "Flush", "Outbox", "OutboxFullError", "RefusedError"]
@@ -56,6 +57,8 @@ class Outbox:
         `leader_ca` and `helper_ca` are PEM files, each trusted for that operator in place of the system's authorities.
         A request that fails is tried again for `timeout` seconds.
         """
+        if not 0 <= max_bytes < 1 << 64:
+            raise ValueError("max_bytes is negative, or too large")
         self._core = _core.Outbox(_read(task), folder, _authority(leader_ca), _authority(helper_ca), max_bytes, timeout)
 
     def record(
@@ -67,12 +70,12 @@ class Outbox:
     ) -> str:
         """Stores a value, and returns its report's ID once it is on the disk. This needs no network.
 
-        The report is dated when the Leader is first reached, so it counts however long that takes. With a `time`, it
+        The report is dated once the Leader can store it, so it counts however long that takes. With a `time`, it
         has that date, and is refused if its batch is collected first.
 
         Raises `ValueError` if the value or its labels do not fit the task, and `OutboxFullError` at `max_bytes`.
         """
-        return self._core.record(value, dict(by or {}), None if time is None else _seconds(time))
+        return self._core.record(plain(value), labels(by), None if time is None else seconds(time))
 
     def queued(self) -> list[str]:
         """The IDs of the values that have no outcome yet, oldest first."""
@@ -105,8 +108,8 @@ class Collector:
         it raises `RefusedError`. It waits through outages, and until the interval has ended and has enough reports.
         After `timeout` seconds, `TimeoutError` says what it was waiting for.
         """
-        last = None if end is None else _seconds(end)
-        batch: Batch = json.loads(self._core.collect(_seconds(start), last, list(quantiles), timeout))
+        last = None if end is None else seconds(end)
+        batch: Batch = json.loads(self._core.collect(seconds(start), last, list(quantiles), timeout))
         return batch
 
     def batch(self, number: int, *, quantiles: Iterable[float] = (), timeout: float = 600) -> Batch:
@@ -114,7 +117,7 @@ class Collector:
 
         It waits until the batch is full, as `collect` does. Asking for it again gives the same result.
         """
-        if number < 1:
+        if not 1 <= number < 1 << 64:
             raise ValueError("batches are numbered from 1")
         batch: Batch = json.loads(self._core.batch(number, list(quantiles), timeout))
         return batch
@@ -126,9 +129,3 @@ def _read(path: _Path) -> str:
 
 def _authority(path: _Path | None) -> str | None:
     return None if path is None else _read(path)
-
-
-def _seconds(time: datetime) -> int:
-    if time.utcoffset() is None:
-        raise ValueError("the time has no time zone: use one such as datetime.now(UTC)")
-    return int(time.timestamp())

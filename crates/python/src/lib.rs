@@ -3,6 +3,7 @@
 
 mod collector;
 mod outbox;
+mod per_process;
 
 use std::{pin::pin, time::Duration};
 
@@ -14,6 +15,8 @@ use pyo3::{
 
 /// How long Ctrl-C may go unnoticed.
 const SIGNALS_EVERY: Duration = Duration::from_millis(100);
+/// How long a call waits for its threads as it ends. One that asks a silent name server cannot be stopped.
+const THREADS_END_WITHIN: Duration = Duration::from_millis(500);
 
 pyo3::create_exception!(
     splitsum,
@@ -32,24 +35,34 @@ mod native {
     };
 }
 
-/// Runs `work` on this thread, while Python's others go on. No thread or connection outlives the call, so a process may fork.
+/// Runs `work` on this thread, while Python's others go on. Nothing outlives the call but a name's lookup that hangs.
 fn run<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> PyResult<T> {
     py.detach(|| {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(async {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+        let outcome = runtime.block_on(async {
             let mut work = pin!(work);
             loop {
                 match tokio::time::timeout(SIGNALS_EVERY, &mut work).await {
                     Ok(outcome) => return Ok(outcome),
-                    Err(_) => Python::try_attach(|py| py.check_signals()).unwrap_or(Ok(()))?,
+                    Err(_) => call_back(|py| py.check_signals()).unwrap_or(Ok(()))?,
                 }
             }
-        })
+        });
+        runtime.shutdown_timeout(THREADS_END_WITHIN);
+        outcome
     })
 }
 
-fn trusting(authority: Option<&str>) -> PyResult<Http> {
-    Ok(Http::new(authority).map_err(invalid)?.with_proxy_from_env())
+/// Runs Python's code from within [`run`], unless Python is shutting down. It leaves the runtime, since that code may call
+/// this package again.
+fn call_back<T>(code: impl FnOnce(Python<'_>) -> T) -> Option<T> {
+    tokio::task::block_in_place(|| Python::try_attach(code))
+}
+
+/// What makes clients that trust this authority, each with connections of its own.
+fn trusting(authority: Option<&str>) -> PyResult<impl Fn() -> Http + use<>> {
+    let http = Http::new(authority).map_err(invalid)?;
+    Ok(move || http.clone().with_proxy_from_env())
 }
 
 fn seconds(secs: f64) -> PyResult<Duration> {

@@ -1,13 +1,17 @@
 //! Recording and flushing.
 
-use std::{collections::BTreeMap, io, path::PathBuf};
+use std::{
+    collections::BTreeMap,
+    io,
+    path::{Path, PathBuf},
+};
 
 use client::{Client, Time, metric::Value, outbox::Flush};
 use pyo3::{exceptions::PyOSError, prelude::*};
 
-use crate::{invalid, raised, run, seconds, trusting};
+use crate::{call_back, invalid, per_process::PerProcess, raised, run, seconds, trusting};
 
-/// A value as Python has it. A `bool` is a number too, so it is tried first.
+/// A value of built-in types, as `splitsum/_values.py` makes it. A `bool` is a number too, so it is tried first.
 #[derive(FromPyObject)]
 enum Given {
     Flag(bool),
@@ -33,7 +37,7 @@ impl Given {
 }
 
 #[pyclass(frozen)]
-pub(crate) struct Outbox(client::Outbox);
+pub(crate) struct Outbox(PerProcess<client::Outbox>);
 
 #[pymethods]
 impl Outbox {
@@ -46,11 +50,14 @@ impl Outbox {
         max_bytes: u64,
         timeout: f64,
     ) -> PyResult<Self> {
-        let client =
-            Client::from_json(task.as_bytes(), trusting(leader_ca)?, trusting(helper_ca)?).map_err(raised)?;
-        Ok(Self(
-            client::Outbox::open(folder, client.with_patience(seconds(timeout)?))?.with_max_bytes(max_bytes),
-        ))
+        let (task, folder, patience) =
+            (task.to_owned(), std::path::absolute(Path::new(".").join(folder))?, seconds(timeout)?);
+        let (leader, helper) = (trusting(leader_ca)?, trusting(helper_ca)?);
+        let open = move || {
+            let client = Client::from_json(task.as_bytes(), leader(), helper()).map_err(raised)?;
+            Ok(client::Outbox::open(&folder, client.with_patience(patience))?.with_max_bytes(max_bytes))
+        };
+        PerProcess::new(open).map(Self)
     }
 
     fn record(
@@ -64,8 +71,9 @@ impl Outbox {
             invalid("a value is a number, a label, a bool, or a list of whole numbers from 0 up")
         })?;
         let by = Vec::from_iter(by.iter().map(|(name, label)| (name.as_str(), label.as_str())));
-        let measurement = given.value().measurement(self.0.client().task(), &by).map_err(invalid)?;
-        match py.detach(|| self.0.record_measurement(measurement, time.map(Time))) {
+        let outbox = self.0.get(py)?;
+        let measurement = given.value().measurement(outbox.client().task(), &by).map_err(invalid)?;
+        match py.detach(|| outbox.record_measurement(measurement, time.map(Time))) {
             Ok(id) => Ok(id.to_string()),
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Err(invalid(error)),
             Err(error) if error.kind() == io::ErrorKind::QuotaExceeded => {
@@ -76,7 +84,8 @@ impl Outbox {
     }
 
     fn queued(&self, py: Python<'_>) -> PyResult<Vec<String>> {
-        Ok(py.detach(|| self.0.queued())?.iter().map(ToString::to_string).collect())
+        let outbox = self.0.get(py)?;
+        Ok(py.detach(|| outbox.queued())?.iter().map(ToString::to_string).collect())
     }
 
     /// Returns its state, and a pause's end and cause.
@@ -85,9 +94,10 @@ impl Outbox {
         py: Python<'_>,
         settled: Py<PyAny>,
     ) -> PyResult<(&'static str, Option<u64>, Option<String>)> {
-        let flush = self.0.try_flush(|id, outcome| {
+        let outbox = self.0.get(py)?;
+        let flush = outbox.try_flush(|id, outcome| {
             let outcome = (id.to_string(), outcome.err().map(|error| error.to_string()));
-            let told = Python::try_attach(|py| settled.call1(py, outcome).map(drop).map_err(io::Error::from));
+            let told = call_back(|py| settled.call1(py, outcome).map(drop).map_err(io::Error::from));
             told.unwrap_or_else(|| Err(io::Error::other("Python is shutting down")))
         });
         Ok(match run(py, flush)?? {

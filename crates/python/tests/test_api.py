@@ -85,6 +85,12 @@ class Api(OnClusters):
             ("mean", 2**70, {}, "max, 1000"),
             ("mean", None, {}, "a value is a number"),
             ("mean", 1, {"time": datetime(2027, 1, 1)}, "no time zone"),
+            ("mean", 1, {"time": datetime(1969, 1, 1, tzinfo=UTC)}, "before 1970"),
+            ("mean", 1, {"time": 1_800_000_000}, "a time is a datetime"),
+            ("mean", 10**400, {}, "a value is a number"),
+            ("means", b"\x01\x02", {}, "not bytes"),
+            ("means", {0: 5, 1: 6}, {}, "not dict"),
+            ("load", 1, {"by": {"arm": 1}}, "a string for each dimension"),
             ("histogram", 3, {}, "bucket"),
             ("histogram", 1.5, {}, "whole numbers"),
             ("histogram", 1, {"by": {"arm": "a"}}, "no dimensions"),
@@ -116,6 +122,12 @@ class Api(OnClusters):
         child.join(60)
         self.assertEqual(outbox.queued(), [])
         self.assertEqual(collector("mean").collect(NOW - 7 * HOUR)["totals"], [3])
+
+    def test_the_function_for_outcomes_may_flush(self):
+        outbox, states = self.outbox("mean"), []
+        outbox.record(1)
+        outbox.flush(lambda *_: states.append(outbox.flush().state))
+        self.assertEqual(states, ["busy"])
 
     def test_values_wait_while_an_operator_is_not_trusted(self):
         outbox = self.outbox("mean", helper_ca="D/leader/ca.pem", timeout=5)

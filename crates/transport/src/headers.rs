@@ -2,8 +2,11 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use dap::{Interval, JobId};
-use http::{HeaderMap, HeaderValue, Uri, header::RETRY_AFTER};
+use dap::{Interval, JobId, Time};
+use http::{
+    HeaderMap, HeaderValue, Uri,
+    header::{AGE, DATE, RETRY_AFTER},
+};
 
 /// The longest wait that a server can ask for.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(3600);
@@ -24,6 +27,13 @@ pub fn retry_after(headers: &HeaderMap) -> Option<Duration> {
         }
     };
     Some(wait.min(MAX_RETRY_AFTER))
+}
+
+/// The time by the clock of the server, or of a cache before it, from `Date` and `Age`.
+pub fn server_time(headers: &HeaderMap) -> Option<Time> {
+    let text = |name| headers.get(name)?.to_str().ok();
+    let date = httpdate::parse_http_date(text(DATE)?).ok()?.duration_since(UNIX_EPOCH).ok()?;
+    Some(Time(date.as_secs()).plus(text(AGE).and_then(|age| age.parse().ok()).unwrap_or(0)))
 }
 
 /// The path that a `Location` names. Its host is left out, so that the token goes only to the server that was asked.

@@ -11,6 +11,7 @@ pub mod fingerprint;
 mod headers;
 pub mod http;
 pub mod oblivious;
+pub mod probe;
 pub mod random;
 pub mod receipt;
 mod secrecy;
@@ -19,7 +20,7 @@ mod stage;
 pub use self::{
     clock::since_epoch,
     credential::CollectorCredential,
-    headers::{BadLocation, interval_name, resolve_location, retry_after},
+    headers::{BadLocation, interval_name, resolve_location, retry_after, server_time},
     secrecy::{shown_name, without_secrets},
     stage::Stage,
 };

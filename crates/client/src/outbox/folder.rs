@@ -1,21 +1,24 @@
 //! A [`Queue`] in files, which any number of threads and processes may share.
 
 use std::{
-    fs::{self, File, OpenOptions, TryLockError},
-    io::{self, ErrorKind, Write},
+    fs::{self, File, OpenOptions},
+    io::{self, ErrorKind, Read, Write},
     path::{Path, PathBuf},
 };
 
 use tokio::task::spawn_blocking;
 
-use super::{Item, Queue, Store};
+use super::{Item, Queue, Store, turn::Turn};
+
+/// The reserve grows by this much at a time, so that few calls of `record` write to it.
+const RESERVE_STEP: u64 = 16 << 10;
 
 /// One task's folder.
 #[derive(Clone, Debug)]
 pub(super) struct Folder(PathBuf);
 
 /// A locked file. Closing it would not unlock it while a process that was forked meanwhile lives.
-pub(super) struct Lock(File);
+struct Lock(File);
 
 impl Drop for Lock {
     fn drop(&mut self) {
@@ -58,7 +61,19 @@ impl Folder {
         }
         let stored = file.write_all(&line).and_then(|()| sync(&file));
         // After an error the caller may record the measurement again.
-        stored.inspect_err(|_| _ = file.set_len(len))
+        stored.inspect_err(|_| _ = file.set_len(len))?;
+        _ = self.reserve_for(len + line.len() as u64);
+        Ok(())
+    }
+
+    /// Holds room for flushing a queue of this length once the disk is full: for a copy, and for the dates of both.
+    fn reserve_for(&self, queue_bytes: u64) -> io::Result<()> {
+        let wanted = (2 * queue_bytes + 1).next_multiple_of(RESERVE_STEP);
+        let mut file = self.open("reserve")?;
+        match wanted.checked_sub(file.metadata()?.len()) {
+            Some(missing) => io::copy(&mut io::repeat(1).take(missing), &mut file).map(drop),
+            None => file.set_len(wanted),
+        }
     }
 
     pub(super) fn read(&self) -> io::Result<Queue> {
@@ -73,25 +88,44 @@ impl Folder {
         let _lock = self.lock()?;
         let mut queue = self.read()?;
         let result = change(&mut queue);
-        let path = self.0.join("queue.new");
-        let mut new = File::create(&path)?;
-        new.write_all(&queue.encode())?;
-        new.sync_data()?;
+        let (path, bytes) = (self.0.join("queue.new"), queue.encode());
+        let write =
+            || File::create(&path).and_then(|mut new| new.write_all(&bytes).and_then(|()| new.sync_data()));
+        match write() {
+            Err(full) if matches!(full.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                fs::remove_file(self.0.join("reserve")).map_err(|_| full)?;
+                // A journalling file system hands out freed blocks only after its next commit.
+                _ = sync_folder(&self.0);
+                write()?;
+            }
+            written => written?,
+        }
         fs::rename(path, self.0.join("queue"))?;
-        sync_folder(&self.0).map(|()| result)
+        sync_folder(&self.0)?;
+        _ = self.reserve_for(bytes.len() as u64);
+        Ok(result)
     }
 
-    /// The right to flush, which ends when it is dropped or its process dies. There is none while another has it.
-    pub(super) fn take_turn(&self) -> io::Result<Option<Lock>> {
-        let file = self.open("flush.lock")?;
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => Ok(None),
-            locked => Ok(locked.map(|()| Some(Lock(file)))?),
-        }
+    pub(super) fn take_turn(&self) -> io::Result<Option<Turn>> {
+        self.or_afresh(|| Turn::take(&self.0))
     }
 
     fn lock(&self) -> io::Result<Lock> {
-        self.open("queue.lock").and_then(|file| file.lock().map(|()| Lock(file)))
+        let file = self.or_afresh(|| self.open("queue.lock"))?;
+        loop {
+            match file.lock() {
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                locked => return locked.map(|()| Lock(file)),
+            }
+        }
+    }
+
+    /// Opens something in the folder, which is made again if a cleaner has removed it.
+    fn or_afresh<T>(&self, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        match open() {
+            Err(error) if error.kind() == ErrorKind::NotFound => Self::create(&self.0).and_then(|_| open()),
+            opened => opened,
+        }
     }
 
     fn open(&self, name: &str) -> io::Result<File> {
@@ -142,10 +176,7 @@ mod tests {
     fn the_copies_of_a_forked_process_hold_no_lock() {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::create(dir.path()).unwrap();
-        let locks = [folder.lock().unwrap(), folder.take_turn().unwrap().unwrap()];
-        let _copies = locks.map(|lock| lock.0.try_clone().unwrap());
-        for name in ["queue.lock", "flush.lock"] {
-            folder.open(name).unwrap().try_lock().unwrap();
-        }
+        let _copy = folder.lock().unwrap().0.try_clone().unwrap();
+        folder.open("queue.lock").unwrap().try_lock().unwrap();
     }
 }

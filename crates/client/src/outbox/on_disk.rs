@@ -25,7 +25,8 @@ impl Outbox {
         Ok(Self { client, folder, max_bytes: DEFAULT_MAX_BYTES })
     }
 
-    /// The size at which recording fails with [`io::ErrorKind::QuotaExceeded`]. The default is 1 MB. A flush needs room for a copy.
+    /// The size at which recording fails with [`io::ErrorKind::QuotaExceeded`]. The default is 1 MB.
+    /// Twice the queue's size is held in reserve, for flushing on a full disk.
     pub fn with_max_bytes(self, max_bytes: u64) -> Self {
         Self { max_bytes, ..self }
     }
@@ -36,7 +37,7 @@ impl Outbox {
     }
 
     /// Stores a value of a task that has a [meaning](crate::metric), and returns its report's ID once it is on the disk. This
-    /// needs no network. The report is dated when the Leader is first reached, so it counts however long that takes.
+    /// needs no network. The report is dated once the Leader can store it, so it counts however long that takes.
     pub fn record<'v>(&self, value: impl Into<Value<'v>>, by: &[(&str, &str)]) -> io::Result<ReportId> {
         let measurement = Metric::of(self.client.task()).and_then(|metric| metric.measurement(value, by));
         self.record_measurement(measurement.map_err(invalid)?, None)

@@ -1,12 +1,13 @@
 //! The decisions of an outbox. There is no I/O here, no clock and no randomness.
 //!
-//! A store keeps a [`Queue`]'s bytes, and changes them under a lock. Recording appends an [`Item`]'s line. A flusher reaches the Leader,
-//! calls [`Queue::stamp`], stores the queue, sends those items, and then calls [`Queue::settle`] and stores it again.
+//! A store keeps a [`Queue`]'s bytes, and changes them under a lock. Recording appends an [`Item`]'s line. A flusher calls
+//! [`Queue::begin_round`], stores the queue, sends those items, and then calls [`Queue::end_round`] and stores it again.
 
 use std::{collections::HashSet, time::Duration};
 
-use dap::{Measurement, ReportId, Time};
-use serde::{Deserialize, Serialize};
+use dap::{Measurement, ProblemType, ReportId, Time, Vdaf};
+use http::StatusCode;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Error;
 
@@ -43,11 +44,29 @@ enum StoredMeasurement {
 impl Item {
     /// What is appended to a queue's bytes to add it.
     pub fn line(&self) -> Vec<u8> {
-        line(self)
+        line(&Checked { item: self.clone(), crc: Some(self.crc()) })
+    }
+
+    fn crc(&self) -> u32 {
+        crc32fast::hash(&line(self))
     }
 }
 
-/// A line starts with its break, so that one which was cut short cannot spoil the next.
+/// An item as it is stored. Release 0.6.0 wrote no checksum, and ignores one.
+#[derive(Serialize, Deserialize)]
+struct Checked {
+    #[serde(flatten)]
+    item: Item,
+    crc: Option<u32>,
+}
+
+/// The whole objects in `bytes` that begin with `start`. Damage to what is around one, its line breaks included, does not hide it.
+fn objects<T: DeserializeOwned>(bytes: &[u8], start: &str) -> impl Iterator<Item = T> {
+    let places =
+        (0..bytes.len()).filter(move |&at| bytes[at] == b'{' && bytes[at..].starts_with(start.as_bytes()));
+    places.filter_map(|at| T::deserialize(&mut serde_json::Deserializer::from_slice(&bytes[at..])).ok())
+}
+
 fn line(value: &impl Serialize) -> Vec<u8> {
     let mut line = vec![b'\n'];
     serde_json::to_writer(&mut line, value).expect("it is plain data");
@@ -61,26 +80,65 @@ struct Pause {
     until: Time,
 }
 
+/// The items that a flush sends together.
+pub(super) struct Round {
+    /// A random number, which tells it from every other.
+    pub mark: u64,
+    pub ids: HashSet<ReportId>,
+    /// The date for those that have none. Without it they are left out.
+    pub date: Option<Time>,
+}
+
+/// What has come of a round.
+#[derive(Default)]
+pub(super) struct RoundEnd {
+    pub mark: Option<u64>,
+    /// The items whose final outcome the caller has been told.
+    pub settled: HashSet<ReportId>,
+    /// The items that this round dated, and of which no report has left the device.
+    pub unsent: HashSet<ReportId>,
+    pub has_success: bool,
+}
+
+impl RoundEnd {
+    pub(super) fn of(round: &Round) -> Self {
+        Self { mark: Some(round.mark), ..Self::default() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredMark {
+    round: u64,
+}
+
 /// An outbox's measurements, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Queue {
     items: Vec<Item>,
+    /// The lines that fail their checksum. They are not stored again.
+    damaged: Vec<ReportId>,
     pause: Option<Pause>,
+    /// That of the round that began last, until any round ends.
+    mark: Option<u64>,
 }
 
 impl Queue {
     /// Reads a queue's bytes. A line that was cut short is left out, since it was never confirmed.
     pub fn decode(bytes: &[u8]) -> Self {
-        let lines = || bytes.split(|&byte| byte == b'\n').filter(|line| !line.is_empty());
+        let is_sound = |line: &Checked| line.crc.is_none_or(|crc| crc == line.item.crc());
+        let (sound, damaged): (Vec<_>, Vec<_>) = objects(bytes, r#"{"id":"#).partition(is_sound);
         Self {
-            items: lines().filter_map(|line| serde_json::from_slice(line).ok()).collect(),
-            pause: lines().next().and_then(|line| serde_json::from_slice(line).ok()),
+            items: sound.into_iter().map(|line| line.item).collect(),
+            damaged: damaged.into_iter().map(|line| line.item.id).collect(),
+            pause: objects(bytes, r#"{"failures":"#).next(),
+            mark: objects(bytes, r#"{"round":"#).next().map(|StoredMark { round }| round),
         }
     }
 
     /// The bytes to store.
     pub fn encode(&self) -> Vec<u8> {
-        Vec::from_iter(self.pause.iter().map(line).chain(self.items.iter().map(line))).concat()
+        let head = self.pause.iter().map(line).chain(self.mark.map(|round| line(&StoredMark { round })));
+        Vec::from_iter(head.chain(self.items.iter().map(Item::line))).concat()
     }
 
     /// The measurements that have no outcome.
@@ -93,11 +151,54 @@ impl Queue {
         Some(self.pause?.until).filter(|&until| now < until && until <= now.plus(MAX_PAUSE_SECS))
     }
 
-    /// Up to `most` items after the oldest `skip`, each with its timestamp. Those without one get `now`. Store the queue before
-    /// sending any.
-    pub fn stamp(&mut self, skip: usize, most: usize, now: Time) -> Vec<(ReportId, Time, Measurement)> {
-        let stamp = |item: &mut Item| (item.id, *item.time.get_or_insert(now), item.measurement.clone());
-        self.items.iter_mut().skip(skip).take(most).map(stamp).collect()
+    /// The values that can never be sent.
+    pub(super) fn unfit(&self, vdaf: &Vdaf) -> HashSet<ReportId> {
+        let misfits = self.items.iter().filter(|item| item.measurement.check(vdaf).is_err());
+        misfits.map(|item| item.id).chain(self.damaged.iter().copied()).collect()
+    }
+
+    /// Whether two items have one ID, as forked processes of release 0.6.0 gave them.
+    pub(super) fn has_twins(&self) -> bool {
+        let mut seen = HashSet::new();
+        !self.items.iter().all(|item| seen.insert(item.id))
+    }
+
+    /// Removes the `unfit`, and gives a twin an ID of its own. One that has a date may have counted, and keeps its ID.
+    pub(super) fn repair(&mut self, unfit: &HashSet<ReportId>, mut new_id: impl FnMut() -> ReportId) {
+        self.items.retain(|item| !unfit.contains(&item.id));
+        let (dated, undated): (Vec<_>, Vec<_>) = self.items.iter_mut().partition(|item| item.time.is_some());
+        let mut seen: HashSet<_> = dated.iter().map(|item| item.id).collect();
+        undated.into_iter().filter(|item| !seen.insert(item.id)).for_each(|item| item.id = new_id());
+    }
+
+    /// The round's items, each with its timestamp, and which of them have only now got it. Store the queue before sending any.
+    pub(super) fn begin_round(
+        &mut self,
+        round: &Round,
+    ) -> (Vec<(ReportId, Time, Measurement)>, HashSet<ReportId>) {
+        self.mark = Some(round.mark);
+        let (mut items, mut newly_dated) = (Vec::new(), HashSet::new());
+        for item in self.items.iter_mut().filter(|item| round.ids.contains(&item.id)) {
+            let Some(time) = item.time.or(round.date) else { continue };
+            if item.time.replace(time).is_none() {
+                newly_dated.insert(item.id);
+            }
+            items.push((item.id, time, item.measurement.clone()));
+        }
+        (items, newly_dated)
+    }
+
+    /// Removes what is settled, and takes back the dates that never left. Only a success starts the pauses afresh.
+    pub(super) fn end_round(&mut self, end: &RoundEnd) {
+        self.items.retain(|item| !end.settled.contains(&item.id));
+        self.pause = self.pause.filter(|_| !end.has_success);
+        // A round of another flush may have read those dates since, and sent them.
+        if self.mark.take() == end.mark {
+            self.items
+                .iter_mut()
+                .filter(|item| end.unsent.contains(&item.id))
+                .for_each(|item| item.time = None);
+        }
     }
 
     /// Whether the report with this `time` is not tried again after this outcome.
@@ -105,15 +206,16 @@ impl Queue {
         match outcome {
             Ok(_) => true,
             Err(Error::Input(_) | Error::Reply(_)) => false,
+            // An operator can mend these: a restored Leader is given the task again, and a proxy's limit is raised.
+            Err(Error::Refused(problem))
+                if problem.is(ProblemType::UnrecognizedTask)
+                    || problem.status == StatusCode::PAYLOAD_TOO_LARGE =>
+            {
+                false
+            }
             Err(error) if error.is_too_early() => time > now.plus(MAX_WAIT_SECS),
             Err(error) => !error.is_transient() && !error.needs_new_key(),
         }
-    }
-
-    /// Removes the items whose final outcome the caller has been told. Any such outcome ends the pause.
-    pub fn settle(&mut self, settled: &HashSet<ReportId>) {
-        self.items.retain(|item| !settled.contains(&item.id));
-        self.pause = self.pause.filter(|_| settled.is_empty());
     }
 
     /// Pauses after a failed flush, and returns until when. `random`, from 0 to 1, parts devices that failed together.
@@ -140,6 +242,53 @@ mod tests {
             let bytes = [&item(1).line(), &item(2).line()[..cut], &item(3).line()].concat();
             assert_eq!(Queue::decode(&bytes).items(), [item(1), item(3)]);
         }
+    }
+
+    #[test]
+    fn a_flipped_bit_changes_no_value_and_costs_at_most_its_own() {
+        let items = [item(1), Item { time: Some(Time(3600)), ..item(2) }, item(3)];
+        let sound = items.each_ref().map(Item::line).concat();
+        for bit in 0..sound.len() * 8 {
+            let mut bytes = sound.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let read = Queue::decode(&bytes).items;
+            assert!(read.len() >= 2 && read.iter().all(|item| items.contains(item)), "{bit}");
+        }
+    }
+
+    #[test]
+    fn a_queue_of_release_0_6_0_opens_whole_even_with_zeros_after_it() {
+        let queue = Queue::decode(&[&include_bytes!("../../tests/queue-of-0.6.0")[..], &[0; 70]].concat());
+        let read = Vec::from_iter(queue.items.iter().map(|item| (item.measurement.clone(), item.time)));
+        let recorded = [(1, None), (2, Some(Time(7200))), (3, None)];
+        assert_eq!(read, recorded.map(|(bucket, time)| (Measurement::Histogram(bucket), time)));
+        assert_eq!(queue.pause.unwrap().failures, 1);
+        assert_eq!(Queue::decode(&queue.encode()), queue);
+    }
+
+    #[test]
+    fn an_unsent_date_is_taken_back_unless_another_flush_has_read_it() {
+        let round = |mark| Round { mark, ids: [item(1).id].into(), date: Some(Time(mark)) };
+        for is_overtaken in [false, true] {
+            let mut queue = Queue::decode(&item(1).line());
+            let (_, unsent) = queue.begin_round(&round(1));
+            if is_overtaken {
+                assert!(queue.begin_round(&round(2)).1.is_empty());
+            }
+            queue = Queue::decode(&queue.encode());
+            queue.end_round(&RoundEnd { unsent, ..RoundEnd::of(&round(1)) });
+            assert_eq!(queue.items[0].time, is_overtaken.then_some(Time(1)));
+        }
+    }
+
+    #[test]
+    fn twins_get_ids_of_their_own_unless_they_may_have_been_sent() {
+        let dated = Item { time: Some(Time(0)), ..item(1) };
+        let mut queue = Queue { items: vec![item(1), dated, item(2), item(2)], ..Queue::default() };
+        assert!(queue.has_twins());
+        let mut numbers = 8..;
+        queue.repair(&HashSet::new(), || item(numbers.next().unwrap()).id);
+        assert_eq!(Vec::from_iter(queue.items.iter().map(|item| item.id.0[0])), [8, 1, 2, 9]);
     }
 
     #[test]

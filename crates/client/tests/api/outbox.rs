@@ -125,7 +125,7 @@ async fn a_report_that_is_too_early_holds_up_no_later_round() {
     let task = Task { vdaf: dap::Vdaf::Histogram { length: 40_000, chunk_length: 200 }, ..task(&server) };
     let folder = tempfile::tempdir().unwrap();
     let outbox = Outbox::open(folder.path(), Client::new(task, http(), http()).unwrap()).unwrap();
-    let ids = [(); 3].map(|()| outbox.record_measurement(SLOW_PAGE, None).unwrap());
+    let ids = [(); 3].map(|()| outbox.record_measurement(SLOW_PAGE, Some(now())).unwrap());
     assert_eq!(flush(&outbox).await.1, [(ids[1], true), (ids[2], true)]);
     assert_eq!(outbox.queued().unwrap(), [ids[0]]);
 }
@@ -139,4 +139,48 @@ async fn a_report_that_is_too_early_after_a_lost_reply_stays_too() {
     let id = outbox.record_measurement(SLOW_PAGE, None).unwrap();
     assert_eq!(flush(&outbox).await.1, []);
     assert_eq!((outbox.queued().unwrap(), server.bodies().len()), (vec![id], 2));
+}
+
+#[tokio::test]
+async fn a_leader_that_answers_no_probe_gets_one_value_until_it_has_taken_that() {
+    for (answer, dated, left) in
+        [(reply(503, ""), 1, 5), (problem(Draft::V09, ProblemType::ReportRejected), 0, 4)]
+    {
+        let server = StandIn::start(move |_, _| answer.clone()).await;
+        let folder = tempfile::tempdir().unwrap();
+        let outbox = open(folder.path(), &server, [&server.url; 2]);
+        (0..5).for_each(|_| _ = outbox.record_measurement(SLOW_PAGE, None).unwrap());
+        assert!(matches!(flush(&outbox).await.0, Flush::Paused { .. }));
+        let items = end_pause(folder.path(), &server);
+        assert_eq!((items.iter().filter(|item| item.time.is_some()).count(), items.len()), (dated, left));
+    }
+}
+
+#[tokio::test]
+async fn while_the_date_of_the_leaders_replies_differs_only_dated_values_are_sent() {
+    for date in ["Sat, 01 Jan 2000 00:00:00 GMT", "Wed, 01 Jan 2200 00:00:00 GMT"] {
+        let server = StandIn::start(|_, _| reply(201, "")).await;
+        server.seen.lock().unwrap().key_headers.insert("date", date.parse().unwrap());
+        let folder = tempfile::tempdir().unwrap();
+        let outbox = open(folder.path(), &server, [&server.url; 2]);
+        let ids = [None, Some(Time(5))].map(|time| outbox.record_measurement(SLOW_PAGE, time).unwrap());
+        let (Flush::Paused { cause: Some(cause), .. }, settled) = flush(&outbox).await else { panic!() };
+        assert!(cause.to_string().contains("clocks differ"), "{cause}");
+        assert_eq!((settled, end_pause(folder.path(), &server)[0].time), (vec![(ids[1], true)], None));
+    }
+}
+
+#[tokio::test]
+async fn a_dated_value_outlasts_a_leader_that_has_forgotten_its_task() {
+    let unknown = problem(Draft::V09, ProblemType::UnrecognizedTask);
+    let replies = [unknown.clone(), None, unknown, reply(201, "")];
+    let server = StandIn::start(move |n, _| replies[n].clone()).await;
+    let folder = tempfile::tempdir().unwrap();
+    let outbox = Outbox::open(folder.path(), Client::new(task(&server), http(), http()).unwrap()).unwrap();
+    let id = outbox.record_measurement(SLOW_PAGE, Some(now())).unwrap();
+    for _ in 0..2 {
+        assert_eq!(flush(&outbox).await.1, []);
+        end_pause(folder.path(), &server);
+    }
+    assert_eq!(flush(&outbox).await, (Flush::Done, vec![(id, true)]));
 }

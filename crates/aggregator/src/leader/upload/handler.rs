@@ -393,6 +393,25 @@ impl Uploads {
         UploadOutcome::Decided(refused.into_iter().map(count).collect())
     }
 
+    /// Why a sound report of this `date` would now be refused, if one of another date or at another moment may be taken. So a task
+    /// that has ended for good has no objection. It counts nothing, and does not ask the lanes.
+    pub async fn objection_to(&self, task: TaskKey, date: Time) -> Result<Option<Reason>, TransientError> {
+        self.core.catch_up_with(std::iter::once(date)).await?;
+        let cache = self.core.cache().ok_or(TransientError::Starting)?;
+        let task = cache.task_by_key(task).ok_or(TransientError::Starting)?;
+        let bounds = self.core.time_bounds()?;
+        check_task(&cache, task)?;
+        if has_ended(task, bounds.earliest)
+            && (task.closed.has_ended() || !may_be_lifted(task, Reason::TaskExpired))
+        {
+            return Ok(None);
+        }
+        match admit_at(task, bounds, date, || true) {
+            Ok(_) => check_doubts(task, bounds, Some(date)).map(|()| None),
+            Err(reason) => Ok(Some(reason)),
+        }
+    }
+
     /// Whether this node has stored an upload a moment ago.
     pub fn is_storing(&self) -> bool {
         self.writer.has_stored_within(VERDICT_LASTS)
@@ -419,8 +438,7 @@ fn check<'a>(
     bounds: TimeBounds,
     reports: impl Iterator<Item = Report<'a>>,
 ) -> Result<CheckedUpload, TransientError> {
-    crate::restores::check(task)?;
-    crate::limits::disk_share::check(cache, task.key)?;
+    check_task(cache, task)?;
     let (mut latest_admitted, mut has_untried_keys) = (None, false);
     let check = |report: Report<'_>| {
         let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);
@@ -430,6 +448,23 @@ fn check<'a>(
         CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
     };
     let upload = CheckedUpload { task: task.key, reports: reports.map(check).collect(), has_untried_keys };
+    check_doubts(task, bounds, latest_admitted).map(|()| upload)
+}
+
+/// Fails if the task takes no uploads for now.
+#[inline]
+fn check_task(cache: &MetadataCache, task: &KnownTask) -> Result<(), TransientError> {
+    crate::restores::check(task)?;
+    crate::limits::disk_share::check(cache, task.key)
+}
+
+/// Fails if it is in doubt whether the latest report that was admitted can count.
+#[inline]
+fn check_doubts(
+    task: &KnownTask,
+    bounds: TimeBounds,
+    latest_admitted: Option<Time>,
+) -> Result<(), TransientError> {
     match latest_admitted {
         Some(_) if task.ends_at.is_some_and(|end| end <= bounds.likely) => {
             Err(TransientError::Busy("the task may have ended, but the time is in doubt"))
@@ -443,7 +478,7 @@ fn check<'a>(
         Some(time) if time > bounds.trusted.plus(TaskSettings::MAX_LEAD_SECS) => {
             Err(TransientError::Busy("two clocks disagree on whether a report is too early"))
         }
-        _ => Ok(upload),
+        _ => Ok(()),
     }
 }
 
@@ -460,25 +495,40 @@ fn admit(
     bounds: TimeBounds,
     report: &Report<'_>,
 ) -> Result<QueueKey, Reason> {
-    let time = report.metadata.time;
-    let bucket = task.dap().bucket_of(time);
     // Jobs are budgeted by the bytes uploaded, but the shortest report needs as much memory as a sound one.
     let lengths = task.verifier.report_len() / 2..=max_report_bytes(task);
     let fits = lengths.contains(&report.bytes.len()) && task.verifier.has_right_lengths(report);
     if report.metadata.has_extensions || !fits {
-        Err(Reason::InvalidMessage)
-    } else if let Some(reason) = task.dap().options.excludes(time) {
+        return Err(Reason::InvalidMessage);
+    }
+    admit_at(task, bounds, report.metadata.time, || {
+        cache.metadata.admits_key(report.leader_share.config_id)
+            && !task.helper_keys.iter().any(|key| key.may_spoil(report.helper_share.config_id))
+    })
+}
+
+fn has_ended(task: &KnownTask, time: Time) -> bool {
+    task.standing.phase == Phase::Withdrawn
+        || task.closed.has_ended()
+        || task.ends_at.is_some_and(|end| time >= end)
+}
+
+/// [`admit`] for a well-formed report with this timestamp.
+#[inline]
+fn admit_at(
+    task: &KnownTask,
+    bounds: TimeBounds,
+    time: Time,
+    has_current_keys: impl FnOnce() -> bool,
+) -> Result<QueueKey, Reason> {
+    let bucket = task.dap().bucket_of(time);
+    if let Some(reason) = task.dap().options.excludes(time) {
         Err(reason)
     } else if task.precedes_start(bucket) {
         Err(Reason::TaskNotStarted)
-    } else if task.standing.phase == Phase::Withdrawn
-        || task.closed.has_ended()
-        || task.ends_at.is_some_and(|end| time.max(bounds.earliest) >= end)
-    {
+    } else if has_ended(task, time.max(bounds.earliest)) {
         Err(Reason::TaskExpired)
-    } else if !cache.metadata.admits_key(report.leader_share.config_id)
-        || task.helper_keys.iter().any(|key| key.may_spoil(report.helper_share.config_id))
-    {
+    } else if !has_current_keys() {
         Err(Reason::OutdatedConfig)
     } else if time > bounds.latest.plus(TaskSettings::MAX_LEAD_SECS) {
         Err(Reason::ReportTooEarly)

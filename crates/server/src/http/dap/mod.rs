@@ -146,7 +146,12 @@ impl DapEndpoint {
             (_, Some(id)) if route.resource != Resource::HpkeConfig => {
                 self.serve_task(&route, id, &head, body).await
             }
-            (&Method::GET | &Method::HEAD, _) => hpke_config(&self.node, &route).await,
+            (&Method::GET | &Method::HEAD, task) => match task
+                .zip(head.uri.query().and_then(transport::probe::Probe::in_query))
+            {
+                Some((id, probe)) => Box::pin(upload::answer_probe(&self.node, route.draft, id, probe)).await,
+                None => hpke_config(&self.node, &route).await,
+            },
             _ => Err(Refusal::Method("GET, HEAD")),
         };
         if let Err(refusal) = &outcome {

@@ -1,0 +1,61 @@
+//! Whether values may be dated now. A value that has been sent keeps its date for good, so it is lost if that is a bad one.
+//!
+//! The date is always the device's own. A Leader that gave it could put one device in a bucket of its own.
+
+use dap::{HpkeConfig, Time};
+use transport::{probe::Probe, server_time};
+
+use super::rounded;
+use crate::{Client, Error};
+
+/// How far the device's clock may be from that of a Leader which answers no [`Probe`].
+const MAX_SKEW_SECS: u64 = 300;
+
+/// A date against which nothing is known.
+#[derive(Clone, Copy)]
+pub(super) struct Clearance {
+    pub date: Time,
+    /// The Leader has said that it would store such a report. Otherwise something has only answered at its address.
+    pub is_promised: bool,
+}
+
+/// Asks the Leader about the present bucket, for as long as the client's patience lasts.
+pub(super) async fn clear(client: &Client) -> Result<Clearance, Error> {
+    let mut backoff = client.backoff();
+    loop {
+        match ask(client).await {
+            Ok(clearance) => return Ok(clearance),
+            Err(error) if backoff.wait(&error).await => {}
+            Err(Error::Unknown { cause, after, .. } | Error::Retry { cause, after }) => {
+                return Err(Error::Retry { cause, after }.context("the Leader cannot store reports now"));
+            }
+            Err(error) => {
+                return Err(error.context("the Leader takes no report that this device's clock dates now"));
+            }
+        }
+    }
+}
+
+async fn ask(client: &Client) -> Result<Clearance, Error> {
+    let task = client.task();
+    let date = rounded(task, crate::now());
+    let probe = Probe::new(date);
+    let resource = if client.has_splitsum_leader().await {
+        probe.resource(task.id)
+    } else {
+        task.hpke_config_resource()
+    };
+    let reply = client.get(&resource).await?;
+    if probe.receipt().is_in(reply.headers()) {
+        return Ok(Clearance { date, is_promised: true });
+    }
+    HpkeConfig::decode_list(reply.body()).map_err(|_| Error::page("keys"))?;
+    let allows =
+        |time: &Time| (rounded(task, time.minus(MAX_SKEW_SECS))..=time.plus(MAX_SKEW_SECS)).contains(&date);
+    match server_time(reply.headers()).filter(|time| !allows(time)) {
+        Some(time) => {
+            Err(Error::input(format!("their clocks differ by {} s", time.0.abs_diff(crate::now().0))))
+        }
+        None => Ok(Clearance { date, is_promised: false }),
+    }
+}

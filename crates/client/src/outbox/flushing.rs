@@ -1,0 +1,159 @@
+//! A flush, which dates and sends a queue in rounds.
+//!
+//! An ID counts once only under one date. So a date is stored before its report is sent, and is taken back only if that report
+//! never left the device. Flushes that overlap repeat each other's work, but count nothing twice.
+
+use std::{collections::HashSet, mem::take, sync::Mutex};
+
+use dap::{ReportId, Shape};
+use transport::random;
+
+use super::{
+    Flush, Queue, Store,
+    dating::{self, Clearance},
+    queue::{Round, RoundEnd},
+    rounded,
+};
+use crate::{Client, Error, SealedReport, runtime::is_offline};
+
+/// The size of the reports that are made, and held in memory, at one time.
+const ROUND_BYTES: usize = 1 << 20;
+
+/// Does [`Outbox::try_flush`](super::Outbox::try_flush) for any store. If two overlap, both may report an outcome.
+pub async fn flush<S: Store>(
+    client: &Client,
+    store: &S,
+    mut settled: impl FnMut(ReportId, Result<(), Error>) -> Result<(), S::Error>,
+) -> Result<Flush, S::Error> {
+    let mut queue = store.load().await?;
+    if let Some(until) = queue.paused_until(crate::now()) {
+        return Ok(Flush::Paused { until, cause: None });
+    }
+    let unfit = queue.unfit(&client.task().vdaf);
+    if !unfit.is_empty() || queue.has_twins() {
+        for &id in &unfit {
+            settled(id, Err(Error::input("the stored value is damaged, or does not fit the task")))?;
+        }
+        let repair = move |queue: &mut Queue| {
+            queue.repair(&unfit, || ReportId(random::bytes()));
+            queue.clone()
+        };
+        queue = store.change(repair).await?;
+    }
+    let mut flusher = Flusher::new(client, queue);
+    while let Some(round) = flusher.next_round().await {
+        // Each change rewrites and syncs the whole queue, so one ends the last round and begins this one.
+        let last = std::mem::replace(&mut flusher.end, RoundEnd::of(&round));
+        let advance = move |queue: &mut Queue| {
+            queue.end_round(&last);
+            queue.begin_round(&round)
+        };
+        let (items, newly_dated) = store.change(advance).await?;
+        let unsent = Mutex::new(newly_dated.clone());
+        let note_sent = |sent: &[SealedReport]| {
+            sent.iter().for_each(|report| _ = unsent.lock().expect("no holder panics").remove(&report.id));
+        };
+        let outcomes = client.upload_items(&items, &note_sent).await;
+        let outcomes = outcomes.map_err(|cause| flusher.stop(cause)).unwrap_or_default();
+        flusher.end.unsent = unsent.into_inner().expect("no holder panics");
+        for (&(id, time, _), outcome) in items.iter().zip(outcomes) {
+            let is_final = Queue::is_final(&outcome, time, crate::now());
+            flusher.note(&outcome, is_final, newly_dated.contains(&id));
+            if is_final {
+                settled(id, outcome.map(drop))?;
+                flusher.end.settled.insert(id);
+            }
+        }
+    }
+    flusher.finish(store).await
+}
+
+/// What a flush has learnt so far.
+struct Flusher<'a> {
+    client: &'a Client,
+    /// The items that it has yet to try, oldest first, and whether each has a date.
+    left: Vec<(ReportId, bool)>,
+    clearance: Option<Clearance>,
+    /// The Leader has accepted a value that this flush dated.
+    has_proof: bool,
+    /// What has yet to be stored of the last round.
+    end: RoundEnd,
+    /// Why some item stays in the queue.
+    cause: Option<Error>,
+}
+
+impl<'a> Flusher<'a> {
+    fn new(client: &'a Client, queue: Queue) -> Self {
+        let left = queue.items().iter().map(|item| (item.id, item.time.is_some())).collect();
+        Self { client, left, clearance: None, has_proof: false, end: RoundEnd::default(), cause: None }
+    }
+
+    async fn next_round(&mut self) -> Option<Round> {
+        let task = self.client.task();
+        let mut most = Shape::of_task(task).map_or(1, |shape| (ROUND_BYTES / shape.report_bytes()).max(1));
+        self.left.first()?;
+        self.client.sharder().await.map_err(|cause| self.stop(cause)).ok()?;
+        if let Some(first) = self.left.iter().take(most).position(|&(_, is_dated)| !is_dated) {
+            if self.clearance.is_none_or(|it| it.date != rounded(task, crate::now())) {
+                let cleared = dating::clear(self.client).await;
+                let fail = |cause: Error| {
+                    if cause.is_transient() { self.stop(cause) } else { self.stop_dating(cause) }
+                };
+                self.clearance = cleared.map_err(fail).ok();
+            }
+            // With nothing else to go by, one value finds out whether the Leader takes this date.
+            if self.clearance.is_some_and(|it| !it.is_promised) && !self.has_proof {
+                most = first + 1;
+            }
+        }
+        let ids = HashSet::from_iter(self.left.drain(..most.min(self.left.len())).map(|(id, _)| id));
+        let date = self.clearance.map(|clearance| clearance.date);
+        (!ids.is_empty()).then(|| Round { mark: random::number(), ids, date })
+    }
+
+    fn note(&mut self, outcome: &Result<ReportId, Error>, is_final: bool, is_newly_dated: bool) {
+        let Err(error) = outcome else {
+            self.has_proof |= is_newly_dated;
+            self.end.has_success = true;
+            return;
+        };
+        if is_newly_dated {
+            self.stop_dating(error.clone());
+        }
+        match (is_final, error.is_too_early()) {
+            (true, _) => {}
+            // It holds up no report of another date.
+            (false, true) => _ = self.cause.get_or_insert_with(|| error.clone()),
+            (false, false) => self.stop(error.clone()),
+        }
+    }
+
+    fn stop(&mut self, cause: Error) {
+        self.left.clear();
+        self.cause = self.cause.take().filter(Error::is_transient).or(Some(cause));
+    }
+
+    /// Goes on with only the items that have a date.
+    fn stop_dating(&mut self, cause: Error) {
+        if self.left.extract_if(.., |&mut (_, is_dated)| !is_dated).count() > 0 {
+            self.cause.get_or_insert(cause);
+        }
+    }
+
+    async fn finish<S: Store>(mut self, store: &S) -> Result<Flush, S::Error> {
+        let (last, mut until) = (take(&mut self.end), None);
+        // A pause spares the operators, which a device with no network does not reach. It would only delay its return.
+        let pause = self.cause.as_ref().filter(|_| !is_offline()).map(Error::retry_after);
+        if last.mark.is_some() || pause.is_some() {
+            let end = move |queue: &mut Queue| {
+                queue.end_round(&last);
+                pause.map(|asked| queue.pause(crate::now(), asked, random::fraction()))
+            };
+            until = store.change(end).await?;
+        }
+        Ok(match self.cause {
+            None => Flush::Done,
+            cause => Flush::Paused { until: until.unwrap_or_else(crate::now), cause },
+        })
+    }
+}
