@@ -1,11 +1,13 @@
-# Open: arguments run again in the next bucket
+# Values in arguments counted twice when run again in the next bucket
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. The first run had lost its replies, and said to run it again.
 
-**How it showed.** `upload TASK VALUE...` says to run it again, and in the next bucket that counts twice.
+**Cause.** Equal arguments in another bucket were taken for a new event.
 
-**Cause.** `upload/unfinished.rs:101`
+**Fix.** The second run sends nothing, and names the options for a retry and the file to delete for a new upload.
 
-**Fix.** None has been tried yet.
+**What did not work.** Resuming was ruled out, since it would exit with 0 for a new event that it never sent.
 
-**Test.** `tests/cases/arguments-run-again-in-the-next-bucket`, expected to fail.
+**Cost.** A script that repeats its arguments on purpose, with no `--at`, fails after an unfinished upload until someone decides.
+
+**Test.** `tests/cases/arguments-run-again-in-the-next-bucket`.

@@ -1,11 +1,11 @@
-# Open: cut line counts as whole
+# A line that was cut short counted as a whole one
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. `[50, 60, 2` counted as three numbers.
 
-**How it showed.** A cut last line, `[50, 60, 2`, counts as a whole one.
+**Cause.** Brackets were trimmed and not matched, and the CSV reader closed an open quote at the end of its input.
 
-**Cause.** `upload/measurement.rs:60`. Use a real parser.
+**Fix.** An open bracket or quote is refused. A bare last line with no line break still counts, since many editors write files so.
 
-**Fix.** None has been tried yet.
+**Cost.** None.
 
-**Test.** `tests/cases/cut-line-counts-as-whole`, expected to fail.
+**Test.** `tests/cases/cut-line-counts-as-whole`.

@@ -1,11 +1,12 @@
-# Open: other piped input passes for a retry
+# Other piped input passed for a retry
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. 150 of 215 lines counted, and the command exited with 0.
 
-**How it showed.** Other piped input passes for a retry. 150 of 215 lines count, with exit 0.
+**Cause.** Input that began like an unfinished upload's resumed it at any time in the same bucket. A count's lines all begin
+alike.
 
-**Cause.** `upload/unfinished.rs:99,242`
+**Fix.** Another `--at` makes a new upload, as the manual says. Longer input at the same time is refused, with both ways on.
 
-**Fix.** None has been tried yet.
+**Cost.** A file that has grown since its upload failed needs the options that the refusal prints.
 
-**Test.** `tests/cases/other-piped-input-passes-for-a-retry`, expected to fail.
+**Test.** `tests/cases/other-piped-input-passes-for-a-retry`.

@@ -47,7 +47,7 @@ impl Parser {
     }
 
     /// The cells of a line that may hold any text. Its separator is the first kind that stands outside quotes.
-    pub(super) fn texts(&mut self, line: &str) -> Vec<String> {
+    pub(super) fn texts(&mut self, line: &str) -> Result<Vec<String>> {
         let is_used = |mark: char| line.split('"').step_by(2).any(|unquoted| unquoted.contains(mark));
         let kind = self.readers.iter().position(|&(mark, _)| is_used(mark));
         cells(&mut self.readers[kind.unwrap_or(0)].1, line)
@@ -57,11 +57,17 @@ impl Parser {
         // A line that is one quoted cell holds the whole measurement.
         let line = line.trim();
         let cell = line.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
-        let list = cell.filter(|cell| !cell.contains('"')).unwrap_or(line).trim_matches(['[', ']']);
+        let list = cell.filter(|cell| !cell.contains('"')).unwrap_or(line);
+        let list = match list.strip_prefix('[') {
+            Some(rest) => rest
+                .strip_suffix(']')
+                .context("its [ is not closed at its end: it may have been cut short")?,
+            None => list,
+        };
         let Some((separator, reader)) = self.readers.iter_mut().find(|(mark, _)| list.contains(*mark)) else {
             return list.split_ascii_whitespace().map(number).collect();
         };
-        let cells = cells(reader, list);
+        let cells = cells(reader, list)?;
         let mut values = Vec::with_capacity(cells.len());
         for (place, cell) in cells.iter().enumerate() {
             if *separator == '\t' && cell.trim().contains(' ') {
@@ -86,23 +92,28 @@ impl Parser {
 }
 
 /// The cells of one line of CSV, without any empty ones at its end.
-fn cells(reader: &mut Reader, line: &str) -> Vec<String> {
+fn cells(reader: &mut Reader, line: &str) -> Result<Vec<String>> {
     reader.reset();
+    // Only inside quotes does the reader take a line break for text, and ask for more.
+    let line = format!("{line}\n");
     let mut cells = Vec::new();
     let (mut rest, mut cell, mut filled) = (line.as_bytes(), vec![0; line.len() + 1], 0);
     loop {
         let (result, read, written) = reader.read_field(rest, &mut cell[filled..]);
         (rest, filled) = (&rest[read..], filled + written);
         match result {
-            ReadFieldResult::InputEmpty => {}
-            ReadFieldResult::Field { .. } => {
-                cells.push(String::from_utf8_lossy(&cell[..std::mem::take(&mut filled)]).into_owned())
+            ReadFieldResult::Field { record_end } => {
+                cells.push(String::from_utf8_lossy(&cell[..std::mem::take(&mut filled)]).into_owned());
+                if record_end {
+                    break;
+                }
             }
-            ReadFieldResult::End | ReadFieldResult::OutputFull => break,
+            _ if filled > 0 => bail!("its last quote is not closed: it may have been cut short"),
+            _ => break,
         }
     }
     while cells.pop_if(|cell| cell.trim().is_empty()).is_some() {}
-    cells
+    Ok(cells)
 }
 
 /// How a message names a part of a line. Only what is short and like a number is quoted, since a file of keys or
@@ -181,6 +192,9 @@ mod tests {
         for (bad, cause) in [
             ("1,2,4096", "max"),
             ("1,2", "entries"),
+            ("[1, 2, 3", "cut short"),
+            ("\"1\",\"2\",\"3", "cut short"),
+            ("1, 2, 3]", "whole"),
             ("1,,2,3", "whole"),
             ("1\t\t2\t3", "whole"),
             ("1,-2,3", "\"-2\""),

@@ -12,7 +12,6 @@ use std::{
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
 };
 
 use admin::files::LockedDir;
@@ -30,9 +29,6 @@ use crate::{
     print::{self, say},
     signals,
 };
-
-/// How long an upload that nobody runs again is remembered, unless it read a file. Nothing else would ever delete it.
-const KEPT_FOR: Duration = Duration::from_secs(30 * 86_400);
 
 /// What is saved of an upload.
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,7 +73,8 @@ enum Measurements {
 /// How a command's time compares with an earlier upload's.
 #[derive(Clone, Copy, Debug)]
 enum Timing {
-    SameBucket,
+    /// It is the same second, or is typed alike and in the same bucket.
+    Same,
     /// It is typed alike, as `now` is, but has moved on to another bucket.
     SameWords,
     Other,
@@ -87,6 +84,8 @@ enum Timing {
 #[derive(Debug, PartialEq, Eq)]
 enum Verdict {
     Resume,
+    /// It may be a retry or not, and only the user knows.
+    Ask,
     Refuse,
     /// It is another upload, which may yet be resumed.
     Leave,
@@ -96,13 +95,12 @@ enum Verdict {
 
 fn judge(supply: &Supply, measurements: Measurements, timing: Timing, is_settled: bool) -> Verdict {
     match (supply, measurements, timing) {
-        (_, Measurements::Same | Measurements::More, Timing::SameBucket) => Verdict::Resume,
         // A program that uploads each event as it happens repeats its arguments all day.
-        (Supply::Arguments(_), ..) => Verdict::Leave,
-        (_, Measurements::Same, Timing::SameWords) => Verdict::Resume,
-        // The earlier time would misdate the new lines, and the new one would count the earlier lines twice.
-        (_, Measurements::More, Timing::SameWords) => Verdict::Refuse,
-        (Supply::Stream, ..) => Verdict::Leave,
+        (Supply::Arguments(_), Measurements::Same, Timing::SameWords) => Verdict::Ask,
+        (_, Measurements::Same, Timing::Same | Timing::SameWords) => Verdict::Resume,
+        // The input may have grown, or be other events that begin alike, as those of a count all do.
+        (_, Measurements::More, Timing::Same | Timing::SameWords) => Verdict::Ask,
+        (Supply::Arguments(_) | Supply::Stream, ..) => Verdict::Leave,
         (Supply::File(_), ..) if is_settled => Verdict::Forget,
         (Supply::File(_), ..) => Verdict::Refuse,
     }
@@ -145,8 +143,7 @@ impl Unfinished {
                 locked => locked.map(|()| false)?,
             };
             let is_file = matches!(input.supply, Supply::File(_));
-            let is_stale = !is_file && file.metadata()?.modified()?.elapsed().is_ok_and(|age| age > KEPT_FOR);
-            let Some(state) = last_state(&file, &path)?.filter(|_| is_running || !is_stale) else {
+            let Some(state) = last_state(&file, &path)? else {
                 fs::remove_file(path)?;
                 continue;
             };
@@ -160,7 +157,7 @@ impl Unfinished {
                     !is_file || measurements == Measurements::Other,
                     "another upload is sending these lines now"
                 ),
-                Verdict::Resume | Verdict::Refuse => {
+                Verdict::Resume | Verdict::Ask | Verdict::Refuse => {
                     // Lines that it shares with one upload would count twice under the seed of another that has fewer.
                     let State { origin, digest, is_settled, .. } = &earlier.state;
                     let shared = if measurements == Measurements::Other { 0 } else { digest.count };
@@ -174,9 +171,21 @@ impl Unfinished {
             }
         }
         if let Some((_, verdict, earlier)) = closest {
-            ensure!(verdict == Verdict::Resume, earlier.refusal());
-            ensure!(named || !earlier.may_have_succeeded(), earlier.doubt());
-            return earlier.resume(new);
+            ensure!(verdict != Verdict::Refuse, earlier.refusal());
+            let count = earlier.state.digest.count;
+            ensure!(
+                verdict != Verdict::Ask,
+                earlier.doubt(
+                    &format!("an upload of the first {count} of these measurements has not finished"),
+                    &new
+                )
+            );
+            ensure!(
+                named || !earlier.may_have_succeeded(),
+                earlier
+                    .doubt("an upload of these lines was accepted just before this machine restarted", &new)
+            );
+            return earlier.resume();
         }
 
         let path = folder.path().join(format!("{name}.{:016x}.jsonl", rand::random::<u64>()));
@@ -190,11 +199,8 @@ impl Unfinished {
         Ok(upload)
     }
 
-    fn resume(mut self, new: State) -> Result<Self> {
+    fn resume(mut self) -> Result<Self> {
         say!("resuming the unfinished upload for {}", print::time(self.state.origin.at));
-        if new.origin != self.state.origin && new.digest != self.state.digest {
-            (self.state.selected, self.state.digest) = (new.selected, new.digest);
-        }
         (self.state.is_settled, self.state.ended_in_boot) = (false, None);
         self.save().map(|()| self)
     }
@@ -204,12 +210,14 @@ impl Unfinished {
         self.state.ended_in_boot.as_ref().is_some_and(|boot| *boot != boot_id())
     }
 
-    fn doubt(&self) -> String {
-        let State { origin, selected, .. } = &self.state;
+    /// Names both ways on, after saying what is known of the `earlier` upload.
+    fn doubt(&self, earlier: &str, new: &State) -> String {
+        let origin = self.state.origin;
         format!(
-            "an upload of these lines was accepted just before this machine restarted, and this one may be its \
-             retry or a new one\nif it is the retry, add `--at {} --lines {selected}@{origin}`\nif it is new, delete {}",
+            "{earlier}, and this one may be its retry or a new one\nif it is the retry, add `--at {} --lines {}@{origin}`\n\
+             if it is new, delete {}",
             origin.at.0,
+            new.selected,
             self.path.display(),
         )
     }
@@ -239,9 +247,10 @@ impl Unfinished {
             true if starts_alike(&new.selected) => Measurements::More,
             _ => Measurements::Other,
         };
-        let timing = match task.bucket_of(origin.at) == task.bucket_of(new.origin.at) {
-            true => Timing::SameBucket,
-            false if *typed_time == new.typed_time => Timing::SameWords,
+        let timing = match *typed_time == new.typed_time {
+            _ if origin.at == new.origin.at => Timing::Same,
+            true if task.bucket_of(origin.at) == task.bucket_of(new.origin.at) => Timing::Same,
+            true => Timing::SameWords,
             false => Timing::Other,
         };
         (measurements, judge(&input.supply, measurements, timing, *is_settled))
@@ -324,7 +333,7 @@ mod tests {
         for (text, hour, resumes) in [
             ("1\n0\n", 5, true),
             ("1\r\n0", 6, true),
-            ("1\n0\n1\n", 5, true),
+            ("1\n0\n1\n", 5, false),
             ("1\n0\n1\n", 6, false),
             ("0\n1\n", 5, false),
             ("\n1\n0\n", 5, false),
@@ -352,6 +361,13 @@ mod tests {
             let again = begin_from(folder.path(), &piped(count), 5).await.unwrap();
             assert_eq!(again.state.origin, origin, "{count} lines");
         }
+    }
+
+    #[tokio::test]
+    async fn an_unfinished_upload_is_remembered_however_old() {
+        let (folder, input) = (tempfile::tempdir().unwrap(), Input::of_arguments(&["1".into()]));
+        begin_from(folder.path(), &input, 5).await.unwrap().file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        assert!(begin_from(folder.path(), &input, 5).await.unwrap().is_resumed);
     }
 
     #[tokio::test]
@@ -401,12 +417,13 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn the_same_arguments_are_a_new_event_at_the_same_moment_or_in_another_bucket() {
+    async fn the_same_arguments_are_a_new_event_at_the_same_moment_and_in_doubt_in_another_bucket() {
         let (folder, input) = (tempfile::tempdir().unwrap(), Input::of_arguments(&["1".into()]));
         let first = begin_from(folder.path(), &input, 5).await.unwrap();
         assert!(!begin_from(folder.path(), &input, 5).await.unwrap().is_resumed);
         drop(first);
-        assert!(!begin_from(folder.path(), &input, 6).await.unwrap().is_resumed);
+        let refusal = begin_from(folder.path(), &input, 6).await.err().unwrap().to_string();
+        assert!(refusal.contains("if it is the retry, add `--at 18000 --lines 1-@18000-"), "{refusal}");
         assert!(begin_from(folder.path(), &input, 5).await.unwrap().is_resumed);
     }
 }

@@ -76,7 +76,7 @@ impl Values {
         {
             return Ok(Some(measurement));
         }
-        let mut cells = parser.texts(line);
+        let mut cells = parser.texts(line)?;
         if cells.is_empty() {
             return Ok(None);
         } else if cells.len() == 1 && open > 0 {
