@@ -1,13 +1,12 @@
-# Open: no connection over a long queue
+# A client could not connect over a round trip of 2 s
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. Every try timed out, where curl got through.
 
-**How it showed.** A client's uplink of 1 Mbit/s is kept busy by other traffic, so each packet waits 2.3 s in its queue.
-None is lost, and curl gets the Leader's key. `upload` of one report, with saved keys, must succeed too, within its
-timeout of 60 s. Needs root, `tc` and `iptables`.
+**Cause.** The limit for a TCP connection never grew.
 
-**Cause.** `transport/dial.rs:32`, `client/keys.rs:282`
+**Fix.** After a connection that took 2 s or timed out, the next gets 5 s. The handshake's 10 s still bound the round trip at
+under 5 s.
 
-**Fix.** None has been tried yet.
+**Cost.** A silent address takes 5 s to fail from its second try on.
 
-**Test.** `tests/cases/no-connection-over-a-long-queue`, expected to fail.
+**Test.** `tests/cases/no-connection-over-a-long-queue`.

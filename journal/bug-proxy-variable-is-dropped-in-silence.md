@@ -1,11 +1,13 @@
-# Open: proxy variable is dropped in silence
+# Ordinary forms of `HTTPS_PROXY` were ignored
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. With a backslash in the account, a final slash or an empty twin of the variable, the client
+connected directly. With an e-mail address as the account, an error showed the password.
 
-**How it showed.** Ordinary forms of `HTTPS_PROXY` are silently ignored. Another gets its password printed.
+**Cause.** `hyper-util` takes a URL that it cannot parse for no proxy, and ends the account at the first `@`.
 
-**Cause.** `http/pool.rs:72,105`
+**Fix.** `transport::proxy` reads the variable, and one that it cannot read fails each connection. The library still matches
+`NO_PROXY`.
 
-**Fix.** None has been tried yet.
+**Cost.** None.
 
-**Test.** `tests/cases/proxy-variable-is-dropped-in-silence`, expected to fail.
+**Test.** `tests/cases/proxy-variable-is-dropped-in-silence`.

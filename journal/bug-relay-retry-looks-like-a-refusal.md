@@ -16,4 +16,4 @@ bind no third party.
 
 **Cost.** Through a relay, a late report is `unknown` where it was `refused`.
 
-**Test.** `upload_goes_through_a_relay_and_follows_the_gateways_key_unless_that_is_pinned`.
+**Test.** `upload_goes_through_a_relay_and_fetches_the_gateways_key_anew_only_when_told_to`.

@@ -1,14 +1,11 @@
-# Open: slow client keeps a lost key
+# A slow client never replaced a Helper's lost key
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. Its connections took 2.5 s, and every report was refused as outdated.
 
-**How it showed.** A client has saved both operators' keys. The Helper is lost, and a new one takes its URL and its
-task, so the Leader calls the old key outdated. The client must then fetch both keys afresh, and have its report
-accepted. Each of its connections to the Helper takes 2.5 s to make, as on a poor mobile link or with a slow name
-server. It has three runs.
+**Cause.** A saved key stood in after 2 s, even when it was in doubt.
 
-**Cause.** `transport/dial.rs:32`, `client/keys.rs:282`
+**Fix.** The fetch of a doubted key gets a request's full time.
 
-**Fix.** None has been tried yet.
+**Cost.** If the Leader's key is outdated while the Helper is silent, one upload waits 15 s in place of 2.
 
-**Test.** `tests/cases/slow-client-keeps-a-lost-key`, expected to fail.
+**Test.** `tests/cases/slow-client-keeps-a-lost-key`.

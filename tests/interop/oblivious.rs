@@ -215,7 +215,7 @@ async fn a_pinned_key_outlives_a_rotation_until_it_is_closed_and_an_outage_shows
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs nginx"]
-async fn upload_goes_through_a_relay_and_follows_the_gateways_key_unless_that_is_pinned() {
+async fn upload_goes_through_a_relay_and_fetches_the_gateways_key_anew_only_when_told_to() {
     let clusters = Clusters::start(&serving(TASKS)).await;
     let (dir, relay) = (clusters.dir(), Relay::start(&clusters).await);
     let pinned = Gateway::at(&clusters.local.leader, 0).await;
@@ -252,11 +252,12 @@ async fn upload_goes_through_a_relay_and_follows_the_gateways_key_unless_that_is
     }
     for name in names {
         fails(dir, &line(name, " --gateway-keys gateway.keys"), &["none of the gateway's keys"]).await;
-        succeeds(dir, &line(name, "")).await;
+        fails(dir, &line(name, " --timeout 2s"), &["start without saved keys"]).await;
+        succeeds(dir, &line(name, " --key-cache empty")).await;
         let hour = Interval::of(clusters.local.task(name).unwrap().bucket_of(clusters.time));
         let batch = clusters.local.collector(name).unwrap().collect(hour, PATIENCE).await.unwrap();
         assert_eq!((batch.count, batch.totals[5]), (120, 120));
         // The relay may have sent it before the hour closed, so the Leader's refusal does not show that it was not stored.
-        fails(dir, &line(name, " --json"), &[r#""line":1,"outcome":"unknown""#]).await;
+        fails(dir, &line(name, " --key-cache empty --json"), &[r#""line":1,"outcome":"unknown""#]).await;
     }
 }

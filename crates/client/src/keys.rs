@@ -32,8 +32,8 @@ const DEFAULT_LIFETIME_SECS: u64 = 3600;
 const REVALIDATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a failed fetch, the older key stands in for this long before a report waits for the operator again.
 const REVALIDATION_GAP_SECS: u64 = 60;
-/// While requests under a key keep failing, it is fetched again no more often than this.
-const SUSPECT_LIFETIME_SECS: u64 = 5;
+/// How long a gateway's key is used, whatever the Leader says. With a short lifetime, it would see the address before each upload.
+const GATEWAY_LIFETIME_SECS: u64 = 86_400;
 
 /// The keys that a [`crate::Client`] has fetched, for a later client of the same task.
 ///
@@ -87,9 +87,10 @@ impl FetchedKey {
         Self { config, fetched_at, fresh_until, usable_until, promises_receipts }
     }
 
-    /// Makes a report ask the operator first, unless that has only just been done.
-    pub(crate) fn mark_suspect(&mut self) {
-        self.fresh_until = self.fresh_until.min(self.fetched_at.plus(SUSPECT_LIFETIME_SECS));
+    /// A gateway's key never stands in, since a Leader that fails its fetch would then be asked again before each minute's uploads.
+    fn of_gateway(config: HpkeConfig, fetched_at: Time) -> Self {
+        let until = fetched_at.plus(GATEWAY_LIFETIME_SECS);
+        Self { config, fetched_at, fresh_until: until, usable_until: until, promises_receipts: false }
     }
 
     /// If the clock has gone back past the fetch, the key's age is unknown, and it is not used.
@@ -203,7 +204,10 @@ impl KeySource<'_> {
         let usable = configs.into_iter().find(HpkeConfig::is_usable);
         let config =
             usable.ok_or_else(|| Error::reply("no HPKE key is a usable one of a standard cipher suite"))?;
-        Ok(FetchedKey::new(config, response.headers(), asked_at))
+        Ok(match self {
+            Self::Gateway(_) => FetchedKey::of_gateway(config, asked_at),
+            _ => FetchedKey::new(config, response.headers(), asked_at),
+        })
     }
 }
 
@@ -277,7 +281,12 @@ impl KeySlot {
             Some(key) if key.is_before(key.fresh_until, now) => return Ok(key.config.clone()),
             Some(key) => {
                 let fetch = source.fetch_after(&self.doubted, patience.min(REVALIDATION_TIMEOUT / 4));
-                match timeout(REVALIDATION_TIMEOUT, fetch).await {
+                // A doubted key may only be refused again, so a slow link gets its time.
+                let limit = match self.doubted.contains(&key.config) {
+                    true => patience.clamp(REVALIDATION_TIMEOUT, REQUEST_TIMEOUT),
+                    false => REVALIDATION_TIMEOUT,
+                };
+                match timeout(limit, fetch).await {
                     Ok(Ok(fetched)) => fetched,
                     // An operator that answers with a refusal may have dropped the task, and its key with it.
                     Ok(Err(error)) if !error.is_transient() => return Err(error),

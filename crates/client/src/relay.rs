@@ -12,9 +12,13 @@ use crate::{
     Aggregator, Error,
     error::check_status,
     http::{Http, check_url},
-    keys::{FetchedKey, KeySlot, KeySource},
+    keys::{KeySlot, KeySource},
     runtime::{BoxFuture, Instant},
 };
+
+/// What ends the cause of a failure under a key that was fetched.
+const IF_THE_KEY_IS_CLOSED: &str = " (the gateway's key is fetched once a day: if it has been closed, start without saved keys, \
+                                    which shows this address to the Leader)";
 
 /// A relay, which hides a client's address from the Leader. See [`crate::Client::through`].
 #[derive(Clone, Debug)]
@@ -95,12 +99,7 @@ impl<'a> Route<'a> {
             let request = oblivious::encode_request(&head.body(body).map_err(Error::input)?);
             let response = match &self.relay.pinned_key {
                 Some(key) => self.relay.send(key, &request, self.timeout).await?,
-                None => match self.send_under_fetched_key(&request).await {
-                    Err(error) if is_key_refused(&error) => {
-                        self.send_under_fetched_key(&request).await.map_err(after_a_try)?
-                    }
-                    outcome => outcome?,
-                },
+                None => self.send_under_fetched_key(&request).await?,
             };
             match check_status(&response).map_err(Error::from) {
                 // The relay may have sent the request before, to a node that took it.
@@ -110,19 +109,21 @@ impl<'a> Route<'a> {
         })
     }
 
+    /// No reply makes it fetch the key again. The Leader could give that reply to one report, and see which address then asks.
     async fn send_under_fetched_key(self, request: &[u8]) -> Result<Response<Bytes>, Error> {
         let (source, began) = (KeySource::Gateway(self.leader), Instant::now());
         let key = self.key.lock().await.current(source, began, self.patience).await.map_err(|error| {
             error.context(format!("cannot get the gateway's key from {}", self.leader.url()))
         })?;
-        let outcome = self.relay.send(&key, request, self.timeout).await;
-        match &outcome {
-            Ok(_) => {}
-            Err(error) if is_key_refused(error) => self.key.lock().await.forget(),
+        self.relay.send(&key, request, self.timeout).await.map_err(|mut error| {
             // A relay may put an error of its own in place of the gateway's word that the key is closed.
-            Err(_) => self.key.lock().await.key.iter_mut().for_each(FetchedKey::mark_suspect),
-        }
-        outcome
+            match &mut error {
+                Error::Refused(problem) => problem.detail += IF_THE_KEY_IS_CLOSED,
+                Error::Unknown { cause, .. } => *cause += IF_THE_KEY_IS_CLOSED,
+                _ => {}
+            }
+            error
+        })
     }
 }
 
@@ -134,9 +135,4 @@ pub(crate) fn url_of(task: &Task, resource: &str) -> String {
 /// The failure of a second try, after a relay or a proxy has had the first, whatever it said of that.
 pub(crate) fn after_a_try(error: Error) -> Error {
     error.in_doubt("a relay or a proxy may have delivered an earlier try, and the last ended in")
-}
-
-/// Whether the gateway says that the request was encrypted to a key that it does not have.
-fn is_key_refused(error: &Error) -> bool {
-    matches!(error, Error::Refused(problem) if problem.uri == KEY_PROBLEM)
 }

@@ -116,8 +116,8 @@ impl Client {
 
     /// Sends uploads, and asks for the Leader's key, through a relay.
     ///
-    /// The Helper's key still comes from the Helper. The gateway's comes from the Leader itself about once a day,
-    /// and after the relay has failed, unless it is [pinned](Relay::with_gateway_keys).
+    /// The Helper's key still comes from the Helper. The gateway's comes from the Leader itself once a day, whatever
+    /// any reply says, unless it is [pinned](Relay::with_gateway_keys).
     pub fn through(self, relay: Relay) -> Self {
         Self { relay: Some(relay), ..self }
     }

@@ -7,7 +7,10 @@ use std::{
     future::ready,
     io,
     net::SocketAddr,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll},
     time::Duration,
 };
@@ -16,19 +19,24 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use http::Uri;
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::{
-    client::{
-        legacy::connect::{HttpConnector, proxy::Tunnel},
-        proxy::matcher::{Intercept, Matcher},
-    },
+    client::legacy::connect::{HttpConnector, proxy::Tunnel},
     rt::TokioIo,
 };
-use tokio::{net::TcpStream, time::timeout};
+use tokio::{
+    net::TcpStream,
+    time::{Instant, timeout},
+};
 use tower::{BoxError, Service, ServiceExt, service_fn};
 
-use crate::http::{is_loopback, literal_address};
+use crate::{
+    http::literal_address,
+    proxy::{Proxy, ProxySettings},
+};
 
 /// How long a TCP connection may take. It is short, so that a dead address is soon passed over.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same while connections are slow, since the link itself may be.
+const SLOW_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a TCP connection and its TLS handshake may take together. An overloaded server is slow to shake hands.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an address has before the next is tried beside it. RFC 8305 recommends this value.
@@ -51,13 +59,15 @@ pub(crate) struct Dialer {
     pub tls: Arc<rustls::ClientConfig>,
     pub resolve: Resolve,
     /// Which URLs are reached through which forward proxy.
-    pub proxies: Option<Arc<Matcher>>,
+    pub proxies: Option<Arc<ProxySettings>>,
+    /// A connection has taken over [`CONNECT_TIMEOUT`], or timed out, and none has been quicker since.
+    pub is_slow: Arc<AtomicBool>,
 }
 
 impl Dialer {
     async fn dial(self, url: Uri) -> Result<Stream, BoxError> {
         if let Some(proxy) = self.proxy_for(&url) {
-            return self.tunnel(url, proxy).await;
+            return self.tunnel(url, proxy.as_ref().map_err(String::as_str)?).await;
         }
         let host = url.host().unwrap_or_default();
         let mut addresses = match literal_address(host) {
@@ -82,20 +92,16 @@ impl Dialer {
         }
     }
 
-    /// No proxy has this machine's loopback interface.
-    pub(crate) fn proxy_for(&self, url: &Uri) -> Option<Intercept> {
-        self.proxies.as_ref().filter(|_| !is_loopback(url))?.intercept(url)
+    pub(crate) fn proxy_for(&self, url: &Uri) -> Option<&Result<Proxy, String>> {
+        self.proxies.as_ref()?.proxy_for(url)
     }
 
     /// Has the proxy make the TCP connection (`CONNECT`). TLS still ends at the server.
-    async fn tunnel(&self, url: Uri, proxy: Intercept) -> Result<Stream, BoxError> {
-        if proxy.uri().scheme_str() != Some("http") {
-            return Err("only a proxy with an http:// URL can be used".into());
-        }
+    async fn tunnel(&self, url: Uri, proxy: &Proxy) -> Result<Stream, BoxError> {
         let mut tcp = HttpConnector::new();
         tcp.set_nodelay(true);
-        let tunnel = Tunnel::new(proxy.uri().clone(), tcp);
-        let tunnel = proxy.basic_auth().cloned().into_iter().fold(tunnel, Tunnel::with_auth);
+        let tunnel = Tunnel::new(proxy.url.clone(), tcp);
+        let tunnel = proxy.authorization.clone().into_iter().fold(tunnel, Tunnel::with_auth);
         let connecting = HttpsConnector::from((tunnel, self.tls.clone())).oneshot(url);
         timeout(HANDSHAKE_TIMEOUT, connecting).await.map_err(|_| "the handshake got no answer")?
     }
@@ -105,9 +111,16 @@ impl Dialer {
         let mut tcp = HttpConnector::new_with_resolver(only_address);
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        tcp.set_connect_timeout(Some(if self.is_slow.load(Relaxed) {
+            SLOW_CONNECT_TIMEOUT
+        } else {
+            CONNECT_TIMEOUT
+        }));
         let connecting = HttpsConnector::from((tcp, self.tls.clone())).oneshot(url);
-        timeout(HANDSHAKE_TIMEOUT, connecting).await.map_err(|_| "the TLS handshake got no answer")?
+        let began = Instant::now();
+        let outcome = timeout(HANDSHAKE_TIMEOUT, connecting).await;
+        self.is_slow.store(began.elapsed() >= CONNECT_TIMEOUT, Relaxed);
+        outcome.map_err(|_| "the TLS handshake got no answer")?
     }
 }
 

@@ -12,6 +12,8 @@ mod headers;
 pub mod http;
 pub mod oblivious;
 pub mod probe;
+#[cfg(not(target_family = "wasm"))]
+mod proxy;
 pub mod random;
 pub mod receipt;
 mod secrecy;

@@ -35,11 +35,18 @@ async fn assert_unknown_after_a_relay_s(status: u16) {
 }
 
 #[tokio::test]
-async fn a_relay_s_own_error_has_the_gateway_s_key_fetched_again_but_not_at_every_try() {
+async fn the_gateway_s_key_is_fetched_once_a_day_whatever_the_leader_says() {
+    let closed = dap::Problem { uri: transport::oblivious::KEY_PROBLEM.into(), ..Default::default() };
     let key =
         |n: usize| transport::oblivious::encode_keys(&crypto::hpke::PrivateKey::generate().config(n as u8));
-    let operators = StandIn::start(move |n, _| reply(200, key(n))).await;
-    let relay = StandIn::start(|_, _| reply(502, "")).await;
+    let operators = StandIn::start(move |n, _| {
+        ::http::Response::builder().header("cache-control", "no-store").body(key(n).into()).ok()
+    })
+    .await;
+    let relay = StandIn::start(move |n, _| {
+        if n == 2 { reply(400, serde_json::to_vec(&closed).unwrap()) } else { reply(502, "") }
+    })
+    .await;
     let http = || Http::new(None).unwrap();
     let direct = || Client::new(operators.task(dap::Draft::V09), http(), http()).unwrap();
     let relayed = || direct().with_patience(Duration::ZERO).through(Relay::new(http(), &relay.url).unwrap());
@@ -47,17 +54,18 @@ async fn a_relay_s_own_error_has_the_gateway_s_key_fetched_again_but_not_at_ever
 
     let first = relayed();
     first.send(&reports).await;
-    // The same key, as it would be saved a minute into a life of an hour.
-    let mut saved = serde_json::to_value(first.saved_keys().await).unwrap();
-    let now = splitsum_client::now().0;
-    (saved["gateway"]["fetched_at"], saved["gateway"]["fresh_until"]) =
-        ((now - 60).into(), (now + 3540).into());
-    let later = relayed().with_saved_keys(serde_json::from_value(saved).unwrap());
-    for _ in 0..3 {
-        later.send(&reports).await;
+    for age_secs in [86_000, 86_400] {
+        let mut saved = serde_json::to_value(first.saved_keys().await).unwrap();
+        for time in ["fetched_at", "fresh_until", "usable_until"] {
+            saved["gateway"][time] = (saved["gateway"][time].as_u64().unwrap() - age_secs).into();
+        }
+        let later = relayed().with_saved_keys(serde_json::from_value(saved).unwrap());
+        for _ in 0..3 {
+            later.send(&reports).await;
+        }
     }
     // An encapsulated request starts with its key's ID.
-    assert_eq!(Vec::from_iter(relay.bodies().iter().map(|body| body[0])), [0, 0, 1, 1]);
+    assert_eq!(Vec::from_iter(relay.bodies().iter().map(|body| body[0])), [0, 0, 0, 0, 1, 1, 1]);
 }
 
 /// The relay may have passed the report on. A new one for the same measurement would then count too.

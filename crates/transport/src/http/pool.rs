@@ -12,17 +12,17 @@ use http::{
 };
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper_util::{
-    client::{
-        legacy::{Client, connect::capture_connection},
-        proxy::matcher::Matcher,
-    },
+    client::legacy::{Client, connect::capture_connection},
     rt::{TokioExecutor, TokioTimer},
 };
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use super::{Error, SLOW, UNFIT, UNTRUSTED, check_url, literal_address};
-use crate::dial::{Dialer, system_resolver};
+use crate::{
+    dial::{Dialer, system_resolver},
+    proxy::ProxySettings,
+};
 
 /// How long an unused connection is kept: less than the minute after which most servers and proxies close an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(25);
@@ -65,12 +65,20 @@ impl Http {
 
     /// Connects with `tls`, such as a [`tls_config`] that the caller has changed.
     pub fn with_tls(tls: rustls::ClientConfig) -> Self {
-        Self::with_dialer(Dialer { tls: tls.into(), resolve: system_resolver(), proxies: None })
+        Self::with_dialer(Dialer {
+            tls: tls.into(),
+            resolve: system_resolver(),
+            proxies: None,
+            is_slow: Arc::default(),
+        })
     }
 
     /// Connects through the forward proxy that `HTTPS_PROXY` or `ALL_PROXY` names, except to the hosts in `NO_PROXY`.
     pub fn with_proxy_from_env(self) -> Self {
-        Self::with_dialer(Dialer { proxies: Some(Matcher::from_env().into()), ..self.0.dialer.clone() })
+        Self::with_dialer(Dialer {
+            proxies: ProxySettings::from_env().map(Arc::new),
+            ..self.0.dialer.clone()
+        })
     }
 
     fn with_dialer(dialer: Dialer) -> Self {
@@ -101,10 +109,10 @@ impl Http {
         let exchange = async {
             let response = pool.request(request.map(Full::new)).await.map_err(|error| match proxy {
                 _ if !error.is_connect() => Error::Broken(cause(&error)),
-                Some(proxy) => {
-                    Error::Connect(format!("{}, through the proxy {}", cause(&error), proxy.uri()))
+                Some(Ok(proxy)) => {
+                    Error::Connect(format!("{}, through the proxy {}", cause(&error), proxy.url))
                 }
-                None => Error::Connect(cause(&error)),
+                _ => Error::Connect(cause(&error)),
             })?;
             // The name may have a healthier address, which only a new connection can reach.
             if is_named

@@ -72,7 +72,7 @@ async fn start() -> (Http, [Arc<Node>; 3]) {
     }
     let resolve = Arc::new(move |_| std::future::ready(Ok(addresses.clone())).boxed());
     let tls = tls_config(Some(&identity.cert.pem())).unwrap().into();
-    (Http::with_dialer(Dialer { tls, resolve, proxies: None }), nodes)
+    (Http::with_dialer(Dialer { tls, resolve, proxies: None, is_slow: Arc::default() }), nodes)
 }
 
 /// The status of one request, and the number of the node that answered it.
@@ -144,7 +144,7 @@ async fn a_forward_proxy_carries_the_connection_and_is_named_without_its_passwor
     let server = (direct.0.dialer.resolve)(NAME.into()).await.unwrap()[2];
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxies =
-        Matcher::builder().https(format!("http://u:secret@{}", proxy.local_addr().unwrap())).build_lossy();
+        ProxySettings::new("HTTPS_PROXY", &format!("http://u:secret@{}", proxy.local_addr().unwrap()), "");
     let dialer = Dialer { proxies: Some(proxies.into()), ..direct.0.dialer.clone() };
     tokio::spawn(async move {
         let mut head = BufReader::new(proxy.accept().await?.0).lines();
