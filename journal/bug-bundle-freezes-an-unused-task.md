@@ -1,14 +1,13 @@
-# Open: bundle freezes an unused task
+# A bundle froze a task that had sent nothing
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** Both operators import a task with the same wrong min_batch_size, and move it under an agreement that
-has 70 other tasks. The clients have the right one, so the Leader can read none of their 300 reports, and sends none.
-The task is not in use: `task repair` must be taken, and the reports must then count. The clusters are over a week old,
-or the uploads would be refused.
+**How it showed.** `task repair` was refused, so reports that it would have saved were rejected.
 
-**Cause.** `sweep/shipment.rs:157`, `control/tasks.rs:215`
+**Cause.** A bundled job froze its task before it knew whether any report could be read.
 
-**Fix.** None has been tried yet.
+**Fix.** As for a single job, the freeze comes after preparation, and is committed before the send.
 
-**Test.** `tests/cases/bundle-freezes-an-unused-task`, expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cases/bundle-freezes-an-unused-task`.

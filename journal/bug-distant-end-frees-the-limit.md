@@ -1,12 +1,13 @@
-# Open: distant end frees the limit
+# A distant end freed a partner's limit on tasks
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** A partner may have two running tasks. With its limited token at the Helper, it gives each an end in
-ten years, and launches two more. No more than two may take reports.
+**How it showed.** A partner gave each task an end in ten years, and ran any number of them.
 
-**Cause.** `admin/inspect.rs:85`, `launches.rs:187`, `releases.rs:73`
+**Cause.** Any end freed a task's place.
 
-**Fix.** None has been tried yet.
+**Fix.** From format 7 on, a task keeps its place until an hour before its end, unless the time is in doubt.
 
-**Test.** `tests/cases/distant-end-frees-the-limit`, expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cases/distant-end-frees-the-limit`.

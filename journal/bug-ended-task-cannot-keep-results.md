@@ -1,12 +1,13 @@
-# Open: ended task cannot keep results
+# An ended task could not get another `keep_results`
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** A task with `keep_results = "1d"` has been pruned. The operator now wants to keep its results for 90
-days. Either `task keep-results` or `task apply` must do that, at both operators.
+**How it showed.** `task keep-results` pointed to the file, and `task apply` refused the ended task.
 
-**Cause.** `apply.rs:187`, `helper/partner.rs:109`
+**Cause.** Only an ended task with `ends_after` was allowed in a file.
 
-**Fix.** None has been tried yet.
+**Fix.** One whose `keep_results` changes is applied too. It must then leave the file again.
 
-**Test.** `tests/cases/ended-task-cannot-keep-results`, expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cases/ended-task-cannot-keep-results`.

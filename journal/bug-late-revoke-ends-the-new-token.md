@@ -1,13 +1,13 @@
-# Open: late revoke ends the new token
+# A late `token revoke` ended the token that replaced it
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** A limited token is replaced: `token revoke NAME`, and then `token new NAME`. A node is paused with
-SIGSTOP just as the revocation arrives, so the command goes on to the next node, and succeeds. When the paused node goes
-on, the new token must stay in force. A TCP relay only times the signal, and keeps the node's connection open.
+**How it showed.** A paused node went on with a revocation after a new token had got that name.
 
-**Cause.** `admin/audit.rs:31`, `admin/mod.rs:221`
+**Cause.** A revocation needs no revision, and named only the name.
 
-**Fix.** None has been tried yet.
+**Fix.** From format 7 on it also names the token that the command saw.
 
-**Test.** `tests/cases/late-revoke-ends-the-new-token`, expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cases/late-revoke-ends-the-new-token`.

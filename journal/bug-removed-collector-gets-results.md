@@ -1,12 +1,14 @@
-# Open: removed collector gets results
+# A removed collector still got results
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** Both operators replace an agreement's only collector with `partner collectors`. Reports that come
-after that must not be released to the removed key, unless the command has refused, or has named the task that keeps it.
+**How it showed.** After `partner collectors` had dropped a key, reports that came later were released to it.
 
-**Cause.** `http/dap/mod.rs:198`, `tokens.rs:155`, `agreements.rs:301`
+**Cause.** The list applied only to new tasks.
 
-**Fix.** None has been tried yet.
+**Fix.** The command refuses to drop a collector that has a running task, and names the task. A taskprov partner has one
+collector at a time, so there the change still applies only to new tasks.
 
-**Test.** `tests/cases/removed-collector-gets-results`, expected to fail.
+**Cost.** A collector's tasks must be ended first.
+
+**Test.** `tests/cases/removed-collector-gets-results`.

@@ -43,17 +43,18 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     match command.unwrap_or(Command::List) {
         Command::List => {}
         Command::New { name, partner, read_only, out } => {
-            add(&admin, api::TokenInfo { name, partner, read_only }, &out).await?;
+            add(&admin, api::TokenInfo { name, partner, read_only, id: None }, &out).await?;
             print::say!("{} is a secret. Give it to the token's holder alone", out.display());
         }
         Command::Revoke { name } => {
-            let is_known = list().await?.iter().any(|token| token.name == name);
-            ensure!(is_known, "no token is named {name:?}: see `splitsum token list`");
-            admin.call(&api::RevokeToken { name }).await?;
+            let token = list().await?.into_iter().find(|token| token.name == name);
+            let token =
+                token.with_context(|| format!("no token is named {name:?}: see `splitsum token list`"))?;
+            admin.call(&api::RevokeToken { name, id: token.id }).await?;
         }
     }
     operator.report(&list().await?, |tokens| {
-        let rows = tokens.iter().cloned().map(|api::TokenInfo { name, partner, read_only }| {
+        let rows = tokens.iter().cloned().map(|api::TokenInfo { name, partner, read_only, .. }| {
             let may = if read_only { "read" } else { "read, launch, pause and end" };
             [name, partner.unwrap_or("(all)".into()), may.into()]
         });

@@ -26,7 +26,8 @@ pub(crate) async fn check(core: &Core, new: &TaskSettings) -> Result<Result<(), 
         return Ok(Ok(()));
     }
     let is_leader = cache.role() == Role::Leader;
-    if let Err(cause) = cache.metadata.tasks[&task.key].check_repair(new, cache.role()) {
+    if let Err(cause) = cache.metadata.tasks[&task.key].check_repair(new, cache.role(), cache.metadata.format)
+    {
         return decline(cause);
     }
     if is_leader && task.standing.phase == Phase::Inherited && has_job_in_doubt(core, task.key).await? {

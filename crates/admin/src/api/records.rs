@@ -25,6 +25,9 @@ pub struct TokenInfo {
     pub partner: Option<String>,
     /// Whether it changes nothing. Only a partner's token can change anything.
     pub read_only: bool,
+    /// Tells it from other tokens that have had its name. Only a list has this, and not that of a node of 0.6.0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<u32>,
 }
 
 /// Adds a limited token.
@@ -42,6 +45,9 @@ pub struct AddToken {
 pub struct RevokeToken {
     /// The token's name.
     pub name: String,
+    /// Its [`TokenInfo::id`], so that a late call spares the token that has replaced it.
+    #[serde(rename = "token_id")]
+    pub id: Option<u32>,
 }
 
 /// Asks for the limited tokens, by name.

@@ -239,7 +239,7 @@ fn sift<'a>(
             held.get(&spec.name).is_some_and(|it| it.keep_results_secs != spec.keep_results_secs());
         report.keeping.extend(keeps_otherwise.then(name));
         match held.get(&spec.name) {
-            Some(task) if task.has_ended && spec.ends_after.is_some() => {
+            Some(task) if task.has_ended && (spec.ends_after.is_some() || keeps_otherwise) => {
                 report.ended.push(name());
                 sent.extend(keeps_otherwise.then_some(spec));
             }

@@ -43,7 +43,8 @@ pub(super) async fn advance_watermark(core: Arc<Core>) {
             if let Some(watermark) = cache.metadata.watermark.filter(|_| wait_secs < Advance::EVERY_SECS) {
                 now = now.min(watermark.plus(wait_secs * Advance::MAX_STEP_SECS / Advance::EVERY_SECS));
             }
-            watch.note(core.propose(GroupId::CONTROL, &Advance { now }).await);
+            // A step adds one to the metadata's version. In a bundle, that could give it the version of the next entry.
+            watch.note(core.propose_with(GroupId::CONTROL, &Advance { now }, Default::default()).await);
             // The next step tries again.
             _ = ends.correct(&core, &cache.metadata).await;
             _ = date_invitations(&core).await;

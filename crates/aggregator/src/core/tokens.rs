@@ -10,6 +10,8 @@ use crate::error::TransientError;
 
 /// How often a node that has dated a rotation by a doubtful time looks whether the doubt is over.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
+/// No older cache admits a collector, whose token may have been revoked while the node was paused or cut off.
+const MAX_CACHE_AGE: Duration = Duration::from_secs(3);
 
 impl Core {
     /// A rotation at the present time.
@@ -56,6 +58,10 @@ impl Core {
     ) -> Result<bool, TransientError> {
         // Only hashes are compared, so the time that this takes says nothing about a token.
         let is_known = cache.metadata.tokens(bearer).contains(&token);
+        let is_collector = matches!(bearer, Bearer::Task(_)) && cache.role() == dap::Role::Leader;
+        if is_known && is_collector && self.cache_age().is_none_or(|age| age > MAX_CACHE_AGE) {
+            return Err(TransientError::Busy("this node has been out of touch, and cannot judge the token"));
+        }
         let Some(end) = cache.metadata.lapses_at(bearer, token) else { return Ok(is_known) };
         let bounds = self.time_bounds()?;
         // One clock that no other bears out must stop nothing, however far ahead it is.

@@ -81,7 +81,7 @@ impl Partners {
     ) -> Result<Admissions, TransientError> {
         let (core, id) = (&*self.core, agreement.id);
         let mut cache = core.refresh().await?;
-        let mut room = cache.metadata.room_for_tasks(id);
+        let mut room = cache.metadata.room_for_tasks(id, core.now());
         let (mut verdicts, mut places, mut new) = (Vec::new(), Vec::new(), Vec::new());
         for (place, text) in tasks.iter().enumerate() {
             verdicts.push(judge(&cache.metadata, id, text).and_then(|(launch, held)| {
@@ -109,7 +109,7 @@ impl Partners {
                     verdicts[place] = outcome.map(|()| Some(launch.task.id));
                 }
                 cache = core.refresh().await?;
-                room = cache.metadata.room_for_tasks(id);
+                room = cache.metadata.room_for_tasks(id, core.now());
             }
         }
         Ok(Admissions {

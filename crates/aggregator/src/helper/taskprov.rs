@@ -57,7 +57,7 @@ impl Partners {
         }
         let is_full =
             |_| TransientError::Busy("this partner has as many tasks as the Helper's --max-tasks allows");
-        metadata.room_for_tasks(agreement.id).take().map_err(is_full)?;
+        metadata.room_for_tasks(agreement.id, core.now()).take().map_err(is_full)?;
         era::check(core).await?;
         let command = LaunchTasks {
             agreement: agreement.id,

@@ -222,3 +222,26 @@ fn a_paused_tasks_reports_are_dropped_once_their_ids_expire() {
         assert_eq!(counts().await.rejected, [(Reason::ReportDropped, 2)].into());
     });
 }
+
+/// Each replica of the harness checks the entries.
+#[test]
+fn the_watermark_moves_in_an_entry_of_its_own_however_busy_control_is() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let steps = async || {
+            let before = sim.leader.watermark();
+            until("the watermark moves", async || sim.leader.watermark() != before).await;
+        };
+        steps().await;
+        sleep(secs(Advance::EVERY_SECS - 2)).await;
+        let (nodes, resume) = (sim.leader.nodes(), PauseTask { task: sim.task(0).key, is_paused: false });
+        let busy = nodes
+            .iter()
+            .cycle()
+            .take(40 * nodes.len())
+            .map(async |node| while node.propose(state::GroupId::CONTROL, &resume).await.is_ok() {});
+        tokio::select! {
+            _ = futures::future::join_all(busy) => panic!("control has stopped answering"),
+            () = steps() => assert!(sim.leader.sent::<state::Commands>() > 0),
+        }
+    });
+}

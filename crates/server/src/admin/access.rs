@@ -74,15 +74,20 @@ impl Session<'_> {
         Ok(self.propose_as_admin(&ChangeGrants::Add(token, grant)).await??)
     }
 
-    pub(super) async fn revoke_token(&self, api::RevokeToken { name }: api::RevokeToken) -> Outcome<()> {
+    pub(super) async fn revoke_token(&self, api::RevokeToken { name, id }: api::RevokeToken) -> Outcome<()> {
         let guard = Guard { token: Some(self.token), ..Guard::default() };
-        Ok(self.node.propose_guarded(guard, &ChangeGrants::Revoke(name)).await???)
+        let change = match id.filter(|_| self.node.can(state::Capability::ExactRevocations)) {
+            Some(id) => ChangeGrants::RevokeOnly(name, id),
+            None => ChangeGrants::Revoke(name),
+        };
+        Ok(self.node.propose_guarded(guard, &change).await???)
     }
 
     pub(super) async fn tokens(&self, _: api::ListTokens) -> Outcome<Vec<api::TokenInfo>> {
         self.require_fresh()?;
         let metadata = &self.cache.metadata;
-        let mut tokens = Vec::from_iter(metadata.grants.values().map(|grant| api::TokenInfo {
+        let mut tokens = Vec::from_iter(metadata.grants.iter().map(|(token, grant)| api::TokenInfo {
+            id: Some(token.id()),
             name: grant.name.clone(),
             partner: grant.partner.and_then(|key| metadata.partners.get(&key)?.name.clone()),
             read_only: !grant.may_change,

@@ -86,12 +86,11 @@ fn tamed(text: &str) -> String {
 impl Session<'_> {
     /// A token's name has no space, so none can pass for one of the others.
     fn caller(&self, call: &str) -> String {
-        let [a, b, c, d, ..] = self.token.0;
         match (call, self.grant()) {
             (api::ResetAdmin::NAME, _) => format!("node {}'s keys", self.node.id.0),
             (api::Join::NAME, _) => "an invitation".into(),
             (_, Some(grant)) => grant.name.clone(),
-            (_, None) => format!("admin {:08x}", u32::from_be_bytes([a, b, c, d])),
+            (_, None) => format!("admin {:08x}", self.token.id()),
         }
     }
 

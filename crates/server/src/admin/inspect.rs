@@ -15,6 +15,20 @@ use super::{Outcome, Session};
 
 /// How long a lane has to report its backlog before it is shown as silent.
 const LANE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A page ends with the task that takes its parameters past this size, since labels can make each a hundred kilobytes.
+const ENOUGH_PAGE_BYTES: usize = 2 << 20;
+
+/// How many of these tasks go in the next page. A call without a `limit` gets them all.
+fn page_len(tasks: &[(&TaskKey, &TaskRecord)], limit: Option<usize>) -> usize {
+    let Some(limit) = limit else { return tasks.len() };
+    let mut bytes = 0;
+    let has_room = |(_, record): &&(_, &TaskRecord)| {
+        let before = bytes;
+        bytes += record.settings.task.hashed_parameters().len();
+        before < ENOUGH_PAGE_BYTES
+    };
+    tasks.iter().take(limit).take_while(has_room).count()
+}
 
 impl Session<'_> {
     fn tasks_passing(&self, filter: &api::TaskFilter) -> impl Iterator<Item = (&TaskKey, &TaskRecord)> {
@@ -82,7 +96,8 @@ impl Session<'_> {
         let wanted = Vec::from_iter(
             (filter.limit != Some(0)).then(|| self.tasks_passing(&filter)).into_iter().flatten(),
         );
-        let (given, more) = wanted.split_at(wanted.len().min(filter.limit.unwrap_or(usize::MAX)));
+        let (given, more) = wanted.split_at(page_len(&wanted, filter.limit));
+        let pages = std::iter::successors(Some(more), |rest| Some(&rest[page_len(rest, filter.limit)..]));
         let tasks = given.iter().map(|(_, record)| api::TaskInfo {
             task: record.settings.task.clone(),
             fingerprint: fingerprint(&record.settings),
@@ -117,7 +132,7 @@ impl Session<'_> {
             groups: groups.filter(|_| self.own_partner().is_none()).collect(),
             tasks: tasks.collect(),
             more_tasks: Some(more.len()),
-            next_pages: more.iter().step_by(given.len().max(1)).map(|(key, _)| key.0).collect(),
+            next_pages: pages.map_while(<[_]>::first).map(|(key, _)| key.0).collect(),
             keys: metadata.keys.iter().map(Into::into).collect(),
             rotation_waits_for: super::keys::rotation_waits_for(metadata),
             policy: metadata.policy,

@@ -42,6 +42,32 @@ fn check_tokens_in_force(
     })
 }
 
+/// Refuses to drop a collector that a running task would go on giving results. Taskprov has one collector at a time, so
+/// there a change is the only way to give new tasks another.
+fn check_removals(
+    metadata: &ClusterMetadata,
+    partner: PartnerKey,
+    kept: &[control::Collector],
+    now: Time,
+) -> Result<(), control::Declined> {
+    let held = metadata.partners[&partner]
+        .agreement
+        .iter()
+        .filter(|it| !it.is_taskprov)
+        .flat_map(|it| &it.collectors);
+    let removed = Vec::from_iter(held.map(|it| &it.key).filter(|&key| kept.iter().all(|it| it.key != *key)));
+    metadata.tasks.of_partner(partner).try_for_each(|(_, record)| {
+        control::Declined::unless(
+            has_ended(record, now) || !removed.contains(&&record.settings.collector),
+            format_args!(
+                "the task {:?} would go on giving results to a collector that these files lack: keep that collector until \
+                 its tasks have ended",
+                record.settings.task.name
+            ),
+        )
+    })
+}
+
 fn check_agreement(new: &control::Agreement) -> Outcome<()> {
     for url in [&new.leader_url, &new.helper_url] {
         let is_normal = base_url(url).map_err(ApiError::invalid)? == *url;
@@ -92,7 +118,9 @@ impl Session<'_> {
                 if self.cache.role() == Role::Helper {
                     all.iter_mut().for_each(|collector| collector.token = None);
                 }
-                check_tokens_in_force(&self.cache.metadata, self.partner(&call.partner)?.0, all)?;
+                let (metadata, partner) = (&self.cache.metadata, self.partner(&call.partner)?.0);
+                check_tokens_in_force(metadata, partner, all)?;
+                check_removals(metadata, partner, all, self.now()?)?;
             }
             _ => {}
         }
@@ -112,7 +140,11 @@ impl Session<'_> {
     }
 
     pub(super) async fn move_task(&self, api::MoveTask { task, to }: api::MoveTask) -> Outcome<()> {
-        Ok(self.propose_as_admin(&control::MoveTask { task: self.task(&task)?.0, to }).await??)
+        let ((task, record), (key, partner)) = (self.task(&task)?, self.partner(&to)?);
+        if record.partner != key {
+            self.cache.metadata.check_terms(partner, &record.settings)?;
+        }
+        Ok(self.propose_as_admin(&control::MoveTask { task, to }).await??)
     }
 
     pub(super) async fn partners(&self, call: api::ListPartners) -> Outcome<api::Partners> {

@@ -15,6 +15,9 @@ use state::{
 
 use super::{ApiError, Outcome, Session};
 
+/// Comes before each of a task's batches.
+const BEFORE_ALL: Interval = Interval { start: Bucket(0), end: Bucket(0) };
+
 impl Session<'_> {
     /// The task that `word` means, and the deleted ones that it has meant.
     fn tasks_ever_called(&self, word: &str) -> Outcome<BTreeSet<TaskKey>> {
@@ -47,7 +50,7 @@ impl Session<'_> {
         else {
             return Ok(api::Releases::default());
         };
-        let after = call.after.max(Some((first, Interval { start: Bucket(0), end: Bucket(0) })));
+        let after = call.after.max(Some((first, BEFORE_ALL)));
         let results = self.node.read(GroupId::CONTROL, &ListResults { after, with_bodies: false }).await?;
         // In this order, so that a key which is replaced meanwhile is among the earlier ones.
         let cache = self.node.refresh().await?;
@@ -70,7 +73,11 @@ impl Session<'_> {
                 collector_key: collector_fingerprint(replaced.map_or(&label.collector, |it| &it.key)),
             })
         });
-        let next = results.last().map(|(task, result)| (*task, result.request.batch));
+        // The last row may be another partner's, of which the caller must learn nothing.
+        let next = results.last().and_then(|(last, result)| {
+            let (key, _) = cache.metadata.tasks_ever_from(*last).find(|&(key, of)| is_wanted(key, of))?;
+            Some((key, if key == *last { result.request.batch } else { BEFORE_ALL }))
+        });
         Ok(api::Releases { releases: releases.collect(), next })
     }
 }

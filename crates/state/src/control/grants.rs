@@ -38,6 +38,16 @@ pub enum ChangeGrants {
     Add(TokenHash, Grant),
     /// Deletes the token that has this name, if any has.
     Revoke(String),
+    /// The same, but only if it has this [ID](TokenHash::id). It needs format 7.
+    RevokeOnly(String, u32),
+}
+
+impl TokenHash {
+    /// Tells a token from the few others of its bearer, and may be shown.
+    pub fn id(&self) -> u32 {
+        let [a, b, c, d, ..] = self.0;
+        u32::from_be_bytes([a, b, c, d])
+    }
 }
 
 impl ClusterMetadata {
@@ -63,6 +73,11 @@ impl Founded {
     fn change_grants(&mut self, change: ChangeGrants) -> Result<(), Declined> {
         match change {
             ChangeGrants::Add(token, grant) => self.add_grant(token, grant),
+            ChangeGrants::RevokeOnly(name, id) => {
+                let is_held =
+                    self.metadata.grants.iter().any(|(token, it)| it.name == name && token.id() == id);
+                if is_held { self.change_grants(ChangeGrants::Revoke(name)) } else { Ok(()) }
+            }
             ChangeGrants::Revoke(name) => {
                 self.change_metadata().grants.retain(|_, grant| grant.name != name);
                 // A late copy of the call that made the token would otherwise bring it back.

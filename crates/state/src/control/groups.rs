@@ -52,7 +52,7 @@ impl Founded {
             )?,
             None => {
                 partner.limits.map_or(Ok(()), |limits| limits.check(self.metadata.policy, &put.settings))?;
-                self.metadata.room_of(key).take()?;
+                self.metadata.room_of(key, None).take()?;
             }
         }
         let task = self.put_task(put)?;

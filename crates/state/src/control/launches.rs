@@ -10,13 +10,16 @@ use super::{
     AgreementId, ClusterMetadata, Declined, EndTask, EndTaskNow, Founded, KeepResults, Limits, Policy,
     TaskSettings,
 };
-use crate::{TaskKey, format::StoredLayout, message::requests};
+use crate::{Capability, TaskKey, format::StoredLayout, message::requests};
 
 /// A task that has ended still takes room until it is deleted. So a Helper holds at most this many times a partner's
 /// [`Limits::max_tasks`].
 const HELD_PER_RUNNING: usize = 10;
 /// What stays of so many deleted tasks counts as one that is held.
 const DELETED_PER_HELD: usize = 10;
+/// A task gives up its room this long before its end. One that its Leader has ended at once ends a few minutes later here,
+/// since reports may be dated ahead.
+const NEAR_END_SECS: u64 = 3600;
 
 requests! {
     since V6;
@@ -156,19 +159,29 @@ impl ClusterMetadata {
             ),
         )?;
         shape_of(task)?;
+        if self.format.has(Capability::LaunchLimits) {
+            TaskSettings::check_open_sums(task, launch.max_report_age_secs)
+                .map_err(|it| Declined(it.into()))?;
+        }
         Declined::unless(
             agreement.has_operators_of(task),
             "it names another Leader or Helper than the agreement does",
         )?;
+        self.check_terms(&self.partners[&partner], &settings)?;
+        Ok(None)
+    }
+
+    /// Refuses to bring a task under an agreement whose collectors or limits it does not meet.
+    pub fn check_terms(&self, partner: &super::Partner, settings: &TaskSettings) -> Result<(), Declined> {
+        let Some(agreement) = &partner.agreement else { return Ok(()) };
         Declined::unless(
-            agreement.collectors.iter().any(|it| it.key == launch.collector),
+            agreement.collectors.iter().any(|it| it.key == settings.collector),
             format_args!(
                 "the {} has not agreed to its collector's key: see `splitsum partner collectors`",
                 self.identity.role
             ),
         )?;
-        self.partners[&partner].limits.map_or(Ok(()), |limits| limits.check(self.policy, &settings))?;
-        Ok(None)
+        partner.limits.map_or(Ok(()), |limits| limits.check(self.policy, settings))
     }
 
     /// What control would reply to `command` if there were [room](Self::room_for_tasks). The command itself is applied to a
@@ -177,20 +190,23 @@ impl ClusterMetadata {
         Founded::new(self.clone(), 0).launch_within(Room::UNLIMITED, command)
     }
 
-    /// How many more of a partner's tasks this cluster takes.
-    pub fn room_for_tasks(&self, id: AgreementId) -> Room {
-        self.agreement(id).map_or(Room::UNLIMITED, |(partner, _)| self.room_of(partner))
+    /// How many more of a partner's tasks this cluster takes. While the time is in doubt, any end frees a place.
+    pub fn room_for_tasks(&self, id: AgreementId, now: Option<Time>) -> Room {
+        self.agreement(id).map_or(Room::UNLIMITED, |(partner, _)| self.room_of(partner, now))
     }
 
-    pub(super) fn room_of(&self, partner: super::PartnerKey) -> Room {
+    pub(super) fn room_of(&self, partner: super::PartnerKey, now: Option<Time>) -> Room {
         let Some(limits) = self.partners[&partner].limits else { return Room::UNLIMITED };
         let is_over =
             |task: &Task| task.options.task_interval.is_some_and(|it| Some(it.end) <= self.watermark);
+        let horizon =
+            now.filter(|_| self.format.has(Capability::LaunchLimits)).map(|now| now.plus(NEAR_END_SECS));
+        let runs = |end: Option<Time>| end.is_none_or(|end| horizon.is_some_and(|horizon| end > horizon));
         let most = i64::from(limits.max_tasks);
         let deleted = self.deleted.of_partner_since(partner, 0).count() / DELETED_PER_HELD;
         let all = Room { running: most, held: most * HELD_PER_RUNNING as i64 - deleted as i64 };
         self.tasks.owned_by(partner).fold(all, |room, (_, record)| Room {
-            running: room.running - i64::from(record.ends_at.is_none() && !is_over(&record.settings.task)),
+            running: room.running - i64::from(runs(record.ends_at) && !is_over(&record.settings.task)),
             held: room.held - 1,
         })
     }
@@ -226,7 +242,7 @@ impl Room {
 
 impl Founded {
     fn launch_tasks(&mut self, command: LaunchTasks) -> Vec<Result<(), Declined>> {
-        self.launch_within(self.metadata.room_for_tasks(command.agreement), command)
+        self.launch_within(self.metadata.room_for_tasks(command.agreement, command.now), command)
     }
 
     fn launch_within(

@@ -22,7 +22,7 @@ impl TaskRecord {
     }
 
     /// Refuses `new` in place of this task's settings, at an operator that has this `role`.
-    pub fn check_repair(&self, new: &TaskSettings, role: Role) -> Result<(), &'static str> {
+    pub fn check_repair(&self, new: &TaskSettings, role: Role, format: Format) -> Result<(), &'static str> {
         let old = &self.settings;
         let keeps_key = new.verify_key.expose() == old.verify_key.expose();
         let keeps_shares = keeps_key && new.task.vdaf == old.task.vdaf;
@@ -39,7 +39,7 @@ impl TaskRecord {
                 return Err("it has counted reports or sent them to the Helper, so it can no longer change");
             }
             (Phase::Fixed, Role::Helper) => return Err("it has counted reports, so it can no longer change"),
-            (Phase::Inherited, _) if !(old.has_same_aggregates(new) && old.has_same_ages(new)) => {
+            (Phase::Inherited, _) if !(old.has_same_aggregates(new, format) && old.has_same_ages(new)) => {
                 return Err(
                     "it was added before format version 3, so its ages, its time_precision and its vdaf's \
                             type and length cannot change: add a new task",
@@ -51,6 +51,6 @@ impl TaskRecord {
         if role == Role::Leader && new.max_report_age_secs > old.max_report_age_secs {
             return Err("the Leader's max_report_age can only be shortened: repair the Helper's");
         }
-        old.check_repair(new, role)
+        old.check_repair(new, role, format)
     }
 }

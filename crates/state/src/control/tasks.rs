@@ -9,7 +9,7 @@ use super::{
     TokenHash,
 };
 use crate::{
-    Closed, TaskKey,
+    Closed, Format, TaskKey,
     format::{AsSettingsV5, Capability, StoredLayout},
     message::requests,
 };
@@ -206,19 +206,23 @@ impl TaskSettings {
     }
 
     /// Whether buckets and sums that were made under one can be used under the other.
-    pub(super) fn has_same_aggregates(&self, other: &Self) -> bool {
+    pub(super) fn has_same_aggregates(&self, other: &Self, format: Format) -> bool {
         let is_same_sum = match (self.task.vdaf, other.task.vdaf) {
             (Vdaf::Count, Vdaf::Count) | (Vdaf::Sum { .. }, Vdaf::Sum { .. }) => true,
             (Vdaf::SumVec { length, .. }, Vdaf::SumVec { length: other, .. })
             | (Vdaf::Histogram { length, .. }, Vdaf::Histogram { length: other, .. })
             | (Vdaf::Multihot { length, .. }, Vdaf::Multihot { length: other, .. }) => length == other,
+            (Vdaf::L1BoundSum { length, .. }, Vdaf::L1BoundSum { length: other, .. })
+            | (Vdaf::MultiproofSumVec { length, .. }, Vdaf::MultiproofSumVec { length: other, .. }) => {
+                length == other && format.has(Capability::VectorRepairs)
+            }
             _ => false,
         };
         is_same_sum && self.task.time_precision_secs == other.task.time_precision_secs
     }
 
     /// The limits of every repair, however new the task is.
-    pub(super) fn check_repair(&self, new: &Self, role: Role) -> Result<(), &'static str> {
+    pub(super) fn check_repair(&self, new: &Self, role: Role, format: Format) -> Result<(), &'static str> {
         new.check(role)?;
         new.task.check_id()?;
         if new.task.draft != self.task.draft {
@@ -228,7 +232,7 @@ impl TaskSettings {
         } else if role == Role::Helper && new.verify_key.expose() != self.verify_key.expose() {
             // Prio3 is private only if the key was fixed before its chooser saw the reports.
             Err("a Helper's verify_key never changes, since the Leader has seen reports: repair the Leader's")
-        } else if role == Role::Leader && !self.has_same_aggregates(new) {
+        } else if role == Role::Leader && !self.has_same_aggregates(new, format) {
             Err(
                 "the Leader has filed its reports by time_precision and by the vdaf's type and length, so those \
                  cannot be repaired here: repair the Helper's, or add a new task",
@@ -427,9 +431,9 @@ impl Founded {
         let mut standing = old.standing;
         let checked = if self.metadata.format.has(Capability::TaskStanding) {
             standing = Standing { repairs: standing.repairs + 1, is_disputed: true, ..standing };
-            old.check_repair(&new, role)
+            old.check_repair(&new, role, self.metadata.format)
         } else if old.settings.has_same_ages(&new) {
-            old.settings.check_repair(&new, role)
+            old.settings.check_repair(&new, role, self.metadata.format)
         } else {
             Err("dap, max_report_age and expire_after cannot be repaired")
         };
@@ -439,7 +443,7 @@ impl Founded {
         }
         let mut settings = TaskSettings { tokens: old.settings.tokens.clone(), ..new };
         let link = settings.helper.take();
-        let keeps_aggregates = old.settings.has_same_aggregates(&settings)
+        let keeps_aggregates = old.settings.has_same_aggregates(&settings, self.metadata.format)
             && (role == Role::Leader || old.settings.has_same_ages(&settings));
         let new_key = (!keeps_aggregates).then(|| self.metadata.next_task_key()).transpose()?;
         let record = TaskRecord { settings, standing, ..old.clone() };

@@ -153,6 +153,9 @@ impl Founded {
             }
         } else if bearer == Bearer::Admin && !older.is_empty() {
             self.invitations.values_mut().for_each(|end| *end = until.min(*end));
+            if !is_known && self.metadata.format.has(Capability::PromptInvitationEnds) {
+                self.invitations.clear();
+            }
         }
         Ok(())
     }

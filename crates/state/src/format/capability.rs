@@ -54,6 +54,14 @@ capabilities! {
     LastingShares: V7,
     /// Control remembers the collectors' tokens that have been replaced, and gives them to nothing new.
     ReplacedTokens: V7,
+    /// A launch is held to the limit on open sums, and a task takes a partner's room until its end is near.
+    LaunchLimits: V7,
+    /// Every new admin token ends the invitations at once.
+    PromptInvitationEnds: V7,
+    /// A Leader can repair a task of any vector type.
+    VectorRepairs: V7,
+    /// A revocation can name one limited token, and spare a later one of the same name.
+    ExactRevocations: V7,
     /// Every group answers many queries in one message, and control applies many commands in one entry.
     Bundles: V6,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.

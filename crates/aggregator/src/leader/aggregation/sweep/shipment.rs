@@ -78,6 +78,15 @@ impl Sendable {
         }
     }
 
+    /// Ends all repairs of its task, as must be done before any report is sent. If that fails, the job stays for a later sweep.
+    async fn freeze(self) -> Option<Self> {
+        if self.attempt.core.fix(&self.task).await.is_err() {
+            _ = self.attempt.note_refusal(false).await;
+            return None;
+        }
+        Some(self)
+    }
+
     /// Whether its task has been neither paused nor restored since the job was prepared.
     fn is_current(&self, cache: &MetadataCache) -> bool {
         cache
@@ -119,6 +128,7 @@ impl Shipment {
         let jobs = attempts.into_iter().zip(tasks).zip(prepared);
         let jobs = jobs.map(|((attempt, task), prepared)| Sendable { attempt, task, prepared });
         let (junk, jobs): (Vec<_>, Vec<_>) = jobs.partition(|job| job.prepared.sent.is_empty());
+        let jobs = join_all(jobs.into_iter().map(Sendable::freeze)).await.into_iter().flatten().collect();
         tokio::join!(self.deliver(jobs), join_all(junk.into_iter().map(|job| self.finish_junk(job))));
         context.throttles.of(self.line.partner).earn(bytes);
     }
@@ -154,7 +164,6 @@ impl Shipment {
             lone_refusals: 0,
         };
         attempt.check_resets(task).await?;
-        core.fix(task).await?;
         let loaded = match open {
             None => attempt.create(task, stretches, reports, heads, true, true).await?,
             Some(open) => {
