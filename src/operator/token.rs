@@ -53,7 +53,8 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             admin.call(&api::RevokeToken { name, id: token.id }).await?;
         }
     }
-    operator.report(&list().await?, |tokens| {
+    let tokens = Vec::from_iter(list().await?.into_iter().map(|it| api::TokenInfo { id: None, ..it }));
+    operator.report(&tokens, |tokens| {
         let rows = tokens.iter().cloned().map(|api::TokenInfo { name, partner, read_only, .. }| {
             let may = if read_only { "read" } else { "read, launch, pause and end" };
             [name, partner.unwrap_or("(all)".into()), may.into()]

@@ -131,7 +131,10 @@ async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
     crate::eventually("the Leader is told of the suspension", is_told).await;
     succeeds(dir, &format!("partner resume b {HELPER}")).await;
 
+    succeeds(dir, "key new-collector collector/sums.json").await;
     for profile in [LEADER, HELPER] {
+        fails(dir, &format!("task move sums --to b {profile}"), &["has not agreed"]).await;
+        succeeds(dir, &format!("partner collectors b b.pub.json collector/sums.pub.json {profile}")).await;
         succeeds(dir, &format!("task move sums --to b {profile}")).await;
     }
     let client = clusters.local.client("sums").unwrap();
