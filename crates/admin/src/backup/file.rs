@@ -53,6 +53,7 @@ pub struct PublicKey(<Kem as hpke::Kem>::PublicKey);
 impl PrivateKey {
     /// Writes a new key to `path`, and its public half beside that. Returns the path of the latter.
     pub fn generate(path: &Path) -> Result<PathBuf> {
+        refuse_dash(path)?;
         let public_path = path.with_added_extension("pub");
         for path in [path, &public_path] {
             ensure!(!path.exists(), "{} exists already, and backups may need it", path.display());
@@ -111,6 +112,12 @@ fn parse_key<K: Deserializable>(text: &str, label: &str) -> Result<K> {
     key.and_then(|(key, _)| K::from_bytes(key).ok()).context("the key is damaged, or cut short")
 }
 
+/// Other commands take `-` for a standard stream, so a pipeline would store this one's message and leave a file of that name.
+fn refuse_dash(path: &Path) -> Result<()> {
+    ensure!(path != "-", "this is written only to a file, and not to standard output: give a path in place of -");
+    Ok(())
+}
+
 /// Writes a backup, which takes its path only once it is finished.
 pub(super) struct Writer {
     file: Replacement,
@@ -120,10 +127,11 @@ pub(super) struct Writer {
 
 impl Writer {
     pub(super) fn create(path: &Path, key: &PublicKey) -> Result<Self> {
+        refuse_dash(path)?;
+        ensure!(path.is_file() || !path.exists(), "{} is not a file", path.display());
         let path = files::behind_links(path)?;
         if path.exists() {
             let mut start = Vec::new();
-            ensure!(path.is_file(), "{} is not a file", path.display());
             File::open(&path)
                 .and_then(|old| old.take(ANY_MAGIC.len() as u64).read_to_end(&mut start))
                 .with_context(|| cannot_write(&path))?;

@@ -19,6 +19,11 @@ pub async fn restore(
     (path, key): (&Path, &PrivateKey),
     lost_at: Option<Time>,
 ) -> Result<(Founded, Summary)> {
+    ensure!(
+        path.is_file() || !path.exists() && path != "-",
+        "{} is not a file. A backup is read twice, so save one that comes through a pipe to a file first",
+        path.display()
+    );
     let (summary, metadata) = backup::check(path, key)?;
     if let Some(lost_at) = lost_at {
         ensure!(
