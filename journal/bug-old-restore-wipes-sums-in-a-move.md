@@ -1,12 +1,11 @@
-# Open: old restore wipes sums in a move
+# An old restore of an earlier Leader wiped the Helper's sums
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** A task moves from a Leader that was once restored, and still runs. After `key rotate-peer`, the
-Helper drops all counted reports.
-
-**Cause.** `helper/status.rs:45`, `generations.rs:59`. Keep generations by cluster.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/old-restore-wipes-sums-in-a-move`, expected to fail.
+- **Found by** a model that moved a task away from a restored Leader of 0.6.0.
+- **How it showed.** After `key rotate-peer`, the Helper dropped every counted report of the task. Calling the move off did too.
+- **Cause.** The Helper kept one generation for each task, and forgot it when a second Leader came. As soon as the first was
+  heard again, its old restore was news.
+- **Fix.** Control keeps each cluster's latest generation when it sets one aside, so a restore resets the sums once. Before
+  format 7, a successor no longer makes the Helper forget.
+- **Not enough.** Never forgetting: a job that names neither a generation nor its Leader could be the lost cluster's.
+- **Cost.** A map in control, in format 7.
+- **Test.** `tests/cases/old-restore-wipes-sums-in-a-move`, also with `--called-off`.

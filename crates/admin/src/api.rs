@@ -621,7 +621,7 @@ pub struct RefetchShare {
 /// Lets tasks go on that were stopped because the cluster had been restored from an old copy. The reply has their names.
 #[derive(Serialize, Deserialize)]
 pub struct RecoverTasks {
-    /// The name or ID of a task, which stands for all of its partner's. `None` stands for every task.
+    /// The name or ID of a task. `None` stands for every task.
     pub task: Option<String>,
     /// Whether every bucket expires that may have lost a report, or a result.
     pub drop_reports: bool,

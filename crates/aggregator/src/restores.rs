@@ -89,9 +89,9 @@ pub(crate) fn check(task: &KnownTask) -> Result<(), TransientError> {
         (Some(_), _) => {
             Err(TransientError::Busy("the cluster was restored from an old copy, and awaits its operator"))
         }
-        (_, Some(_)) => {
-            Err(TransientError::Busy("the cluster was recovered, and this task awaits its operator"))
-        }
+        (_, Some(_)) => Err(TransientError::Busy(
+            "the cluster was recovered or restored, and this task awaits its operator",
+        )),
         (None, None) => Ok(()),
     }
 }
@@ -164,7 +164,7 @@ pub(crate) async fn watch(core: Arc<Core>) {
             all_well = partners.clone();
             names_of(recovered.iter().map(|key| &tasks[key])).map(|names| {
                 format!(
-                    "`recover` may have lost the record of some reports, which could then count in a second batch. \
+                    "`recover`, or old copies of the disks, may have lost the record of some reports, which could then count in a second batch. \
                      See `splitsum task recover --help`. These tasks are stopped: {names}"
                 )
             })

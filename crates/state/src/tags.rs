@@ -167,6 +167,7 @@ pub(crate) enum Tag {
     ImportTask = 190,
     Claims = 191,
     StartTask = 192,
+    AcceptRestoreOf = 193,
     FixTask = 200,
     NoteTest = 201,
     PauseTask = 202,

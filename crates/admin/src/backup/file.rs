@@ -114,7 +114,10 @@ fn parse_key<K: Deserializable>(text: &str, label: &str) -> Result<K> {
 
 /// Other commands take `-` for a standard stream, so a pipeline would store this one's message and leave a file of that name.
 fn refuse_dash(path: &Path) -> Result<()> {
-    ensure!(path != "-", "this is written only to a file, and not to standard output: give a path in place of -");
+    ensure!(
+        path != "-",
+        "this is written only to a file, and not to standard output: give a path in place of -"
+    );
     Ok(())
 }
 

@@ -52,6 +52,6 @@ impl Helper {
         };
         let task = cache.task(&job.task).filter(is_meant).ok_or(JobAnswer::Refused)?;
         self.check_named_generations(task, Some(job.generations)).await.map_err(|_| JobAnswer::Later)?;
-        self.task_for(task, job.successor).await.map_err(|_| JobAnswer::Later)
+        self.task_for(task, job.successor, None).await.map_err(|_| JobAnswer::Later)
     }
 }

@@ -30,7 +30,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dap::Problem;
 use state::control::BatchError;
-use state::control::LeaderId;
+use state::control::{LeaderId, TokenHash};
 use tokio::sync::Mutex;
 
 use self::aggregate_share::release_share;
@@ -114,18 +114,24 @@ impl Helper {
         ))
     }
 
-    /// The task as it is for the `leader` that has sent a job. For all but its successor, it has ended at that one's start.
+    /// The task as it is for the `leader` that has sent a job. For all but its successor, it has ended at that one's start,
+    /// unless the job has come with a `token` that is newer than the move.
     pub async fn task_for(
         &self,
         task: &Arc<KnownTask>,
         leader: Option<LeaderId>,
+        token: Option<TokenHash>,
     ) -> Result<Arc<KnownTask>, TransientError> {
-        if task.handshake.end_for(leader).is_none() {
+        let outranks =
+            |cache: &MetadataCache| token.is_some_and(|it| cache.metadata.outranks_successor(task.key, it));
+        if task.handshake.end_for(leader).is_none() || self.core.cache().is_some_and(|cache| outranks(&cache))
+        {
             return Ok(task.clone());
         }
         // That Leader may have just taken the task over.
         let cache = self.core.refresh().await?;
-        let end = status::record_of(&cache, task.key)?.handshake.end_for(leader);
+        let end =
+            status::record_of(&cache, task.key)?.handshake.end_for(leader).filter(|_| !outranks(&cache));
         let mut task = KnownTask::clone(task);
         task.ends_at = task.ends_at.into_iter().chain(end).min();
         Ok(task.into())
@@ -135,6 +141,7 @@ impl Helper {
     pub async fn answer_inquiry(
         &self,
         task: &Arc<KnownTask>,
+        token: Option<TokenHash>,
         body: &[u8],
         digest: Digest,
     ) -> Result<Vec<u8>, RequestError> {
@@ -147,7 +154,7 @@ impl Helper {
                 seal(settings, name, &self.aggregation_jobs.answer_inquiry(&cache, task, job, ask).await?)
             }
             Inquiry::Task => match Inquiry::rider(settings, body) {
-                Some(ask) => seal(settings, name, &status::answer(&self.core, task.key, ask).await?),
+                Some(ask) => seal(settings, name, &status::answer(&self.core, task.key, token, ask).await?),
                 // A Leader of 0.5.0 sends none.
                 None => {
                     let cache = self.core.refresh().await?;

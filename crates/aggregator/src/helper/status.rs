@@ -5,7 +5,7 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         AgreeToEnd, DeclareSoftware, EndTask, FixTask, Generation, Handshake, HearGeneration, HearOfPast,
-        NoteSuccessor, Software, Successor, TaskRecord, Testimony,
+        NoteSuccessor, Software, Successor, TaskRecord, Testimony, TokenHash,
     },
 };
 
@@ -31,7 +31,10 @@ impl Consequences {
     /// A Leader that holds the task otherwise sends no report, so it must neither bar a repair nor displace another.
     fn of(ask: &StatusAsk, handshake: Handshake, awaits_end: bool, is_same_task: bool) -> Self {
         let is_current = handshake.successor.is_none_or(|it| it.id == ask.leader);
-        let sets_start = if ask.is_new { is_same_task } else { is_current && handshake.successor.is_some() };
+        // A successor that has ended the task may still have buckets to release, if it has ever sent a report.
+        let may_change =
+            is_current && handshake.successor.is_some() && (ask.leads_from.is_some() || !ask.freezes);
+        let sets_start = if ask.is_new { is_same_task } else { may_change };
         Self {
             freezes: ask.freezes && is_same_task,
             successor: match sets_start {
@@ -42,7 +45,10 @@ impl Consequences {
             generation: match ask.generation {
                 _ if !is_current => None,
                 Some(heard) => handshake.restores.is_news(heard).then_some(Some(heard)),
-                None => handshake.restores.partners.filter(|_| ask.is_new && is_same_task).map(|_| None),
+                None => {
+                    let is_past = |known: &Generation| ask.is_new || known.cluster != ask.leader.0;
+                    handshake.restores.partners.filter(|known| is_same_task && is_past(known)).map(|_| None)
+                }
             },
         }
     }
@@ -53,9 +59,15 @@ impl Consequences {
 pub(super) async fn answer(
     core: &Core,
     task: TaskKey,
+    token: Option<TokenHash>,
     ask: StatusAsk,
 ) -> Result<(Description, Status, Option<Testimony>), TransientError> {
     let mut cache = core.refresh().await?;
+    let is_shut_out = record_of(&cache, task)?.handshake.end_for(Some(ask.leader)).is_some();
+    if is_shut_out && token.is_some_and(|token| cache.metadata.outranks_successor(task, token)) {
+        core.propose_idempotent(GroupId::CONTROL, &NoteSuccessor(task, None)).await?;
+        cache = core.refresh().await?;
+    }
     if heed(core, &cache, task, &ask).await? {
         cache = core.refresh().await?;
     }
@@ -126,7 +138,12 @@ pub(super) async fn heed(
     if let Some(at) = ends_at {
         core.propose_idempotent(GroupId::CONTROL, &AgreeToEnd(EndTask { task, at })).await?;
     }
-    if let Some(generation) = generation.filter(|_| is_raised) {
+    // Until control keeps each cluster's generation, one that it sets aside would be news again, and reset the sums.
+    let is_kept = cache.metadata.format.has(Capability::LossesByTask);
+    let is_own = record.handshake.restores.partners.is_some_and(|it| it.cluster == ask.leader.0);
+    let is_needed =
+        |heard: &Option<_>| heard.is_some() || is_kept || ask.is_new && (successor.is_none() || is_own);
+    if let Some(generation) = generation.filter(|it| is_raised && is_needed(it)) {
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before: None })
             .await?;
     }
@@ -174,7 +191,8 @@ mod tests {
         assert_eq!(after(ask(2, 200)), led_by(1, 100).successor);
         assert_eq!(after(StatusAsk { is_new: true, ..ask(2, 200) }), led_by(2, 200).successor);
         assert_eq!(after(ask(1, 50)), led_by(1, 50).successor);
-        assert_eq!(after(StatusAsk { leads_from: None, ..ask(1, 0) }), None);
+        assert_eq!(after(StatusAsk { leads_from: None, freezes: false, ..ask(1, 0) }), None);
+        assert_eq!(after(StatusAsk { leads_from: None, ..ask(1, 0) }), led_by(1, 100).successor);
     }
 
     /// Its jobs that are under way do not name it, and would be rejected.

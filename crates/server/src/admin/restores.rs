@@ -3,24 +3,40 @@
 use std::collections::BTreeSet;
 
 use admin::api;
-use state::control::AcceptRestore;
+use state::{
+    Capability,
+    control::{AcceptRestore, AcceptRestoreOf, Declined, TaskRecord},
+};
 
 use super::{Outcome, Session};
 
 impl Session<'_> {
     pub(super) async fn recover_tasks(&self, call: api::RecoverTasks) -> Outcome<Vec<String>> {
         self.require_fresh()?;
-        let only = call.task.map(|word| self.task(&word).map(|(_, record)| record.partner)).transpose()?;
-        let metadata = &self.cache.metadata;
-        let stopped = metadata.tasks.values().filter(|task| {
+        let (metadata, expires) = (&self.cache.metadata, call.drop_reports);
+        let is_stopped = |task: &&TaskRecord| {
             let shown_at = metadata.partners[&task.partner].showed_restore_at;
             shown_at.or(task.handshake.restores.recovery_noticed_at).is_some()
-                && only.is_none_or(|only| only == task.partner)
-        });
+        };
+        let stopped = match call.task.map(|word| self.task(&word)).transpose()? {
+            None => metadata.tasks.values().filter(is_stopped).collect(),
+            Some((_, record)) if !is_stopped(&record) => Vec::new(),
+            Some((task, record)) if metadata.format.has(Capability::LossesByTask) => {
+                self.propose_as_admin(&AcceptRestoreOf { task, expires }).await?;
+                return Ok(vec![record.settings.task.name.clone()]);
+            }
+            Some((_, record)) => {
+                Declined::unless(
+                    metadata.tasks.of_partner(record.partner).map(|(_, it)| it).filter(is_stopped).count()
+                        == 1,
+                    "until the upgrade is finished, all of a partner's tasks go on together: finish it, or name no task",
+                )?;
+                vec![record]
+            }
+        };
         let (partners, names): (BTreeSet<_>, _) =
-            stopped.map(|task| (task.partner, task.settings.task.name.clone())).unzip();
-        let partners = partners.into_iter().collect();
-        self.propose_as_admin(&AcceptRestore { partners, expires: call.drop_reports }).await?;
+            stopped.iter().map(|task| (task.partner, task.settings.task.name.clone())).unzip();
+        self.propose_as_admin(&AcceptRestore { partners: partners.into_iter().collect(), expires }).await?;
         Ok(names)
     }
 }

@@ -151,6 +151,8 @@ impl Founded {
         self.metadata.lapsing.retain(|&(bearer, _), _| bearer != Bearer::Task(task));
         self.rotated_at.remove(&Bearer::Task(task));
         self.last_pause_orders.remove(&task);
+        self.metadata.added.shared_tokens.remove(&task);
+        self.added.generations.remove(&task);
         self.holds
             .extract_if((task, dap::Bucket(0))..=(task, dap::Bucket(u64::MAX)), |_, _| true)
             .for_each(drop);

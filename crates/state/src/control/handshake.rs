@@ -6,8 +6,8 @@
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Declined, EndTask, Founded, Phase, TaskRecord};
-use crate::{TaskKey, message::requests};
+use super::{Bearer, ClusterMetadata, Declined, EndTask, Founded, Phase, TaskRecord, TokenHash};
+use crate::{Capability, TaskKey, message::requests};
 
 requests! {
     since V6;
@@ -58,6 +58,14 @@ impl TaskRecord {
     /// Whether the Helper takes its Leader's word for the task's end: once it has asked for one, and always under an agreement.
     pub fn awaits_end(&self) -> bool {
         (self.handshake.asked_end.is_some() || self.partner.has_agreement()) && !self.handshake.is_end_agreed
+    }
+}
+
+impl ClusterMetadata {
+    /// Whether one of a task's tokens is newer than its [`Successor`]. Whoever was given that token leads the task.
+    pub fn outranks_successor(&self, task: TaskKey, token: TokenHash) -> bool {
+        self.added.shared_tokens.get(&task).is_some_and(|shared| !shared.contains(&token))
+            && self.tokens(Bearer::Task(task)).contains(&token)
     }
 }
 
@@ -137,7 +145,29 @@ impl Founded {
     }
 
     fn note_successor(&mut self, NoteSuccessor(task, successor): NoteSuccessor) {
+        let known = self.metadata.tasks.get(&task).and_then(|record| record.handshake.successor);
+        if known.map(|it| it.id) != successor.map(|it| it.id) {
+            self.metadata.added.shared_tokens.remove(&task);
+        }
         self.change_handshake(task, |it| it.successor = successor);
+    }
+
+    /// A task has a new token. An earlier Leader has the `older` ones, so it stays shut out until those have lapsed.
+    pub(super) fn outrank_successor(&mut self, task: TaskKey, older: &[TokenHash]) {
+        if !self.metadata.format.has(Capability::LossesByTask) {
+            self.change_handshake(task, |it| it.successor = None);
+        } else if self.metadata.tasks.get(&task).is_some_and(|record| record.handshake.successor.is_some()) {
+            self.change_metadata().added.shared_tokens.entry(task).or_insert_with(|| older.into());
+        }
+    }
+
+    /// Forgets each successor whose token no earlier Leader has any longer.
+    pub(super) fn forget_sole_leaders(&mut self) {
+        for (task, shared) in self.metadata.added.shared_tokens.clone() {
+            if !self.metadata.tokens(Bearer::Task(task)).iter().any(|token| shared.contains(token)) {
+                self.note_successor(NoteSuccessor(task, None));
+            }
+        }
     }
 
     fn ask_for_end(&mut self, AskForEnd(EndTask { task, at }): AskForEnd) -> Result<(), Declined> {

@@ -7,9 +7,9 @@
 //! Its sums are gone too, so the partner's would match no longer. Each restore therefore is a new [`Generation`]. A splitsum
 //! partner that hears of one [resets](crate::Closed::resets) the task's sums, and keeps its report IDs and results.
 //!
-//! A restore begins an [era](super::era), just as `recover` does. After either, control may lack a task that it has released
-//! buckets of, so a task that is added later starts no earlier than the era, and its earlier buckets may be
-//! [lost](super::forgotten).
+//! A restore begins an [era](super::era), just as `recover` does. After either, or after going on from an
+//! [old copy](super::restores), control may lack a task that it has released buckets of. So a task that is added later starts
+//! after the loss, and its earlier buckets may be [lost](super::forgotten).
 
 use std::io;
 
@@ -85,7 +85,7 @@ pub struct TaskRestores {
     pub(super) earliest_start: Option<Time>,
     /// Whether either cluster may have had it before, and forgotten it.
     pub past: Past,
-    /// When control heard of a [recovery](super::NoteRecoveries) that has stopped the task, until its operator lets it go on.
+    /// When control heard of a [recovery](super::NoteRecoveries) or an old copy that has stopped the task, until its operator lets it go on.
     pub recovery_noticed_at: Option<Time>,
 }
 
@@ -119,7 +119,7 @@ pub struct DateEra {
 pub struct HearGeneration {
     /// The task.
     pub task: TaskKey,
-    /// `None` is from a Leader that has been given the task anew. It only forgets the one that was known.
+    /// `None` is from a Leader that has none for this task. It only sets aside the one that was known.
     pub generation: Option<Generation>,
     /// The first bucket that a restored Helper has left open.
     pub lost_before: Option<Bucket>,
@@ -173,12 +173,18 @@ impl ClusterMetadata {
         self.losses.restored?.at
     }
 
+    /// Whether the cluster has gone on from a backup or an old copy, and so may have forgotten any number of keys.
+    pub(super) fn was_restored(&self) -> bool {
+        self.losses.restored.is_some() || self.added.copy_noticed_at.is_some()
+    }
+
     /// When control may have added tasks that it has forgotten. Only a single restore shows how far back that reaches.
     pub(super) fn blank(&self) -> Option<Blank> {
-        let only_loss = self.losses.restored.filter(|_| self.era() == 1);
+        let copied_at = self.added.copy_noticed_at;
+        let only_loss = self.losses.restored.filter(|_| self.era() == 1 && copied_at.is_none());
         Some(Blank {
             from: only_loss.map(|it| it.backed_up_at).unwrap_or_default(),
-            to: self.losses.dated?.1,
+            to: self.losses.dated.map(|(_, at)| at).max(copied_at)?,
         })
     }
 
@@ -206,7 +212,8 @@ impl ClusterMetadata {
         };
         let Losses { first_era, dated, restored } = self.losses;
         let lost_at = restored.filter(|_| self.era() == first_era).and_then(|it| it.lost_at);
-        Ok(dated.map(|(_, dated)| (after(dated), after(lost_at.unwrap_or(dated)))))
+        let (dated, copied_at) = (dated.map(|(_, at)| at), self.added.copy_noticed_at);
+        Ok(dated.max(copied_at).map(after).zip(lost_at.or(dated).max(copied_at).map(after)))
     }
 }
 
@@ -323,12 +330,19 @@ impl Founded {
     }
 
     fn hear_generation(&mut self, HearGeneration { task, generation, lost_before }: HearGeneration) {
+        let Some(restores) = self.metadata.tasks.get(&task).map(|it| it.handshake.restores) else { return };
+        if let Some(known) = restores.partners.filter(|_| self.metadata.format.has(Capability::LossesByTask))
+        {
+            self.added.generations.entry(task).or_default().insert(known.cluster, known.since);
+        }
         let Some(heard) = generation else {
             return self.change_handshake(task, |it| it.restores.partners = None);
         };
-        if self.metadata.tasks.get(&task).is_some_and(|record| record.handshake.restores.is_news(heard))
-            && self.change_task(task).closed.reset()
-        {
+        // While a task moves, two clusters speak in turn. Each restore resets the sums once, however often it is named.
+        let earlier = self.added.generations.get(&task).and_then(|it| it.get(&heard.cluster));
+        if let Some(&since) = earlier.filter(|&&since| since >= heard.since) {
+            self.change_handshake(task, |it| it.restores.partners = Some(Generation { since, ..heard }));
+        } else if restores.is_news(heard) && self.change_task(task).closed.reset() {
             self.change_task(task).handshake.restores.partners = generation;
             lost_before.into_iter().for_each(|edge| self.lose_before(task, edge));
         }

@@ -111,7 +111,7 @@ pub use self::{
     put::{Put, PutTask},
     recoveries::{HearOfLoss, NoteRecoveries},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
-    restores::{AcceptRestore, BeginEpoch, HearTestimony, ReadTimeline},
+    restores::{AcceptRestore, AcceptRestoreOf, BeginEpoch, HearTestimony, ReadTimeline},
     results::{ListResults, ReadFirstResult},
     second_copies::{FindResult, SetSecondCopy},
     selection::{

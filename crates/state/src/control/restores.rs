@@ -10,7 +10,7 @@ use super::{
     Founded, PartnerKey, TaskSettings,
     timeline::{Recollection, Testimony, Timeline},
 };
-use crate::{GroupId, message::requests};
+use crate::{Capability, GroupId, TaskKey, message::requests};
 
 requests! {
     since V6;
@@ -20,10 +20,16 @@ requests! {
     Query ReadTimeline => (Timeline, Recollection);
 }
 
+requests! {
+    since V7;
+    Command AcceptRestoreOf => ();
+}
+
 handlers! {
     begin_epoch,
     hear_testimony,
     accept_restore,
+    accept_restore_of,
 }
 
 /// It changes each minute, so it is no part of the metadata.
@@ -75,6 +81,15 @@ pub struct AcceptRestore {
     pub expires: bool,
 }
 
+/// Like [`AcceptRestore`], for one task. Its partner's other tasks stay stopped.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AcceptRestoreOf {
+    /// The task.
+    pub task: TaskKey,
+    /// See [`AcceptRestore::expires`].
+    pub expires: bool,
+}
+
 /// Asks for the cluster's timeline, and what it remembers of a partner.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadTimeline(pub PartnerKey);
@@ -102,25 +117,46 @@ impl Founded {
     }
 
     fn accept_restore(&mut self, AcceptRestore { partners, expires }: AcceptRestore) {
-        for key in partners {
-            let partner = self.change_metadata().partners.get_mut(&key);
-            let shown_at = partner.and_then(|it| it.showed_restore_at.take());
-            if shown_at.is_some() {
-                self.timelines.partners.entry(key).and_modify(Recollection::give_up_loss);
-            }
-            for task in Vec::from_iter(self.metadata.tasks.of_partner(key).map(|(task, _)| task)) {
-                let noticed_at = self.change_task(task).handshake.restores.recovery_noticed_at.take();
-                let Some(time) = shown_at.max(noticed_at) else { continue };
-                let latest = time.plus(TaskSettings::MAX_LEAD_SECS);
-                if shown_at.is_some() {
-                    self.skip_numbers(task, latest);
-                }
-                match &self.metadata.tasks[&task].settings.task {
-                    _ if !expires => {}
-                    dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
-                    dap => self.expire_buckets(task, dap.bucket_of(latest).next()),
-                }
-            }
+        for partner in partners {
+            self.give_up_loss(partner);
+            self.tasks_of(partner).into_iter().for_each(|task| self.let_go_on(task, expires));
+        }
+    }
+
+    fn accept_restore_of(&mut self, AcceptRestoreOf { task, expires }: AcceptRestoreOf) {
+        if let Some(partner) = self.metadata.tasks.get(&task).map(|record| record.partner) {
+            self.give_up_loss(partner);
+            self.let_go_on(task, expires);
+        }
+    }
+
+    fn tasks_of(&self, partner: PartnerKey) -> Vec<TaskKey> {
+        self.metadata.tasks.of_partner(partner).map(|(task, _)| task).collect()
+    }
+
+    /// Goes on from the copy that a partner has exposed, if it has. Each of its tasks is then stopped by itself.
+    fn give_up_loss(&mut self, partner: PartnerKey) {
+        let record = self.change_metadata().partners.get_mut(&partner);
+        let Some(shown_at) = record.and_then(|it| it.showed_restore_at.take()) else { return };
+        self.timelines.partners.entry(partner).and_modify(Recollection::give_up_loss);
+        for task in self.tasks_of(partner) {
+            let noticed_at = &mut self.change_task(task).handshake.restores.recovery_noticed_at;
+            *noticed_at = Some(shown_at).max(*noticed_at);
+            let latest = noticed_at.unwrap_or(shown_at).plus(TaskSettings::MAX_LEAD_SECS);
+            self.skip_numbers(task, latest);
+        }
+        if self.metadata.format.has(Capability::LossesByTask) {
+            let known = &mut self.metadata.added.copy_noticed_at;
+            *known = Some(shown_at).max(*known);
+        }
+    }
+
+    fn let_go_on(&mut self, task: TaskKey, expires: bool) {
+        let noticed_at = self.change_task(task).handshake.restores.recovery_noticed_at.take();
+        let Some(time) = noticed_at.filter(|_| expires) else { return };
+        match &self.metadata.tasks[&task].settings.task {
+            dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
+            dap => self.expire_buckets(task, dap.bucket_of(time.plus(TaskSettings::MAX_LEAD_SECS)).next()),
         }
     }
 }

@@ -129,8 +129,7 @@ impl Founded {
         let older = tokens.clone();
         tokens.push(token);
         if let (Bearer::Task(task), false) = (named, is_known) {
-            // Whoever is given the new token leads the task.
-            self.change_handshake(task, |it| it.successor = None);
+            self.outrank_successor(task, &older);
             self.replace_collector_token(task, &older, token);
         }
         let until = now.plus(overlap_secs);
@@ -180,6 +179,7 @@ impl Founded {
                 self.outdate_lane_orders();
             }
         }
+        self.forget_sole_leaders();
     }
 
     /// Lanes know no tokens, but they follow each task's revision, which an operator's

@@ -2,17 +2,28 @@
 //!
 //! Version 6 has no place for them, so each must keep its default until its group has reached version 7.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+
+use crate::TaskKey;
 
 /// Follows the metadata, and so comes whole with each page of the feed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct AddedToMetadata {}
+pub(crate) struct AddedToMetadata {
+    /// When the latest old copy was noticed that the cluster has gone on from.
+    pub copy_noticed_at: Option<dap::Time>,
+    /// The tokens that an earlier Leader has too, of each moved task that has since got a newer one.
+    pub shared_tokens: BTreeMap<TaskKey, Vec<crate::control::TokenHash>>,
+}
 
 /// Follows control's state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AddedToControl {
     /// Each collector's token that a rotation has replaced.
     pub(crate) replaced_tokens: std::collections::BTreeSet<crate::control::TokenHash>,
+    /// The latest restore of each cluster for which a task's sums were reset, before the one in the task's record.
+    pub generations: BTreeMap<TaskKey, BTreeMap<[u8; 8], dap::Time>>,
 }
 
 /// Follows the state of a lane or a shard.

@@ -92,6 +92,8 @@ capabilities! {
     Timelines: V6,
     /// Control can be backed up and restored, and dates each of its eras.
     Backups: V6,
+    /// Control remembers old copies, lets each task go on from one alone, and tells a moved task's Leaders apart.
+    LossesByTask: V7,
     /// A partner's software is declared, and a task is confirmed and ended by agreement with it.
     Partners: V6,
     /// No node takes a send out of doubt because it was refused.

@@ -34,7 +34,7 @@ use http::{
         ACCESS_CONTROL_MAX_AGE, AUTHORIZATION, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_TYPE, ORIGIN,
     },
 };
-use state::control::{BatchError, Bearer, Key};
+use state::control::{BatchError, Bearer, Key, TokenHash};
 use transport::{
     oblivious::GATEWAY_PATH,
     receipt::{PROMISE_HEADER, Receipt},
@@ -335,7 +335,7 @@ impl DapEndpoint {
         }
         helper.check_generations(task, headers).await?;
         let leader_id = token(headers).and_then(split_token).map(|(_, id)| id);
-        let task = &helper.task_for(task, leader_id).await?;
+        let task = &helper.task_for(task, leader_id, agreed_token(headers)).await?;
         let response = helper.aggregation_jobs.initialize(task, id, body).await.map_err(refusal)?;
         let mut reply = self.with_cluster_time(created(response.body), leader_time);
         if let Some(time) = response.not_started_before {
@@ -467,6 +467,11 @@ impl DapEndpoint {
     }
 }
 
+/// A Leader's token, without the name that a successor adds.
+fn agreed_token(headers: &HeaderMap) -> Option<TokenHash> {
+    token(headers).map(|shown| token_hash(split_token(shown).map_or(shown, |(agreed, _)| agreed)))
+}
+
 async fn inquiry_reply(
     helper: &Helper,
     task: &Arc<KnownTask>,
@@ -478,8 +483,10 @@ async fn inquiry_reply(
         helper.check_generations(task, headers).await?;
     }
     let draft = task.dap().draft;
-    let answer =
-        helper.answer_inquiry(task, body, digest).await.map_err(|error| Refusal::of(draft, error))?;
+    let answer = helper
+        .answer_inquiry(task, agreed_token(headers), body, digest)
+        .await
+        .map_err(|error| Refusal::of(draft, error))?;
     Ok(message(StatusCode::OK, draft, Media::JobResponse, answer))
 }
 
