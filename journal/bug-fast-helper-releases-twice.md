@@ -1,12 +1,10 @@
-# Open: fast helper releases twice
+# A Helper whose clocks stepped forward released a bucket early
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** A Helper whose clocks step forward releases a bucket early, and again after a restore. The difference
-is one measurement.
-
-**Cause.** `helper/aggregate_share.rs:50,92`
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/fast-helper-releases-twice`, expected to fail.
+- **Found by** a model that moved the clocks of a backed-up Helper of 0.6.0.
+- **How it showed.** The running bucket was released, and again after a restore. The difference was one measurement.
+- **Cause.** Both checks that bound what a lost Helper may have released went by cluster time, which follows a step at once.
+- **Fix.** They leave out any step forward that is still in doubt.
+- **Not taken.** Proven time, which after every restart trails by up to a minute. It would also cover a step of under two minutes
+  just before a node starts. `--lost-at` must allow for that, as it goes by the nodes' own clocks.
+- **Cost.** After a stop of all its nodes, a Helper may hold the newest batches for ten minutes.
+- **Test.** `tests/cases/fast-helper-releases-twice`.

@@ -1,11 +1,8 @@
-# Open: no cancellation after a restore
+# After a Leader's restore, a job that had begun could not be cancelled
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** After a Leader's restore, a job that has begun can never be cancelled.
-
-**Cause.** `helper/gate.rs:126` is not stamped. Let the types demand that.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/no-cancellation-after-a-restore`, expected to fail.
+- **Found by** a model that tested restores of 0.6.0.
+- **How it showed.** The Helper answered every cancellation with "begun", so the job's reports waited for good.
+- **Cause.** A shard takes a commit only if it names the task's resets. The cancellation's empty commit named none.
+- **Fix.** It names them.
+- **Cost.** None.
+- **Test.** `tests/cases/no-cancellation-after-a-restore`.

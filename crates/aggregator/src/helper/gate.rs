@@ -13,7 +13,10 @@
 //! expired. The others last only as long as the job's IDs, to save room, and a send that comes later stores them again.
 
 use dap::{Bucket, Time};
-use state::shard::{Claim, Claimed, Commit, Decided, Expiry, JobKey, ReadDecided, ReadOwners};
+use state::{
+    Stamped,
+    shard::{Claim, Claimed, Commit, Decided, Expiry, JobKey, ReadDecided, ReadOwners},
+};
 
 use super::{
     aggregation::home_of,
@@ -124,6 +127,7 @@ impl Gate<'_> {
             let expiry = Expiry::at(self.end());
             let (rejected, parts) = Default::default();
             let tombstone = Commit { key: tombstone_of(job), task: self.task.key, expiry, rejected, parts };
+            let tombstone = Stamped { resets: self.task.closed.resets(), command: tombstone };
             self.core.propose_idempotent(home, &tombstone).await?;
         }
         match self.core.read(home, &ReadDecided(job)).await? {
