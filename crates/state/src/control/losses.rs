@@ -173,11 +173,6 @@ impl ClusterMetadata {
         self.losses.restored?.at
     }
 
-    /// Whether the cluster has gone on from a backup or an old copy, and so may have forgotten any number of keys.
-    pub(super) fn was_restored(&self) -> bool {
-        self.losses.restored.is_some() || self.added.copy_noticed_at.is_some()
-    }
-
     /// When control may have added tasks that it has forgotten. Only a single restore shows how far back that reaches.
     pub(super) fn blank(&self) -> Option<Blank> {
         let copied_at = self.added.copy_noticed_at;
