@@ -117,7 +117,12 @@ impl Prober<'_> {
     /// What the `reply` to a test shows, if it has no valid receipt.
     fn judge(self, verdict: Result<(), Reason>, has_key: bool, reply: &Response<Bytes>) -> Finding {
         let task = self.task.dap();
-        let agreement = match test_job::compare(&self.task.settings, reply.headers()).map(Agreement::of) {
+        let description = test_job::compare(&self.task.settings, reply.headers());
+        // DAP-21 has only `report_dropped` for an end. splitsum says that of every test, and a new task may not have begun.
+        let may_have_ended = description.is_none() && !self.task.handshake.awaits_helper;
+        let has_ended = may_have_ended && verdict == Err(task.rules().as_heard(Reason::TaskExpired));
+        let verdict = if has_ended { Err(Reason::TaskExpired) } else { verdict };
+        let agreement = match description.map(Agreement::of) {
             // A description without a MAC can name a difference, but never confirm the task.
             Some(differs @ Agreement::Differs(_)) => differs,
             _ if has_key => Agreement::of_broken_proof(verdict, task.draft),
