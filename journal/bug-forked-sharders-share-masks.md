@@ -14,4 +14,4 @@ were sound.
 **Cost.** One system call for each report. It was not measured.
 
 **Test.** `a_forked_process_shares_no_mask_key_id_or_token_with_its_parent`. It also fails if `prio` moves to another release of
-`rand`.
+`rand`. It replaces the script `forked-sharders-reveal-measurements`, which had to compile a program.

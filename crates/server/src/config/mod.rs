@@ -26,7 +26,7 @@ pub use self::address::await_own_name;
 pub use crate::tls::{Certificate, CertificateFiles};
 
 /// The name of the witness in `keys_dir`.
-const WITNESS: &str = "witness";
+pub(crate) const WITNESS: &str = "witness";
 /// An empty file in `data_dir`, which says that the node has a witness in a `witness_dir`.
 const HAS_WITNESS: &str = "has-witness";
 
