@@ -121,6 +121,9 @@ pub struct CollectionJob {
     has_overflowed: bool,
     #[serde(skip)]
     stage: Option<Stage>,
+    /// A request for a short batch that this one has taken over from, until it is withdrawn.
+    #[serde(skip)]
+    replaced: Option<Box<Self>>,
 }
 
 impl CollectionJob {
@@ -136,7 +139,15 @@ impl CollectionJob {
             was_denied: false,
             has_overflowed: false,
             stage: None,
+            replaced: None,
         }
+    }
+
+    /// Makes this a new request, for `query`. A splitsum Leader would go on watching a short batch, so the next poll withdraws
+    /// the old request for one.
+    pub(crate) fn replace(&mut self, query: Interval) {
+        let old = std::mem::replace(self, Self::new(query));
+        self.replaced = (old.stage == Some(Stage::Short) && old.query != query).then(|| old.into());
     }
 
     /// A request for a batch of a task that has a `batch_size`. They are numbered from 1.
@@ -328,7 +339,11 @@ impl Collector {
         if self.task.is_leader_selected() && !is_number {
             return Err(Error::input(BY_NUMBER));
         }
-        (job.stage, job.was_denied) = (None, false);
+        if let Some(old) = &mut job.replaced {
+            // One that is left only costs the Leader work, so it must not hold up this one.
+            _ = self.withdraw(old).await;
+        }
+        (job.stage, job.was_denied, job.replaced) = (None, false, None);
         let mut progress = self.ask(job).await;
         // A splitsum Leader that has found the batch full closes it only for a collector that is still there.
         if matches!(progress, Ok(Progress::Waiting { retry_after: Some(Duration::ZERO), .. })) {
@@ -553,6 +568,9 @@ impl Collector {
     pub async fn give_up(&self, job: &mut CollectionJob) -> Result<(), Error> {
         if self.task.is_leader_selected() {
             return self.withdraw(job).await;
+        }
+        if let Some(mut old) = job.replaced.take() {
+            Box::pin(self.give_up(&mut old)).await?;
         }
         let mut backoff = Backoff::new(WITHDRAWAL_PATIENCE);
         while job.may_stand() {

@@ -391,7 +391,7 @@ impl Follower {
     }
 
     fn ask_until(&mut self, end: Bucket) {
-        self.position.job = CollectionJob::new(Interval { end, ..self.query() });
+        self.position.job.replace(Interval { end, ..self.query() });
         self.unexplained_since = None;
     }
 
