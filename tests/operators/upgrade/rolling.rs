@@ -66,10 +66,10 @@ async fn a_collect_that_is_stopped_leaves_no_request_and_one_that_is_killed_clos
         let requests = async || leader.admin().unwrap().call(&list).await.unwrap().len();
         let before = requests().await;
         let is_listed = async || requests().await > before;
-        let follow = format!("--follow {task}-{}.position", hour.0);
-        for (options, signal) in [("--json", Signal::TERM), (&follow, Signal::TERM), ("--json", Signal::KILL)]
-        {
-            let line = format!("collect --dir . {task} --at {} {options}", hour.0);
+        let follow = format!("--at {} --follow {task}.position", client::now().minus(3600).0);
+        let once = format!("--at {} --json", hour.0);
+        for (options, signal) in [(&once, Signal::TERM), (&follow, Signal::TERM), (&once, Signal::KILL)] {
+            let line = format!("collect --dir . {task} {options}");
             let mut collect = tokio::process::Command::from(common::command(upgrade.clusters.dir(), &line));
             let mut collect = collect.kill_on_drop(true).spawn().unwrap();
             eventually("the request is listed", is_listed).await;
@@ -89,7 +89,7 @@ async fn a_collect_that_is_stopped_leaves_no_request_and_one_that_is_killed_clos
             assert_eq!(summary.accepted, summary.sent, "{:?}", summary.failures);
         }
     };
-    closes_nothing(client::now().minus(3600)).await;
+    closes_nothing(client::now().minus(2 * 3600)).await;
     for node in &leader.nodes {
         upgrade.restart(leader, node, Build::Holding).await;
     }
