@@ -1,11 +1,11 @@
-# Open: long result on a slow link
+# A result that took over 15 s to download never arrived
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0, with 3.2 MB over 1.2 Mbit/s.
 
-**How it showed.** `collect` never gets a result that takes over 15 s to download.
+**Cause.** One fixed timeout covered the whole exchange, and each retry started again from nothing.
 
-**Cause.** `client/collect.rs:605`
+**Fix.** In the shared HTTP client, each 16 KiB of a response add a second. So the Leader gets a long share in the same way.
 
-**Fix.** None has been tried yet.
+**Cost.** A server that stalls in a long response is given up later, by a second for each 16 KiB that it had sent.
 
-**Test.** `tests/cases/long-result-on-a-slow-link`, expected to fail.
+**Test.** `tests/cases/long-result-on-a-slow-link`.

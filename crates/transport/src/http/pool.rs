@@ -17,6 +17,7 @@ use hyper_util::{
 };
 use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
+use tokio::time::Instant;
 
 use super::{Error, SLOW, UNFIT, UNTRUSTED, check_url, literal_address};
 use crate::{
@@ -26,6 +27,10 @@ use crate::{
 
 /// How long an unused connection is kept: less than the minute after which most servers and proxies close an idle connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(25);
+/// A response that arrives at this rate never times out, however long it is.
+const SLOW_BYTES_PER_SEC: u32 = 16 << 10;
+/// A longer timeout counts as this, so that adding to it cannot overflow.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 /// The most that a server can make this side hold in memory for one response.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
 /// How long a [hurried](Http::hurried) request waits for its connection. It allows for one lost packet.
@@ -91,7 +96,8 @@ impl Http {
         IS_HURRIED.scope(is_hurried, work)
     }
 
-    /// Sends `request` once, and reads the whole response within `timeout`. Redirects are not followed.
+    /// Sends `request` once, and reads the whole response within `timeout`, to which each 16 KiB that arrive add a second.
+    /// Redirects are not followed.
     pub async fn send(
         &self,
         mut request: Request<Bytes>,
@@ -106,6 +112,7 @@ impl Http {
         let connection = capture_connection(&mut request);
         let pool = self.0.pool.lock().clone();
         let proxy = self.0.dialer.proxy_for(request.uri());
+        let deadline = Mutex::new(Instant::now() + timeout.min(LONGEST_TIMEOUT));
         let exchange = async {
             let response = pool.request(request.map(Full::new)).await.map_err(|error| match proxy {
                 _ if !error.is_connect() => Error::Broken(cause(&error)),
@@ -122,6 +129,11 @@ impl Http {
                 connection.poison();
             }
             let (head, body) = response.into_parts();
+            let body = body.map_frame(|frame| {
+                let bytes = frame.data_ref().map_or(0, Bytes::len);
+                *deadline.lock() += Duration::from_secs(bytes as u64) / SLOW_BYTES_PER_SEC;
+                frame
+            });
             let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.map_err(|error| {
                 if error.is::<LengthLimitError>() { Error::TooLarge } else { Error::Broken(cause(&*error)) }
             })?;
@@ -133,12 +145,19 @@ impl Http {
             // The pool notes a request's connection before it hands the request over.
             connection.connection_metadata().is_none()
         };
+        let is_late = async {
+            let ahead = || Some(*deadline.lock()).filter(|&at| at > Instant::now());
+            while let Some(at) = ahead() {
+                tokio::time::sleep_until(at).await;
+            }
+        };
         let outcome = tokio::select! {
             biased;
-            outcome = tokio::time::timeout(timeout, exchange) => outcome,
+            outcome = exchange => Some(outcome),
+            () = is_late => None,
             true = is_unconnected, if is_hurried => return Err(Error::Connect(SLOW.into())),
         };
-        if outcome.is_err() && is_named {
+        if outcome.is_none() && is_named {
             self.retire(&pool);
         }
         outcome.unwrap_or(Err(Error::Timeout(timeout)))
