@@ -1,11 +1,11 @@
-# Open: empty groups get quantiles
+# With noise, some empty groups got a median
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0, in a metric with 999 empty groups.
 
-**How it showed.** With noise, some empty groups get medians. An ended task's short last buckets get no `skipped` line.
+**Cause.** A group counted as having reports at two standard deviations, which noise alone passes once in about 40 groups.
 
-**Cause.** `clients/collect.rs:321`, `metric/results.rs:12`
+**Fix.** It takes four. The range of a quantile still allows for two.
 
-**Fix.** None has been tried yet.
+**Cost.** A group whose count lies between two and four deviations has no mean or quantile now. Its totals are given as before.
 
-**Test.** `tests/cases/empty-groups-get-quantiles`, expected to fail.
+**Test.** `tests/cases/empty-groups-get-quantiles`.

@@ -4,7 +4,10 @@ use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Group, Range, results::DEVIATIONS};
+use super::{
+    Group, Range,
+    results::{DEVIATIONS, DEVIATIONS_OF_EMPTY},
+};
 
 /// All of a group, in the unit of a [`Percent`].
 const WHOLE: i128 = 1_000_000;
@@ -64,7 +67,7 @@ impl Group<'_> {
     /// There is none unless the task has `buckets`, and the group has more reports than noise could explain.
     pub fn quantile(&self, percent: Percent) -> Option<Quantile> {
         let (buckets, count) = (self.cells.len(), self.cells.iter().map(|cell| cell.total).sum::<i128>());
-        if count as f64 <= DEVIATIONS * self.noise * (buckets as f64).sqrt() {
+        if count as f64 <= DEVIATIONS_OF_EMPTY * self.noise * (buckets as f64).sqrt() {
             return None;
         }
         let share = f64::from(percent) / 100.0;

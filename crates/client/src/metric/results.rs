@@ -10,6 +10,8 @@ use crate::Batch;
 
 /// How many standard deviations of noise are allowed for. It stays within them about 19 times in 20.
 pub(super) const DEVIATIONS: f64 = 2.0;
+/// By how many a group's count must pass zero to show that it has reports. A metric may have thousands of empty groups.
+pub(super) const DEVIATIONS_OF_EMPTY: f64 = 4.0;
 
 /// The reports that have one label of each dimension. A task without dimensions has one group.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -98,7 +100,7 @@ impl<'a> Metric<'a> {
                 label: range.map_or(label.into(), |range| range.to_string().into()),
                 range,
                 total: totals[place],
-                mean: (count > DEVIATIONS * count_noise)
+                mean: (count > DEVIATIONS_OF_EMPTY * count_noise)
                     .then(|| (totals[place] as f64 / count).clamp(0.0, most)),
             }
         };
