@@ -1,11 +1,13 @@
-# Open: once never ends
+# `collect --all --once` never ended beside a busy `batch_size` task
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. The run also locked out later ones.
 
-**How it showed.** `--all --once` never ends while a `batch_size` task gets uploads, and locks out later runs.
+**Cause.** A run ends once each task's next batch is due after its start. A numbered batch is always due, and each one that came
+started the wait for `--timeout` afresh.
 
-**Cause.** `follow.rs:395`, `all/worker.rs:163`
+**Fix.** A task that has given a batch is left once `--timeout` has passed since the run's start and its next batch is not full, or once
+a batch holds only reports from after that. All that was full at the start has then been taken.
 
-**Fix.** None has been tried yet.
+**What was not done.** Stopping at the first batch that is not full would leave a backlog that is just being counted to the next run.
 
-**Test.** `tests/cases/once-never-ends`, expected to fail.
+**Test.** `tests/cases/once-never-ends`.

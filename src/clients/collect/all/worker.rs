@@ -69,6 +69,8 @@ pub(super) struct Worker {
     collector: Option<(blake3::Hash, Collector)>,
     /// What was last said of the current batch.
     said: String,
+    /// Whether this run has had a batch, or passed one.
+    has_advanced: bool,
     /// The follower as it is stored, if the task has ended. The other then only looks ahead, and nothing is stored until it
     /// finds more than expired buckets.
     ended: Option<Box<Follower>>,
@@ -83,7 +85,18 @@ impl Worker {
     ) -> Box<Self> {
         let has_ended = matches!(shared.journal.standing(follower.task().id), Some(Standing::Ended(_)));
         let (said, ended) = (String::new(), has_ended.then(|| follower.clone().into()));
-        Self { shared, leader, follower, task_file, credential, collector: None, said, ended }.into()
+        Self {
+            shared,
+            leader,
+            follower,
+            task_file,
+            credential,
+            collector: None,
+            said,
+            has_advanced: false,
+            ended,
+        }
+        .into()
     }
 
     /// Follows the task until the horizon, if there is one. Returns whether it has every batch that can be had by then.
@@ -119,6 +132,7 @@ impl Worker {
             let answer = Box::pin(self.poll()).await;
             let now = client::now();
             let is_short = answer.as_ref().is_ok_and(is_short);
+            let is_past_horizon = answer.as_ref().is_ok_and(|answer| self.is_past_horizon(answer));
             let asked = match answer.map(|answer| self.follower.hear(answer, now)) {
                 Ok(Step::Record(entry)) => {
                     if self.ended.is_none() {
@@ -127,6 +141,10 @@ impl Worker {
                         self.say("the task had ended, but has more to collect".into());
                         self.follower = *stored;
                     }
+                    if is_past_horizon {
+                        return true;
+                    }
+                    self.has_advanced = true;
                     (pause, waiting_since, self.said) = (PAUSES[0], None, String::new());
                     continue;
                 }
@@ -160,7 +178,7 @@ impl Worker {
                     self.ended = Some(self.follower.clone().into());
                     continue;
                 }
-                Ok(Step::Wait { .. }) if horizon.is_some() && is_short => return true,
+                Ok(Step::Wait { .. }) if horizon.is_some() && is_short || is_past_horizon => return true,
                 Ok(Step::Wait { reason, after }) => {
                     if !is_short
                         && self.is_long(*waiting_since.get_or_insert(now), now)
@@ -197,6 +215,25 @@ impl Worker {
         tokio::time::sleep(ENDED_PAUSE.mul_f64(rand::random_range(0.75..1.0))).await;
         if let Some(stored) = &self.ended {
             self.follower.clone_from(stored);
+        }
+    }
+
+    /// Whether a task with a `batch_size` has given every batch that was full at the horizon. Its batches have no time at which
+    /// they are due, and more keep coming for as long as clients upload.
+    fn is_past_horizon(&self, answer: &Answer) -> bool {
+        let task = self.follower.task();
+        let Some(horizon) = self.shared.horizon.filter(|_| task.is_leader_selected() && self.has_advanced)
+        else {
+            return false;
+        };
+        match answer {
+            Answer::Released(batch) => {
+                task.start_of(batch.span.start) > horizon.plus(self.shared.patience.as_secs())
+            }
+            Answer::Waiting { stage: Some(Stage::Filling) | None, .. } => {
+                self.is_long(horizon, client::now())
+            }
+            _ => false,
         }
     }
 
