@@ -208,7 +208,7 @@ recovery. Otherwise an entry that was cut off could return on top of newer ones.
 
 **R16c. Each piece is checked against what it belongs to.** Every entry that is read must agree with the log's table of
 where each term starts. A checkpoint's manifest must fit its folder, its group and the log, and its state must fit the
-manifest. Both ends verify a snapshot's files. A replica that an earlier release wrote serves only once another voter has
+manifest. Both ends verify a snapshot's files. A replica that an earlier release wrote serves only once all three voters have
 the same state and terms. What does not fit on a replica's disk is
 [damage](../docs/internals/replication.md#on-disk), and the replica is rebuilt. Otherwise a lost or old file could
 bring back entries that were cut off or skip committed ones, and one flipped bit could spread to every replica. In
