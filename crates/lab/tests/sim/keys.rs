@@ -136,13 +136,13 @@ async fn is_stored(sim: &Sim, task: &TaskInfo, dap: &Task, [leader, helper]: [&P
 }
 
 #[test]
-fn a_new_leader_refuses_an_earlier_leaders_key_for_a_week() {
+fn a_leader_of_any_age_refuses_an_earlier_leaders_key() {
     each_draft(async |sim, task| {
         sim.leader.order(&PauseTask { task: task.key, is_paused: true }).await.unwrap();
         let earlier = [&PrivateKey::generate(), &sim.helper.key];
-        for (wait, is_taken) in [(3, false), (7 * DAY_SECS - 7200, false), (4 * 3600, true)] {
+        for wait in [3, 7 * DAY_SECS - 7200, 4 * 3600] {
             sim.skip(secs(wait)).await;
-            assert_eq!(is_stored(sim, task, &task.dap, earlier).await, is_taken);
+            assert!(!is_stored(sim, task, &task.dap, earlier).await);
         }
     });
 }

@@ -1,7 +1,7 @@
 //! Admits or refuses each uploaded report, and waits until those that it admits are durable.
 //!
-//! The checks need no public-key work, unless the cluster is new or the task has just moved here: a report is first decrypted in its aggregation
-//! job. Success means that a majority of a lane has synced the report, and that its bucket was open when the lane applied the entry.
+//! The Leader's key is tried on each report, since a client may hold another key under the same ID, and can be told only now.
+//! Success means that a majority of a lane has synced the report, and that its bucket was open when the lane applied the entry.
 //!
 //! Every upload takes three steps: it is checked, its reports are submitted, and it is concluded. [`Uploads::upload`] takes
 //! them for one request. A server's worker takes them for all the small uploads of a cycle, with no future for each.
@@ -444,7 +444,7 @@ fn check<'a>(
         let row = || ledger_bucket(&task.settings, Some(report.metadata.time), bounds.now);
         let fate = admit(cache, task, bounds, &report).map_err(|reason| (reason, row()));
         latest_admitted = latest_admitted.max(fate.is_ok().then_some(report.metadata.time));
-        has_untried_keys |= fate.is_ok() && task.may_be_for_earlier_server(report.metadata.time);
+        has_untried_keys |= fate.is_ok();
         CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
     };
     let upload = CheckedUpload { task: task.key, reports: reports.map(check).collect(), has_untried_keys };
