@@ -1,11 +1,14 @@
-# Open: stalled job gets a final 408
+# A job whose body stalled got a status that Janus takes as final
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on release 0.6.0.
 
-**How it showed.** A job whose body stalls gets 408, which a Janus with a raised timeout takes as final.
+**How it showed.** A link stalled for 45 s in the middle of a job, and the Helper answered 408. Janus retries only 429 and
+5xx, so it would abandon the job's reports.
 
-**Cause.** `http/dap/body.rs:271`
+**Cause.** Every late or broken body got 408, whoever sent it.
 
-**Fix.** None has been tried yet.
+**Fix.** The peer and the collector get 503 for both. Uploads still get 408.
 
-**Test.** `tests/cases/stalled-job-gets-a-final-408`, expected to fail.
+**Cost.** None is known.
+
+**Test.** `stalled-job-gets-a-final-408`.
