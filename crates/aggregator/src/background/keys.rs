@@ -34,6 +34,10 @@ pub(super) async fn hold_keys(core: Arc<Core>) {
             && key.state == KeyState::Pending
             && told.is_none_or(|(id, at): (u8, Instant)| id != key.id || at.elapsed() >= HOLD_AGAIN_AFTER)
         {
+            // This node has timed the wait itself, so it is over even if the clocks have stepped back since the key was made.
+            let has_waited = told.is_some_and(|(id, _)| id == key.id);
+            let waited_until = key.since.filter(|_| has_waited).map(|at| at.plus(Key::WAIT_FOR_SILENT_SECS));
+            let now = now.max(waited_until.unwrap_or_default());
             let outcome = core.propose(GroupId::CONTROL, &HoldKey { node: core.id, id: key.id, now }).await;
             told = holding.note(outcome).map(|_| (key.id, Instant::now()));
         } else {
@@ -64,8 +68,9 @@ pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
     let mut wait = Duration::from_secs(FIRST_WAIT_SECS);
     loop {
         core.rest(std::mem::replace(&mut wait, CHECK_SCHEDULE_EVERY)).await;
-        if let Some((cache, now)) = core.cache().zip(core.clock.proven())
-            && cache.metadata.is_rotation_due(now)
+        if let Some((cache, proven)) = core.cache().zip(core.clock.proven())
+            && (cache.metadata.is_rotation_due(proven)
+                || core.time_bounds().is_ok_and(|it| cache.metadata.is_schedule_ahead_of(it.latest)))
         {
             let (after, has_x_wing) = (cache.metadata.newest_key().id, cache.metadata.offers_x_wing());
             let awaiting_backup = async {

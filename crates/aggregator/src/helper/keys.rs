@@ -10,8 +10,10 @@ use crate::{
     lost_keys::{self, AllOwnKeys, Answer},
 };
 
-/// A cluster with this many keys makes no more at a Leader's word, so that no Leader can use up the room for them.
-const MAX_KEYS_FOR_LEADERS: usize = 64;
+/// A cluster with this many keys makes no more at a Leader's word, so that no Leader can use up the room for them. What is
+/// left lasts until the keys that a Leader asked for have closed by themselves and been deleted. Monthly rotations alone never
+/// reach this number, since idle keys close once over 100 are retired.
+const MAX_KEYS_FOR_LEADERS: usize = 160;
 
 /// Says which of the keys that a Leader has `seen` this cluster has lost. If it advertises a key under one of their IDs, it
 /// begins a rotation. The Leader asks again until that is over. The `cache` must be fresh, or it would call a new key lost.

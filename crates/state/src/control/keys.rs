@@ -234,9 +234,6 @@ impl Key {
     pub const WAIT_FOR_SILENT_SECS: u64 = 60;
     /// How long clients may cache the advertised key.
     pub const CACHE_SECS: u64 = DAY_SECS;
-    /// For how long after a task has moved clients may use a key of its earlier server. They save it for a day and a half,
-    /// and that server may answer for some days more while its name is pointed elsewhere.
-    pub const LINGERS_SECS: u64 = 7 * DAY_SECS;
     /// How long a key is advertised, until an operator sets another schedule.
     pub const DEFAULT_ROTATION_SECS: u64 = 30 * DAY_SECS;
 
@@ -292,11 +289,21 @@ impl ClusterMetadata {
 
     /// Whether the schedule calls for a new key. It never does in format version 1, which would close the old one.
     pub fn is_rotation_due(&self, now: Time) -> bool {
-        let newest = self.newest_key();
-        newest.state == KeyState::Advertised
-            && self.format >= Format::V2
-            && self.has_room_for_key()
-            && self.rotate_keys_every_secs.is_some_and(|secs| newest.has_lasted(secs, now))
+        self.rotation_period().is_some_and(|secs| self.newest_key().has_lasted(secs, now))
+    }
+
+    /// Whether the schedule needs a new key to count from, since the advertised one is dated well after the `latest` that the time
+    /// can be. Clocks that were ahead gave it that date, so its age is unknown.
+    pub fn is_schedule_ahead_of(&self, latest: Time) -> bool {
+        // The next key is dated no earlier than the watermark.
+        let latest = latest.max(self.watermark.unwrap_or_default());
+        self.rotation_period().is_some() && self.newest_key().since > Some(latest.plus(DAY_SECS))
+    }
+
+    /// The schedule's period, if it may make a key now.
+    fn rotation_period(&self) -> Option<u64> {
+        let is_ready = self.newest_key().state == KeyState::Advertised && self.has_room_for_key();
+        self.rotate_keys_every_secs.filter(|_| is_ready && self.format >= Format::V2)
     }
 }
 
