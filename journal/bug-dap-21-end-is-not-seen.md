@@ -11,7 +11,7 @@ difference between the operators, and paused the task.
 **Fix.** For a confirmed task, whatever the draft says in place of `task_expired` marks the end. A new task stays
 unconfirmed on that verdict, and a reply that describes the task is splitsum's, which drops every test report.
 
-**Cost.** A DAP-21 Helper that drops reports of the present time for another cause is taken to have ended the task, until
-a test passes again. Uploads are refused meanwhile, and waiting reports are sent.
+**Cost.** At first, a Helper that dropped reports for another cause was
+[taken to have ended the task](bug-dropping-helper-only-looks-ended.md).
 
 **Test.** `dap-21-uploads-outlive-the-helpers-end`, also with `--backlog`.

@@ -1,15 +1,14 @@
-# Open: deferring helper forgets the old test
+# An asynchronous Janus never confirmed a task
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on release 0.6.0.
 
-**How it showed.** A Helper of other software defers every job, and keeps nothing whose reports are over 100 days old.
-That is Janus 0.9 in its asynchronous mode, with the `report_expiry_age` that docs/guides/janus.md asks for. It takes a
-job of older reports, never runs it, and answers its polls with `unrecognizedAggregationJob`. It is played by a front
-for a real Helper. The Leader's valid test report is dated 2000, so it meets that fate. The task must still be
-confirmed, and 200 reports must be collected.
+**How it showed.** Uploads got 503 for ever, with `task_unconfirmed`.
 
-**Cause.** `peer/prober.rs:90`, `peer/client.rs:542`
+**Cause.** Such a Helper takes the valid test job of the year 2000, and then hides it as expired. The Leader took
+`unrecognizedAggregationJob` for a failed test.
 
-**Fix.** None has been tried yet.
+**Fix.** For that one job it means the same as `report_dropped`. The test of the present time has passed just before.
 
-**Test.** `tests/cases/deferring-helper-forgets-the-old-test`, expected to fail.
+**Cost.** None is known.
+
+**Test.** `deferring-helper-forgets-the-old-test`.

@@ -1,14 +1,14 @@
-# Open: deferring janus below a path
+# An asynchronous Janus below a path never confirmed a task
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on release 0.6.0.
 
-**How it showed.** A Helper in Janus's dialect defers every job, and is served below a path by an ingress that strips
-it. Janus does not know of that path, so its `Location` starts with `/tasks/`. Its own Leader takes only the job's ID
-from there, and polls below the Helper's URL. The Helper is played by a front for a real one. The task must be
-confirmed, and 200 reports collected.
+**How it showed.** Each poll for a deferred job got 404 from the ingress.
 
-**Cause.** `peer/prober.rs:90`, `peer/client.rs:542`
+**Cause.** Janus does not know of a path that its ingress strips, so its `Location` starts with `/tasks/`. The Leader
+resolved that against the host.
 
-**Fix.** None has been tried yet.
+**Fix.** In Janus's dialect, such a location is taken to be below the Helper's address.
 
-**Test.** `tests/cases/deferring-janus-below-a-path`, expected to fail.
+**Cost.** None is known.
+
+**Test.** `deferring-janus-below-a-path`.

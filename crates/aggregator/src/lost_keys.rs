@@ -8,6 +8,9 @@ use dap::{HpkeConfig, Reason, Time};
 use serde::{Deserialize, Serialize};
 use state::control::{HelperKey, KeyName};
 
+/// How many keys are taken from one answer, so that it cannot push the others out.
+const MOST_ADVERTISED: usize = 8;
+
 /// A rider of that inquiry. If it is true, the Helper calls each key that it made itself advertised. 0.5.0 sees no rider.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct AllOwnKeys(pub bool);
@@ -56,21 +59,29 @@ pub(crate) fn revise(
         is_in_doubt: false,
     };
     let mut keys = Vec::from_iter(known.iter().map(judge));
-    for &name in advertised.iter().take(HelperKey::MOST / 2) {
+    for &name in advertised.iter().take(MOST_ADVERTISED) {
         if keys.iter().all(|key| key.name != name) {
             keys.push(HelperKey { name, lost_at: None, is_in_doubt: false });
         }
     }
-    while keys.len() > HelperKey::MOST {
-        // Neither kind crowds out the other, so no number of rotations ends the refusal of a lost key.
-        let are_most_lost = keys.iter().filter(|key| key.lost_at.is_some()).count() > HelperKey::MOST / 2;
-        keys.remove(
-            keys.iter()
-                .position(|key| key.lost_at.is_some() == are_most_lost)
-                .expect("most are of that kind"),
-        );
+    // Neither kind crowds out the other, so no number of rotations ends the refusal of a lost key.
+    for (is_lost, most) in [(true, HelperKey::MOST_LOST), (false, HelperKey::MOST - HelperKey::MOST_LOST)] {
+        let is_of_kind = |key: &HelperKey| key.lost_at.is_some() == is_lost;
+        let excess = keys.iter().filter(|key| is_of_kind(key)).count().saturating_sub(most);
+        keys.extract_if(.., |key| is_of_kind(key)).take(excess).for_each(drop);
     }
     keys
+}
+
+/// The names for an inquiry. A Helper of 0.6.0 reads only the first few, so the latest lost keys and the latest held ones come
+/// first. Keys that share an ID keep their order, which [`lost`] goes by.
+pub(crate) fn names_to_ask(known: &[HelperKey]) -> Vec<KeyName> {
+    let latest = |is_lost| known.iter().rev().filter(move |key| key.lost_at.is_some() == is_lost);
+    let first = latest(true).take(HelperKey::MOST_IN_V6 / 2).chain(latest(false)).take(HelperKey::MOST_IN_V6);
+    let first = Vec::from_iter(first.map(|key| key.name.id));
+    let mut names = Vec::from_iter(known.iter().map(|key| key.name));
+    names.sort_by_key(|name| !first.contains(&name.id));
+    names
 }
 
 #[cfg(test)]
@@ -97,11 +108,14 @@ mod tests {
     #[test]
     fn a_lost_key_is_remembered_through_any_number_of_rotations() {
         let mut known = Vec::new();
-        for id in 0..100 {
+        for id in 0..=u8::MAX {
             known = revise(&known, &[key(id, 0)], |key| key.name.id == 0, Time(1));
         }
-        assert_eq!((known.len(), known.last().unwrap().name.id), (HelperKey::MOST, 99));
+        let most_held = HelperKey::MOST - HelperKey::MOST_LOST;
+        assert_eq!((known.len(), known.last().unwrap().name.id), (1 + most_held, u8::MAX));
         assert!(known[0].may_spoil(0));
+        let read_by_v6 = &names_to_ask(&known)[..HelperKey::MOST_IN_V6];
+        assert!(read_by_v6.contains(&key(0, 0)) && read_by_v6.contains(&key(u8::MAX, 0)));
     }
 
     #[test]

@@ -400,7 +400,7 @@ impl Founded {
             "the task is stopped because the cluster was restored: see `splitsum task recover --help`",
         )?;
         let mut new = new.clone();
-        new.learn_keys_of(old);
+        new.learn_keys_of(old, self.metadata.format);
         Declined::unless(
             old.lost_keys().all(|lost| new.lost_keys().any(|known| known == lost)),
             "the task's Helper has lost a key that its clients may hold, and that partner's record lacks it",

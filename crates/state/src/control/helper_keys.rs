@@ -8,7 +8,7 @@ use dap::Time;
 use serde::{Deserialize, Serialize};
 
 use super::{Declined, Founded, Partner};
-use crate::{TaskKey, message::requests};
+use crate::{Capability, Format, TaskKey, message::requests};
 
 requests! {
     since V5;
@@ -46,8 +46,12 @@ pub struct HelperKey {
 }
 
 impl HelperKey {
-    /// How many are kept for a Helper, and so how many an inquiry names.
-    pub const MOST: usize = 16;
+    /// How many are kept for a Helper, and so how many an inquiry names. That is room for every key that a cluster can hold.
+    pub const MOST: usize = 256;
+    /// How many of those may be lost. Their IDs are refused, and the rest must do for the keys that the Helper holds.
+    pub const MOST_LOST: usize = 48;
+    /// How many a node of 0.6.0 keeps, and how many it reads of an inquiry.
+    pub const MOST_IN_V6: usize = 16;
 
     /// Whether a report whose Helper's share names `id` may be for this key although it is lost.
     pub fn may_spoil(&self, id: u8) -> bool {
@@ -62,11 +66,13 @@ impl Partner {
     }
 
     /// Adds the keys that the clients of an `other` partner's task may hold, as far as there is room. Lost ones come first.
-    pub(super) fn learn_keys_of(&mut self, other: &Self) {
+    pub(super) fn learn_keys_of(&mut self, other: &Self, format: Format) {
+        let most =
+            if format.has(Capability::AllHelperKeys) { HelperKey::MOST } else { HelperKey::MOST_IN_V6 };
         let is_new = |key: &HelperKey| self.helper_keys.iter().all(|known| known.name != key.name);
         let mut new = Vec::from_iter(other.helper_keys.iter().copied().filter(is_new));
         new.sort_by_key(|key| key.lost_at.is_some());
-        let excess = (self.helper_keys.len() + new.len()).saturating_sub(HelperKey::MOST);
+        let excess = (self.helper_keys.len() + new.len()).saturating_sub(most);
         self.helper_keys.splice(..0, new.into_iter().skip(excess));
     }
 

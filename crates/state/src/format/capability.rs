@@ -44,6 +44,8 @@ capabilities! {
     Vouching: V5,
     /// A Leader's control knows which keys its Helper has advertised, and which of them it has lost.
     HelperKeys: V5,
+    /// A task that moves to another partner takes along every key that is known of its Helper.
+    AllHelperKeys: V7,
     /// Control knows which full batches a collector still polls, and no other is sealed.
     Demands: V6,
     /// Tasks have revisions, and nodes and groups are told only of those that have changed.

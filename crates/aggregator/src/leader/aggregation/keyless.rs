@@ -20,7 +20,7 @@ use super::{
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
     leader::{log_reader::Head, peer::client::PeerError},
-    lost_keys::{AllOwnKeys, Answer, is_unread},
+    lost_keys::{AllOwnKeys, Answer, is_unread, names_to_ask},
     vouching::Inquiry,
 };
 
@@ -73,7 +73,7 @@ pub(super) fn wait_of<'a>(
 
 /// Asks a splitsum Helper which keys it lacks. The answer's `advertised` keys are ones that it has never lacked.
 pub(super) async fn ask(attempt: &Attempt, task: &KnownTask) -> Result<Answer, PeerError> {
-    let inquiry = Inquiry::Keys(task.helper_keys.iter().map(|key| key.name).collect());
+    let inquiry = Inquiry::Keys(names_to_ask(&task.helper_keys));
     let encode = |nonce| inquiry.encode_with_rider(&task.settings, nonce, &AllOwnKeys(true));
     attempt.context.helper.send_inquiry_anywhere(task, encode, attempt.timeout()).await
 }

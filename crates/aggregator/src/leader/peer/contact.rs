@@ -151,10 +151,8 @@ impl Contact {
         if let Some(outcome) = self.standing(asked) {
             return outcome;
         }
-        let (called, base) = self.client.at_any_address(prober.task, |base| prober.examine(base)).await;
-        if called.outcome.is_ok() {
-            super::keys::review_before_jobs(prober, base).await;
-        }
+        let (called, _) =
+            self.client.at_any_address(prober.task, |base| prober.examine_before_jobs(base)).await;
         if let Ok(Finding { agreement: Agreement::Differs(difference), .. }) = &called.outcome {
             self.look_into(prober.task, difference).await;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dap::{HpkeConfig, Task, Time};
+use dap::{Dialect, HpkeConfig, Reason, Task, Time};
 use futures::future::join_all;
 use state::{
     GroupId,
@@ -88,18 +88,47 @@ pub(super) fn revise(
     (new, is_blocked)
 }
 
-/// Reviews the keys of other software before jobs go to it, if it advertises one that is new. Its rejections are final, so a
-/// backlog must not outrun the next poll. Jobs go on without control, and so also if this fails.
-pub(super) async fn review_before_jobs(Prober { client, task, now, timeout, .. }: Prober<'_>, base: &str) {
-    let review = Review::new(task, &Polled::default(), task.partner.is_splitsum(), now);
-    if !review.is_other_under_09 || task.helper_keys.is_empty() {
-        return;
+/// Whether the task's Helper tells a key that it lacks from a share that does not decrypt. DAP-18 does not, but Janus does.
+fn names_unknown_keys(task: &Task) -> bool {
+    task.rules().unknown_key_reason == Reason::HpkeUnknownConfigId
+        || task.options.dialect == Some(Dialect::Janus09)
+}
+
+/// Tests other software for each known key that is missing from its `reply` from `hpke_config`, before jobs go to it. Its
+/// rejections are final, so a backlog must not outrun the next poll. It fails if one of them may be lost, and this node's jobs
+/// would not wait for it. Otherwise jobs go on without control.
+pub(super) async fn review_before_jobs(prober: Prober<'_>, reply: &[u8]) -> Result<(), PeerError> {
+    let Prober { client, now, timeout, .. } = prober;
+    if !names_unknown_keys(prober.task.dap()) {
+        return Ok(());
     }
-    let reply = client.get(task, base, &task.dap().hpke_config_resource(), timeout).await;
-    let is_new = |name: &KeyName| task.helper_keys.iter().all(|key| key.name != *name);
-    if reply.is_ok_and(|reply| names_in(reply.body()).iter().any(is_new)) {
-        review.run(client, task, timeout).await;
-        _ = client.core.refresh().await;
+    let (core, given) = (&client.core, names_in(reply));
+    let task = &*core.task(prober.task.key).await.map_err(PeerError::unavailable)?;
+    let is_missing =
+        |key: &&HelperKey| key.lost_at.is_none() && given.iter().all(|name| name.id != key.name.id);
+    let mut lost = Vec::new();
+    for key in task.helper_keys.iter().filter(is_missing) {
+        let is_lost =
+            client.at_any_address(task, |base| prober.lacks_key(base, key.name.id)).await.0.outcome?;
+        lost.extend(is_lost.then_some(key.name));
+    }
+    let has_new = given.iter().any(|name| task.helper_keys.iter().all(|key| key.name != *name));
+    if lost.is_empty() && (!has_new || task.helper_keys.is_empty()) {
+        return Ok(());
+    }
+    let mut polled = Polled::default();
+    polled.note(&task.dap().hpke_config_resource(), reply, true, (client, task, timeout)).await;
+    let advertised = if polled.is_confirmed { &given[..] } else { &[] };
+    let is_lost = |key: &HelperKey| key.lost_at.is_some() || lost.contains(&key.name);
+    let new = lost_keys::revise(&task.helper_keys, advertised, is_lost, now);
+    _ = core
+        .propose(GroupId::CONTROL, &NoteHelperKeys { task: task.key, old: task.helper_keys.clone(), new })
+        .await;
+    _ = core.refresh().await;
+    let known = &core.task(task.key).await.map_err(PeerError::unavailable)?.helper_keys;
+    match known.iter().any(|key| key.lost_at.is_none() && lost.contains(&key.name)) {
+        true => Err(PeerError::unavailable("it has lost a key, and control has yet to record that")),
+        false => Ok(()),
     }
 }
 
@@ -109,7 +138,7 @@ pub(super) struct Review {
     polled: Polled,
     known: Vec<HelperKey>,
     vouches: bool,
-    /// The Helper runs other software under DAP-09, so each task may have its own keys, and a test shows an unknown ID.
+    /// The Helper runs other software under DAP-09, so each task may have its own keys.
     is_other_under_09: bool,
     /// The time, in steps of the gap between two inquiries.
     round: u64,
@@ -142,9 +171,9 @@ impl Review {
             self.known.clone()
         };
         let answer = if self.vouches {
-            let seen = Inquiry::Keys(known.iter().map(|key| key.name).collect());
+            let seen = Inquiry::Keys(lost_keys::names_to_ask(known));
             client.inquire_anywhere(task, &seen, timeout).await.ok()?
-        } else if let Some(answer) = self.without_inquiry(client, task, timeout).await.ok()? {
+        } else if let Some(answer) = self.without_inquiry(client, task, known, timeout).await.ok()? {
             answer
         } else {
             return Some(self);
@@ -163,9 +192,10 @@ impl Review {
         &self,
         client: &HelperClient,
         task: &KnownTask,
+        known: &[HelperKey],
         timeout: Duration,
     ) -> anyhow::Result<Option<Answer>> {
-        let (known, mut polled) = (&self.known, self.polled.clone());
+        let mut polled = self.polled.clone();
         if self.is_other_under_09 {
             let resource = task.dap().hpke_config_resource();
             let fetch = async |base| {
@@ -191,7 +221,7 @@ impl Review {
                 || key
                     .lost_at
                     .is_some_and(|lost| now < task.settings.remembers_until(task.dap().bucket_of(lost)));
-            let is_lost = if self.is_other_under_09 && has_cause {
+            let is_lost = if names_unknown_keys(task.dap()) && has_cause {
                 client.at_any_address(task, |base| prober.lacks_key(base, key.name.id)).await.0.outcome?
             } else {
                 key.lost_at.is_some()

@@ -129,7 +129,7 @@ impl PartnerWatcher {
         let ask = ChangesAsk {
             since: self.cursor,
             tasks: asks,
-            keys: known_keys.iter().map(|key| key.name).collect(),
+            keys: crate::lost_keys::names_to_ask(&known_keys),
             testimony: hearing.testimony(),
         };
         let began = Instant::now();

@@ -12,7 +12,7 @@ use crypto::{
     hpke::{self, PrivateKey},
 };
 use dap::{
-    Ciphertext, HpkeConfig, JobId, Reason, Report, ReportId, ReportShare, Role, Time,
+    Ciphertext, HpkeConfig, JobId, ProblemType, Reason, Report, ReportId, ReportShare, Role, Time,
     job::{Answer, Init},
 };
 use http::Response;
@@ -25,8 +25,9 @@ use super::{
     client::{Call, CallResult, HelperClient, PeerError, Purpose, Receipt},
     exchange::News,
     finding::{Agreement, Finding},
+    keys,
 };
-use crate::{core::metadata::KnownTask, test_job};
+use crate::{core::metadata::KnownTask, lost_keys, test_job};
 
 /// The start of the year 2000. The Helper counts a valid report, so its bucket can never match. This one has expired here, and
 /// is in no batch that an earlier Leader has yet to collect.
@@ -74,28 +75,49 @@ impl Prober<'_> {
     pub async fn examine(self, base: &str) -> CallResult<Finding> {
         let outcome = match self.task.partner.is_splitsum() {
             true => self.examine_with(base, None).await,
-            false => self.examine_other(base).await,
+            false => async { self.examine_other(base, &self.keys_for_tests(base).await?).await }.await,
         };
         CallResult { outcome, may_have_acted: false, connection_failed: false }
     }
 
-    async fn examine_other(self, base: &str) -> Result<Finding, PeerError> {
-        let key = self.key_for_tests(base).await?;
+    /// The same, when jobs wait for the outcome. Other software is then [tested for its older keys](keys::review_before_jobs) too.
+    pub(super) async fn examine_before_jobs(self, base: &str) -> CallResult<Finding> {
+        if self.task.partner.is_splitsum() {
+            return self.examine(base).await;
+        }
+        let examine = async {
+            let keys = self.keys_for_tests(base).await?;
+            let finding = self.examine_other(base, &keys).await?;
+            if finding.status.is_none() && usable_key(&keys).is_ok() {
+                keys::review_before_jobs(self, keys.body()).await?;
+            }
+            Ok(finding)
+        };
+        CallResult { outcome: examine.await, may_have_acted: false, connection_failed: false }
+    }
+
+    async fn examine_other(self, base: &str, keys: &Response<Bytes>) -> Result<Finding, PeerError> {
+        let key = usable_key(keys).ok();
         let mut finding = self.examine_with(base, key.clone()).await?;
         let is_uncollectable =
             self.task.closed.state(self.task.dap().bucket_of(VALID_REPORT_TIME)) == BucketState::Expired;
         let is_undecided = finding.status.is_none() && finding.agreement.differs() != Some(true);
         if self.task.handshake.awaits_helper && is_undecided && is_uncollectable && key.is_some() {
             let job = Self { now: VALID_REPORT_TIME, ..self }.make_job(Proof::Valid, key, 0).await;
-            let reply = self.call(&job).send_to(self.client, base, Purpose::Real).await.outcome?;
-            finding.agreement = finding.agreement.after_valid_report(self.verdict(&job, &reply)?);
+            let verdict = match self.call(&job).send_to(self.client, base, Purpose::Real).await.outcome {
+                // An asynchronous Janus takes a job whose reports have expired, and then does not know it.
+                Err(PeerError::Refused(it)) if it.is(ProblemType::UnrecognizedAggregationJob) => {
+                    Err(Reason::ReportDropped)
+                }
+                reply => self.verdict(&job, &reply?)?,
+            };
+            finding.agreement = finding.agreement.after_valid_report(verdict);
         }
         Ok(finding)
     }
 
     async fn examine_with(self, base: &str, key: Option<HpkeConfig>) -> Result<Finding, PeerError> {
-        let has_key = key.is_some();
-        let job = self.make(key, 0).await;
+        let job = self.make(key.clone(), 0).await;
         let (reply, finding) = if self.task.partner.is_splitsum() {
             let (sent, finding) = futures::join!(self.send(base, &job), self.exchange_at(base, News::None));
             (sent.outcome?, finding?)
@@ -103,7 +125,13 @@ impl Prober<'_> {
             let reply = self.send(base, &job).await.outcome?;
             let finding = match reply.extensions().get() {
                 Some(Receipt::Right) => self.exchange_at(base, News::None).await?,
-                _ => self.judge(self.verdict(&job, &reply)?, has_key, &reply),
+                _ => {
+                    let mut verdict = self.verdict(&job, &reply)?;
+                    if self.may_mean_end(verdict, &reply) && self.has_end(base, &key).await? {
+                        verdict = Err(Reason::TaskExpired);
+                    }
+                    self.judge(verdict, key.is_some(), &reply)
+                }
             };
             (reply, finding)
         };
@@ -114,14 +142,49 @@ impl Prober<'_> {
         })
     }
 
+    /// Whether the Helper may have dropped a test because the task has ended, for which DAP-21 has no other code. splitsum drops
+    /// every test, and a new task may not have begun.
+    fn may_mean_end(self, verdict: Result<(), Reason>, reply: &Response<Bytes>) -> bool {
+        verdict == Err(Reason::ReportDropped)
+            && verdict == Err(self.task.dap().rules().as_heard(Reason::TaskExpired))
+            && !self.task.handshake.awaits_helper
+            && test_job::compare(&self.task.settings, reply.headers()).is_none()
+    }
+
+    /// Whether a Helper that drops a report of the present has ended the task. It must have verified one of an earlier date.
+    /// Otherwise it may be dropping everything for a while, and the waiting reports would be lost to it.
+    async fn has_end(self, base: &str, key: &Option<HpkeConfig>) -> Result<bool, PeerError> {
+        if self.task.helper_ends_at.is_some() {
+            return Ok(true);
+        }
+        let TaskSettings { task, max_report_age_secs, .. } = &self.task.settings;
+        let mut age = task.time_precision_secs;
+        loop {
+            if (Self { now: self.now.minus(age), ..self }).try_broken_proof(base, key).await?
+                == Err(Reason::VdafVerifyError)
+            {
+                return Ok(true);
+            } else if age >= *max_report_age_secs {
+                return Ok(false);
+            }
+            age = age.saturating_mul(2).min(*max_report_age_secs);
+        }
+    }
+
+    /// The Helper's verdict on a report that is sound but for its proof.
+    async fn try_broken_proof(
+        self,
+        base: &str,
+        key: &Option<HpkeConfig>,
+    ) -> Result<Result<(), Reason>, PeerError> {
+        let job = self.make(key.clone(), 0).await;
+        self.verdict(&job, &self.send(base, &job).await.outcome?)
+    }
+
     /// What the `reply` to a test shows, if it has no valid receipt.
     fn judge(self, verdict: Result<(), Reason>, has_key: bool, reply: &Response<Bytes>) -> Finding {
         let task = self.task.dap();
         let description = test_job::compare(&self.task.settings, reply.headers());
-        // DAP-21 has only `report_dropped` for an end. splitsum says that of every test, and a new task may not have begun.
-        let may_have_ended = description.is_none() && !self.task.handshake.awaits_helper;
-        let has_ended = may_have_ended && verdict == Err(task.rules().as_heard(Reason::TaskExpired));
-        let verdict = if has_ended { Err(Reason::TaskExpired) } else { verdict };
         let agreement = match description.map(Agreement::of) {
             // A description without a MAC can name a difference, but never confirm the task.
             Some(differs @ Agreement::Differs(_)) => differs,
@@ -148,15 +211,15 @@ impl Prober<'_> {
         }
     }
 
-    /// The Helper's key, unless it offers none that this build can encrypt to.
-    async fn key_for_tests(self, base: &str) -> Result<Option<HpkeConfig>, PeerError> {
+    /// The reply from the Helper's `hpke_config`. It may have no key that this build can encrypt to.
+    async fn keys_for_tests(self, base: &str) -> Result<Response<Bytes>, PeerError> {
         let keys = self.fetch_keys(base).await.map_err(PeerError::unavailable)?;
         // A task that already works may have a link that serves no keys.
         if keys.status().is_server_error() || self.task.handshake.awaits_helper && !keys.status().is_success()
         {
             return Err(PeerError::unavailable(format!("hpke_config answers {}", keys.status())));
         }
-        Ok(usable_key(&keys).ok())
+        Ok(keys)
     }
 
     /// Tests whether the Helper calls a report with this timestamp too early. Some Helpers decrypt a report before they
@@ -165,9 +228,9 @@ impl Prober<'_> {
     /// With other software this precedes each job. So it fails if the Helper would reject the job's reports for a cause that may pass.
     pub(crate) async fn test_date(self, base: &str) -> CallResult<DateVerdict> {
         let test = async {
-            let key = if self.task.partner.is_splitsum() { None } else { self.key_for_tests(base).await? };
+            let key = if self.task.partner.is_splitsum() { None } else { self.key_before_job(base).await? };
             let is_judged = key.is_some();
-            let job = self.make(key, 0).await;
+            let job = self.make(key.clone(), 0).await;
             let reply = self.send(base, &job).await.outcome?;
             let verdict = self.verdict(&job, &reply)?;
             let gives_time = reply.headers().contains_key(test_job::TEST_HEADER);
@@ -176,7 +239,10 @@ impl Prober<'_> {
                 (_, Some(time)) if gives_time => {
                     Ok(DateVerdict::TakesUpTo(time.plus(TaskSettings::MAX_LEAD_SECS)))
                 }
-                // Reports that are too old for the Helper gain nothing by waiting.
+                (Err(Reason::ReportDropped), _) if is_judged && self.drops_everything(base, &key).await? => {
+                    Err(PeerError::unavailable("it drops a new test report"))
+                }
+                // Reports that are too old for the Helper, or after its end, gain nothing by waiting.
                 (Err(Reason::ReportDropped), _) => Ok(DateVerdict::Passed),
                 _ => match Agreement::of_broken_proof(verdict, self.task.dap().draft) {
                     Agreement::Differs(difference) if is_judged => {
@@ -189,10 +255,32 @@ impl Prober<'_> {
         CallResult { outcome: test.await, may_have_acted: false, connection_failed: false }
     }
 
+    /// The key for the test before a job. If it is new, the Helper may have lost the one that the job's reports are for.
+    async fn key_before_job(self, base: &str) -> Result<Option<HpkeConfig>, PeerError> {
+        let keys = self.keys_for_tests(base).await?;
+        let Ok(key) = usable_key(&keys) else { return Ok(None) };
+        let name = lost_keys::name_of(&key);
+        if self.task.helper_keys.iter().all(|known| known.name != name) {
+            keys::review_before_jobs(self.at_present()?, keys.body()).await?;
+        }
+        Ok(Some(key))
+    }
+
+    /// Whether a Helper that has dropped a test of this date drops one of the present too, though the task goes on.
+    async fn drops_everything(self, base: &str, key: &Option<HpkeConfig>) -> Result<bool, PeerError> {
+        let present = self.at_present()?;
+        let is_over =
+            self.task.helper_ends_at.is_some() || self.task.dap().options.excludes(present.now).is_some();
+        Ok(!is_over && present.try_broken_proof(base, key).await? == Err(Reason::ReportDropped))
+    }
+
+    fn at_present(self) -> Result<Self, PeerError> {
+        Ok(Self { now: self.client.core.time_bounds().map_err(PeerError::unavailable)?.now, ..self })
+    }
+
     /// Whether the Helper says that it has no key with this ID. DAP-18 does not tell that from a share that does not decrypt.
     pub(super) async fn lacks_key(self, base: &str, id: u8) -> CallResult<bool> {
-        let job = self.make(Some(PrivateKey::generate().config(id)), 0).await;
-        let verdict = self.send(base, &job).await.outcome.and_then(|reply| self.verdict(&job, &reply));
+        let verdict = self.try_broken_proof(base, &Some(PrivateKey::generate().config(id))).await;
         let outcome = verdict.map(|verdict| verdict == Err(Reason::HpkeUnknownConfigId));
         CallResult { outcome, may_have_acted: false, connection_failed: false }
     }
