@@ -1,11 +1,29 @@
-# Open: wrong verify key keeps costing
+# A wrong verify key at other software went on costing reports
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on release 0.6.0.
 
-**How it showed.** A wrong verify key at other software goes on costing reports until `task pause`.
+**How it showed.** A Helper with a mistyped verify key dropped the valid test of the year 2000 unverified, so the task was
+confirmed. It then rejected a few acknowledged reports each second, until `task pause`.
 
-**Cause.** The manual was changed after a failing run.
+**Cause.** Junk gets the same verdict, and must not stop a task. So [the trial](bug-unseen-difference-rejects-all.md) kept
+sending reports in search of a valid one.
 
-**Fix.** None has been tried yet.
+**Fix.** Once eight reports have been rejected and none has counted, each turn first sends a valid report that the Leader has
+made, of the oldest date that the Helper verifies. While that is rejected, nothing else is sent. No upload can cause such a
+rejection.
 
-**Test.** `tests/cases/wrong-verify-key-keeps-costing`, expected to fail.
+A sound Helper counts the report, which is why this was once turned down. Now control records it before it is sent, with
+minus the Helper's share of it. For a batch that holds it, the Leader adds it to the count and checksum that it asks for, and
+adds that offset to its own share. The Helper's check of the checksum guards the result: if it finds a mismatch, the Leader
+asks the other way.
+
+**What was turned down.** A budget for the trial would let junk hide valid reports for good. Giving up the test's bucket
+would let junk spoil every wide batch over it.
+
+**Cost.** It needs format 7, and one more read of control for each batch with other software. After early junk, the Helper's
+count for one bucket is one above the Leader's. If `recover` makes control forget the report, a batch over that bucket is
+withheld. The reports before the first such test are still lost.
+
+**Test.** `wrong-verify-key-keeps-costing`, `own-report-leaves-totals-exact`, and
+`an_offset_cancels_a_report_that_only_the_helper_has_counted` for every type. The simulator demands that the Helper counts at
+most one such report for a task.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use dap::{Field, Shape, ShareError, Task};
+use dap::{Field, Shape, ShareError, Task, Vdaf};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -52,6 +52,22 @@ impl BatchAggregation {
         if !other.share.is_empty() {
             self.field.add_encoded(&mut self.share, &other.share);
         }
+    }
+
+    /// Turns the Leader's aggregation of [any valid report](crate::Sharder::any_valid_report) into its offset, whose share is
+    /// minus the Helper's. That report measures zero, or else a histogram's first bucket.
+    pub fn into_offset(mut self, task: &Task) -> Self {
+        if matches!(task.vdaf, Vdaf::Histogram { .. }) {
+            let minus_one = self.field.encode(&[self.field.modulus() - 1]);
+            self.field.add_encoded(&mut self.share[..minus_one.len()], &minus_one);
+        }
+        self
+    }
+
+    /// Cancels a report that only the Helper has counted, given its [offset](Self::into_offset). The two operators' shares then
+    /// add up to the totals of the other reports. The offset of no report is the default.
+    pub fn cancel(&mut self, offset: &Self) {
+        self.add(&Self { count: 0, checksum: [0; 32], ..offset.clone() });
     }
 
     /// The VDAF's encoded aggregate share. That of the default is empty.

@@ -199,4 +199,6 @@ pub(crate) enum Tag {
     NoteSpoiled = 249,
     NoteHelperKeys = 251,
     RotateKeyAvoiding = 252,
+    NoteOwnReport = 253,
+    ReadOwnReport = 254,
 }

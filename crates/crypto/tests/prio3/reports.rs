@@ -101,6 +101,21 @@ fn every_forgery_is_rejected_alone() {
     }
 }
 
+#[test]
+fn an_offset_cancels_a_report_that_only_the_helper_has_counted() {
+    for (draft, vdaf) in types() {
+        let pair = Pair::new(draft, vdaf);
+        let (reports, totals) = pair.reports(9, &mut rng());
+        let [mut leader, mut helper] = pair.run(&reports).1;
+        let [ours, theirs] = pair.run(&[pair.sharder.any_valid_report(ReportId([0; 16]), TIME)]).1;
+        helper.add(&theirs);
+        leader.cancel(&ours.into_offset(&pair.task));
+        assert_eq!((leader.count, helper.count), (9, 10));
+        let shares = [leader.expose_share(), helper.expose_share()];
+        assert_eq!(splitsum_crypto::unshard(&pair.task, shares, 9).unwrap(), totals, "{draft:?} {vdaf:?}");
+    }
+}
+
 /// The input share that `role` decrypts.
 fn input_share(pair: &Pair, report: &[u8], role: Role) -> Vec<u8> {
     let share = pair.decode(report).share(role);

@@ -150,6 +150,7 @@ impl Founded {
         }
         self.metadata.lapsing.retain(|&(bearer, _), _| bearer != Bearer::Task(task));
         self.rotated_at.remove(&Bearer::Task(task));
+        self.added.own_reports.remove(&task);
         self.last_pause_orders.remove(&task);
         self.metadata.added.shared_tokens.remove(&task);
         self.added.generations.remove(&task);

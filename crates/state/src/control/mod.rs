@@ -33,6 +33,7 @@ mod launches;
 mod losses;
 mod members;
 mod overlap;
+mod own_reports;
 mod partners;
 mod placement;
 mod policy;
@@ -102,6 +103,7 @@ pub use self::{
         AreInvitationsDated, Authority, DateInvitations, Drain, Invite, IsInvited, Join, JoinWithKey,
         KeepMembers, KeyPin, Member, Remove, RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
     },
+    own_reports::{NoteOwnReport, OwnReport, ReadOwnReport},
     partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
     placement::{
         Arrange, ArrangeAroundControl, Copies, Group, Placement, ReturnOrder, SetCopies, Settled, Stage,
@@ -163,6 +165,7 @@ const HANDLERS: &[Handler] = &[
     groups::HANDLER,
     handshake::HANDLER,
     helper_keys::HANDLER,
+    own_reports::HANDLER,
     keys::HANDLER,
     launches::HANDLER,
     losses::HANDLER,
@@ -446,6 +449,7 @@ impl Machine for Control {
             FindBatch::TAG => message.answer(|query| state.and_then(|state| state.find_batch(query))),
             FindSuccessor::TAG => message.answer(|query| state.and_then(|state| state.find_successor(query))),
             ReadSelector::TAG => message.answer(|query| state.and_then(|state| state.selector(query))),
+            ReadOwnReport::TAG => message.answer(|query| state.and_then(|state| state.own_report(query))),
             FindResult::TAG => message.answer(|query| state.and_then(|state| state.find_result(query))),
             ReadPendingCollections::TAG => message
                 .answer(|ReadPendingCollections| state.map(Founded::pending_collections).unwrap_or_default()),

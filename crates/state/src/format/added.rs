@@ -20,6 +20,8 @@ pub(crate) struct AddedToMetadata {
 /// Follows control's state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct AddedToControl {
+    /// The valid reports with which this Leader has tested its tasks' Helpers.
+    pub(crate) own_reports: BTreeMap<TaskKey, crate::control::OwnReport>,
     /// Each collector's token that a rotation has replaced.
     pub(crate) replaced_tokens: std::collections::BTreeSet<crate::control::TokenHash>,
     /// The latest restore of each cluster for which a task's sums were reset, before the one in the task's record.

@@ -46,6 +46,8 @@ capabilities! {
     HelperKeys: V5,
     /// A task that moves to another partner takes along every key that is known of its Helper.
     AllHelperKeys: V7,
+    /// A Leader can test its Helper with a report that counts there, and take it out of its batch again.
+    OwnReports: V7,
     /// Control knows which full batches a collector still polls, and no other is sealed.
     Demands: V6,
     /// Tasks have revisions, and nodes and groups are told only of those that have changed.

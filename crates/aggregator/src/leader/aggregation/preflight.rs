@@ -16,6 +16,7 @@ use super::{
     attempt::{Attempt, Failure},
     dates::Hold,
     held::{awaited_start, latest_bucket},
+    trial::REPORTS_A_TURN,
 };
 use crate::{
     core::{alarms::AlarmKind, metadata::KnownTask},
@@ -71,9 +72,19 @@ impl<'a> Preflight<'a> {
 
     /// Whether a job of `count` reports would risk too many, so that the task is on [trial](super::trial).
     pub(super) async fn is_on_trial(&self, count: u64) -> Result<bool, TransientError> {
-        let is_undescribed =
-            self.tested.as_ref().is_ok_and(|finding| finding.agreement.description().is_none());
-        Ok(is_undescribed && self.attempt.risks_many(self.task, count).await?)
+        Ok(self.is_undescribed() && self.attempt.risks_many(self.task, count).await?)
+    }
+
+    fn is_undescribed(&self) -> bool {
+        self.tested.as_ref().is_ok_and(|finding| finding.agreement.description().is_none())
+    }
+
+    /// Whether a job of any size would only lose its reports. That is tested once a few have been rejected, and none has counted.
+    pub(super) async fn is_futile(&self) -> Result<bool, TransientError> {
+        let contact = self.attempt.context.contacts.of(self.task);
+        Ok(self.is_undescribed()
+            && contact.has_only_rejected(REPORTS_A_TURN).await?
+            && contact.rejects_valid_reports(self.attempt.prober(self.task)?).await?)
     }
 
     /// Fails if the `latest` of a job's buckets is [before the Helper's start](super::held).

@@ -3,6 +3,7 @@
 //! A Helper's rejection is final. So a task that has counted nothing, and whose Helper has not described it, risks only
 //! [`FREE_REJECTIONS`] reports. Then it is *on trial*: each lane sends a few reports at a time, and the first that counts
 //! frees the rest. Junk looks the same, and must not stop the task. So the [turns](Turn) look for a valid report in three ways.
+//! They send nothing while the Helper rejects a valid report of the Leader's own, which no junk can bring about.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 

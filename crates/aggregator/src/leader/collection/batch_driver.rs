@@ -23,6 +23,7 @@ use super::{
     answers::{ASK_REFUSED_AFTER, Refusals, is_borne_out},
     census::Censuses,
     helper_share::{NoShare, ShareFetcher, Source},
+    offsets::Offsets,
 };
 use crate::{
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
@@ -111,6 +112,8 @@ pub(super) struct BatchDriver {
     /// Whether control knows that the Helper is being asked.
     is_asked: bool,
     fetcher: ShareFetcher,
+    /// Once the fetcher has a copy of the share, the likely one is that of the copy.
+    offsets: Offsets,
     refusals: Refusals,
     /// The task, once this driver has raised an alarm for it.
     alarm: Option<TaskKey>,
@@ -144,6 +147,7 @@ impl BatchDriver {
             since: Instant::now(),
             is_asked: false,
             fetcher: ShareFetcher::new(),
+            offsets: Offsets::default(),
             refusals: Refusals::default(),
             alarm: None,
             has_outage: false,
@@ -331,7 +335,7 @@ impl BatchDriver {
     }
 
     /// Gets the Helper's share of the drained batch, and stores the result in control.
-    async fn finish(&mut self, task: &KnownTask, sums: Sums) -> Result<Step, TransientError> {
+    async fn finish(&mut self, task: &KnownTask, mut sums: Sums) -> Result<Step, TransientError> {
         let interval = self.interval;
         let request = ShareRequest {
             query: interval,
@@ -341,8 +345,18 @@ impl BatchDriver {
         };
         crate::restores::check_sums(&self.context.core, task, &sums).await?;
         let named = NamedRequest::of(&self.context.core, task, request).await?;
-        let source = Source { helper: &self.context.helper, task, request: &named };
-        let helper_share = match self.fetcher.fetch(source).await {
+        // A splitsum Helper has such a report only if it was once taken for other software, and then refuses at first.
+        if self.fetcher.copy.is_none() && (!task.partner.is_splitsum() || self.alarm.is_some()) {
+            self.offsets = Offsets::of(&self.context.core, task, interval).await?;
+        }
+        let fetched = loop {
+            let request = &self.offsets.added_to(&named);
+            match self.fetcher.fetch(Source { helper: &self.context.helper, task, request }).await {
+                Err(error) if self.offsets.tries_other(&error) => {}
+                outcome => break outcome,
+            }
+        };
+        let helper_share = match fetched {
             Ok(share) => share,
             Err(error) => {
                 self.report(task, &error);
@@ -358,6 +372,7 @@ impl BatchDriver {
             }
         };
         let core = &self.context.core;
+        sums.aggregation.cancel(&self.offsets.likely);
         let leader_share = encrypt_share(core, task, Role::Leader, &named.aad(task.dap()), &sums).await?;
         let collection = Collection {
             batch: named.selector.map(|it| it.id),

@@ -8,7 +8,10 @@ use bytes::Bytes;
 use dap::{Ciphertext, collect::Collection};
 use state::control::Finished;
 
-use super::helper_share::{NoShare, Source};
+use super::{
+    helper_share::{NoShare, Source},
+    offsets::Offsets,
+};
 use crate::{
     core::metadata::KnownTask,
     leader::peer::client::{HelperClient, PeerError},
@@ -25,7 +28,14 @@ pub async fn refetch(
     let stored = Collection::decode(task.dap(), &result.body).map_err(PeerError::unavailable)?;
     let request =
         &NamedRequest::of(&helper.core, task, result.request).await.map_err(PeerError::unavailable)?;
-    let share = Source { helper, task, request }.ask(timeout, false).await?;
+    let mut offsets =
+        Offsets::of(&helper.core, task, result.request.batch).await.map_err(PeerError::unavailable)?;
+    let share = loop {
+        match (Source { helper, task, request: &offsets.added_to(request) }).ask(timeout, false).await {
+            Err(error) if offsets.tries_other(&error) => {}
+            outcome => break outcome?,
+        }
+    };
     let helper_share = Ciphertext::decode(&share).map_err(PeerError::unavailable)?;
     Ok(Collection { helper_share, ..stored }.encode(task.dap()).into())
 }

@@ -66,6 +66,8 @@ struct Knowledge {
     /// The Helper has accepted a report, so it can no longer be repaired. This node's own jobs show that, and it is
     /// looked up when a test shows a difference.
     is_working: bool,
+    /// Whether it has rejected the last of the Leader's own valid reports that it has verified.
+    rejects_valid: Option<bool>,
     /// Which side to mend, once the waiting reports have shown it.
     remedy: Remedy,
     is_clock_wrong: bool,
@@ -328,6 +330,17 @@ impl Contact {
         }
         *last = Some((rejected, Instant::now() + REST_A_ROW * buckets as u32));
         Ok(rejected >= least)
+    }
+
+    /// Whether the Helper has [rejected a valid report](super::own_report), and accepted none since. It is tested until it has.
+    pub(crate) async fn rejects_valid_reports(&self, prober: Prober<'_>) -> Result<bool, TransientError> {
+        if self.knowledge.lock().rejects_valid == Some(false) {
+            return Ok(false);
+        }
+        let shown = prober.rejects_valid_reports().await?;
+        let known = &mut self.knowledge.lock().rejects_valid;
+        *known = shown.or(*known);
+        Ok(*known == Some(true))
     }
 
     /// Notes that the Helper has accepted a report.

@@ -4,7 +4,7 @@
 //! how long to poll.
 //! [`prober`] sends it test jobs, which risk no report, and [`exchange`] asks a splitsum Helper for its status. [`finding`]
 //! judges the answers, [`contact`] and [`body_limit`] remember them for this node's jobs, and [`remedy`] says who must mend
-//! a difference.
+//! a difference. [`own_report`] finds a wrong verify key at other software.
 //! On control's leader, [`watch`] confirms and ends tasks as [`dealings`] decides, and has [`keys`] find those that the Helper
 //! has lost.
 //! For a Helper with an agreement, [`partner_watch`] does all that in one exchange, by an [`agenda`], and [`launch`] offers it tasks.
@@ -21,6 +21,7 @@ mod exchange;
 pub(crate) mod finding;
 mod keys;
 pub(crate) mod launch;
+mod own_report;
 mod partner_watch;
 pub(crate) mod prober;
 mod remedy;

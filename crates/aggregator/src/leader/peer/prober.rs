@@ -1,14 +1,15 @@
 //! Makes and sends [test jobs](crate::test_job), which find out what the Helper would do with real ones.
 //!
-//! A test report's proof is broken, so it counts nowhere. Only the one that confirms a Helper of other software is valid, and
-//! that is [dated](VALID_REPORT_TIME) where no batch can hold it. None is stored, so no ledger of the Leader's has them.
+//! A test report's proof is broken, so it counts nowhere. The one that confirms a Helper of other software is valid, and
+//! is [dated](VALID_REPORT_TIME) where no batch can hold it. So is the [last resort](super::own_report), but for its date.
+//! None is stored, so no ledger of the Leader's has them.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use crypto::{
-    Forgery, Sharder,
+    BatchAggregation, Forgery, Sharder,
     hpke::{self, PrivateKey},
 };
 use dap::{
@@ -65,9 +66,9 @@ enum Proof {
     Broken,
 }
 
-struct TestJob {
-    report: ReportId,
-    request: Bytes,
+pub(super) struct TestJob {
+    pub report: ReportId,
+    pub request: Bytes,
 }
 
 impl Prober<'_> {
@@ -99,21 +100,35 @@ impl Prober<'_> {
     async fn examine_other(self, base: &str, keys: &Response<Bytes>) -> Result<Finding, PeerError> {
         let key = usable_key(keys).ok();
         let mut finding = self.examine_with(base, key.clone()).await?;
-        let is_uncollectable =
-            self.task.closed.state(self.task.dap().bucket_of(VALID_REPORT_TIME)) == BucketState::Expired;
         let is_undecided = finding.status.is_none() && finding.agreement.differs() != Some(true);
-        if self.task.handshake.awaits_helper && is_undecided && is_uncollectable && key.is_some() {
-            let job = Self { now: VALID_REPORT_TIME, ..self }.make_job(Proof::Valid, key, 0).await;
-            let verdict = match self.call(&job).send_to(self.client, base, Purpose::Real).await.outcome {
-                // An asynchronous Janus takes a job whose reports have expired, and then does not know it.
-                Err(PeerError::Refused(it)) if it.is(ProblemType::UnrecognizedAggregationJob) => {
-                    Err(Reason::ReportDropped)
-                }
-                reply => self.verdict(&job, &reply?)?,
-            };
-            finding.agreement = finding.agreement.after_valid_report(verdict);
+        if let Some(key) = key.filter(|_| self.task.handshake.awaits_helper && is_undecided) {
+            finding.agreement =
+                finding.agreement.after_valid_report(self.try_old_valid_report(base, &key).await?);
         }
         Ok(finding)
+    }
+
+    /// The Helper's verdict on a valid report that no batch can hold. If one could, the report is dropped here.
+    pub(super) async fn try_old_valid_report(
+        self,
+        base: &str,
+        key: &HpkeConfig,
+    ) -> Result<Result<(), Reason>, PeerError> {
+        if self.task.closed.state(self.task.dap().bucket_of(VALID_REPORT_TIME)) != BucketState::Expired {
+            return Ok(Err(Reason::ReportDropped));
+        }
+        let (job, _) = Self { now: VALID_REPORT_TIME, ..self }.make_valid(key).await;
+        self.send_valid(base, &job).await
+    }
+
+    pub(super) async fn send_valid(self, base: &str, job: &TestJob) -> Result<Result<(), Reason>, PeerError> {
+        match self.call(job).send_to(self.client, base, Purpose::Real).await.outcome {
+            // An asynchronous Janus takes a job whose reports have expired, and then does not know it.
+            Err(PeerError::Refused(it)) if it.is(ProblemType::UnrecognizedAggregationJob) => {
+                Ok(Err(Reason::ReportDropped))
+            }
+            reply => self.verdict(job, &reply?),
+        }
     }
 
     async fn examine_with(self, base: &str, key: Option<HpkeConfig>) -> Result<Finding, PeerError> {
@@ -172,7 +187,7 @@ impl Prober<'_> {
     }
 
     /// The Helper's verdict on a report that is sound but for its proof.
-    async fn try_broken_proof(
+    pub(super) async fn try_broken_proof(
         self,
         base: &str,
         key: &Option<HpkeConfig>,
@@ -212,7 +227,7 @@ impl Prober<'_> {
     }
 
     /// The reply from the Helper's `hpke_config`. It may have no key that this build can encrypt to.
-    async fn keys_for_tests(self, base: &str) -> Result<Response<Bytes>, PeerError> {
+    pub(super) async fn keys_for_tests(self, base: &str) -> Result<Response<Bytes>, PeerError> {
         let keys = self.fetch_keys(base).await.map_err(PeerError::unavailable)?;
         // A task that already works may have a link that serves no keys.
         if keys.status().is_server_error() || self.task.handshake.awaits_helper && !keys.status().is_success()
@@ -328,10 +343,20 @@ impl Prober<'_> {
 
     /// A job of one forged report, at least `bytes` long. Without `helper_key`, the Helper cannot decrypt it.
     async fn make(self, helper_key: Option<HpkeConfig>, bytes: usize) -> TestJob {
-        self.make_job(Proof::Broken, helper_key, bytes).await
+        self.make_job(Proof::Broken, helper_key, bytes).await.0
     }
 
-    async fn make_job(self, proof: Proof, helper_key: Option<HpkeConfig>, bytes: usize) -> TestJob {
+    /// A job of one valid report, and that report's [offset](BatchAggregation::into_offset).
+    pub(super) async fn make_valid(self, helper_key: &HpkeConfig) -> (TestJob, BatchAggregation) {
+        self.make_job(Proof::Valid, Some(helper_key.clone()), 0).await
+    }
+
+    async fn make_job(
+        self,
+        proof: Proof,
+        helper_key: Option<HpkeConfig>,
+        bytes: usize,
+    ) -> (TestJob, BatchAggregation) {
         let id = ReportId(self.client.core.env.platform.random());
         let task = self.task.dap().clone();
         let verifier = self.task.verifier.clone();
@@ -356,12 +381,13 @@ impl Prober<'_> {
             };
             let mut payload = report.helper_share.payload.to_vec();
             payload.resize(payload.len() + bytes.saturating_sub(encode(&payload).len()), 0);
-            encode(&payload)
+            let offset = match proof {
+                Proof::Valid => leading.aggregation(&[0]).into_offset(&task),
+                Proof::Broken => BatchAggregation::default(),
+            };
+            (TestJob { report: id, request: encode(&payload).into() }, offset)
         };
-        TestJob {
-            report: id,
-            request: self.client.core.add_up(self.task.verifier.report_len(), make).await.into(),
-        }
+        self.client.core.add_up(self.task.verifier.report_len(), make).await
     }
 }
 

@@ -242,9 +242,10 @@ impl Sim {
                 continue;
             }
             assert_eq!([leader.expired, helper.expired], [0; 2], "R10: expired early. {what}");
+            let own = u64::from(record.own_reports.get(&task.key).is_some_and(|it| it.1 == this));
             assert_eq!(
                 [leader.aggregated, helper.aggregated],
-                [count(&Fate::is_accepted); 2],
+                [0, own].map(|more| count(&Fate::is_accepted) + more),
                 "P1, P2: {what}"
             );
             if self.may_be_forgotten(task, this) {

@@ -89,6 +89,10 @@ pub struct Record {
     pub gone_at_helper: Option<state::TaskKey>,
     pub tasks: Vec<Arc<TaskInfo>>,
     pub fates: BTreeMap<ReportKey, Fate>,
+    /// The jobs of one report that the Leader has made itself.
+    own_jobs: BTreeSet<JobKey>,
+    /// The one such report of a task that the Helper has counted.
+    pub own_reports: BTreeMap<TaskKey, (ReportId, Bucket)>,
     jobs: BTreeMap<JobKey, Job>,
     /// The jobs that the Helper has been asked to cancel, which need not have been sent.
     cancellations: Vec<JobName>,
@@ -240,7 +244,16 @@ impl History {
             assert_eq!(task.dap.draft, Draft::V09, "a fence goes under an ID that the Leader chose");
             record.fences.insert(path.clone());
         }
-        if is_valid_test(&task, &request) {
+        if share_request.is_none()
+            && !(is_test(&request) || is_inquiry(&request) || is_valid_test(&task, &request))
+            && let Ok([init]) = decode_request(&task.dap, &body).as_deref()
+            && record.fates.keys().all(|key| key.1 != init.share.metadata.id)
+            && record.own_jobs.insert(job_key(&request))
+        {
+            let is_suspect = |fate: &Fate| fate.report.forgery.is_some() || fate.first_sent.is_some();
+            assert!(record.fates.values().any(is_suspect), "the Leader makes a report without cause");
+        }
+        if is_valid_test(&task, &request) || record.own_jobs.contains(&job_key(&request)) {
             request.headers_mut().insert(super::wire::TEST_HEADER, 1.into());
         }
         if share_request.is_some() || is_test(&request) || is_inquiry(&request) {
@@ -325,6 +338,16 @@ impl History {
             return self.inquiry_answered(sent, now, reply);
         }
         if is_valid_test(&sent.task, &sent.request) {
+            return;
+        }
+        if self.record.lock().own_jobs.contains(&job_key(&sent.request)) {
+            let dap = &sent.task.dap;
+            if !matches!(decode_response(dap, reply.body()).unwrap()[..], [(_, Answer::Reject(_))]) {
+                let metadata = decode_request(dap, sent.request.body()).unwrap()[0].share.metadata;
+                let own = (metadata.id, dap.bucket_of(metadata.time));
+                let first = *self.record.lock().own_reports.entry(sent.task.key).or_insert(own);
+                assert_eq!(first, own, "the Helper counts two of the Leader's own reports");
+            }
             return;
         }
         if is_test(&sent.request) {

@@ -1,0 +1,104 @@
+//! Tells a wrong verify key or type at a Helper of other software from junk, which gets the same verdicts.
+//!
+//! Only a valid report shows the difference, and only one that the Leader has made is known to be valid. A Helper may drop
+//! that of the year 2000 unverified. Then the Leader makes one of the oldest date that the Helper does verify, where it is least
+//! likely to share a batch with real reports. A sound Helper counts it, so control [records](OwnReport) it first, and its batch
+//! is [corrected](crate::leader::collection::offsets). At most one of a task ever counts.
+
+use dap::{HpkeConfig, Reason, ReportId, Time};
+use state::{
+    Capability, GroupId,
+    control::{NoteOwnReport, OwnReport, ReadOwnReport},
+};
+
+use super::{
+    client::{CallResult, PeerError},
+    prober::{Prober, TestJob, usable_key},
+};
+use crate::error::TransientError;
+
+impl Prober<'_> {
+    /// Whether the Helper calls a valid report invalid, unless no test has shown that either way.
+    pub(super) async fn rejects_valid_reports(self) -> Result<Option<bool>, TransientError> {
+        let core = &self.client.core;
+        let last = match core.can(Capability::OwnReports) {
+            true => core.read(GroupId::CONTROL, &ReadOwnReport(self.task.key)).await?,
+            false => None,
+        };
+        let last = last.as_ref();
+        if last.is_some_and(|it| it.is_counted == Some(true)) {
+            return Ok(Some(false));
+        }
+        let test = async |base| {
+            let outcome = self.test_validity(base, last).await;
+            CallResult { outcome, may_have_acted: false, connection_failed: false }
+        };
+        let shown = self.client.at_any_address(self.task, test).await.0.outcome;
+        // A test that fails neither stops the task, nor lets it go on.
+        Ok(shown.ok().flatten().or(last.is_some_and(|it| it.shows_difference).then_some(true)))
+    }
+
+    async fn test_validity(self, base: &str, last: Option<&OwnReport>) -> Result<Option<bool>, PeerError> {
+        let key = usable_key(&self.keys_for_tests(base).await?).map_err(PeerError::unavailable)?;
+        match self.try_old_valid_report(base, &key).await {
+            Ok(Ok(())) => return Ok(Some(false)),
+            Ok(Err(Reason::VdafVerifyError)) => return Ok(Some(true)),
+            _ if !self.client.core.can(Capability::OwnReports) => return Ok(None),
+            _ => {}
+        }
+        let mut own = match last.filter(|it| it.is_counted.is_none()) {
+            Some(unanswered) => unanswered.clone(),
+            None => {
+                let Some(time) = self.oldest_verified_date(base, &key).await? else { return Ok(None) };
+                let (TestJob { report, request }, offset) = Self { now: time, ..self }.make_valid(&key).await;
+                let shows_difference = last.is_some_and(|it| it.shows_difference);
+                self.note(OwnReport {
+                    id: report.0,
+                    time,
+                    request,
+                    offset,
+                    is_counted: None,
+                    shows_difference,
+                })
+                .await?
+            }
+        };
+        if own.is_counted.is_none() {
+            let job = TestJob { report: ReportId(own.id), request: own.request.clone() };
+            let verdict = Self { now: own.time, ..self }.send_valid(base, &job).await?;
+            // A Helper that does not repeat its answers calls a replay what it has counted.
+            let is_counted = matches!(verdict, Ok(()) | Err(Reason::ReportReplayed));
+            let shows_difference =
+                !is_counted && (own.shows_difference || verdict == Err(Reason::VdafVerifyError));
+            own = self.note(OwnReport { is_counted: Some(is_counted), shows_difference, ..own }).await?;
+        }
+        Ok((own.shows_difference || own.is_counted == Some(true)).then_some(own.shows_difference))
+    }
+
+    /// About the oldest timestamp that the Helper verifies, in a bucket that is open and that no earlier Leader can collect.
+    async fn oldest_verified_date(self, base: &str, key: &HpkeConfig) -> Result<Option<Time>, PeerError> {
+        let (task, key) = (self.task, &Some(key.clone()));
+        let precision = task.dap().time_precision_secs;
+        let younger = |&age: &u64| (age > 0).then_some(if age > precision { age / 2 } else { 0 });
+        for age in Vec::from_iter(std::iter::successors(Some(task.settings.max_report_age_secs), younger)) {
+            let now = self.now.minus(age);
+            let bucket = task.dap().bucket_of(now);
+            if task.closed.is_open(bucket)
+                && !task.precedes_start(bucket)
+                && task.dap().options.excludes(now).is_none()
+                && (Self { now, ..self }).try_broken_proof(base, key).await? == Err(Reason::VdafVerifyError)
+            {
+                return Ok(Some(now));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Tells control, and returns what is on record. Another node's report or verdict may have come first.
+    async fn note(self, own: OwnReport) -> Result<OwnReport, PeerError> {
+        let noted = self.client.core.propose(GroupId::CONTROL, &NoteOwnReport(self.task.key, own)).await;
+        noted
+            .map_err(PeerError::unavailable)?
+            .ok_or_else(|| PeerError::unavailable("the task has been deleted"))
+    }
+}
