@@ -30,7 +30,7 @@ pub(crate) async fn watch(core: Arc<Core>) {
         if core.cache().is_some_and(|cache| cache.metadata.backups.are_in_use)
             && core.read_stale(GroupId::CONTROL, &IsBackupOutdated).await.unwrap_or(false)
         {
-            let detail = "a task, a deletion, a key or a token is in no backup, and a scheduled key waits until it is: run `splitsum backup`";
+            let detail = "a key, or a change to a task or a partner, is in no backup, and a scheduled key waits until it is: run `splitsum backup`";
             core.alarms.raise(AlarmKind::BackupOutdated, None, detail);
         } else {
             core.alarms.clear(AlarmKind::BackupOutdated, None);

@@ -9,11 +9,11 @@
 use http::{HeaderMap, header::CONTENT_TYPE};
 use serde::{Deserialize, Serialize};
 use state::{
-    control::{Generation, Handshake},
+    control::{Generation, Handshake, TaskSettings},
     format,
 };
 
-use crate::{v5::PARAMETERS_HEADER, vouching::DIGEST_PARAMETER};
+use crate::{core::Core, error::TransientError, v5::PARAMETERS_HEADER, vouching::DIGEST_PARAMETER};
 
 /// Its value is in hexadecimal. It is left out while neither cluster has been restored.
 const PARAMETER: &str = "generations=";
@@ -63,6 +63,15 @@ impl Generations {
                 None => helper.map(|it| it.since) <= restored_at,
             }
     }
+}
+
+/// Fails while a partner's restore is dated in the future. To hear of it would close the buckets until then for good, and a second
+/// restore on right clocks would pass for an earlier one. Jobs wait meanwhile.
+pub(crate) fn check_date(core: &Core, heard: Generation) -> Result<(), TransientError> {
+    let latest = core.time_bounds()?.trusted.plus(TaskSettings::MAX_LEAD_SECS);
+    (heard.since <= latest).then_some(()).ok_or(TransientError::Busy(
+        "a restore from a backup is dated in the future: if its clocks were ahead, restore that cluster again on right ones",
+    ))
 }
 
 #[cfg(test)]

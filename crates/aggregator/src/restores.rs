@@ -155,7 +155,13 @@ pub(crate) async fn watch(core: Arc<Core>) {
         let has_shown = |key: &PartnerKey| partners.get(key).is_some_and(|it| it.showed_restore_at.is_some());
         let restored =
             partners.differences(&all_well).filter(has_shown).flat_map(|key| tasks.of_partner(key));
-        let detail = if let Some(names) = names_of(restored.map(|(_, record)| record)) {
+        let detail = if era::may_be_far_ahead(&core, &cache.metadata) {
+            Some(
+                "the clocks are over two days beyond the backup and `--lost-at`. Correct them now if they are wrong: after ten \
+                 minutes the restore goes on, and closes buckets by them"
+                    .into(),
+            )
+        } else if let Some(names) = names_of(restored.map(|(_, record)| record)) {
             Some(format!(
                 "the other operator remembers more of this cluster than it does, so its disks are old copies. Put the \
                  newest back, or see `splitsum task recover --help`. These tasks are stopped: {names}"

@@ -13,6 +13,8 @@ use crate::{core::Core, error::TransientError};
 
 /// How long control's replicas have to say how often it has been recovered.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// How long after its backup a restore is no surprise: a day between backups, and one to find new machines.
+const USUAL_GAP_SECS: u64 = 2 * 86_400;
 
 /// The era that control should be in, if `metadata` is of an earlier one.
 pub(super) async fn due(core: &Core, metadata: &ClusterMetadata) -> Result<Option<u16>, TransientError> {
@@ -26,10 +28,24 @@ pub(super) async fn due(core: &Core, metadata: &ClusterMetadata) -> Result<Optio
 pub(super) async fn date(core: &Core, metadata: &ClusterMetadata) -> Result<(), TransientError> {
     if metadata.is_era_undated() && metadata.placement.serves(GroupId::CONTROL) {
         let now = core.undisputed_time().await?.ok_or(TransientError::Busy("the clocks disagree"))?;
+        if may_be_far_ahead(core, metadata) {
+            return Err(TransientError::Busy("the clocks may be ahead"));
+        }
         let cluster = crate::status::leader_id(&metadata.identity).0;
         core.propose(GroupId::CONTROL, &DateEra { era: metadata.era(), now, cluster }).await?;
     }
     Ok(())
+}
+
+/// Whether a restore's date should wait, because the clocks are far beyond both its backup and `--lost-at`. New machines often
+/// start with wrong clocks, and the date closes buckets for good. The wait ends once the clocks have kept their time for as long as
+/// any step must last.
+pub(crate) fn may_be_far_ahead(core: &Core, metadata: &ClusterMetadata) -> bool {
+    let undated = metadata.losses.restored.filter(|it| it.at.is_none());
+    undated.zip(core.now()).is_some_and(|(restored, now)| {
+        let known = restored.backed_up_at.max(restored.lost_at.unwrap_or_default());
+        now > known.plus(USUAL_GAP_SECS) && core.clock.has_just_stepped()
+    })
 }
 
 /// Fails while an era is due.

@@ -210,6 +210,12 @@ impl ClusterClock {
         self.readings.load().as_deref().is_some_and(|readings| readings.step.is_some())
     }
 
+    /// Whether they have stepped, and that has not lasted long enough to be believed, whatever a Helper says.
+    pub(crate) fn has_just_stepped(&self) -> bool {
+        let step = self.readings.load().as_deref().and_then(|readings| readings.step);
+        step.is_some_and(|(since, _)| since.elapsed() < STEP_DOUBTED_FOR)
+    }
+
     /// The time that has surely passed, for what cannot be undone. It is [steady](Self::steady) time, except that a
     /// node counts on from control's watermark in its first ten minutes.
     pub(crate) fn proven(&self) -> Option<Time> {

@@ -12,6 +12,7 @@ use state::{
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::TransientError,
+    generations,
     restores::Hearing,
     status::{Status, StatusAsk},
     test_job::{self, Description, Harm},
@@ -46,7 +47,11 @@ impl Consequences {
                 _ if !is_current => None,
                 Some(heard) => handshake.restores.is_news(heard).then_some(Some(heard)),
                 None => {
-                    let is_past = |known: &Generation| ask.is_new || known.cluster != ask.leader.0;
+                    // A later restore that names no generation has closed every bucket of which there are sums here.
+                    let restored_at = ask.testimony.as_ref().and_then(Testimony::restored_at);
+                    let is_past = |known: &Generation| {
+                        ask.is_new || known.cluster != ask.leader.0 || Some(known.since) < restored_at
+                    };
                     handshake.restores.partners.filter(|known| is_same_task && is_past(known)).map(|_| None)
                 }
             },
@@ -118,6 +123,7 @@ pub(super) async fn heed(
     let is_same_task = comparison.is_some_and(|it| it.harm() == Harm::None);
     let Consequences { freezes, successor, ends_at, generation } =
         Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
+    generation.flatten().map(|heard| generations::check_date(core, heard)).transpose()?;
     let is_raised = cache.metadata.format.has(Capability::Partners);
 
     let _turn = core.partners_in_control.take(record.owner()).await;

@@ -366,6 +366,7 @@ impl Founded {
     /// Removes a partner whose Leader, if it is one, is this `bearer`.
     pub(super) fn remove_partner(&mut self, key: PartnerKey, bearer: Bearer) {
         self.timelines.forget(key);
+        self.added.exposed_copies.remove(&key);
         let metadata = self.change_metadata();
         metadata.partners.remove(&key);
         metadata.grants.retain(|_, grant| grant.partner != Some(key));
@@ -405,7 +406,9 @@ impl Founded {
             old.lost_keys().all(|lost| new.lost_keys().any(|known| known == lost)),
             "the task's Helper has lost a key that its clients may hold, and that partner's record lacks it",
         )?;
-        if old.name.is_none() {
+        let was_own = old.name.is_none();
+        self.stop_if_copy_was_missed(task, from, key);
+        if was_own {
             self.remove_partner(from, Bearer::Task(task));
         }
         self.change_metadata().partners.insert(key, new);

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Bearer, ClusterMetadata, Control, Declined, Founded, KeyState, PartnerKey, RotateKeyAvoiding};
-use crate::{TaskKey, message::requests};
+use super::{Bearer, ClusterMetadata, Control, Declined, Founded, KeyState, PartnerKey, RotateKeyAvoiding, TaskRecord, TaskSettings};
+use crate::{Capability, TaskKey, message::requests};
 
 requests! {
     since V6;
@@ -31,19 +31,11 @@ pub struct Backups {
     pub latest: Option<Coverage>,
     /// The pending key is advertised only once a backup holds it.
     pub(super) key_awaits_backup: bool,
-    /// The tasks before this one are [settled](Self::has_settled).
+    /// The tasks before this one are [settled](ClusterMetadata::has_settled).
     settled_before: Option<TaskKey>,
     /// The cluster has been restored, so there may be backups that it knows nothing of. They may have settled any task that its
     /// own backup had not.
     pub(super) may_have_others: bool,
-}
-
-impl Backups {
-    /// Whether it is fixed, alike in every backup, if a Helper may release this task's batches early. A task's first backup
-    /// fixes that.
-    pub(super) fn has_settled(&self, task: TaskKey) -> bool {
-        Some(task) < self.settled_before
-    }
 }
 
 /// How far control had come when a snapshot was read.
@@ -88,11 +80,39 @@ pub struct ReadSnapshot {
     pub now: Time,
 }
 
+/// How an operator frees a task from what its backups say.
+const START_AFRESH: &str =
+    "Delete every backup, run `splitsum backup stop --all-are-deleted`, and repeat this command";
+
 impl ClusterMetadata {
+    /// Whether it is fixed, alike in every backup, if a Helper may release this task's batches early. A task's first backup
+    /// fixes that.
+    pub(super) fn has_settled(&self, task: TaskKey) -> bool {
+        Some(task) < self.backups.settled_before || self.added.settled_anew.contains(&task)
+    }
+
+    /// Refuses a repair under which a report could be released before its bucket has ended by the settings in a backup.
+    pub(super) fn check_repair_against_backups(&self, task: TaskKey, new: &TaskSettings) -> Result<(), Declined> {
+        let TaskRecord { settings: old, handshake, .. } = &self.tasks[&task];
+        let Backups { are_in_use, latest, may_have_others, .. } = &self.backups;
+        let is_in_no_backup = !are_in_use || !may_have_others && latest.as_ref().is_some_and(|it| it.next_task <= task) && !self.has_settled(task);
+        let releases_sooner = new.task.is_leader_selected()
+            || self.identity.role == Role::Leader && new.collect_early
+            || !new.task.time_precision_secs.is_multiple_of(old.task.time_precision_secs);
+        let is_allowed_for = old.releases_early() || handshake.restores.is_early;
+        Declined::unless(
+            is_in_no_backup || !releases_sooner || is_allowed_for || !self.format.has(Capability::ExactBackups),
+            format_args!(
+                "with this collect_early, batch_size or time_precision, a restore of an earlier backup could release a \
+                 report twice. {START_AFRESH}"
+            ),
+        )
+    }
+
     /// Whether a Helper may release a batch of this task before its end. A restore opens the buckets that had not ended when
     /// the cluster was lost, unless its backup says that they may have been released.
     pub fn may_release_early(&self, task: TaskKey) -> bool {
-        if self.backups.has_settled(task) {
+        if self.has_settled(task) {
             self.tasks.get(&task).is_some_and(|record| record.handshake.restores.is_early)
         } else {
             !self.backups.may_have_others
@@ -122,6 +142,7 @@ impl Founded {
         *are_in_use
             && latest.as_ref().is_none_or(|latest| {
                 self.metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)) > latest.next_task
+                    || self.added.backups_outdated_at > latest.version
                     || self.metadata.deleted.len() > latest.deleted_tasks
                     || self.metadata.partners.last_key_used() > latest.last_partner
                     || self.metadata.keys.iter().any(|key| !latest.key_ids.contains(&key.id))
@@ -133,14 +154,17 @@ impl Founded {
         let metadata = &self.metadata;
         Declined::unless(
             early.iter().all(|&task| metadata.may_release_early(task)),
-            "--allow-early: an earlier backup may hold the task without it, and a restore of that one could release a bucket \
-             twice. Delete every backup, run `splitsum backup stop --all-are-deleted`, and repeat this command",
+            format_args!(
+                "--allow-early: an earlier backup may hold the task without it, and a restore of that one could release a \
+                 bucket twice. {START_AFRESH}"
+            ),
         )?;
         if metadata.identity.role == Role::Helper && !metadata.backups.may_have_others {
-            let new = metadata.tasks.iter().filter(|&(&task, _)| !metadata.backups.has_settled(task));
+            let new = metadata.tasks.iter().filter(|&(&task, _)| !metadata.has_settled(task));
             early.extend(new.filter(|(_, record)| record.settings.collect_early).map(|(&task, _)| task));
             self.metadata.backups.settled_before =
                 Some(metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)));
+            self.metadata.added.settled_anew.clear();
             for task in early {
                 self.change_handshake(task, |it| it.restores.is_early = true);
             }
@@ -161,7 +185,10 @@ impl Founded {
                 backups.latest = Some(new);
             }
             NoteBackup::Written(_) => {}
-            NoteBackup::Stopped => *backups = Backups::default(),
+            NoteBackup::Stopped => {
+                *backups = Backups::default();
+                self.metadata.added.settled_anew.clear();
+            }
         }
         Ok(())
     }
@@ -180,6 +207,6 @@ impl Founded {
     }
 }
 
-/// Asks whether backups are in use, and a task, a deletion, a key or a token is newer than the latest.
+/// Asks whether backups are in use, and the latest lacks a key, or a [change](super::outdating) to a task or a partner.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct IsBackupOutdated;

@@ -53,6 +53,23 @@ impl ClusterMetadata {
         (self.era() as u8).wrapping_mul(KEY_ID_STEP_PER_ERA) | 1
     }
 
+    /// The ID that a new key's follows: the `newest` key's, unless control may have forgotten keys without knowing how often.
+    /// It is then drawn from the new key's `secret`, so that two restores of one backup or copy differ.
+    pub(super) fn key_id_to_step_from(&self, newest: u8, secret: &dap::Secret) -> u8 {
+        let drawn = blake3::derive_key("splitsum key ID", secret.expose())[0];
+        let is_copy = self.added.copy_noticed_at.is_some()
+            || self.format.has(Capability::LossesByTask)
+                && self.partners.values().any(|partner| partner.showed_restore_at.is_some());
+        if is_copy {
+            // The forgotten keys came just after the newest, so this is among the half of all IDs that lie farthest from it.
+            newest.wrapping_add((64 + drawn / 2).wrapping_mul(self.key_id_step()))
+        } else if self.losses.restored.is_some() {
+            drawn
+        } else {
+            newest
+        }
+    }
+
     /// The key for a new task. It lies below the first of the next era, so not even a recovery brings it back.
     pub(super) fn next_task_key(&self) -> Result<TaskKey, Declined> {
         let last = self.tasks.last_key_used().map_or(0, |key| key.0);

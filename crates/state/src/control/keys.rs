@@ -342,10 +342,7 @@ impl Founded {
             return Ok(());
         }
         self.check_room_for_key()?;
-        // Clients may hold keys that the lost cluster or an earlier restore made, and must find their IDs unknown.
-        let drawn =
-            self.metadata.losses.restored.map(|_| blake3::derive_key("splitsum key ID", secret.expose())[0]);
-        let after = drawn.unwrap_or(after);
+        let after = self.metadata.key_id_to_step_from(after, &secret);
         let ids =
             (1..=u8::MAX).map(|step| after.wrapping_add(step.wrapping_mul(self.metadata.key_id_step())));
         let mut free = ids.filter(|id| keys.iter().all(|key| key.id != *id) && !lost.contains(id));

@@ -304,10 +304,12 @@ impl Founded {
         *at = Some(now);
         let lost_at = *lost_at;
         for task in Vec::from_iter(tasks.keys().copied()) {
-            let partner_resets = self.timelines.has_heard(self.metadata.tasks[&task].partner);
-            let is_settled =
-                self.metadata.identity.role == Role::Leader || self.metadata.backups.has_settled(task);
-            let lead = if is_settled { 0 } else { TaskSettings::MAX_LEAD_SECS };
+            let partner_resets = self.partner_resets(task);
+            let leads = self.metadata.identity.role == Role::Leader;
+            let is_settled = leads || self.metadata.has_settled(task);
+            // A Helper counts reports that are a little ahead of its clocks, and such a Leader keeps them in its sums.
+            let has_sums_ahead = !leads && !partner_resets && self.metadata.format.has(Capability::ExactBackups);
+            let lead = if is_settled && !has_sums_ahead { 0 } else { TaskSettings::MAX_LEAD_SECS };
             let TaskRecord { settings, handshake, standing, .. } = self.change_task(task);
             handshake.restores.own = partner_resets.then_some(Generation { cluster, since: now });
             // The lost cluster may have sent or accepted reports under these settings.
@@ -322,6 +324,18 @@ impl Founded {
             self.skip_numbers(task, resumes_at);
             self.lose_before(task, edge);
         }
+    }
+
+    /// Whether a task's partner will reset its sums when it hears of a restore.
+    ///
+    /// A backup may be from before the partner was first heard. Only a splitsum that has run the task without ever giving its
+    /// testimony is too old to reset them.
+    fn partner_resets(&self, task: TaskKey) -> bool {
+        let TaskRecord { partner, standing, .. } = self.metadata.tasks[&task];
+        self.timelines.has_heard(partner)
+            || self.metadata.format.has(Capability::ExactBackups)
+                && self.metadata.partners[&partner].is_splitsum()
+                && (partner.has_agreement() || standing.phase == Phase::Unused)
     }
 
     fn hear_generation(&mut self, HearGeneration { task, generation, lost_before }: HearGeneration) {

@@ -32,6 +32,7 @@ mod keys;
 mod launches;
 mod losses;
 mod members;
+mod outdating;
 mod overlap;
 mod own_reports;
 mod partners;
@@ -65,6 +66,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 pub(crate) use self::batches::Batches;
+pub(crate) use self::restores::ExposedCopy;
 pub use self::{
     ages::KeepResults,
     agreements::{
@@ -389,9 +391,11 @@ impl Machine for Control {
                 })
             }
             _ => {
+                let before = outdating::Before::of(&state.metadata);
                 let reply = HANDLERS.iter().find_map(|apply| apply(state, &message));
                 state.metadata.tasks.settle();
                 state.metadata.partners.settle();
+                before.inspect(|before| state.outdate_backups(before));
                 reply.unwrap_or_else(|| message.unknown())
             }
         }

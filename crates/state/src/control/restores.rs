@@ -52,6 +52,16 @@ impl Timelines {
     }
 }
 
+/// An old copy that a partner has exposed, and that the cluster has gone on from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ExposedCopy {
+    noticed_at: Time,
+    /// The cluster's [epochs](Timeline::epochs) when it went on. A copy that is put back later has more, or lacks this record.
+    epochs: u64,
+    /// The tasks after this one were added in the knowledge of the loss.
+    last_task: Option<TaskKey>,
+}
+
 /// Begins an epoch. Each leader of control does so before it moves the watermark.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BeginEpoch {
@@ -139,15 +149,29 @@ impl Founded {
         let record = self.change_metadata().partners.get_mut(&partner);
         let Some(shown_at) = record.and_then(|it| it.showed_restore_at.take()) else { return };
         self.timelines.partners.entry(partner).and_modify(Recollection::give_up_loss);
-        for task in self.tasks_of(partner) {
-            let noticed_at = &mut self.change_task(task).handshake.restores.recovery_noticed_at;
-            *noticed_at = Some(shown_at).max(*noticed_at);
-            let latest = noticed_at.unwrap_or(shown_at).plus(TaskSettings::MAX_LEAD_SECS);
-            self.skip_numbers(task, latest);
-        }
+        self.tasks_of(partner).into_iter().for_each(|task| self.stop_for_copy(task, shown_at));
         if self.metadata.format.has(Capability::LossesByTask) {
             let known = &mut self.metadata.added.copy_noticed_at;
             *known = Some(shown_at).max(*known);
+            let (epochs, last_task) = (self.timelines.own.epochs(), self.metadata.tasks.last_key_used());
+            self.added.exposed_copies.insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
+        }
+    }
+
+    fn stop_for_copy(&mut self, task: TaskKey, shown_at: Time) {
+        let noticed_at = &mut self.change_task(task).handshake.restores.recovery_noticed_at;
+        *noticed_at = Some(shown_at).max(*noticed_at);
+        let latest = noticed_at.unwrap_or(shown_at).plus(TaskSettings::MAX_LEAD_SECS);
+        self.skip_numbers(task, latest);
+    }
+
+    /// Stops a task that moves between partners, if only the new one has exposed an old copy. It will not do so again.
+    pub(super) fn stop_if_copy_was_missed(&mut self, task: TaskKey, from: PartnerKey, to: PartnerKey) {
+        let [known, exposed] = [from, to].map(|partner| self.added.exposed_copies.get(&partner).copied());
+        let is_missed =
+            |copy: &ExposedCopy| Some(task) <= copy.last_task && known.is_none_or(|it| it.epochs < copy.epochs);
+        if let Some(copy) = exposed.filter(is_missed) {
+            self.stop_for_copy(task, copy.noticed_at);
         }
     }
 

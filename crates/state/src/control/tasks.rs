@@ -438,6 +438,7 @@ impl Founded {
             Err("dap, max_report_age and expire_after cannot be repaired")
         };
         checked.map_err(|cause| Declined(cause.into()))?;
+        self.metadata.check_repair_against_backups(key, &new)?;
         if self.metadata.namesake(Some(old.partner), &new.task).is_some_and(|other| other != key) {
             return Err(Declined("another task has that name".into()));
         }
@@ -462,6 +463,9 @@ impl Founded {
             let partner = self.metadata.partners.remove(&record.partner).expect("each task has a partner");
             record.partner = PartnerKey::made_for(key);
             self.metadata.partners.insert(record.partner, partner);
+        }
+        if self.metadata.has_settled(old_key) && self.metadata.format.has(Capability::ExactBackups) {
+            self.metadata.added.settled_anew.insert(key);
         }
         let mut closed = Closed::default();
         closed.expire_before(record.settings.expired_before(self.metadata.watermark.unwrap_or_default()));

@@ -79,6 +79,11 @@ impl Timeline {
         self.epochs.last_mut().into_iter().for_each(|epoch| epoch.beats += 1);
     }
 
+    /// How many epochs there have been.
+    pub(super) fn epochs(&self) -> u64 {
+        self.dropped + self.epochs.len() as u64
+    }
+
     fn latest(&self) -> Option<Beat> {
         let (&epoch, earlier) = self.epochs.split_last()?;
         let place = self.dropped.saturating_add(earlier.len() as u64);
@@ -97,6 +102,11 @@ impl Timeline {
 }
 
 impl Testimony {
+    /// When the cluster that gives it was last restored from a backup.
+    pub fn restored_at(&self) -> Option<dap::Time> {
+        self.timeline.era.0
+    }
+
     /// Whether it is no longer than any cluster's can be. A partner does not get to choose the size of an entry in control.
     pub fn is_well_formed(&self) -> bool {
         self.timeline.epochs.len() <= EPOCHS_KEPT && self.remembers.len() <= CLUSTERS_KEPT

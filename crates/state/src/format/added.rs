@@ -13,6 +13,8 @@ use crate::TaskKey;
 pub(crate) struct AddedToMetadata {
     /// When the latest old copy was noticed that the cluster has gone on from.
     pub copy_noticed_at: Option<dap::Time>,
+    /// The keys that repairs have given, since the last backup, to tasks which a backup had settled.
+    pub settled_anew: std::collections::BTreeSet<TaskKey>,
     /// The tokens that an earlier Leader has too, of each moved task that has since got a newer one.
     pub shared_tokens: BTreeMap<TaskKey, Vec<crate::control::TokenHash>>,
 }
@@ -24,6 +26,10 @@ pub struct AddedToControl {
     pub(crate) own_reports: BTreeMap<TaskKey, crate::control::OwnReport>,
     /// Each collector's token that a rotation has replaced.
     pub(crate) replaced_tokens: std::collections::BTreeSet<crate::control::TokenHash>,
+    /// The version of the metadata that a backup must have reached.
+    pub backups_outdated_at: u64,
+    /// The latest old copy that each partner has exposed, once the cluster has gone on from it.
+    pub(crate) exposed_copies: BTreeMap<crate::control::PartnerKey, crate::control::ExposedCopy>,
     /// The latest restore of each cluster for which a task's sums were reset, before the one in the task's record.
     pub generations: BTreeMap<TaskKey, BTreeMap<[u8; 8], dap::Time>>,
 }

@@ -98,6 +98,8 @@ capabilities! {
     Backups: V6,
     /// Control remembers old copies, lets each task go on from one alone, and tells a moved task's Leaders apart.
     LossesByTask: V7,
+    /// Any change to a task or a partner outdates a backup, and no repair lets a restore release a bucket twice.
+    ExactBackups: V7,
     /// A partner's software is declared, and a task is confirmed and ended by agreement with it.
     Partners: V6,
     /// No node takes a send out of doubt because it was refused.

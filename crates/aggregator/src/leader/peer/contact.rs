@@ -139,6 +139,8 @@ impl Contact {
         (self.task.standing.phase == Phase::Withdrawn) == (task.standing.phase == Phase::Withdrawn)
             && self.task.settings.has_same_parameters(&task.settings)
             && self.task.settings.has_same_ages(&task.settings)
+            // A Helper that has been restored may hold the task as it was before a repair.
+            && self.task.handshake.restores.partners == task.handshake.restores.partners
             && self.task.partner.software == task.partner.software
             && link_of(&self.task).urls == link_of(task).urls
     }

@@ -18,6 +18,7 @@ use super::{
 use crate::{
     core::{Core, metadata::KnownTask},
     error::TransientError,
+    generations,
     restores::{self, Hearing},
     status::{Status, StatusAsk},
     test_job::{self, Description},
@@ -160,6 +161,16 @@ pub(super) fn finding_of(
     })
 }
 
+/// Fails while the Helper's loss reaches further than right clocks allow. To hear of it would close those buckets for good.
+fn check_edge(core: &Core, settings: &TaskSettings, edge: dap::Bucket) -> Result<(), TransientError> {
+    /// One wrong clock can date a loss a day ahead, and the loss reaches a day and a few minutes beyond its date.
+    const FURTHEST_SECS: u64 = 2 * (86_400 + TaskSettings::MAX_LEAD_SECS);
+    let furthest = settings.task.bucket_of(core.time_bounds()?.trusted.plus(FURTHEST_SECS)).next();
+    (edge <= furthest).then_some(()).ok_or(TransientError::Busy(
+        "the Helper has closed buckets that are days ahead: if its clocks were wrong, restore it on right ones",
+    ))
+}
+
 /// Tells control what the Helper has shown of a task, unless it knows.
 pub(super) async fn record(
     core: &Core,
@@ -172,13 +183,15 @@ pub(super) async fn record(
         core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: finding.helper_end() }).await?;
     }
     if let Some(Status { generation, lost_before, .. }) = finding.status
-        && generation.is_some_and(|heard| handshake.restores.is_news(heard))
+        && let Some(heard) = generation.filter(|&heard| handshake.restores.is_news(heard))
     {
+        generations::check_date(core, heard)?;
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before }).await?;
     } else if let Some(Status { lost_before: Some(edge), .. }) = finding.status
         && settings.task.is_leader_selected()
         && core.task(task).await?.closed.end_of_expired(dap::Bucket(edge.0.saturating_sub(1))).is_none()
     {
+        check_edge(core, settings, edge)?;
         core.propose_idempotent(GroupId::CONTROL, &HearOfLoss(task, edge)).await?;
     }
     let differs = finding.agreement.differs();
