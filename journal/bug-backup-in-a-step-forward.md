@@ -1,12 +1,8 @@
-# Open: backup in a step forward
+# A backup kept a step of the clocks
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** The Helper's clocks all jump 30 days ahead for a few seconds, which also sets off its daily backup.
-Later it is lost, and restored from that backup, on right clocks. Reports of the next hour must count.
-
-**Cause.** `era.rs:28`, `exchange.rs:177`, `losses.rs:131,298,333`
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/backup-in-a-step-forward`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** `restore` refused a true `--lost-at`, and without one closed 30 days.
+- **Cause.** A backup was dated by cluster time, and a restore takes that date to have passed.
+- **Fix.** The date leaves out a step forward that is still in doubt.
+- **Cost.** A backup in the first ten minutes after a long stop is dated before the stop.
+- **Test.** `tests/cases/backup-in-a-step-forward`.

@@ -1,11 +1,8 @@
-# Open: new collector asks for no backup
+# `partner collectors` asked for no backup
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** `partner collectors` does not outdate a backup, so a restore brings a removed collector back.
-
-**Cause.** What outdates a backup is listed by hand.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/new-collector-asks-for-no-backup`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** A restored Helper took tasks for a collector whose credential had leaked, and refused the new one.
+- **Cause.** `backup_outdated` went by a list of changes that was kept by hand.
+- **Fix.** At format 7 control compares each changed task and partner before and after every command
+  (`control/outdating.rs`), so no list of commands can fall behind.
+- **Test.** `tests/cases/new-collector-asks-for-no-backup`.

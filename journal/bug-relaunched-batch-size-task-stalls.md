@@ -1,11 +1,8 @@
-# Open: relaunched batch size task stalls
+# A relaunched `batch_size` task counted nothing
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** A relaunched `batch_size` task still counts nothing after 25 hours.
-
-**Cause.** `forgotten.rs:86`, `helper/selected.rs:44`
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/relaunched-batch-size-task-stalls`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** 25 hours after its Helper had been restored without it, a follower still waited for batch 1.
+- **Cause.** The Helper's mark of forgotten buckets dissolved batches by their intervals, and a selected batch has none
+  in time.
+- **Fix.** Once the Leader has sent reports, it takes that mark as a loss, as if the backup had held the task.
+- **Test.** `tests/cases/relaunched-batch-size-task-stalls`.

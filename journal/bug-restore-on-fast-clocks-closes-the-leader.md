@@ -1,13 +1,13 @@
-# Open: restore on fast clocks closes the leader
+# A restore on fast clocks closed 30 days at the healthy Leader
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** The Helper is restored, without --lost-at, on new machines whose clocks are 30 days ahead for their
-first few seconds. The Leader's clocks are right all along. Once the Helper's are right too, the first bucket that
-begins after that must take uploads and give a total.
-
-**Cause.** `era.rs:28`, `exchange.rs:177`, `losses.rs:131,298,333`
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/restore-on-fast-clocks-closes-the-leader`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** Uploads were refused for 30 days, and a second restore passed for an earlier one.
+- **Cause.** The restore was dated by the new clocks at once, and the partner took any date.
+- **Fix.** A restore waits ten minutes, with an alarm, if its clocks are over two days beyond the backup and
+  `--lost-at`. Neither role takes in a generation, a testimony or an edge that lies in its future, so a second restore
+  mends the first.
+- **Not taken.** Dating by proven time, or clamping the edge. Both could release a bucket twice.
+- **Cost.** Ten minutes for an old backup without `--lost-at`. Clocks that are less far ahead, or stay so, need that
+  second restore.
+- **Test.** `tests/cases/restore-on-fast-clocks-closes-the-leader`, also with `--again` and `--a-day`. The last showed
+  that refusing the generation is not enough: the testimony made the Leader call the second restore an old copy.

@@ -1,12 +1,8 @@
-# Open: restore renews keep results
+# A restore renewed `keep_results`
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** A task has `keep_results = "1d"`. Twenty hours after a release, the Leader makes a backup, and is
-restored from it. It then runs for eight hours more, so the result must be deleted.
-
-**Cause.** `losses.rs:283`, `partner_watch.rs`
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/restore-renews-keep-results`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** A result that was to go after a day was still there after 28 hours.
+- **Cause.** A backup did not say when each result was stored, so a restore stored them all as new.
+- **Fix.** At format 7 each page of results comes with their ages.
+- **Cost.** One more call for each page of a backup.
+- **Test.** `tests/cases/restore-renews-keep-results`.

@@ -1,12 +1,9 @@
-# Open: restore strands a bucket that was ahead
+# A restore left open a bucket that could never match
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** A bucket that a Helper's restore leaves open mismatches, if the Leader runs other software.
-
-**Cause.** `losses.rs:155,308` omit the five minutes' lead. The case uses 0.5.0. Other software has the bug too, so give
-it a stand-in.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/restore-strands-a-bucket-that-was-ahead`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** The Leader had counted a report of the next bucket, which the restored Helper lacked. That batch
+  mismatched for good.
+- **Cause.** A Helper counts reports up to five minutes ahead, and the edge of the loss left that out.
+- **Fix.** At format 7 a Helper whose Leader keeps its sums adds those five minutes.
+- **Cost.** Five more minutes of buckets are lost with such a Leader.
+- **Test.** `tests/cases/restore-strands-a-bucket-that-was-ahead`, in which a front makes the Leader speak only DAP.

@@ -1,14 +1,14 @@
-# Open: restore undoes a repair
+# A restore undid a repair
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** The Helper imports a task with a mistyped `chunk_length`, and corrects that with `task repair`. Its
-operator makes a backup whenever `backup_outdated` asks for one. The task runs, the Helper is lost, and the Leader takes
-100 reports meanwhile. The Helper is restored from its latest backup, and the repair is repeated, as the manual says.
-The waiting reports must count.
-
-**Cause.** `control/backups.rs:120`. A new generation should also void the last test (`peer/contact.rs:216`).
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/restore-undoes-a-repair`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** `task repair` asked for no backup. The restored task had the mistyped settings, and was frozen. If
+  the Helper was soon back, the Leader's backlog was rejected.
+- **Cause.** `backup_outdated` went by a list of changes that was kept by hand. The Leader also trusted its last test of
+  the lost Helper.
+- **Fix.** At format 7 control compares each changed task and partner before and after every command
+  (`control/outdating.rs`), so no list of commands can fall behind. A new generation voids the Leader's last test, so
+  reports wait for a better backup.
+- **Not taken.** Letting the restored task be repaired. The lost cluster may have verified reports under the old
+  settings.
+- **Cost.** The alarm comes more often, and once when format 7 is raised.
+- **Test.** `tests/cases/restore-undoes-a-repair`.

@@ -1,12 +1,7 @@
-# Open: restored helper keeps deleted task
+# A restored Helper kept an agreement's only deleted task
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** Under an agreement, the Leader deletes its only task, and the Helper deletes it too. The Helper is
-then restored from a backup that still has it. It must delete the task again, with its secrets and results.
-
-**Cause.** `losses.rs:283`, `partner_watch.rs`
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/restored-helper-keeps-deleted-task`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** Its secrets and results stayed for good.
+- **Cause.** The Leader notices a restore in the exchange about its tasks, and makes none when it has no task.
+- **Fix.** A Leader with no task left under an agreement repeats its deletions every 30 seconds.
+- **Test.** `tests/cases/restored-helper-keeps-deleted-task`.

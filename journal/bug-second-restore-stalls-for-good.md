@@ -1,11 +1,9 @@
-# Open: second restore stalls for good
+# A second restore of a Leader stalled for good
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** A Leader that is restored twice, from a backup made just after `task move`, gets 503 for its jobs.
-
-**Cause.** The backup has not yet heard the Helper under the task's agreement.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/second-restore-stalls-for-good`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** The Helper answered each job with 503.
+- **Cause.** The backup had not heard the Helper under the agreement, so the second restore named no generation. The
+  Helper knew the first one's, and took the jobs for the lost cluster's.
+- **Fix.** At format 7 a task under an agreement always gets a generation. A Helper also sets one aside if the Leader's
+  testimony shows a later restore.
+- **Test.** `tests/cases/second-restore-stalls-for-good`.

@@ -1,12 +1,8 @@
-# Open: usage is zero after a restore
+# `partner usage` billed 0 after a restore
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
-
-**How it showed.** A Helper counts and releases 100 reports, makes a backup, and is restored from it. `partner usage`,
-by which it bills, must then give those 100 reports, or say that its figure is incomplete.
-
-**Cause.** `admin/usage.rs`
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/usage-is-zero-after-a-restore`, expected to fail.
+- **Found by** a model tester, on release 0.6.0.
+- **How it showed.** It gave 0 for 100 released reports, as if that were exact.
+- **Cause.** Counts live in lanes and shards, which no backup holds.
+- **Fix.** Like the ledger, the command now says that its figures are incomplete, for a range that begins before a
+  restore or an old copy. The counts themselves are gone.
+- **Test.** `tests/cases/usage-is-zero-after-a-restore`.

@@ -4,6 +4,8 @@ import glob
 from machines import *
 
 HISTOGRAM = '{ type = "histogram", length = 4 }'
+# An import must give every parameter.
+CHUNKED = '{ type = "histogram", length = 4, chunk_length = 2 }'
 
 
 def need(seconds, holds, what):
@@ -139,6 +141,13 @@ class Imported:
         (WORK / "import.toml").write_text(f"{text}\n[task.agreed]\n{fields}")
         is_new = ["--never-ran-elsewhere"] * (verb == "import")
         return cluster.run("task", verb, "import.toml", *is_new, must=must)
+
+    def share_through(self, front, leader, helper, text):
+        """Each imports the task as if the other ran other software. The Leader reaches only the front."""
+        self.give(leader, "import", text, partner_software="other")
+        # The link is set even though the check after it fails.
+        leader.run("task", "link", "t", "--helper-address", front, "--helper-software", "other", must=False)
+        self.give(helper, "import", text, partner_software="other")
 
 
 def back_up_if_asked(cluster):

@@ -151,7 +151,8 @@ async fn a_leader_launches_and_retires_tasks_alone_within_its_helpers_limits() {
     let token = Secret::new(offer["aggregator_token"].as_str().unwrap());
     let profile = Profile { token, ..helper.admin().unwrap().profile().clone() };
     assert!(!Admin::new(profile.clone()).unwrap().is_admitted().await.unwrap());
-    let backups = [backup::Begin::NAME, backup::ReadPiece::NAME, backup::ReadResults::NAME];
+    let backups =
+        [backup::Begin::NAME, backup::ReadPiece::NAME, backup::ReadResults::NAME, backup::ReadAges::NAME];
     let others = ["change-partner", "change-policy", "start-task", "usage", "invite", "join", "reset-admin"];
     for call in backups.into_iter().chain(others) {
         let request =

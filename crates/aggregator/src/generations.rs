@@ -9,7 +9,8 @@
 use http::{HeaderMap, header::CONTENT_TYPE};
 use serde::{Deserialize, Serialize};
 use state::{
-    control::{Generation, Handshake, TaskSettings},
+    Capability,
+    control::{Generation, Handshake, LeaderId, TaskSettings},
     format,
 };
 
@@ -51,6 +52,11 @@ impl Generations {
         value(PARAMETER).and_then(decode).or(is_splitsum.then(Self::default))
     }
 
+    /// Whether they name a restore of the Leader for which a Helper with this `handshake` has not reset its sums.
+    pub(crate) fn are_news(self, handshake: &Handshake) -> bool {
+        self.leader.is_some_and(|named| handshake.restores.is_news(named))
+    }
+
     /// Whether a Helper knows the same, given its task's `handshake`, its own ID, and when it was last restored.
     pub(crate) fn fit(self, handshake: &Handshake, cluster: [u8; 8], restored_at: Option<dap::Time>) -> bool {
         let leads =
@@ -65,11 +71,19 @@ impl Generations {
     }
 }
 
+/// The Leader that a Helper's task is to move to, while that can have counted nothing yet. Until then all the sums are an earlier
+/// Leader's, so its restore must still reset them.
+pub(crate) fn awaited_successor(core: &Core, handshake: &Handshake) -> Option<LeaderId> {
+    let successor = handshake.successor.filter(|_| core.can(Capability::LossesByTask))?;
+    (core.time_bounds().ok()?.latest.plus(TaskSettings::MAX_LEAD_SECS) < successor.from)
+        .then_some(successor.id)
+}
+
 /// Fails while a partner's restore is dated in the future. To hear of it would close the buckets until then for good, and a second
 /// restore on right clocks would pass for an earlier one. Jobs wait meanwhile.
-pub(crate) fn check_date(core: &Core, heard: Generation) -> Result<(), TransientError> {
+pub(crate) fn check_date(core: &Core, restored_at: dap::Time) -> Result<(), TransientError> {
     let latest = core.time_bounds()?.trusted.plus(TaskSettings::MAX_LEAD_SECS);
-    (heard.since <= latest).then_some(()).ok_or(TransientError::Busy(
+    (restored_at <= latest).then_some(()).ok_or(TransientError::Busy(
         "a restore from a backup is dated in the future: if its clocks were ahead, restore that cluster again on right ones",
     ))
 }

@@ -24,6 +24,7 @@ use crate::{
     background::era,
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
+    generations,
     status::leader_id,
 };
 
@@ -68,6 +69,7 @@ impl Hearing {
             let mut after = before.clone();
             after.hear(&timeline, &testimony, (1 + partners / NOTES_PER_BEAT) as u32);
             if after != before {
+                testimony.restored_at().map(|at| generations::check_date(core, at)).transpose()?;
                 if after.shows_loss() {
                     era::check(core).await?;
                 }

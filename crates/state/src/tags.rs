@@ -168,6 +168,8 @@ pub(crate) enum Tag {
     Claims = 191,
     StartTask = 192,
     AcceptRestoreOf = 193,
+    TakeOverByToken = 194,
+    ReadResultAges = 195,
     FixTask = 200,
     NoteTest = 201,
     PauseTask = 202,

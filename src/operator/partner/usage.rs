@@ -40,7 +40,7 @@ struct Row {
 
 impl Row {
     fn cells(&self) -> [String; 6] {
-        let Usage { reports, rejected, bytes, batches } = self.usage;
+        let Usage { reports, rejected, bytes, batches, .. } = self.usage;
         let [reports, rejected, bytes, batches] =
             [reports, rejected, bytes, batches].map(|it| it.to_string());
         [self.partner.clone(), self.task.clone().unwrap_or_default(), reports, rejected, bytes, batches]
@@ -60,6 +60,11 @@ pub(super) async fn run(operator: &Operator, Args { name, from, to, by_task, csv
         }
     }
     let rows = Vec::from_iter(sums.into_iter().map(|((partner, task), usage)| Row { partner, task, usage }));
+    if rows.iter().any(|row| row.usage.incomplete) {
+        eprintln!(
+            "warning: these figures are incomplete: the cluster was restored, and has lost counts from this range of time"
+        );
+    }
     operator.report(&rows, |rows| match csv {
         true => print::csv(HEADINGS, rows.iter().map(Row::cells)),
         false => print::table(HEADINGS, rows.iter().map(Row::cells)),

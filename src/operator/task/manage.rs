@@ -293,6 +293,10 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             operator.report(&admin.call(&api::RecoverTasks { task, drop_reports }).await?, |names| {
                 match &names[..] {
                     [] => "No such task is stopped.".into(),
+                    names if drop_reports => format!(
+                        "These tasks go on: {}\n`splitsum status` names any that are stopped now, such as another partner's.",
+                        names.join(", ")
+                    ),
                     names => format!("These tasks go on: {}", names.join(", ")),
                 }
             })

@@ -218,6 +218,12 @@ fn a_leader_of_the_last_release_gives_up_a_bucket_that_its_restored_helper_has_l
     assert_case_passes("old-leader-waits-for-a-lost-bucket", "released");
 }
 
+#[test]
+#[ignore = "builds the last release, and takes two minutes"]
+fn a_move_that_began_before_the_upgrade_is_called_off_without_a_loss() {
+    assert_case_passes("old-restore-wipes-sums-after-an-upgrade", "released");
+}
+
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);

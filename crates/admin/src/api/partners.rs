@@ -205,6 +205,9 @@ pub struct Usage {
     pub bytes: u64,
     /// The batches that have a result.
     pub batches: u64,
+    /// The cluster has been restored since some of these buckets began, so the figures may be too low.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub incomplete: bool,
 }
 
 impl Usage {
@@ -214,5 +217,6 @@ impl Usage {
         self.rejected += other.rejected;
         self.bytes += other.bytes;
         self.batches += other.batches;
+        self.incomplete |= other.incomplete;
     }
 }

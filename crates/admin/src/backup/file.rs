@@ -42,6 +42,8 @@ pub enum Record {
     Snapshot(Bytes),
     /// Some results.
     Results(Vec<(TaskKey, Finished)>),
+    /// The same from format 7 on, with [when each was released](super::ReadAges).
+    AgedResults(Vec<(TaskKey, Finished)>, Vec<u64>),
 }
 
 /// The key that opens backups.

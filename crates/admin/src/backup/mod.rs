@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
-    TaskKey,
+    Capability, TaskKey,
     control::{ClusterMetadata, Control, Coverage, Finished, ResultKey},
     format,
 };
@@ -53,6 +53,13 @@ pub struct ReadResults {
     pub after: Option<ResultKey>,
 }
 
+/// Asks when each of these results was released, by control's own age.
+#[derive(Serialize, Deserialize)]
+pub struct ReadAges {
+    /// The results.
+    pub results: Vec<ResultKey>,
+}
+
 /// Tells the cluster that a backup is on a disk or, with `None`, that no backup exists any longer.
 #[derive(Serialize, Deserialize)]
 pub struct End {
@@ -73,6 +80,11 @@ impl Call for ReadPiece {
 impl Call for ReadResults {
     const NAME: &str = "backup-results";
     type Reply = Packed<Vec<(TaskKey, Finished)>>;
+}
+
+impl Call for ReadAges {
+    const NAME: &str = "backup-ages";
+    type Reply = Vec<u64>;
 }
 
 impl Call for End {
@@ -139,14 +151,20 @@ pub async fn write(admin: &Admin, path: &Path, key: &PublicKey, allow_early: Vec
             break piece.coverage;
         }
     };
-    let mut summary = Summary::of(&Control::metadata_in(&snapshot)?, 0);
+    let metadata = Control::metadata_in(&snapshot)?;
+    let mut summary = Summary::of(&metadata, 0);
     let mut after = None;
     loop {
         let Packed(page) = admin.call(&ReadResults { after }).await?;
         let Some((task, last)) = page.last() else { break };
         after = Some((*task, last.request.batch));
         summary.results += page.len();
-        file.add(&Record::Results(page))?;
+        if metadata.format.has(Capability::ExactBackups) {
+            let results = page.iter().map(|(task, result)| (*task, result.request.batch)).collect();
+            file.add(&Record::AgedResults(page, admin.call(&ReadAges { results }).await?))?;
+        } else {
+            file.add(&Record::Results(page))?;
+        }
     }
     file.finish()?;
     let end = admin.call(&End { written: Some(coverage) }).await;
@@ -159,7 +177,7 @@ pub fn check(path: &Path, key: &PrivateKey) -> Result<(Summary, ClusterMetadata)
     while let Some(record) = reader.read()? {
         match record {
             Record::Snapshot(piece) => snapshot.extend_from_slice(&piece),
-            Record::Results(page) => results += page.len(),
+            Record::Results(page) | Record::AgedResults(page, _) => results += page.len(),
         }
     }
     let metadata = Control::metadata_in(&snapshot).with_context(|| path.display().to_string())?;

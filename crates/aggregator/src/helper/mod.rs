@@ -100,8 +100,11 @@ impl Helper {
         named: Option<Generations>,
     ) -> Result<(), TransientError> {
         let cache = self.core.cache_with(|cache| cache.is_ready).await?;
-        let fits =
-            |named: Generations| named.fit(&task.handshake, task.leader_id.0, cache.metadata.restored_at());
+        let awaits_move = crate::generations::awaited_successor(&self.core, &task.handshake).is_some();
+        let fits = |named: Generations| {
+            named.fit(&task.handshake, task.leader_id.0, cache.metadata.restored_at())
+                && !(awaits_move && named.are_news(&task.handshake))
+        };
         if !cache.metadata.is_restore_undated()
             && status::record_of(&cache, task.key)?.handshake.restores == task.handshake.restores
             && named.is_none_or(fits)

@@ -5,7 +5,7 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         AgreeToEnd, DeclareSoftware, EndTask, FixTask, Generation, Handshake, HearGeneration, HearOfPast,
-        NoteSuccessor, Software, Successor, TaskRecord, Testimony, TokenHash,
+        NoteSuccessor, Software, Successor, TakeOverByToken, TaskRecord, Testimony, TokenHash,
     },
 };
 
@@ -69,8 +69,12 @@ pub(super) async fn answer(
 ) -> Result<(Description, Status, Option<Testimony>), TransientError> {
     let mut cache = core.refresh().await?;
     let is_shut_out = record_of(&cache, task)?.handshake.end_for(Some(ask.leader)).is_some();
-    if is_shut_out && token.is_some_and(|token| cache.metadata.outranks_successor(task, token)) {
-        core.propose_idempotent(GroupId::CONTROL, &NoteSuccessor(task, None)).await?;
+    if let Some(token) = token.filter(|&token| is_shut_out && cache.metadata.outranks_successor(task, token))
+    {
+        let dap = &record_of(&cache, task)?.settings.task;
+        let from = dap.start_of(dap.bucket_of(core.time_bounds()?.now).next());
+        let successor = Successor { id: ask.leader, from };
+        core.propose_idempotent(GroupId::CONTROL, &TakeOverByToken { task, token, successor }).await?;
         cache = core.refresh().await?;
     }
     if heed(core, &cache, task, &ask).await? {
@@ -118,12 +122,24 @@ pub(super) async fn heed(
     task: TaskKey,
     ask: &StatusAsk,
 ) -> Result<bool, TransientError> {
+    // Which buckets are lost follows from the task as the backup has it.
+    if cache.metadata.is_restore_undated() {
+        return Err(TransientError::Starting);
+    }
     let record = record_of(cache, task)?;
     let comparison = test_job::compare_description(&record.settings, &ask.parameters);
     let is_same_task = comparison.is_some_and(|it| it.harm() == Harm::None);
     let Consequences { freezes, successor, ends_at, generation } =
         Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
-    generation.flatten().map(|heard| generations::check_date(core, heard)).transpose()?;
+    let generation = match generations::awaited_successor(core, &record.handshake) {
+        Some(successor) if successor != ask.leader && !ask.is_new => {
+            ask.generation.filter(|&heard| record.handshake.restores.is_news(heard)).map(Some)
+        }
+        // It must not set aside the generation that the present Leader's jobs name.
+        Some(_) if !ask.is_new => generation.filter(Option::is_some),
+        _ => generation,
+    };
+    generation.flatten().map(|heard| generations::check_date(core, heard.since)).transpose()?;
     let is_raised = cache.metadata.format.has(Capability::Partners);
 
     let _turn = core.partners_in_control.take(record.owner()).await;
@@ -137,7 +153,9 @@ pub(super) async fn heed(
         let declare = DeclareSoftware { partner: record.partner, software: Software::Splitsum };
         _ = core.propose_idempotent(GroupId::CONTROL, &declare).await?;
     }
-    let succeeds = is_raised && successor != record.handshake.successor;
+    // A Leader that has come back by a token still names the start that it had before it left.
+    let may_succeed = ask.is_new || !cache.metadata.ranks_leaders_by_token(task);
+    let succeeds = is_raised && may_succeed && successor != record.handshake.successor;
     if succeeds {
         core.propose_idempotent(GroupId::CONTROL, &NoteSuccessor(task, successor)).await?;
     }

@@ -23,7 +23,7 @@ use super::peer::{
     prober::Prober,
 };
 use crate::{
-    core::{clock::TimeBounds, metadata::KnownTask},
+    core::{alarms::AlarmKind, clock::TimeBounds, metadata::KnownTask},
     settings::FULL_RATE_POLLERS,
 };
 
@@ -39,6 +39,10 @@ const DOUBLINGS: u32 = 6;
 const ANSWER_LASTS: Duration = Duration::from_secs(60);
 /// How many of a partner's tasks take turns to ask it.
 const SPEAKERS: usize = 8;
+/// How long a node asks in vain before it raises an alarm.
+const ALARM_AFTER: Duration = Duration::from_secs(600);
+/// Tells that alarm from those about one task's Helper.
+const ALARM_SOURCE: &str = "witness";
 
 fn is_in_use(task: &TaskRecord) -> bool {
     task.standing.phase != Phase::Withdrawn
@@ -71,13 +75,19 @@ impl Ends {
 pub(crate) async fn ask_while_in_doubt(client: Arc<HelperClient>) {
     let core = &client.core;
     let mut questions = BTreeMap::<Vec<String>, TimeQuestion>::new();
-    let mut ends = Ends::default();
+    let (mut ends, mut satisfied_at) = (Ends::default(), Instant::now());
     loop {
         if let Some(cache) = core.cache() {
             let all = &cache.metadata.tasks;
             let tasks = || {
                 let speakers = cache.metadata.partners.keys().flat_map(|&partner| {
-                    all.of_partner(partner).filter(|(_, task)| is_in_use(task)).take(SPEAKERS)
+                    // The Helper may have deleted those that have ended.
+                    let those = |has_ended| {
+                        all.of_partner(partner)
+                            .filter(move |(_, task)| is_in_use(task) && task.closed.has_ended() == has_ended)
+                    };
+                    let have_all_ended = those(false).next().is_none();
+                    those(have_all_ended).take(SPEAKERS)
                 });
                 speakers.filter_map(|(key, _)| cache.task_by_key(key))
             };
@@ -101,7 +111,23 @@ pub(crate) async fn ask_while_in_doubt(client: Arc<HelperClient>) {
                 if let Some(time) = join_all(asks).await.into_iter().flatten().max() {
                     core.clock.hear_witness(time);
                     core.read_clocks().await;
+                    satisfied_at = Instant::now();
                 }
+            } else {
+                satisfied_at = Instant::now();
+            }
+            if satisfied_at.elapsed() > ALARM_AFTER && core.clock.is_stepping() {
+                let detail = "the clocks have stepped or the cluster was stopped, and no Helper gives its time, so nothing \
+                              expires or ends. One of them must answer for one of its tasks, with a `Date` header";
+                core.alarms.raise_with(
+                    None,
+                    (AlarmKind::HelperClock, Default::default()),
+                    None,
+                    ALARM_SOURCE,
+                    detail,
+                );
+            } else {
+                core.alarms.clear_for(AlarmKind::HelperClock, None, ALARM_SOURCE);
             }
         }
         core.rest(core.spaced(ASK_EVERY, FULL_RATE_POLLERS).min(ASK_AT_LEAST_EVERY)).await;

@@ -280,17 +280,20 @@ fn an_earlier_leader_finishes_its_own_buckets_and_cannot_spoil_its_successors() 
         );
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
 
-        // A rotation of the token lets the task move again, also for a node that has yet to hear of it.
+        // Only a new token lets the task move again, also at a node that has yet to hear of it.
         let reads = sim.helper.hold_from::<ReadMetadata>(Leg::Request, NodeId(3));
         let (token, now) = (aggregator::token_hash(b"next"), sim.helper.time());
         sim.helper
             .order(&RotateToken { bearer: Bearer::Task(task.key), token, now, overlap_secs: 3600 })
             .await
             .unwrap();
-        let job = earlier.job(&sim.reports(task, sim.leader.time(), 1));
+        let [with_old_token, mut job] =
+            [(); 2].map(|()| earlier.job(&sim.reports(task, sim.leader.time(), 1)));
+        job.request.headers_mut().insert("authorization", "Bearer next".parse().unwrap());
         sim.helper.serve(NodeId(3), job.request.clone()).await;
         drop(reads);
         assert_eq!(earlier.verdicts(&job).await, [Ok(())]);
+        assert_eq!(earlier.verdicts(&with_old_token).await, [Err(Reason::TaskExpired)]);
     });
 }
 

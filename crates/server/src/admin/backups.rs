@@ -1,12 +1,12 @@
 //! The calls that `splitsum backup` makes.
 
-use admin::backup::{Begin, End, Packed, Piece, ReadPiece, ReadResults};
+use admin::backup::{Begin, End, Packed, Piece, ReadAges, ReadPiece, ReadResults};
 use bytes::Bytes;
 use dap::Role;
 use parking_lot::Mutex;
 use state::{
     GroupId, TaskKey,
-    control::{Coverage, Declined, Finished, NoteBackup, ReadSnapshot},
+    control::{Coverage, Declined, Finished, NoteBackup, ReadResultAges, ReadSnapshot},
 };
 
 use super::{ApiError, Outcome, Session};
@@ -61,6 +61,11 @@ impl Session<'_> {
     ) -> Outcome<Packed<Vec<(TaskKey, Finished)>>> {
         self.require_fresh()?;
         Ok(Packed(aggregator::backups::read_results(self.node, after).await?))
+    }
+
+    pub(super) async fn backup_ages(&self, ReadAges { results }: ReadAges) -> Outcome<Vec<u64>> {
+        self.require_fresh()?;
+        Ok(self.node.read(GroupId::CONTROL, &ReadResultAges(results)).await?)
     }
 
     pub(super) async fn end_backup(&self, End { written }: End) -> Outcome<()> {

@@ -220,6 +220,7 @@ impl AdminEndpoint {
             api::ListTokens::NAME => answer(body, |call| session.tokens(call)).await,
             backup::ReadPiece::NAME => answer(body, |call| session.backup_piece(call)).await,
             backup::ReadResults::NAME => answer(body, |call| session.backup_results(call)).await,
+            backup::ReadAges::NAME => answer(body, |call| session.backup_ages(call)).await,
             api::FindToken::NAME => answer(body, |call| session.find_token(call)).await,
             _ if head.extensions.get::<HungUp>().is_some() => Err(ApiError::unavailable(HungUp::REFUSAL)),
             api::RevokeToken::NAME => answer(body.audited(&session), |call| session.revoke_token(call)).await,

@@ -48,6 +48,7 @@ impl Session<'_> {
                     rejected: counts.rejected.values().sum::<u64>() + counts.duplicate,
                     bytes: counts.stored * label.report_bytes,
                     batches,
+                    incomplete: Some(call.from) <= metadata.counts_lost_until(),
                 },
             }
         });

@@ -47,6 +47,9 @@ pub async fn restore(
         Ok(Record::Results(results)) => {
             adopt.take().into_iter().chain([Restore::Results(results)]).map(Ok).collect()
         }
+        Ok(Record::AgedResults(results, ages)) => {
+            adopt.take().into_iter().chain([Restore::AgedResults(results, ages)]).map(Ok).collect()
+        }
         Err(error) => vec![Err(error)],
     });
     Ok((found(dir, plan, origin, steps).await?, summary))

@@ -6,7 +6,10 @@ use bytes::Bytes;
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Bearer, ClusterMetadata, Control, Declined, Founded, KeyState, PartnerKey, RotateKeyAvoiding, TaskRecord, TaskSettings};
+use super::{
+    Bearer, ClusterMetadata, Control, Declined, Founded, KeyState, PartnerKey, RotateKeyAvoiding, TaskRecord,
+    TaskSettings,
+};
 use crate::{Capability, TaskKey, message::requests};
 
 requests! {
@@ -92,16 +95,26 @@ impl ClusterMetadata {
     }
 
     /// Refuses a repair under which a report could be released before its bucket has ended by the settings in a backup.
-    pub(super) fn check_repair_against_backups(&self, task: TaskKey, new: &TaskSettings) -> Result<(), Declined> {
+    pub(super) fn check_repair_against_backups(
+        &self,
+        task: TaskKey,
+        new: &TaskSettings,
+    ) -> Result<(), Declined> {
         let TaskRecord { settings: old, handshake, .. } = &self.tasks[&task];
         let Backups { are_in_use, latest, may_have_others, .. } = &self.backups;
-        let is_in_no_backup = !are_in_use || !may_have_others && latest.as_ref().is_some_and(|it| it.next_task <= task) && !self.has_settled(task);
+        let is_in_no_backup = !are_in_use
+            || !may_have_others
+                && latest.as_ref().is_some_and(|it| it.next_task <= task)
+                && !self.has_settled(task);
         let releases_sooner = new.task.is_leader_selected()
             || self.identity.role == Role::Leader && new.collect_early
             || !new.task.time_precision_secs.is_multiple_of(old.task.time_precision_secs);
         let is_allowed_for = old.releases_early() || handshake.restores.is_early;
         Declined::unless(
-            is_in_no_backup || !releases_sooner || is_allowed_for || !self.format.has(Capability::ExactBackups),
+            is_in_no_backup
+                || !releases_sooner
+                || is_allowed_for
+                || !self.format.has(Capability::ExactBackups),
             format_args!(
                 "with this collect_early, batch_size or time_precision, a restore of an earlier backup could release a \
                  report twice. {START_AFRESH}"

@@ -19,7 +19,13 @@ requests! {
     Command AgreeToEnd => ();
 }
 
+requests! {
+    since V7;
+    Command TakeOverByToken => ();
+}
+
 handlers! {
+    take_over_by_token,
     confirm_tasks,
     note_difference,
     note_named,
@@ -62,6 +68,11 @@ impl TaskRecord {
 }
 
 impl ClusterMetadata {
+    /// Whether tokens tell a task's Leaders apart, which is from a rotation until the older tokens lapse.
+    pub fn ranks_leaders_by_token(&self, task: TaskKey) -> bool {
+        self.added.shared_tokens.contains_key(&task)
+    }
+
     /// Whether one of a task's tokens is newer than its [`Successor`]. Whoever was given that token leads the task.
     pub fn outranks_successor(&self, task: TaskKey, token: TokenHash) -> bool {
         self.added.shared_tokens.get(&task).is_some_and(|shared| !shared.contains(&token))
@@ -98,6 +109,18 @@ pub struct NoteNamed(pub TaskKey, pub bool);
 /// Sets [`Handshake::successor`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NoteSuccessor(pub TaskKey, pub Option<Successor>);
+
+/// Makes a Leader the task's [`Successor`], if it has shown a token that [outranks](ClusterMetadata::outranks_successor) the
+/// present one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeOverByToken {
+    /// The task.
+    pub task: TaskKey,
+    /// The token. Its jobs need not name their Leader, so none that is under way is rejected.
+    pub token: TokenHash,
+    /// The Leader, and from when the task has ended for all others.
+    pub successor: Successor,
+}
 
 /// Has a Helper ask its Leader to end a task. An end is only ever brought forward.
 #[derive(Debug, Serialize, Deserialize)]
@@ -150,6 +173,15 @@ impl Founded {
             self.metadata.added.shared_tokens.remove(&task);
         }
         self.change_handshake(task, |it| it.successor = successor);
+    }
+
+    fn take_over_by_token(&mut self, TakeOverByToken { task, token, successor }: TakeOverByToken) {
+        if self.metadata.outranks_successor(task, token) {
+            let tokens = self.metadata.tokens(Bearer::Task(task));
+            let older = tokens.iter().copied().take_while(|&it| it != token).collect();
+            self.change_metadata().added.shared_tokens.insert(task, older);
+            self.change_handshake(task, |it| it.successor = Some(successor));
+        }
     }
 
     /// A task has a new token. An earlier Leader has the `older` ones, so it stays shut out until those have lapsed.

@@ -24,6 +24,8 @@ use crate::{Capability, TaskKey, format::damaged, message::requests};
 
 /// How far ahead of the true time an accepted timestamp can have been, which is while a cluster's clocks disagree.
 const MOST_AHEAD_SECS: u64 = 86_400 + TaskSettings::MAX_LEAD_SECS;
+/// Stands for the [cluster](Generation::cluster) of a generation that format 6 has forgotten.
+const ANY_EARLIER_LEADER: [u8; 8] = [0; 8];
 
 requests! {
     since V6;
@@ -101,6 +103,8 @@ pub enum Restore {
     },
     /// Some of the backup's results.
     Results(Vec<(TaskKey, Finished)>),
+    /// The same in a backup of format 7 or later, with their [ages](super::ReadResultAges).
+    AgedResults(Vec<(TaskKey, Finished)>, Vec<u64>),
 }
 
 /// Tells control by when its present era had begun. After a restore, that closes the lost buckets and lets work begin.
@@ -171,6 +175,12 @@ impl ClusterMetadata {
     /// When the cluster was last restored.
     pub fn restored_at(&self) -> Option<Time> {
         self.losses.restored?.at
+    }
+
+    /// The latest timestamp of a report that a restore or an old copy may have taken out of the cluster's counts.
+    pub fn counts_lost_until(&self) -> Option<Time> {
+        let lost_at = self.losses.restored.map(|it| it.lost_at.or(it.at).unwrap_or(Time(u64::MAX)));
+        Some(lost_at.max(self.added.copy_noticed_at)?.plus(TaskSettings::MAX_LEAD_SECS))
     }
 
     /// When control may have added tasks that it has forgotten. Only a single restore shows how far back that reaches.
@@ -248,6 +258,17 @@ impl Founded {
             Restore::Results(results) if self.metadata.is_restore_undated() => {
                 results.into_iter().for_each(|(task, result)| self.restore_result(task, result));
             }
+            Restore::AgedResults(results, ages)
+                if self.metadata.is_restore_undated() && ages.len() == results.len() =>
+            {
+                // A result takes the age that control has as it is stored.
+                let now = self.ages.secs;
+                for ((task, result), age) in results.into_iter().zip(ages) {
+                    self.ages.secs = age.min(now);
+                    self.restore_result(task, result);
+                }
+                self.ages.secs = now;
+            }
             _ => return Err(Declined("only a new cluster can be restored".into())),
         }
         Ok(())
@@ -308,7 +329,8 @@ impl Founded {
             let leads = self.metadata.identity.role == Role::Leader;
             let is_settled = leads || self.metadata.has_settled(task);
             // A Helper counts reports that are a little ahead of its clocks, and such a Leader keeps them in its sums.
-            let has_sums_ahead = !leads && !partner_resets && self.metadata.format.has(Capability::ExactBackups);
+            let has_sums_ahead =
+                !leads && !partner_resets && self.metadata.format.has(Capability::ExactBackups);
             let lead = if is_settled && !has_sums_ahead { 0 } else { TaskSettings::MAX_LEAD_SECS };
             let TaskRecord { settings, handshake, standing, .. } = self.change_task(task);
             handshake.restores.own = partner_resets.then_some(Generation { cluster, since: now });
@@ -338,6 +360,13 @@ impl Founded {
                 && (partner.has_agreement() || standing.phase == Phase::Unused)
     }
 
+    /// Format 6 forgot an earlier Leader's restore when a task moved. So as format 7 begins, any that it may have had counts as heard.
+    pub(super) fn inherit_generations(&mut self) {
+        let until = self.metadata.watermark.unwrap_or_default().plus(TaskSettings::MAX_LEAD_SECS);
+        let moved = self.metadata.tasks.iter().filter(|(_, record)| record.handshake.successor.is_some());
+        self.added.generations.extend(moved.map(|(&task, _)| (task, [(ANY_EARLIER_LEADER, until)].into())));
+    }
+
     fn hear_generation(&mut self, HearGeneration { task, generation, lost_before }: HearGeneration) {
         let Some(restores) = self.metadata.tasks.get(&task).map(|it| it.handshake.restores) else { return };
         if let Some(known) = restores.partners.filter(|_| self.metadata.format.has(Capability::LossesByTask))
@@ -348,8 +377,12 @@ impl Founded {
             return self.change_handshake(task, |it| it.restores.partners = None);
         };
         // While a task moves, two clusters speak in turn. Each restore resets the sums once, however often it is named.
-        let earlier = self.added.generations.get(&task).and_then(|it| it.get(&heard.cluster));
-        if let Some(&since) = earlier.filter(|&&since| since >= heard.since) {
+        let successor = self.metadata.tasks[&task].handshake.successor.map(|it| it.id.0);
+        let earlier = self.added.generations.get(&task).and_then(|known| {
+            let inherited = known.get(&ANY_EARLIER_LEADER).filter(|_| successor != Some(heard.cluster));
+            known.get(&heard.cluster).copied().or(inherited.map(|&until| until.min(heard.since)))
+        });
+        if let Some(since) = earlier.filter(|&since| since >= heard.since) {
             self.change_handshake(task, |it| it.restores.partners = Some(Generation { since, ..heard }));
         } else if restores.is_news(heard) && self.change_task(task).closed.reset() {
             self.change_task(task).handshake.restores.partners = generation;

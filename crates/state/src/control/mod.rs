@@ -92,7 +92,7 @@ pub use self::{
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
     handshake::{
         AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, LeaderId, NoteDifference, NoteNamed, NoteSuccessor,
-        Successor,
+        Successor, TakeOverByToken,
     },
     helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
     keys::{
@@ -116,7 +116,7 @@ pub use self::{
     recoveries::{HearOfLoss, NoteRecoveries},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     restores::{AcceptRestore, AcceptRestoreOf, BeginEpoch, HearTestimony, ReadTimeline},
-    results::{ListResults, ReadFirstResult},
+    results::{ListResults, ReadFirstResult, ReadResultAges},
     second_copies::{FindResult, SetSecondCopy},
     selection::{
         AbandonBatch, AssignBatch, FindBatch, FindSuccessor, NumberBatch, Occupancy, Places, ReadPlaces,
@@ -440,6 +440,9 @@ impl Machine for Control {
             ListResults::TAG => {
                 message.answer(|query| state.map(|state| state.list_results(query)).unwrap_or_default())
             }
+            ReadResultAges::TAG => {
+                message.answer(|query| state.map(|state| state.result_ages(query)).unwrap_or_default())
+            }
             IsBackupOutdated::TAG => {
                 message.answer(|IsBackupOutdated| state.is_some_and(Founded::is_backup_outdated))
             }
@@ -547,6 +550,11 @@ impl Founded {
     /// Goes on to the next version, and makes the one-time changes that it brings.
     fn enter(&mut self, to: Format, pins: BTreeMap<NodeId, KeyPin>) {
         self.change_metadata().format = to;
+        if to == Format::V7 {
+            self.inherit_generations();
+            // A backup is restored by the rules of its own format.
+            self.added.backups_outdated_at = self.metadata.version;
+        }
         match to {
             Format::V1 | Format::V3 | Format::V7 => {}
             Format::V6 => {

@@ -18,8 +18,11 @@ impl Before {
     /// There is nothing to compare while the cluster has no backups.
     pub(super) fn of(metadata: &ClusterMetadata) -> Option<Self> {
         let ClusterMetadata { tasks, partners, policy, backups, format, .. } = metadata;
-        (backups.are_in_use && format.has(Capability::ExactBackups))
-            .then(|| Self { tasks: tasks.clone(), partners: partners.clone(), policy: *policy })
+        (backups.are_in_use && format.has(Capability::ExactBackups)).then(|| Self {
+            tasks: tasks.clone(),
+            partners: partners.clone(),
+            policy: *policy,
+        })
     }
 }
 
@@ -56,7 +59,8 @@ fn of_task(record: &TaskRecord) -> Vec<u8> {
         imported_at: _,
     } = record;
     // Older tokens lapse by themselves.
-    let settings = super::TaskSettings { tokens: Vec::from_iter(settings.tokens.last().copied()), ..settings.clone() };
+    let settings =
+        super::TaskSettings { tokens: Vec::from_iter(settings.tokens.last().copied()), ..settings.clone() };
     let orders = (standing.phase == Phase::Withdrawn, standing.is_paused, handshake.asked_end);
     encode((settings, partner, group, starts_at, ends_at, keep_results_secs, orders, handshake.successor))
 }

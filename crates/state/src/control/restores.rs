@@ -1,5 +1,6 @@
 //! What control does about its [`Timeline`]: it keeps it, remembers its partners', and stops the tasks of a partner that
-//! shows that the cluster has been restored from a copy. Only those stop, since a partner may lie.
+//! shows that the cluster has been restored from a copy. Since a partner may lie, the others stop only once the operator
+//! has confirmed that.
 
 use std::collections::BTreeMap;
 
@@ -60,6 +61,13 @@ pub(crate) struct ExposedCopy {
     epochs: u64,
     /// The tasks after this one were added in the knowledge of the loss.
     last_task: Option<TaskKey>,
+}
+
+impl ExposedCopy {
+    /// Whether it may be a later copy than the one for which a partner's tasks have been stopped.
+    fn is_news_after(&self, known: Option<&Self>) -> bool {
+        known.is_none_or(|known| known.epochs < self.epochs)
+    }
 }
 
 /// Begins an epoch. Each leader of control does so before it moves the watermark.
@@ -127,16 +135,20 @@ impl Founded {
     }
 
     fn accept_restore(&mut self, AcceptRestore { partners, expires }: AcceptRestore) {
+        let mut confirmed = None;
         for partner in partners {
             self.give_up_loss(partner);
-            self.tasks_of(partner).into_iter().for_each(|task| self.let_go_on(task, expires));
+            for task in self.tasks_of(partner) {
+                confirmed = self.let_go_on(task, expires).or(confirmed);
+            }
         }
+        confirmed.inspect(|&copy| self.stop_all_others(copy));
     }
 
     fn accept_restore_of(&mut self, AcceptRestoreOf { task, expires }: AcceptRestoreOf) {
         if let Some(partner) = self.metadata.tasks.get(&task).map(|record| record.partner) {
             self.give_up_loss(partner);
-            self.let_go_on(task, expires);
+            self.let_go_on(task, expires).inspect(|&copy| self.stop_all_others(copy));
         }
     }
 
@@ -154,7 +166,9 @@ impl Founded {
             let known = &mut self.metadata.added.copy_noticed_at;
             *known = Some(shown_at).max(*known);
             let (epochs, last_task) = (self.timelines.own.epochs(), self.metadata.tasks.last_key_used());
-            self.added.exposed_copies.insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
+            self.added
+                .exposed_copies
+                .insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
         }
     }
 
@@ -167,20 +181,34 @@ impl Founded {
 
     /// Stops a task that moves between partners, if only the new one has exposed an old copy. It will not do so again.
     pub(super) fn stop_if_copy_was_missed(&mut self, task: TaskKey, from: PartnerKey, to: PartnerKey) {
-        let [known, exposed] = [from, to].map(|partner| self.added.exposed_copies.get(&partner).copied());
-        let is_missed =
-            |copy: &ExposedCopy| Some(task) <= copy.last_task && known.is_none_or(|it| it.epochs < copy.epochs);
-        if let Some(copy) = exposed.filter(is_missed) {
+        let [known, exposed] = [from, to].map(|partner| self.added.exposed_copies.get(&partner));
+        if let Some(&copy) = exposed.filter(|copy| Some(task) <= copy.last_task && copy.is_news_after(known))
+        {
             self.stop_for_copy(task, copy.noticed_at);
         }
     }
 
-    fn let_go_on(&mut self, task: TaskKey, expires: bool) {
+    /// An operator who drops reports for an old copy confirms it. The tasks of partners that could not tell have lost as much.
+    fn stop_all_others(&mut self, copy: ExposedCopy) {
+        let unaware = self.metadata.partners.iter().filter(|(key, partner)| {
+            partner.showed_restore_at.is_none() && copy.is_news_after(self.added.exposed_copies.get(key))
+        });
+        for partner in Vec::from_iter(unaware.map(|(&key, _)| key)) {
+            self.added.exposed_copies.insert(partner, copy);
+            let older = self.tasks_of(partner).into_iter().filter(|&task| Some(task) <= copy.last_task);
+            older.for_each(|task| self.stop_for_copy(task, copy.noticed_at));
+        }
+    }
+
+    /// Returns the old copy for which this has dropped reports, if any.
+    fn let_go_on(&mut self, task: TaskKey, expires: bool) -> Option<ExposedCopy> {
         let noticed_at = self.change_task(task).handshake.restores.recovery_noticed_at.take();
-        let Some(time) = noticed_at.filter(|_| expires) else { return };
+        let time = noticed_at.filter(|_| expires)?;
         match &self.metadata.tasks[&task].settings.task {
             dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
             dap => self.expire_buckets(task, dap.bucket_of(time.plus(TaskSettings::MAX_LEAD_SECS)).next()),
         }
+        let exposed = self.added.exposed_copies.get(&self.metadata.tasks[&task].partner);
+        exposed.copied().filter(|copy| copy.noticed_at == time)
     }
 }

@@ -23,6 +23,11 @@ requests! {
     Query ListResults => Vec<(TaskKey, Finished)>;
 }
 
+requests! {
+    since V7;
+    Query ReadResultAges => Vec<u64>;
+}
+
 /// Asks for the earliest batch that has been released and overlaps an interval.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadFirstResult {
@@ -40,6 +45,10 @@ pub struct ListResults {
     /// Without this, every body is empty.
     pub with_bodies: bool,
 }
+
+/// Asks for the [age](super::ages) that control had when it stored each of these results. A deleted one has the present age.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadResultAges(pub Vec<ResultKey>);
 
 impl ListResults {
     /// The most batches in one reply.
@@ -138,6 +147,15 @@ impl Founded {
             before < ListResults::ENOUGH_BYTES
         };
         self.results(after, with_bodies).take(ListResults::MOST).take_while(has_room).collect()
+    }
+
+    pub(super) fn result_ages(&self, ReadResultAges(results): ReadResultAges) -> Vec<u64> {
+        let age_of = |(task, batch): ResultKey| {
+            let first = Key { task, kind: Kind::Body, at: batch.end.0, stamp: 0 };
+            let row = self.archive.rows(first..=Key { stamp: u64::MAX, ..first }).next();
+            row.map_or(self.ages.secs, |(key, _)| key.stamp)
+        };
+        results.into_iter().map(age_of).collect()
     }
 
     pub(super) fn count_results(&self, CountResults(tasks): CountResults) -> Vec<u64> {

@@ -161,6 +161,12 @@ pub(super) fn finding_of(
     })
 }
 
+/// The first bucket after those whose sums the Helper has lost: by a restore or, once it has been sent reports, with the whole task.
+fn end_of_loss(status: Status, standing: Standing) -> Option<dap::Bucket> {
+    let forgotten = status.forgotten.filter(|_| standing.phase == Phase::Fixed);
+    status.lost_before.max(forgotten.map(|buckets| buckets.end))
+}
+
 /// Fails while the Helper's loss reaches further than right clocks allow. To hear of it would close those buckets for good.
 fn check_edge(core: &Core, settings: &TaskSettings, edge: dap::Bucket) -> Result<(), TransientError> {
     /// One wrong clock can date a loss a day ahead, and the loss reaches a day and a few minutes beyond its date.
@@ -185,9 +191,9 @@ pub(super) async fn record(
     if let Some(Status { generation, lost_before, .. }) = finding.status
         && let Some(heard) = generation.filter(|&heard| handshake.restores.is_news(heard))
     {
-        generations::check_date(core, heard)?;
+        generations::check_date(core, heard.since)?;
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before }).await?;
-    } else if let Some(Status { lost_before: Some(edge), .. }) = finding.status
+    } else if let Some(edge) = finding.status.and_then(|status| end_of_loss(status, standing))
         && settings.task.is_leader_selected()
         && core.task(task).await?.closed.end_of_expired(dap::Bucket(edge.0.saturating_sub(1))).is_none()
     {

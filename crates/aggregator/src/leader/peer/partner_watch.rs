@@ -3,7 +3,7 @@
 //! Each second, one request asks what has changed. It also carries the Helper's keys, and the status of the tasks that the
 //! [`Agenda`] has due. A partner has one alarm for each cause, however many tasks it has.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
@@ -30,6 +30,9 @@ use crate::{
     status::leader_id,
 };
 
+/// How often a Helper with no task left is told again of those that were deleted.
+const RETELL_EVERY: Duration = Duration::from_secs(30);
+
 /// Watches one partner.
 pub(super) struct PartnerWatcher {
     client: Arc<HelperClient>,
@@ -40,6 +43,8 @@ pub(super) struct PartnerWatcher {
     cursor: Option<Cursor>,
     /// The revision of the last deletion that the Helper has been told of.
     told_deletion: u64,
+    /// The same for the present round of [telling it again](Self::retell_deletions), and when that may go on.
+    retold: (u64, Instant),
     patience: Patience,
     /// Since when every exchange has failed, and how many have.
     outage: Option<(Instant, u32)>,
@@ -48,15 +53,30 @@ pub(super) struct PartnerWatcher {
 impl PartnerWatcher {
     pub(super) fn new(client: &Arc<HelperClient>, partner: PartnerKey) -> Self {
         let (agenda, followed, cursor, patience, outage) = Default::default();
-        Self { client: client.clone(), partner, agenda, followed, cursor, told_deletion: 0, patience, outage }
+        let retold = (0, Instant::now());
+        Self {
+            client: client.clone(),
+            partner,
+            agenda,
+            followed,
+            cursor,
+            told_deletion: 0,
+            retold,
+            patience,
+            outage,
+        }
     }
 
     pub(super) async fn run(mut self) {
         let core = self.client.core.clone();
         while let Some(cache) = core.cache() {
             self.follow(&cache);
-            let mut outcome = match self.tell_deletions(&cache.metadata).await {
-                Ok(()) => self.exchange(&cache.metadata).await,
+            let mut outcome = match self.tell_deletions(&cache.metadata, self.told_deletion).await {
+                Ok(told) => {
+                    self.told_deletion = told;
+                    self.retell_deletions(&cache.metadata).await;
+                    self.exchange(&cache.metadata).await
+                }
                 Err(error) => Err(error),
             };
             _ = self.end_ripe_tasks(&cache.metadata).await;
@@ -85,9 +105,10 @@ impl PartnerWatcher {
         }
     }
 
-    /// Has the Helper delete the next few of the tasks that have been deleted here.
-    async fn tell_deletions(&mut self, metadata: &ClusterMetadata) -> Result<()> {
-        let untold = metadata.deleted.of_partner_since(self.partner, self.told_deletion);
+    /// Has the Helper delete the next few of the tasks that have been deleted here after the revision `told`. Returns the
+    /// revision of the last.
+    async fn tell_deletions(&self, metadata: &ClusterMetadata, told: u64) -> Result<u64> {
+        let untold = metadata.deleted.of_partner_since(self.partner, told);
         let (revisions, ids): (Vec<_>, _) = untold.take(MAX_TASKS).unzip();
         if let Some((&last, partner)) = revisions.last().zip(metadata.partners.get(&self.partner)) {
             self.client
@@ -97,13 +118,25 @@ impl PartnerWatcher {
                     self.timeout(),
                 )
                 .await?;
-            self.told_deletion = last;
+            return Ok(last);
         }
-        Ok(())
+        Ok(told)
+    }
+
+    /// With no task left, no exchange would show that the Helper has been restored. It may also have gone for good, so a failure
+    /// raises no alarm.
+    async fn retell_deletions(&mut self, metadata: &ClusterMetadata) {
+        let (told, due) = self.retold;
+        if due <= Instant::now() && metadata.tasks.of_partner(self.partner).next().is_none() {
+            self.retold = match self.tell_deletions(metadata, told).await {
+                Ok(last) if last > told => (last, due),
+                _ => (0, Instant::now() + RETELL_EVERY),
+            };
+        }
     }
 
     /// Timeouts grow only so far that the end of an outage is soon seen.
-    fn timeout(&self) -> std::time::Duration {
+    fn timeout(&self) -> Duration {
         self.patience.timeout(Instant::now(), TIMEOUT, self.outage.map_or(0, |(_, failures)| failures % 4))
     }
 
