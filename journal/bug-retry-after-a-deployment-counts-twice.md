@@ -1,11 +1,17 @@
-# Open: retry after a deployment counts twice
+# A retry under another path counted twice
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** An `upload` counts twice if a symbolic link in its file's path moves before the retry.
+**How it showed.** A symbolic link in a file's path moved between a failed `upload` and its retry, and 150 lines counted
+as 300.
 
-**Cause.** The unfinished upload's state is found by the file's path.
+**Cause.** The unfinished upload was found only by the file's absolute path.
 
-**Fix.** None has been tried yet.
+**Fix.** An upload from a file looks at all of its task's unfinished files. One with the same path, as typed or with
+links resolved, is the same input. One that only has the same lines and time may be a copy, so the command sends nothing
+and names both ways on.
 
-**Test.** `tests/cases/retry-after-a-deployment-counts-twice`, expected to fail.
+**Cost.** Of two files with equal lines, the second is refused while the first is unfinished. States that 0.6.0 wrote
+are still found only by their path.
+
+**Test.** `tests/cases/retry-after-a-deployment-counts-twice`, also with `--respelled` and `--copied`.

@@ -19,7 +19,7 @@ use futures::{StreamExt, stream::FuturesOrdered};
 use tokio::sync::Mutex;
 
 use super::{resume::Origin, tally::Tally};
-use crate::signals::interruptible;
+use crate::signals::{self, interruptible};
 
 /// The most chunks that are under way at once.
 const CHUNKS_AT_ONCE: usize = 8;
@@ -47,7 +47,15 @@ pub(super) async fn upload(
     let mut window = 1;
     let mut stop = None;
     let mut is_interrupted = false;
-    let mut signal = pin!(interruptible(pending::<Result<()>>()));
+    // The flag also catches a signal that comes after this loop.
+    let is_told_to_stop = tally.is_told_to_stop.clone();
+    let next_signal = || {
+        interruptible(async {
+            signals::raise_on_ending(&is_told_to_stop)?;
+            pending::<Result<()>>().await
+        })
+    };
+    let mut signal = pin!(next_signal());
     loop {
         while stop.is_none() && unreadable.is_none() && chunks.len() < window {
             let read = measurements.by_ref().take(chunk_len);
@@ -70,9 +78,9 @@ pub(super) async fn upload(
                 if std::mem::replace(&mut is_interrupted, true) {
                     break;
                 }
-                tally.say("waiting for the uploads under way; a second signal gives them up");
+                tally.note_stop();
                 stop = Some(cause.to_string());
-                signal.set(interruptible(pending()));
+                signal.set(next_signal());
             }
             outcomes = chunks.next() => {
                 let Some(((outcomes, took), lines)) = outcomes.zip(lines_under_way.pop_front()) else { break };

@@ -2,6 +2,7 @@
 
 use std::{
     io::{BufWriter, Stdout, Write, stdout},
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -11,7 +12,10 @@ use dap::ReportId;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use super::{lines::Lines, unfinished::Unfinished};
+use super::{
+    lines::Lines,
+    unfinished::{Ending, Unfinished},
+};
 use crate::print::{self, say};
 
 /// How often the accepted lines are saved. That only spares the next run work, after a kill.
@@ -37,6 +41,8 @@ pub(super) struct Tally<'a> {
     /// Where each outcome is printed at once, with `--json`.
     json: Option<BufWriter<Stdout>>,
     bar: ProgressBar,
+    /// Whether the process has had a signal to end.
+    pub is_told_to_stop: Arc<AtomicBool>,
 }
 
 impl<'a> Tally<'a> {
@@ -58,6 +64,7 @@ impl<'a> Tally<'a> {
             first_failure: None,
             json: json.then(|| BufWriter::new(stdout())),
             bar: bar.with_finish(ProgressFinish::AndClear),
+            is_told_to_stop: Arc::default(),
         }
     }
 
@@ -76,6 +83,13 @@ impl<'a> Tally<'a> {
         if self.saved_at.elapsed() >= SAVE_EVERY {
             self.save();
         }
+    }
+
+    /// Lets a retry know that this run is on its way out.
+    pub(super) fn note_stop(&mut self) {
+        self.upload.state.is_stopping = true;
+        self.save();
+        self.say("waiting for the uploads under way; a second signal gives them up");
     }
 
     fn save(&mut self) {
@@ -142,8 +156,8 @@ impl<'a> Tally<'a> {
         self.first_failure.get_or_insert((self.settled + 1, error));
     }
 
-    /// Prints the summary, and keeps the state if another run needs it. It fails just if a report was not accepted, since a failure invites another run.
-    /// A success ends the process.
+    /// Prints the summary, and keeps the state if another run needs it. It fails just if a report was not accepted, or it was
+    /// told to stop, since a failure invites another run. A success ends the process.
     pub(super) async fn finish(mut self) -> Result<()> {
         self.bar.finish_and_clear();
         let summary = format!("{} of {} reports accepted", self.accepted, self.total);
@@ -157,7 +171,14 @@ impl<'a> Tally<'a> {
             say!("warning: cannot write to standard output: {error}\n{summary}");
         }
         let Some((line, error)) = &self.first_failure else {
-            warn_if_kept(self.upload.succeed().await);
+            match self.upload.succeed(&self.is_told_to_stop).await {
+                Ok(Ending::Stopped) => {
+                    bail!(
+                        "it was told to stop, though every line was accepted: run it again to finish it, which sends nothing"
+                    )
+                }
+                ending => warn_if_kept(ending.map(drop)),
+            }
             return Ok(());
         };
         let mut text = format!("{} failed; the first was number {line}: {error}", self.total - self.accepted);

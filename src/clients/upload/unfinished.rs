@@ -2,20 +2,25 @@
 //!
 //! Each upload has a file, named for its task and [`Supply`], from before its first request until it has succeeded. The upload
 //! holds that file's lock while it runs, and appends its [`State`] as it goes. The last whole line counts.
+//! A file can come to have another path, so an upload from one also looks at the states of the task's other files.
 //!
 //! The file must be gone just if the exit status is 0, since that alone tells a retry from a new upload of the same lines.
 //! [`Unfinished::succeed`] makes those two as nearly one step as a process can.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, Write},
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use admin::files::LockedDir;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use dap::Task;
 use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr};
@@ -48,12 +53,28 @@ pub(super) struct State {
     pub is_settled: bool,
     /// The machine's boot ID, if every line was accepted and the command was about to exit.
     pub ended_in_boot: Option<String>,
+    /// Whether its run has been told to stop. Its caller may then retry before that run has gone.
+    #[serde(default)]
+    pub is_stopping: bool,
+    /// The path of its file, in quotes and with no symbolic link in it.
+    #[serde(default)]
+    real_path: Option<String>,
 }
 
 impl State {
     /// That of an upload that has sent nothing.
     pub(super) fn new(origin: Origin, typed_time: String, selected: Lines, digest: Digest) -> Self {
-        Self { origin, typed_time, selected, digest, accepted: None, is_settled: false, ended_in_boot: None }
+        Self {
+            origin,
+            typed_time,
+            selected,
+            digest,
+            accepted: None,
+            is_settled: false,
+            ended_in_boot: None,
+            is_stopping: false,
+            real_path: None,
+        }
     }
 }
 
@@ -106,6 +127,45 @@ fn judge(supply: &Supply, measurements: Measurements, timing: Timing, is_settled
     }
 }
 
+/// The same for an upload from a file that has, or may have, no tie to this one but its lines. It may have been copied or
+/// renamed since.
+fn judge_other_file(measurements: Measurements, verdict: Verdict) -> Verdict {
+    match (measurements, verdict) {
+        (Measurements::Same, Verdict::Resume) => Verdict::Ask,
+        _ => Verdict::Leave,
+    }
+}
+
+/// The states in any folder of `uploads` whose names have this `ending`.
+fn states_ending_in(uploads: &Path, ending: &str) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for shelf in fs::read_dir(uploads)? {
+        let entries = match fs::read_dir(shelf?.path()) {
+            Err(error) if matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => {
+                continue;
+            }
+            entries => entries?,
+        };
+        for entry in entries {
+            paths.extend(Some(entry?.path()).filter(|path| path.to_string_lossy().ends_with(ending)));
+        }
+    }
+    Ok(paths)
+}
+
+/// Opens a state, and says whether its upload is running. There is none if that has just ended.
+fn open_state(path: &Path) -> Result<Option<(File, bool)>> {
+    let file = match File::options().read(true).append(true).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file.with_context(|| format!("cannot open {}", path.display()))?,
+    };
+    let is_running = match file.try_lock() {
+        Err(fs::TryLockError::WouldBlock) => true,
+        locked => locked.map(|()| false)?,
+    };
+    Ok(path.try_exists()?.then_some((file, is_running)))
+}
+
 /// The saved state of the upload that this process runs.
 pub(super) struct Unfinished {
     path: PathBuf,
@@ -122,27 +182,34 @@ impl Unfinished {
         root: &Path,
         task: &Task,
         input: &Input,
-        new: State,
+        mut new: State,
         named: bool,
     ) -> Result<Self> {
         let name = blake3::hash(&serde_json::to_vec(&(task.id, &input.supply))?).to_hex();
         // Nothing is left to delete a folder after its last upload, so there are few of them.
         let (shelf, name) = name[..32].split_at(2);
-        let folder = LockedDir::new(&root.join("uploads").join(shelf)).await;
-        let folder = folder.context("the upload cannot save its state: give it a folder with --state")?;
-        let mut closest: Option<(_, Verdict, Self)> = None;
+        let (uploads, is_file) = (root.join("uploads"), matches!(input.supply, Supply::File(_)));
+        let lock = async |path: &Path| {
+            LockedDir::new(path)
+                .await
+                .context("the upload cannot save its state: give it a folder with --state")
+        };
+        // A look at a state takes its lock, which another that looks would take for a running upload's.
+        let _all_folders = if is_file { Some(lock(&uploads).await?) } else { None };
+        let folder = lock(&uploads.join(shelf)).await?;
+        let has_own_name = |path: &Path| path.file_prefix().is_some_and(|prefix| prefix == name);
+        let (mut paths, mut ending) = (BTreeSet::new(), ".jsonl".to_owned());
         for entry in fs::read_dir(folder.path())? {
-            let path = entry?.path();
-            if path.file_prefix().is_none_or(|prefix| prefix != name) {
-                continue;
-            }
-            let file = File::options().read(true).append(true).open(&path);
-            let file = file.with_context(|| format!("cannot open {}", path.display()))?;
-            let is_running = match file.try_lock() {
-                Err(fs::TryLockError::WouldBlock) => true,
-                locked => locked.map(|()| false)?,
-            };
-            let is_file = matches!(input.supply, Supply::File(_));
+            paths.extend(Some(entry?.path()).filter(|path| has_own_name(path)));
+        }
+        if let Supply::File(path) = &input.supply {
+            new.real_path = fs::canonicalize(path).ok().map(|path| format!("{path:?}"));
+            ending = format!(".{}.jsonl", &blake3::hash(&task.id.0).to_hex()[..16]);
+            paths.extend(states_ending_in(&uploads, &ending)?);
+        }
+        let mut closest: Option<(_, Verdict, Self)> = None;
+        for path in paths {
+            let Some((file, is_running)) = open_state(&path)? else { continue };
             let Some(state) = last_state(&file, &path)? else {
                 fs::remove_file(path)?;
                 continue;
@@ -150,18 +217,32 @@ impl Unfinished {
             if named && state.origin != new.origin {
                 continue;
             }
+            let has_same_supply = named
+                || has_own_name(&path)
+                || (state.real_path.is_some() && state.real_path == new.real_path);
+            if !has_same_supply && state.digest != new.digest {
+                continue;
+            }
             let earlier = Self { path, file, state, is_resumed: true };
-            let (measurements, verdict) = earlier.compare(task, input, &new);
+            let (measurements, mut verdict) = earlier.compare(task, input, &new);
+            if !has_same_supply {
+                verdict = judge_other_file(measurements, verdict);
+            }
             match verdict {
+                Verdict::Resume | Verdict::Ask if is_running && earlier.state.is_stopping => {
+                    bail!(
+                        "an upload of these lines is still stopping: run this one again when that has ended"
+                    )
+                }
                 _ if is_running => ensure!(
-                    !is_file || measurements == Measurements::Other,
+                    !(is_file && has_same_supply) || measurements == Measurements::Other,
                     "another upload is sending these lines now"
                 ),
                 Verdict::Resume | Verdict::Ask | Verdict::Refuse => {
                     // Lines that it shares with one upload would count twice under the seed of another that has fewer.
                     let State { origin, digest, is_settled, .. } = &earlier.state;
                     let shared = if measurements == Measurements::Other { 0 } else { digest.count };
-                    let fit = (shared, verdict == Verdict::Resume, origin.at, !is_settled);
+                    let fit = (shared, verdict == Verdict::Resume, has_same_supply, origin.at, !is_settled);
                     if closest.as_ref().is_none_or(|(best, ..)| fit > *best) {
                         closest = Some((fit, verdict, earlier));
                     }
@@ -170,7 +251,8 @@ impl Unfinished {
                 Verdict::Forget => fs::remove_file(&earlier.path)?,
             }
         }
-        if let Some((_, verdict, earlier)) = closest {
+        if let Some(((_, _, has_same_supply, ..), verdict, earlier)) = closest {
+            ensure!(has_same_supply, earlier.doubt_about_other_file(&new));
             ensure!(verdict != Verdict::Refuse, earlier.refusal());
             let count = earlier.state.digest.count;
             ensure!(
@@ -188,7 +270,7 @@ impl Unfinished {
             return earlier.resume();
         }
 
-        let path = folder.path().join(format!("{name}.{:016x}.jsonl", rand::random::<u64>()));
+        let path = folder.path().join(format!("{name}.{:016x}{ending}", rand::random::<u64>()));
         let file = File::options().create_new(true).append(true).mode(0o600).open(&path);
         let file = file.with_context(|| format!("cannot write {}: give another --state", path.display()))?;
         file.lock()?;
@@ -201,7 +283,7 @@ impl Unfinished {
 
     fn resume(mut self) -> Result<Self> {
         say!("resuming the unfinished upload for {}", print::time(self.state.origin.at));
-        (self.state.is_settled, self.state.ended_in_boot) = (false, None);
+        (self.state.is_settled, self.state.is_stopping, self.state.ended_in_boot) = (false, false, None);
         self.save().map(|()| self)
     }
 
@@ -219,6 +301,18 @@ impl Unfinished {
             origin.at.0,
             new.selected,
             self.path.display(),
+        )
+    }
+
+    /// Like [`Self::doubt`], but the other file's upload may yet be retried, so its state must stay.
+    fn doubt_about_other_file(&self, new: &State) -> String {
+        let options = |origin: Origin| format!("`--at {} --lines {}@{origin}`", origin.at.0, new.selected);
+        format!(
+            "an upload of the same measurements from {} has not finished, and this one may be its retry or a new one\n\
+             if it is the retry, add {}\nif it is new, finish that one first, or add {}",
+            self.state.real_path.as_deref().unwrap_or("another file"),
+            options(self.state.origin),
+            options(new.origin),
         )
     }
 
@@ -274,23 +368,34 @@ impl Unfinished {
         deleted.with_context(|| format!("cannot delete {}", self.path.display()))
     }
 
-    /// Deletes the state, and exits with 0 in the next system call. It returns only if it cannot.
+    /// Deletes the state, and exits with 0 in the next system call. It returns only if it cannot, or if the process
+    /// `is_told_to_stop`, and then the state stays.
     ///
     /// No sync can follow the deletion, so one comes before it, of a state that no later boot takes for a failure's.
-    pub(super) async fn succeed(mut self) -> Result<()> {
+    pub(super) async fn succeed(mut self, is_told_to_stop: &AtomicBool) -> Result<Ending> {
         (self.state.is_settled, self.state.ended_in_boot) = (true, Some(boot_id()));
-        if self.save().is_err() {
+        if self.save().is_err() && !is_told_to_stop.load(SeqCst) {
             // A full disk can still delete.
-            return self.forget().await;
+            return self.forget().await.map(|()| Ending::Forgotten);
         }
         let _folder = LockedDir::around(&self.path).await?;
         for kind in signals::ENDING {
             signal_hook::flag::register(kind.as_raw_value(), Arc::default())?;
         }
         signals::take_over(&signals::ENDING);
+        if is_told_to_stop.load(SeqCst) {
+            return Ok(Ending::Stopped);
+        }
         fs::remove_file(&self.path).with_context(|| format!("cannot delete {}", self.path.display()))?;
         signal_hook::low_level::exit(0)
     }
+}
+
+/// How an upload ends whose lines have all been accepted.
+pub(super) enum Ending {
+    Forgotten,
+    /// Whoever has stopped it takes it for a failure, whatever its exit status, and so may run it again.
+    Stopped,
 }
 
 /// It is `None` if the upload died before it had saved a whole line, and so before it had sent anything.
