@@ -1,11 +1,15 @@
-# Open: six pods found two clusters
+# Six pods founded two clusters
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** Six pods can found two healthy clusters behind one Service.
+**How it showed.** The first pod formed a cluster with three later pods, and lost its volumes. The other two founders
+still had no node, so it founded another.
 
-**Cause.** `setup/unattended.rs:116` asks only founders.
+**Cause.** The founders' word proves that there is no cluster only if none can form without them.
 
-**Fix.** None has been tried yet.
+**Fix.** While it has `founding.toml`, a pod that is no founder joins only a cluster that has formed.
 
-**Test.** `tests/cases/six-pods-found-two-clusters`, expected to fail.
+**Cost.** A first rollout waits for every founder.
+
+**Test.** `tests/cases/six-pods-found-two-clusters`. Its setup demanded the cluster that no longer forms. It now goes on
+without one, and then demands that all six pods become ready.

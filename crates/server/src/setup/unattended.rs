@@ -2,6 +2,7 @@
 //!
 //! An empty disk and a silent cluster never show that there is no cluster. So the first *founder*, of one for each copy, founds one only
 //! when all the others have said that they have no node either. Each says so on its admin port, for as long as it waits.
+//! That proves something only if no cluster can form without them, so other nodes join only one that has formed.
 
 use std::{
     path::{Path, PathBuf},
@@ -10,6 +11,7 @@ use std::{
 
 use admin::{
     Admin, Profile,
+    api::TaskFilter,
     files::{self, Access, LockedDir},
     setup::{invite, new_token},
 };
@@ -113,6 +115,14 @@ fn read_founding(secrets: &Path) -> Result<Option<Founding>> {
 
 async fn try_once(dir: &Path, profile: Profile, founding: Option<Founding>, plan: &NodePlan) -> Result<()> {
     let admin = Admin::new(profile)?.with_patience(ADMIN_PATIENCE);
+    if let Some(Founding { cluster, .. }) = &founding {
+        let mut founders = admin.profile().urls.iter().take(cluster.copies.count());
+        ensure!(
+            founders.any(|url| url.eq_ignore_ascii_case(&plan.member.admin_url))
+                || admin.describe(TaskFilter::none()).await?.formed,
+            "the founders have yet to form the cluster"
+        );
+    }
     let error = match invite(&admin, INVITATION_LASTS).await {
         Ok(invitation) => return join(dir, &invitation, plan).await.map(drop),
         Err(error) => error,
