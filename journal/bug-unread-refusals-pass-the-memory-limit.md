@@ -1,11 +1,15 @@
-# Open: unread refusals pass the memory limit
+# Unread HTTP/2 replies took a node past its memory
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** Unread HTTP/2 replies on 24 connections take a node past its stated memory.
+**How it showed.** 24 connections sent bulk uploads, and never read the long lists of refusals.
 
-**Cause.** `http/connection/mod.rs:222`
+**Cause.** The replies were charged, but nothing acted on that. A connection that goes on sending is not evicted.
 
-**Fix.** None has been tried yet.
+**Fix.** While memory is tight, a connection with over 256 KB of unread replies has its unfinished requests refused with
+503, before their handlers get memory. In the case the node grew by 349 MB, of 448 allowed.
 
-**Test.** `tests/cases/unread-refusals-pass-the-memory-limit`, expected to fail.
+**Cost.** While memory is tight, a proxy that is slow to read a long reply has that connection's unfinished uploads
+refused.
+
+**Test.** `tests/cases/unread-refusals-pass-the-memory-limit`.

@@ -270,6 +270,7 @@ impl Http2 {
         load.own_bytes += if self.has_ended() { 0 } else { CONNECTION_BYTES };
         load.request_bytes += queued_bytes + self.held.capacity();
         load.unfunded_bytes += unfinished_bytes;
+        load.unread_bytes += queued_bytes;
         load.awaits_other |= queued_bytes + unfinished_bytes > 0;
         load.owes_reply |= self.unanswered > 0;
         load.is_working |= self.taken > 0;
