@@ -13,6 +13,7 @@ pub(crate) use transport::interval_name;
 use crate::{
     core::{Core, metadata::KnownTask},
     error::TransientError,
+    noise_timing,
 };
 
 /// A request for the Helper's share, with the names that a selected batch has on the wire.
@@ -64,7 +65,11 @@ pub(crate) async fn encrypt_share(
     let secret = core.cache().ok_or(TransientError::Starting)?.metadata.identity.secret.clone();
     let (dap, aggregation, span) = (task.dap().clone(), sums.aggregation.clone(), sums.span);
     let release = move || aggregation.share_to_release(&dap, span, &secret);
-    let share = if task.dap().options.privacy.is_some() { core.compute(release).await } else { release() };
+    let share = if task.dap().options.privacy.is_some() {
+        noise_timing::hide(task.dap().vdaf, core.compute(noise_timing::timed(release)).await).await
+    } else {
+        release()
+    };
     let info = task.dap().aggregate_share_info(role);
     crypto::hpke::seal(&task.settings.collector, &info, aad, &share).map_err(TransientError::local)
 }
