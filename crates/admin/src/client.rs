@@ -35,6 +35,8 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_GAP: Duration = Duration::from_millis(100);
 /// The longest pause of a call that other commands keep getting ahead of.
 const MAX_TURN_GAP: Duration = Duration::from_secs(2);
+/// Such a call pauses only after this many tries. A node tells its callers the revision in turn, and the others wait meanwhile.
+const TRIES_AT_ONCE: u32 = 8;
 /// Such a call waits this many times longer than in an outage, since the cluster works and the others are finishing.
 const TURN_PATIENCES: u32 = 4;
 
@@ -206,21 +208,21 @@ impl Admin {
         revision: &mut AdminRevision,
         started: Instant,
     ) -> Result<C::Reply, AttemptError> {
-        let (mut gap, mut is_just_told) = (RETRY_GAP, false);
+        let (mut gap, mut refusals) = (RETRY_GAP, 0);
         // What gets ahead of a reset may be a thief.
         let patience = self.patience * if C::NAME == ResetAdmin::NAME { 1 } else { TURN_PATIENCES };
         loop {
             *revision = match self.attempt(url, call, Some(*revision), ATTEMPT_TIMEOUT).await {
-                Err(AttemptError::Outdated(latest)) if !is_just_told || started.elapsed() < patience => {
+                Err(AttemptError::Outdated(latest)) if refusals == 0 || started.elapsed() < patience => {
                     latest
                 }
                 outcome => return outcome,
             };
-            if is_just_told {
+            refusals += 1;
+            if refusals % TRIES_AT_ONCE == 0 {
                 tokio::time::sleep(gap.mul_f64(rand::random())).await;
                 gap = MAX_TURN_GAP.min(gap * 2);
             }
-            is_just_told = !is_just_told;
         }
     }
 

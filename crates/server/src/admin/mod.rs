@@ -23,6 +23,7 @@ mod status_page;
 mod task_checks;
 mod tasks;
 mod traffic;
+mod turns;
 mod usage;
 
 use std::{
@@ -54,6 +55,8 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a call waits for control's metadata before it falls back on the cache.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long after its arrival a call is told the revision, even if its turn has not come.
+const TURN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a call waits for the lanes to hear of its change.
 const LANES_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -69,6 +72,7 @@ pub(crate) struct AdminEndpoint {
     samples: Arc<traffic::Samples>,
     started: Instant,
     held_snapshot: backups::HeldSnapshot,
+    turns: turns::Turns,
 }
 
 /// The context of one call. Each handler is a method of it.
@@ -112,6 +116,7 @@ impl AdminEndpoint {
             samples,
             started: Instant::now(),
             held_snapshot: Default::default(),
+            turns: Default::default(),
         })
     }
 
@@ -123,7 +128,11 @@ impl AdminEndpoint {
             return file;
         }
         let token = bearer_token(request.headers()).map(token_hash);
+        let (call, arrived) = (call_of(request.headers()), Instant::now());
         let outcome = timeout(CALL_TIMEOUT, self.serve(request)).await;
+        if let Some((token, call)) = token.zip(call) {
+            self.turns.end(token, call.revision);
+        }
         let response = Response::builder()
             .header(header::CONTENT_TYPE, "application/json")
             .header(header::CACHE_CONTROL, "no-store");
@@ -137,8 +146,15 @@ impl AdminEndpoint {
                 response.body(json(&api::Failure { error, revision: None }))
             }
             Err(ApiError(status @ StatusCode::PRECONDITION_FAILED, error)) => {
+                let turn = match token {
+                    Some(token) => self.turns.wait(token, arrived + TURN_PATIENCE).await,
+                    None => None,
+                };
                 let revision =
                     timeout(REFRESH_TIMEOUT, self.node.admin_revision(token)).await.ok().and_then(Result::ok);
+                if let Some((turn, revision)) = turn.zip(revision) {
+                    turn.give(revision);
+                }
                 let status = revision.map_or(StatusCode::SERVICE_UNAVAILABLE, |_| status);
                 response.status(status).body(json(&api::Failure { error, revision }))
             }
@@ -232,7 +248,9 @@ impl AdminEndpoint {
 impl<'a> Session<'a> {
     async fn open(endpoint: &'a AdminEndpoint, token: TokenHash, call: Option<AdminCall>) -> Outcome<Self> {
         let node = &endpoint.node;
-        let fresh = timeout(REFRESH_TIMEOUT, node.refresh()).await.ok().and_then(Result::ok);
+        let has_turn = call.is_some_and(|call| endpoint.turns.is_for(token, call.revision));
+        let refresh = async { if has_turn { node.refresh_at_once().await } else { node.refresh().await } };
+        let fresh = timeout(REFRESH_TIMEOUT, refresh).await.ok().and_then(Result::ok);
         let cache = fresh.clone().or_else(|| node.cache());
         let cache = cache.ok_or_else(|| ApiError::unavailable(endpoint.why_out_of_touch()))?;
         Ok(Self { endpoint, node, cache, is_fresh: fresh.is_some(), token, call, has_changed: false.into() })
