@@ -10,7 +10,7 @@ use crate::error::TransientError;
 
 /// How often a node that has dated a rotation by a doubtful time looks whether the doubt is over.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
-/// No older cache admits a collector, whose token may have been revoked while the node was paused or cut off.
+/// No older cache admits a collector or a Leader, whose token may have been revoked while the node was paused or cut off.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(3);
 
 impl Core {
@@ -47,6 +47,24 @@ impl Core {
         self.clock.not_stepped_back().map(rotation).ok_or(TransientError::Starting)
     }
 
+    /// [`Self::cache_with`] for a cache that `admits` a caller. If it is only too old, a read that is under way will do.
+    pub async fn cache_admitting(
+        &self,
+        admits: impl Fn(&MetadataCache) -> bool,
+    ) -> Result<Arc<MetadataCache>, TransientError> {
+        let cache = self.cache().ok_or(TransientError::Starting)?;
+        if admits(&cache) {
+            return Ok(cache);
+        } else if self.is_out_of_touch() {
+            drop(Box::pin(self.refresher.last.lock()).await);
+        }
+        self.cache_with(admits).await
+    }
+
+    fn is_out_of_touch(&self) -> bool {
+        self.cache_age().is_none_or(|age| age > MAX_CACHE_AGE)
+    }
+
     /// Whether `token` is one of `bearer`'s, and has not lapsed. It fails if that depends on a time that is in doubt.
     ///
     /// Control deletes a replaced token only by proven time, which can lag for long, so its end is checked here.
@@ -58,8 +76,8 @@ impl Core {
     ) -> Result<bool, TransientError> {
         // Only hashes are compared, so the time that this takes says nothing about a token.
         let is_known = cache.metadata.tokens(bearer).contains(&token);
-        let is_collector = matches!(bearer, Bearer::Task(_)) && cache.role() == dap::Role::Leader;
-        if is_known && is_collector && self.cache_age().is_none_or(|age| age > MAX_CACHE_AGE) {
+        // Control itself checks the token of each admin change, and `status` must work without it.
+        if is_known && bearer != Bearer::Admin && self.is_out_of_touch() {
             return Err(TransientError::Busy("this node has been out of touch, and cannot judge the token"));
         }
         let Some(end) = cache.metadata.lapses_at(bearer, token) else { return Ok(is_known) };

@@ -200,7 +200,7 @@ impl DapEndpoint {
         let suffices = |cache: &MetadataCache| {
             cache.task(&id).is_some_and(|task| matches!(is_allowed(cache, task), Ok(true)))
         };
-        let mut cache = self.node.cache_with(suffices).await?;
+        let mut cache = self.node.cache_admitting(suffices).await?;
         if let (Action::Job(_) | Action::Share, Some(helper)) = (action, self.node.helper())
             && headers.contains_key(dap::taskprov::HEADER)
             && cache.task(&id).is_none()

@@ -49,7 +49,7 @@ impl DapEndpoint {
             }
             _ => Ok(false),
         };
-        let cache = self.node.cache_with(|cache| matches!(is_allowed(cache), Ok(true))).await?;
+        let cache = self.node.cache_admitting(|cache| matches!(is_allowed(cache), Ok(true))).await?;
         let is_allowed = is_allowed(&cache)?;
         let found = cache.metadata.agreement(id).zip(self.node.helper()).filter(|_| is_allowed);
         let ((partner, agreement), helper) = found.ok_or_else(refusal)?;
