@@ -1,13 +1,11 @@
-# Open: end in a mixed helper drops reports
+# An end at a half-upgraded Helper dropped reports
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** A Helper is in the middle of a rolling upgrade, and its profile's first node still runs the last
-release. The Leader has acknowledged reports from clocks that are 30 s fast. The Helper's operator runs the new binary's
-`task end`, without `--drop-reports`. It may be refused, but every acknowledged report must count.
+**How it showed.** `task end` at a Helper that was half upgraded from 0.5.0 had acknowledged reports rejected.
 
-**Cause.** `helper/aggregation.rs:506`. Both go if 0.5.0 is no longer served, but try the same across the next upgrade.
+**Cause.** 0.5.0 lacks the agreement on an end that 0.6.0 has.
 
-**Fix.** None has been tried yet.
+**Fix.** None was needed: this release does not run beside 0.5.0, and the same steps pass across the upgrade from 0.6.0.
 
-**Test.** `tests/cases/end-in-a-mixed-helper-drops-reports`, expected to fail.
+**Test.** `tests/cases/end-in-a-mixed-helper-drops-reports`, which the upgrade tests now run against the last release.

@@ -1,12 +1,11 @@
-# Open: upgraded helper cannot end a task
+# An upgraded Helper could not end a task
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** The Helper upgrades first, and then runs `task end`. By docs/guides/tasks.md, a Leader of the last
-release then stops taking uploads.
+**How it showed.** `task end` at a Helper of 0.6.0 was refused while its Leader ran 0.5.0.
 
-**Cause.** `helper/aggregation.rs:506`. Both go if 0.5.0 is no longer served, but try the same across the next upgrade.
+**Cause.** 0.5.0 lacks the agreement on an end that 0.6.0 has.
 
-**Fix.** None has been tried yet.
+**Fix.** None was needed: this release does not run beside 0.5.0, and the same steps pass across the upgrade from 0.6.0.
 
-**Test.** `tests/cases/upgraded-helper-cannot-end-a-task`, expected to fail.
+**Test.** `tests/cases/upgraded-helper-cannot-end-a-task`, which the upgrade tests now run against the last release.

@@ -207,6 +207,18 @@ fn a_leader_hears_the_end_of_a_helper_of_the_last_release() {
 }
 
 #[test]
+#[ignore = "builds the last release, and takes a minute"]
+fn an_end_at_a_half_upgraded_helper_loses_no_acknowledged_report() {
+    assert_case_passes("end-in-a-mixed-helper-drops-reports", "released");
+}
+
+#[test]
+#[ignore = "builds the last release"]
+fn an_upgraded_helper_ends_a_task_at_a_leader_of_the_last_release() {
+    assert_case_passes("upgraded-helper-cannot-end-a-task", "released");
+}
+
+#[test]
 #[ignore = "builds the last release"]
 fn a_command_of_the_last_release_that_fails_at_the_new_format_changes_nothing() {
     assert_case_passes("old-command-fails-but-acts", "released");
