@@ -1,12 +1,13 @@
-# Open: audit omits applied changes
+# `audit` omitted what `task apply` had changed
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** A pipeline with a partner's token applies a file of 120 tasks. In further runs it launches one more,
-ends one with `ends_after`, and prunes 60. `audit --json` must name each task that a run has changed.
+**How it showed.** With a file of 120 tasks, the log did not name those that a run had launched, ended or pruned.
 
-**Cause.** `admin/audit.rs:31`, `admin/mod.rs:221`
+**Cause.** An entry listed the whole file, and was cut at 2,000 characters.
 
-**Fix.** None has been tried yet.
+**Fix.** An entry for a launch or a retirement names only the tasks that it changes, and all of them.
 
-**Test.** `tests/cases/audit-omits-applied-changes`, expected to fail.
+**Cost.** A run that changes nothing names only its partner.
+
+**Test.** `tests/cases/audit-omits-applied-changes`.

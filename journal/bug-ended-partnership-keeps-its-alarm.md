@@ -1,12 +1,14 @@
-# Open: ended partnership keeps its alarm
+# An ended partnership kept its alarm
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** A partner's only task has ended, and its last batch is collected. The Helper is then switched off for
-good. The Leader, which keeps the task for its results, needs nothing more of it, and must be healthy.
+**How it showed.** A Leader stayed unhealthy after a Helper was switched off whose only task had ended and been
+collected.
 
-**Cause.** `peer/watch.rs:92`, `partner_watch.rs:221`, `launches.rs:184`
+**Cause.** A partner's silence raised an alarm while it had any task.
 
-**Fix.** None has been tried yet.
+**Fix.** As without an agreement, it does so only while some task takes uploads.
 
-**Test.** `tests/cases/ended-partnership-keeps-its-alarm`, expected to fail.
+**Cost.** No alarm shows an end or a deletion that such a Helper has yet to hear of.
+
+**Test.** `tests/cases/ended-partnership-keeps-its-alarm`.

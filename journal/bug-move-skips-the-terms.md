@@ -6,8 +6,7 @@
 
 **Cause.** A move compared only URLs and names.
 
-**Fix.** A move makes the same check of collectors and limits as a launch. The limit on the number of tasks is not
-applied.
+**Fix.** A move makes the same check of collectors and limits as a launch.
 
 **Cost.** The terms must allow a task before it is moved.
 

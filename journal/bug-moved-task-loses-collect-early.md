@@ -1,13 +1,13 @@
-# Open: moved task loses collect early
+# A moved task lost `collect_early`
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** A proposed task with `collect_early` is moved under an agreement, and its file is applied. The Helper
-then makes its first backup. By docs/guides/backups.md, `collect_early` under an agreement still lets a bucket be
-collected before its end.
+**How it showed.** After `task move`, `task apply` and the Helper's first backup, no bucket was released before its end.
 
-**Cause.** `apply.rs:187`, `helper/partner.rs:109`
+**Cause.** An offer does not carry `collect_early`, and a launch left a known task as it was.
 
-**Fix.** None has been tried yet.
+**Fix.** From format 7 on, a launch adds it at the Helper, unless a backup may hold the task without it.
 
-**Test.** `tests/cases/moved-task-loses-collect-early`, expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cases/moved-task-loses-collect-early`.

@@ -6,9 +6,12 @@
 
 **Cause.** The list applied only to new tasks.
 
-**Fix.** The command refuses to drop a collector that has a running task, and names the task. A taskprov partner has one
-collector at a time, so there the change still applies only to new tasks.
+**Fix.** The command refuses to drop a collector that has a running task, and names the task. The change applies only to
+the metadata that was checked, so no launch comes between. The first fix spared taskprov partners, which have one
+collector at a time.
 
-**Cost.** A collector's tasks must be ended first.
+**Cost.** A collector's tasks must be ended first. So a taskprov partner changes its collector only while it has no
+running task.
 
-**Test.** `tests/cases/removed-collector-gets-results`.
+**Test.** `tests/cases/removed-collector-gets-results`, and `taskprov-skips-the-limit-on-sums --new-collector`. No test
+times the race.

@@ -1,12 +1,14 @@
-# Open: removed partner keeps deleted task
+# `partner remove` left deleted tasks at the Helper
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** A Leader winds an agreement up: it ends and deletes its collected task, and then runs `partner
-remove`. The Helper must delete the task too, or else `partner remove` must refuse until it has.
+**How it showed.** A Leader deleted its tasks and removed the partner. The Helper kept them.
 
-**Cause.** `peer/watch.rs:92`, `partner_watch.rs:221`, `launches.rs:184`
+**Cause.** Deletions are told in the background, and the removal stopped that.
 
-**Fix.** None has been tried yet.
+**Fix.** The removal first tells the Helper of every deletion, and is refused unless the Helper confirms.
 
-**Test.** `tests/cases/removed-partner-keeps-deleted-task`, expected to fail.
+**Cost.** A Helper that is gone, or has removed the agreement first, cannot confirm. The refusal names
+`--helper-is-gone` for that.
+
+**Test.** `tests/cases/removed-partner-keeps-deleted-task`, also with `--outage` and `--gone`.

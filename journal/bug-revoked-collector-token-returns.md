@@ -9,7 +9,7 @@ collectors` had been run since or the task belonged to another agreement.
 task's agreement.
 
 **Fix.** A rotation rewrites the public file beside the credential. From format 7 on it also changes each agreement that
-has no task with the old token, and control remembers that token and refuses it for new agreements, collectors, and
+has the old token, and control remembers that token and refuses it for new agreements, collectors, and
 proposed or imported tasks. For tokens that 0.6.0 replaced, `partner collectors` refuses one that none of that
 collector's tasks has.
 

@@ -1,12 +1,16 @@
-# Open: taskprov skips the limit on sums
+# Launched tasks skipped the limit on open sums
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** Taskprov skips the limit on open sums. By the journal, so does any task of up to 10,000 entries, so
-anonymous uploads can take gigabytes.
+**How it showed.** A taskprov Leader got a task whose open buckets could take 50 GB.
 
-**Cause.** `launches.rs:150`, `check_open_sums`
+**Cause.** A launch was not checked, and the check spared vectors of up to 10,000 entries.
 
-**Fix.** None has been tried yet.
+**Fix.** From format 7 on, each new task of an agreement or of taskprov is held to the limit, whatever its length.
 
-**Test.** `tests/cases/taskprov-skips-the-limit-on-sums`, expected to fail.
+**Cost.** A launched vector in short buckets needs a shorter `max_report_age`. With the default, a histogram of 32 needs
+buckets of 10 s, and one of 1,000 just over five minutes. Running tasks stay.
+
+**Test.** `tests/cases/taskprov-skips-the-limit-on-sums`, also with `--shorter`.
+
+**What is left.** [Tasks that an operator adds by hand](bug-proposal-skips-the-limit-on-sums.md).

@@ -1,12 +1,16 @@
-# Open: withdrawn name stays taken
+# A withdrawn name stayed taken
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model that tested release 0.6.0.
 
-**How it showed.** A task is applied with a mistyped minimum, and the Leader withdraws it, which frees its name. The
-corrected file must then launch it. It is also right if `task withdraw` refuses, and names `task delete`.
+**How it showed.** After `task withdraw` at a Leader, the corrected task was refused by its Helper.
 
-**Cause.** `peer/watch.rs:92`, `partner_watch.rs:221`, `launches.rs:184`
+**Cause.** A Helper is not told of a withdrawal.
 
-**Fix.** None has been tried yet.
+**Fix.** A Leader refuses to withdraw a task of an agreement, and names `task delete`, which reaches the Helper.
 
-**Test.** `tests/cases/withdrawn-name-stays-taken`, expected to fail.
+**Not chosen.** Telling the Helper to delete a withdrawn task. If it was moved here, the Helper may hold an earlier
+Leader's reports.
+
+**Cost.** Scripts must use the other command.
+
+**Test.** `tests/cases/withdrawn-name-stays-taken`.

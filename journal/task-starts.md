@@ -37,7 +37,7 @@ would have given a new cluster the old ID and verify key. It now does so only if
 | A repair that changes the Helper's buckets | It is refused once anything has counted, and the start stays. |
 | A clock that is behind at the import | The watermark stands in for it. |
 | The earlier server goes on running after the start | Nothing here can. The manual says to stop it. |
-| A Helper accepts an old offer with a bound ID, and imports the old key afterwards | Nothing, and the threat model says so. Stopping it would refuse `key import` on every Helper that has a task. |
+| A Helper accepts an old offer with a bound ID, and imports the old key afterwards | At first nothing. Now `key import` is refused at a Helper until each task has a start, or its operator says `--no-task-moved`. |
 
 ## Finer points, as of format 6
 

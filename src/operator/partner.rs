@@ -101,7 +101,13 @@ pub(crate) enum Command {
     /// Show how many reports, bytes and batches each partner has had in a range of time.
     Usage(usage::Args),
     /// Remove a partner that has no task.
-    Remove(Named),
+    Remove {
+        #[command(flatten)]
+        named: Named,
+        /// At a Leader, do not wait for the Helper to delete the tasks that were deleted here
+        #[arg(long)]
+        helper_is_gone: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -239,8 +245,11 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             operator.admin()?.call(&api::LinkPartner { partner: name.clone(), link }).await?;
             name
         }
-        Command::Remove(Named { name }) => {
-            change(&name, PartnerChange::Remove).await?;
+        Command::Remove { named: Named { name }, helper_is_gone } => {
+            match helper_is_gone {
+                true => operator.admin()?.call(&api::AbandonPartner { partner: name }).await?,
+                false => change(&name, PartnerChange::Remove).await?,
+            }
             return list(&operator).await;
         }
     };

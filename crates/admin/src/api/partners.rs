@@ -12,6 +12,7 @@ use super::{Call, LinkTask};
 calls! {
     "add-partner": AddPartner => ();
     "change-partner": ChangePartner => ();
+    "abandon-partner": AbandonPartner => ();
     "link-partner": LinkPartner => ();
     "list-partners": ListPartners => Partners;
     "list-partner-tasks": ListPartnerTasks => Vec<PartnerTask>;
@@ -20,6 +21,13 @@ calls! {
     "retire-tasks": RetireTasks => ();
     "usage": ReadUsage => Vec<TaskUsage>;
     "move-task": MoveTask => ();
+}
+
+/// Removes a partner that has no task, although its Helper may not have heard that they were deleted.
+#[derive(Serialize, Deserialize)]
+pub struct AbandonPartner {
+    /// Its name.
+    pub partner: String,
 }
 
 /// Asks for the partners that have a name.

@@ -86,7 +86,10 @@ impl Partners {
         for (place, text) in tasks.iter().enumerate() {
             verdicts.push(judge(&cache.metadata, id, text).and_then(|(launch, held)| {
                 let record = held.and_then(|id| cache.metadata.tasks.with_id(&id));
-                if record.is_none_or(|(_, it)| it.keep_results_secs != launch.keep_results_secs) {
+                if record.is_none_or(|(key, it)| {
+                    it.keep_results_secs != launch.keep_results_secs
+                        || cache.metadata.adds_collect_early(key, &launch)
+                }) {
                     if held.is_none() && !is_trial {
                         room.take()?;
                     }

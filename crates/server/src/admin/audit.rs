@@ -1,10 +1,13 @@
 //! Writing each admin change to control's audit log, and reading that.
 
+use std::collections::BTreeSet;
+
 use admin::api::{self, Call};
+use aggregator::agreement::MAX_TASKS;
 use serde_json::Value;
 use state::{
     Capability, GroupId,
-    control::{AuditEntry, RecordCall, RecordOutcome},
+    control::{AuditEntry, Launch, RecordCall, RecordOutcome},
 };
 use tokio::time::timeout;
 
@@ -35,10 +38,12 @@ const MAX_CHARS: usize = 2000;
 pub(super) struct Summary {
     objects: Vec<String>,
     details: Vec<String>,
+    /// The tasks that a call about many of them changes. None is left out, however many they are.
+    tasks: Vec<String>,
 }
 
 impl Summary {
-    pub(super) fn of(call: &impl Call) -> Self {
+    fn of(call: &impl Call) -> Self {
         let mut summary = Self::default();
         summary.add("", &serde_json::to_value(call).unwrap_or_default());
         summary
@@ -52,9 +57,8 @@ impl Summary {
                 Err(_) => return fields.iter().for_each(|(field, value)| self.add(field, value)),
             },
             Value::Array(_) if field == "id" => return,
-            // A launch has hundreds of tasks, so only their names are kept.
             Value::Array(items) if is_public => {
-                return items.iter().for_each(|it| self.add(field, it.pointer("/task/name").unwrap_or(it)));
+                return items.iter().for_each(|it| self.add(field, it));
             }
             Value::Array(items) => {
                 return items.iter().filter(|it| it.is_object()).for_each(|it| self.add(field, it));
@@ -94,11 +98,41 @@ impl Session<'_> {
         }
     }
 
+    /// A launch lists a whole task file, of which most is as it was. So only the tasks that it changes are recorded.
+    pub(super) fn summarize<C: Call>(&self, call: &C) -> Summary {
+        let (metadata, value) = (&self.cache.metadata, || serde_json::to_value(call).unwrap_or_default());
+        let (partner, tasks) = if C::NAME == api::LaunchTasks::NAME
+            && let Ok(api::LaunchTasks { partner, tasks }) = serde_json::from_value(value())
+        {
+            let agreement = metadata.partner_named(&partner).ok().and_then(|(_, it)| it.agreement.as_ref());
+            let changes = |launch: &Launch| {
+                let Some(key) = metadata.judge_launch(agreement?.id, launch).ok()? else { return Some(true) };
+                let held = &metadata.tasks[&key];
+                let now = self.node.now()?;
+                let ends_sooner = |secs| held.ends_at.is_none_or(|end| now.plus(secs) < end);
+                Some(
+                    held.keep_results_secs != launch.keep_results_secs
+                        || launch.ends_after_secs.is_some_and(ends_sooner),
+                )
+            };
+            let changed = tasks.into_iter().take(MAX_TASKS).filter(|it| changes(it) == Some(true));
+            (partner, Vec::from_iter(changed.map(|it| it.task.name)))
+        } else if C::NAME == api::RetireTasks::NAME
+            && let Ok(api::RetireTasks { partner, tasks }) = serde_json::from_value(value())
+        {
+            let keys = BTreeSet::from_iter(tasks.iter().filter_map(|id| metadata.tasks.key_of(id)));
+            (partner, keys.iter().map(|key| metadata.tasks[key].settings.task.id.to_string()).collect())
+        } else {
+            return Summary::of(call);
+        };
+        Summary { objects: vec![partner], details: Vec::new(), tasks }
+    }
+
     /// Serves a call once the audit log has it, and then records its outcome.
     pub(super) async fn audited<T>(
         &self,
         call: &str,
-        Summary { objects, details }: Summary,
+        Summary { objects, details, tasks }: Summary,
         serve: impl Future<Output = Outcome<T>>,
     ) -> Outcome<T> {
         if !self.node.can(Capability::Audit) {
@@ -108,7 +142,7 @@ impl Session<'_> {
             time: self.now()?,
             caller: self.caller(call),
             call: call.into(),
-            object: tamed(&objects.join(", ")),
+            object: Vec::from_iter([objects.join(", ")].iter().chain(&tasks).map(|it| tamed(it))).join(", "),
             details: tamed(&details.join(" ")),
             outcome: None,
         };
@@ -142,13 +176,13 @@ mod tests {
     fn a_summary_has_no_text_or_bytes_of_a_field_that_is_not_known_to_be_public() {
         let import =
             api::ImportKey { id: 7, secret: Secret::new([77; 32]), replace: true, no_task_moved: false };
-        let Summary { objects, mut details } = Summary::of(&import);
+        let Summary { objects, mut details, .. } = Summary::of(&import);
         details.sort();
         assert_eq!(objects, ["7"]);
         assert_eq!(details, ["no_task_moved=false", "replace=true", "secret=(not recorded)"]);
         let rotation =
             api::RotateToken { task: Some("t".into()), token: TokenHash([77; 32]), overlap_secs: 5 };
-        let Summary { objects, details } = Summary::of(&rotation);
+        let Summary { objects, details, .. } = Summary::of(&rotation);
         assert_eq!([objects, details], [["t"], ["overlap_secs=5"]]);
     }
 

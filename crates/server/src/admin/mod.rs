@@ -264,6 +264,7 @@ impl<'a> Session<'a> {
             api::AddToken::NAME => answer(body, |call| self.add_token(call)).await,
             api::AddPartner::NAME => answer(body, |call| self.add_partner(call)).await,
             api::ChangePartner::NAME => answer(body, |call| self.change_partner(call)).await,
+            api::AbandonPartner::NAME => answer(body, |call| self.abandon_partner(call)).await,
             api::LinkPartner::NAME => answer(body, |call| self.link_partner(call)).await,
             api::LaunchTasks::NAME => answer(body, |call| self.launch_tasks(call, false)).await,
             api::RetireTasks::NAME => answer(body, |call| self.retire_tasks(call)).await,
@@ -358,7 +359,7 @@ where
     })?;
     let call = serde_json::from_slice(&body.to_bytes())
         .map_err(|error| ApiError::invalid(format!("{}: {error}", C::NAME)))?;
-    let audit = audited_in.map(|session| (session, audit::Summary::of(&call)));
+    let audit = audited_in.map(|session| (session, session.summarize(&call)));
     let reply = Box::pin(async { Ok(json(&serve(call).await?)) });
     match audit {
         Some((session, summary)) => session.audited(C::NAME, summary, reply).await,

@@ -13,6 +13,8 @@ use super::{ApiError, LANES_PATIENCE, Outcome, Session, task_checks::check_link,
 
 /// How many tasks one reply lists.
 const PAGE: usize = 20_000;
+/// How long a removal waits for the Helper. That leaves the call time to say so.
+const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
 
 fn has_ended(record: &TaskRecord, now: Time) -> bool {
     record.closed.has_ended()
@@ -42,26 +44,21 @@ fn check_tokens_in_force(
     })
 }
 
-/// Refuses to drop a collector that a running task would go on giving results. Taskprov has one collector at a time, so
-/// there a change is the only way to give new tasks another.
+/// Refuses to drop a collector that a running task would go on giving results.
 fn check_removals(
     metadata: &ClusterMetadata,
     partner: PartnerKey,
     kept: &[control::Collector],
     now: Time,
 ) -> Result<(), control::Declined> {
-    let held = metadata.partners[&partner]
-        .agreement
-        .iter()
-        .filter(|it| !it.is_taskprov)
-        .flat_map(|it| &it.collectors);
+    let held = metadata.partners[&partner].agreement.iter().flat_map(|it| &it.collectors);
     let removed = Vec::from_iter(held.map(|it| &it.key).filter(|&key| kept.iter().all(|it| it.key != *key)));
     metadata.tasks.of_partner(partner).try_for_each(|(_, record)| {
         control::Declined::unless(
-            has_ended(record, now) || !removed.contains(&&record.settings.collector),
+            has_ended(record, now) || record.settings.task.options.task_interval.is_some_and(|it| it.end <= now) || !removed.contains(&&record.settings.collector),
             format_args!(
                 "the task {:?} would go on giving results to a collector that these files lack: keep that collector until \
-                 its tasks have ended",
+                 its tasks have ended, or run `task end`",
                 record.settings.task.name
             ),
         )
@@ -118,13 +115,47 @@ impl Session<'_> {
                 if self.cache.role() == Role::Helper {
                     all.iter_mut().for_each(|collector| collector.token = None);
                 }
-                let (metadata, partner) = (&self.cache.metadata, self.partner(&call.partner)?.0);
-                check_tokens_in_force(metadata, partner, all)?;
-                check_removals(metadata, partner, all, self.now()?)?;
+                let (all, partner) = (all.clone(), self.partner(&call.partner)?.0);
+                // A launch is no admin call, and so may come between the checks and the change.
+                let checked = |metadata: &ClusterMetadata| {
+                    control::Declined::unless(
+                        metadata.partners.contains_key(&partner),
+                        "the partner has been removed",
+                    )?;
+                    check_tokens_in_force(metadata, partner, &all)?;
+                    check_removals(metadata, partner, &all, self.now()?)?;
+                    Ok(call.clone())
+                };
+                return Ok(self.decide(checked).await??);
             }
+            PartnerChange::Remove => self.tell_deletions(&call.partner).await?,
             _ => {}
         }
         Ok(self.propose_as_admin(&call).await??)
+    }
+
+    /// Once a partner is removed, nothing tells its Helper of the tasks that were deleted here.
+    async fn tell_deletions(&self, name: &str) -> Outcome<()> {
+        let (metadata, (key, partner)) = (&self.cache.metadata, self.partner(name)?);
+        let is_due = partner.agreement.is_some() && metadata.tasks.owned_by(key).next().is_none();
+        let Some(leader) = self.node.leader().filter(|_| is_due) else { return Ok(()) };
+        let cause = match tokio::time::timeout(HELPER_PATIENCE, leader.launcher.tell_deletions(metadata, key))
+            .await
+        {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "it has not answered in time".into(),
+        };
+        Err(control::Declined(format!(
+            "the Helper {name} may still hold tasks that were deleted here: {cause}. Try again or, if it is gone for good or \
+             has removed the agreement too, give --helper-is-gone"
+        ))
+        .into())
+    }
+
+    pub(super) async fn abandon_partner(&self, call: api::AbandonPartner) -> Outcome<()> {
+        let removal = control::ChangePartner { partner: call.partner, change: PartnerChange::Remove };
+        Ok(self.propose_as_admin(&removal).await??)
     }
 
     pub(super) async fn link_partner(&self, call: api::LinkPartner) -> Outcome<()> {
@@ -143,6 +174,13 @@ impl Session<'_> {
         let ((task, record), (key, partner)) = (self.task(&task)?, self.partner(&to)?);
         if record.partner != key {
             self.cache.metadata.check_terms(partner, &record.settings)?;
+        }
+        if record.owner() != key {
+            let mut room = self.cache.metadata.room_of(key, self.node.now());
+            if has_ended(record, self.now()?) {
+                room.running = 1;
+            }
+            room.take()?;
         }
         Ok(self.propose_as_admin(&control::MoveTask { task, to }).await??)
     }

@@ -153,7 +153,12 @@ impl Session<'_> {
     }
 
     pub(super) async fn withdraw_task(&self, call: api::WithdrawTask) -> Outcome<()> {
-        let (task, _) = self.task(&call.task)?;
+        let (task, record) = self.task(&call.task)?;
+        control::Declined::unless(
+            self.cache.role() == Role::Helper || !record.partner.has_agreement(),
+            "the task is under an agreement, and its Helper would keep it and its name: `task delete --drop-reports` frees \
+             the name at both operators",
+        )?;
         self.check_withdrawal(task, call.drop_reports).await?;
         if !call.drop_reports {
             let ended = self.end_if_empty(task).await;

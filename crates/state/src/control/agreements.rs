@@ -322,8 +322,7 @@ impl Founded {
         Ok(())
     }
 
-    /// Keeps later tasks from taking the `older` tokens that this task's collector has had. Another agreement keeps one only
-    /// while a task of its own still relies on it.
+    /// Keeps later tasks from taking the `older` tokens that this task's collector has had.
     pub(super) fn replace_collector_token(&mut self, task: TaskKey, older: &[TokenHash], token: TokenHash) {
         let metadata = &self.metadata;
         let (record, remembers) = (&metadata.tasks[&task], metadata.format.has(Capability::ReplacedTokens));
@@ -334,11 +333,9 @@ impl Founded {
         let mut stale = Vec::new();
         for (key, partner) in metadata.named_partners() {
             for (place, collector) in partner.agreement.iter().flat_map(|it| &it.collectors).enumerate() {
-                let Some(held) = collector.token.filter(|held| older.contains(held)) else { continue };
-                let is_unused =
-                    || metadata.tasks.of_partner(key).all(|(_, it)| it.settings.tokens.last() != Some(&held));
-                if collector.key == record.settings.collector
-                    && (key == record.partner || remembers && is_unused())
+                if collector.token.is_some_and(|held| older.contains(&held))
+                    && collector.key == record.settings.collector
+                    && (key == record.partner || remembers)
                 {
                     stale.push((key, place));
                 }

@@ -4,15 +4,17 @@
 //! since. So each call names the *revision* that its sender has just been told, and every call moves the revision on. Only a
 //! sender that is still there can learn the next. Nothing else moves it, so batches cannot starve a call.
 //!
-//! Nor can a partner: a call under its limited token moves the revision only for that partner's own tokens.
+//! Nor can a partner: a call under its limited token moves the revision only for that partner's own tokens. So the
+//! revision does not show whether an admin's call is older than a partner's. If it could undo that, it is refused once, and the
+//! revision moves on.
 
 use std::{collections::BTreeMap, io};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Control, Founded, PartnerKey, TokenHash};
-use crate::{Machine, message::requests};
+use super::{Control, Founded, LaunchTasks, PartnerKey, PauseTask, TokenHash};
+use crate::{Capability, Machine, Request, message::requests};
 
 requests! {
     since V6;
@@ -122,6 +124,18 @@ impl Founded {
         }
     }
 
+    /// Whether this command sets a pause or a `keep_results` of a partner that has made a call since the admin's last. Nothing else
+    /// that a partner does can be undone.
+    fn may_undo_a_partners_call(&self, command: &[u8]) -> bool {
+        let metadata = &self.metadata;
+        let paused = || Some(metadata.tasks.get(&PauseTask::decode(command).ok()?.task)?.owner());
+        let launched = || Some(metadata.agreement(LaunchTasks::decode(command).ok()?.agreement)?.0);
+        metadata.format.has(Capability::PartnersOrders)
+            && paused()
+                .or_else(launched)
+                .is_some_and(|partner| self.latest_calls.partners.contains_key(&partner))
+    }
+
     fn pass(&mut self, Guard { token, call, version }: Guard, command: Option<&[u8]>) -> Result<(), Unmet> {
         let is_overtaken = |call: AdminCall| {
             call.revision != self.admin_revision(token)
@@ -133,6 +147,12 @@ impl Founded {
             return Err(Unmet::Revision);
         } else if version.is_some_and(|version| version != self.metadata.version) {
             return Err(Unmet::Version);
+        } else if call.is_some()
+            && self.partner_of_token(token).is_none()
+            && command.is_some_and(|command| self.may_undo_a_partners_call(command))
+        {
+            self.end_calls();
+            return Err(Unmet::Revision);
         }
         if let Some(call) = call {
             self.make_latest(call.id, token);

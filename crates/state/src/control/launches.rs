@@ -17,6 +17,10 @@ use crate::{Capability, TaskKey, format::StoredLayout, message::requests};
 const HELD_PER_RUNNING: usize = 10;
 /// What stays of so many deleted tasks counts as one that is held.
 const DELETED_PER_HELD: usize = 10;
+/// But this many of a partner's count for nothing. They take a few megabytes.
+const FREE_DELETED: usize = 10_000;
+/// And so do this many more for each day of the cluster's life, so that no partner runs out for good.
+const FREE_DELETED_A_DAY: usize = 100;
 /// A task gives up its room this long before its end. One that its Leader has ended at once ends a few minutes later here,
 /// since reports may be dated ahead.
 const NEAR_END_SECS: u64 = 3600;
@@ -160,7 +164,7 @@ impl ClusterMetadata {
         )?;
         shape_of(task)?;
         if self.format.has(Capability::LaunchLimits) {
-            TaskSettings::check_open_sums(task, launch.max_report_age_secs)
+            TaskSettings::check_launched_sums(task, launch.max_report_age_secs)
                 .map_err(|it| Declined(it.into()))?;
         }
         Declined::unless(
@@ -169,6 +173,15 @@ impl ClusterMetadata {
         )?;
         self.check_terms(&self.partners[&partner], &settings)?;
         Ok(None)
+    }
+
+    /// Whether `launch` gives a Helper's task the `collect_early` that it lacks, as one does that was moved under its agreement.
+    /// A task's first backup settles that for good.
+    pub fn adds_collect_early(&self, task: TaskKey, launch: &Launch) -> bool {
+        self.format.has(Capability::MovedEarlyTasks)
+            && launch.collect_early
+            && !self.tasks[&task].settings.collect_early
+            && self.may_release_early(task)
     }
 
     /// Refuses to bring a task under an agreement whose collectors or limits it does not meet.
@@ -195,7 +208,8 @@ impl ClusterMetadata {
         self.agreement(id).map_or(Room::UNLIMITED, |(partner, _)| self.room_of(partner, now))
     }
 
-    pub(super) fn room_of(&self, partner: super::PartnerKey, now: Option<Time>) -> Room {
+    /// The same for any named partner.
+    pub fn room_of(&self, partner: super::PartnerKey, now: Option<Time>) -> Room {
         let Some(limits) = self.partners[&partner].limits else { return Room::UNLIMITED };
         let is_over =
             |task: &Task| task.options.task_interval.is_some_and(|it| Some(it.end) <= self.watermark);
@@ -203,7 +217,13 @@ impl ClusterMetadata {
             now.filter(|_| self.format.has(Capability::LaunchLimits)).map(|now| now.plus(NEAR_END_SECS));
         let runs = |end: Option<Time>| end.is_none_or(|end| horizon.is_some_and(|horizon| end > horizon));
         let most = i64::from(limits.max_tasks);
-        let deleted = self.deleted.of_partner_since(partner, 0).count() / DELETED_PER_HELD;
+        let days =
+            self.watermark.zip(self.founded_at).map_or(0, |(now, founded)| now.minus(founded.0).0 / 86_400);
+        let free = match self.format.has(Capability::LaunchLimits) {
+            true => FREE_DELETED + days as usize * FREE_DELETED_A_DAY,
+            false => 0,
+        };
+        let deleted = self.deleted.of_partner_since(partner, 0).skip(free).count() / DELETED_PER_HELD;
         let all = Room { running: most, held: most * HELD_PER_RUNNING as i64 - deleted as i64 };
         self.tasks.owned_by(partner).fold(all, |room, (_, record)| Room {
             running: room.running - i64::from(runs(record.ends_at) && !is_over(&record.settings.task)),
@@ -299,6 +319,9 @@ impl Founded {
             }
         };
         self.keep_results(KeepResults(task, launch.keep_results_secs))?;
+        if self.metadata.adds_collect_early(task, launch) {
+            self.change_task(task).settings.collect_early = true;
+        }
         match end.filter(|&at| self.metadata.tasks[&task].ends_at.is_none_or(|held| at < held)) {
             Some(at) => self.end_task(EndTask { task, at }),
             None => Ok(()),

@@ -172,15 +172,20 @@ impl TaskSettings {
             .ok_or("this task was made for the other operator")
     }
 
-    /// Refuses long vectors in many buckets at once. Anybody can upload to each open bucket, and each group then keeps a sum
-    /// for it in memory. `task` must have passed its own checks.
+    /// [`Self::check_launched_sums`] for a task that the operator has added, which applies only to long vectors.
     pub fn check_open_sums(task: &Task, max_report_age_secs: u64) -> Result<(), &'static str> {
         /// Earlier releases took tasks of this length with any ages.
         const ALWAYS_ALLOWED_LENGTH: u32 = 10_000;
+        let is_long = task.vdaf.vector().is_some_and(|(length, _)| length > ALWAYS_ALLOWED_LENGTH);
+        if is_long { Self::check_launched_sums(task, max_report_age_secs) } else { Ok(()) }
+    }
+
+    /// Refuses vectors in too many buckets at once. Anybody can upload to each open bucket, and each group then keeps a sum
+    /// for it in memory. `task` must have passed its own checks.
+    pub fn check_launched_sums(task: &Task, max_report_age_secs: u64) -> Result<(), &'static str> {
         /// With the default of 16 shards on three nodes, this is half of the gigabyte that a node is sized for.
         const MAX_OPEN_SUMS_BYTES: u64 = 32_000_000;
-        let Some((length, _)) = task.vdaf.vector().filter(|&(length, _)| length > ALWAYS_ALLOWED_LENGTH)
-        else {
+        let Some((length, _)) = task.vdaf.vector() else {
             return Ok(());
         };
         let sum_bytes = u64::from(length) * dap::Field::of(task.draft, &task.vdaf).bytes() as u64;

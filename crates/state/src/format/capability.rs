@@ -66,6 +66,10 @@ capabilities! {
     VectorRepairs: V7,
     /// A revocation can name one limited token, and spare a later one of the same name.
     ExactRevocations: V7,
+    /// An admin's call must be made again if it could undo a partner's.
+    PartnersOrders: V7,
+    /// A launch gives a moved task its `collect_early` at the Helper.
+    MovedEarlyTasks: V7,
     /// Every group answers many queries in one message, and control applies many commands in one entry.
     Bundles: V6,
     /// Each node knows when a replaced token lapses, and a rotation that is made again can shorten the overlap.

@@ -6,10 +6,13 @@ use std::{sync::Arc, time::Duration};
 
 use dap::TaskId;
 use serde::{Deserialize, Serialize};
-use state::control::{ClusterMetadata, Launch, LaunchTasks, Partner, Room};
+use state::control::{ClusterMetadata, Launch, LaunchTasks, Partner, PartnerKey, Room};
 
 use super::client::{HelperClient, PeerError};
-use crate::agreement::{Admissions, Deriver, Question, steady_time};
+use crate::{
+    agreement::{Admissions, Deriver, MAX_TASKS, Question, steady_time},
+    status::leader_id,
+};
 
 /// How long each of the Helper's addresses has. An admin call has time to try a second.
 const TIMEOUT: Duration = Duration::from_secs(4);
@@ -50,6 +53,20 @@ pub struct Launcher {
 impl Launcher {
     pub(crate) fn new(client: &Arc<HelperClient>) -> Self {
         Self { client: client.clone(), deriver: Deriver::new(&client.core) }
+    }
+
+    /// Has a partner with an agreement delete all of its tasks that have been deleted here.
+    pub async fn tell_deletions(
+        &self,
+        metadata: &ClusterMetadata,
+        partner: PartnerKey,
+    ) -> Result<(), PeerError> {
+        let deleted = Vec::from_iter(metadata.deleted.of_partner_since(partner, 0).map(|(_, id)| id));
+        for ids in deleted.chunks(MAX_TASKS) {
+            let question = Question::Delete(leader_id(&metadata.identity), ids.into());
+            self.client.ask_partner::<()>(&metadata.partners[&partner], question, TIMEOUT).await?;
+        }
+        Ok(())
     }
 
     /// Has a `partner` admit those of the tasks that both operators take, or in a trial only say which those are.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use state::{
     GroupId, TaskKey,
-    control::{ClusterMetadata, ConfirmTasks, NoteHelperKeys, PartnerKey, RetireTasks},
+    control::{ClusterMetadata, ConfirmTasks, NoteHelperKeys, PartnerKey, RetireTasks, TaskRecord},
 };
 use tokio::time::Instant;
 
@@ -251,6 +251,11 @@ impl PartnerWatcher {
     fn judge_alarms(&self, metadata: &ClusterMetadata, outage: Option<anyhow::Error>) {
         let partner = metadata.partners.get(&self.partner);
         let name = partner.and_then(|partner| partner.name.as_deref()).unwrap_or_default();
+        // A job or a collection of an ended task that waits for the Helper has its own alarm.
+        let is_live = |record: &TaskRecord| {
+            !record.closed.has_ended() && record.first_end().is_none_or(|end| Some(end) > metadata.watermark)
+        };
+        let outage = outage.filter(|_| metadata.tasks.of_partner(self.partner).any(|(_, it)| is_live(it)));
         let silent = outage.map(|error| {
             (PeerError::trouble_in(&error), format!("the Helper {name} does not give its status: {error}"))
         });
