@@ -20,23 +20,31 @@ use crate::{
 const TOO_MANY: TransientError =
     TransientError::Busy("the task has too many batches that have not been collected");
 
-/// Fails while the shard `home` keeps as many of the task's sums as it may. Collecting a batch, or its expiry, ends that.
-pub(super) async fn check_room(core: &Core, task: &KnownTask, home: GroupId) -> Result<(), TransientError> {
-    let is_full = core.can(Capability::CountedSums)
-        && core.read(home, &CountSelectedSums(task.key)).await? >= task.settings.most_selected_sums();
-    if is_full { Err(TOO_MANY) } else { Ok(()) }
+/// The number of the batch that a job names, if it has one yet.
+///
+/// This fails while the shard `home` keeps as many of the task's sums as it may. Collecting a batch, or its expiry, ends that.
+/// A batch that has begun gets half as much room again, since it must fill before it can be collected.
+pub(super) async fn admit(
+    core: &Core,
+    task: &KnownTask,
+    id: BatchId,
+    home: GroupId,
+) -> Result<Option<BatchNumber>, TransientError> {
+    let number = core.read(GroupId::CONTROL, &FindBatch(task.key, Query::Again(id))).await?;
+    let most = task.settings.most_selected_sums();
+    let most = most.saturating_add(number.map_or(0, |_| most / 2));
+    let is_full =
+        core.can(Capability::CountedSums) && core.read(home, &CountSelectedSums(task.key)).await? >= most;
+    if is_full { Err(TOO_MANY) } else { Ok(number) }
 }
 
-/// The number of the batch that a job names, whose valid reports begin in the bucket `oldest`.
-pub(super) async fn number(
+/// Numbers a new batch, whose first job has valid reports from the bucket `oldest` on.
+pub(super) async fn begin(
     core: &Core,
     task: &KnownTask,
     id: BatchId,
     oldest: Bucket,
 ) -> Result<BatchNumber, TransientError> {
-    if let Some(known) = core.read(GroupId::CONTROL, &FindBatch(task.key, Query::Again(id))).await? {
-        return Ok(known);
-    }
     let new = core.propose_idempotent(GroupId::CONTROL, &NumberBatch { task: task.key, id, oldest }).await?;
     new.ok_or(TOO_MANY)
 }

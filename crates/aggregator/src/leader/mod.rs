@@ -25,7 +25,7 @@ use state::{GroupId, GroupKind};
 use tokio::task::JoinSet;
 
 use self::{
-    aggregation::{attempt::JobContext, lane_driver::drive_lane, relocate::relocate_stuck_reports},
+    aggregation::{attempt::JobContext, lane_driver::drive_lane, overtake::overtake_junk, places::settle_after_jobs, relocate::relocate_stuck_reports},
     collection::{batch_driver::BatchContext, census::Censuses, watcher::drive_batches},
 };
 use crate::{batching::rounds::Rounds, core::Core, limits::throttle::Throttles};
@@ -101,6 +101,8 @@ impl Leader {
             }
             GroupKind::Lane => {
                 tasks.spawn(drive_lane(self.jobs.clone(), group));
+                tasks.spawn(settle_after_jobs(self.jobs.clone(), group));
+                tasks.spawn(overtake_junk(self.jobs.clone(), group));
                 tasks.spawn(relocate_stuck_reports(self.jobs.clone(), group));
             }
             GroupKind::Shard => {}

@@ -42,6 +42,11 @@ impl ClusterMetadata {
         split_version(self.version).0
     }
 
+    /// Whether control has been recovered or restored, or has gone on from an old copy.
+    pub fn has_gone_back(&self) -> bool {
+        self.era() > 0 || self.added.copy_noticed_at.is_some()
+    }
+
     /// The version of a change that the entry at `index` makes.
     pub(super) fn version_at(&self, index: u64) -> u64 {
         u64::from(self.era()) << INDEX_BITS | index

@@ -10,7 +10,7 @@
 //! - A Leader's number names one batch for good. None is ever [ahead of the clock](last_number_at), so a Leader that may have
 //!   forgotten batches, or that takes over from another, can [skip](Founded::skip_numbers) all of theirs.
 //! - A batch without a result ends when the bucket of its oldest valid report expires or is lost. One that is filling also ends
-//!   with the [first report](Places::first) of a job that still holds places in it.
+//!   with the [date](Places::first) of a job that still holds places in it.
 //!
 //! A Helper only numbers the IDs that it is sent. Neither operator ever closes a bucket of time for a batch, so report IDs stay
 //! until they expire, and that keeps a report out of a second batch.
@@ -89,7 +89,8 @@ pub struct Places {
     pub lane: GroupId,
     /// How many they are. The job must be [cut](crate::lane::CutJob) to this before it is sent.
     pub count: u64,
-    /// The bucket of the job's first report. If that expires, the job may be dropped although the Helper has counted it.
+    /// The bucket of a report that the job keeps: its first, until it has been cut, and then its latest. If that expires, the job
+    /// may be dropped although the Helper has counted it.
     pub first: Bucket,
 }
 
@@ -314,8 +315,15 @@ impl Founded {
     fn take_places(&mut self, command: TakePlaces) -> Option<Places> {
         let TakePlaces { task, job, lane, count, first, new_batch, now } = command;
         let Occupancy { mut batch, held, free } = self.occupancy(ReadPlaces(task));
-        if held.contains_key(&job) || free == 0 {
-            return held.get(&job).copied();
+        if held.contains_key(&job) {
+            let places = self.selections.get_mut(&task)?.held.get_mut(&job)?;
+            if self.metadata.format.has(Capability::RedatedPlaces) {
+                places.first = places.first.max(first);
+            }
+            return Some(*places);
+        }
+        if free == 0 {
+            return None;
         }
 
         if batch == BatchNumber(0) {

@@ -110,4 +110,6 @@ capabilities! {
     LastingDoubt: V6,
     /// A Helper limits the sums that selected batches have, and not those that they could have.
     CountedSums: V7,
+    /// A job's places can be dated by the latest report that it keeps.
+    RedatedPlaces: V7,
 }

@@ -14,7 +14,7 @@ use super::{
     dates::{DateTests, Hold},
     delivery::{Objection, Wait},
     lane_client::{LaneClient, Replica},
-    places::Waiters,
+    places::KnownPlaces,
     ration::ResendRation,
     trial::FREE_REJECTIONS,
 };
@@ -42,7 +42,7 @@ pub(crate) struct JobContext {
     pub helper: Arc<HelperClient>,
     pub(super) contacts: Arc<Contacts>,
     pub(super) dates: DateTests,
-    pub(super) waiters: Waiters,
+    pub(super) places: KnownPlaces,
     pub claims: ClaimBatcher,
     pub(super) verify_limiter: VerifyLimiter,
     resends: ResendRation,
@@ -60,7 +60,7 @@ impl JobContext {
             helper: helper.clone(),
             contacts: Arc::new(Contacts::new(helper)),
             dates: DateTests::default(),
-            waiters: Waiters::default(),
+            places: KnownPlaces::default(),
             claims: ClaimBatcher::new(core, &memory),
             verify_limiter: VerifyLimiter::new(&core.settings),
             resends: ResendRation::default(),
@@ -102,6 +102,9 @@ impl Attempt {
         self.core.metrics.jobs_finished.inc();
         self.core.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
         let has_verdicts = outcome.aggregated() > 0 || outcome.rejected().next().is_some();
+        if has_verdicts && task.dap().is_leader_selected() {
+            self.context.places.note_verdicts(self.task, outcome.aggregated(), outcome.rejected().count() as u64);
+        }
         let outcome = state::Stamped { resets: task.closed.resets(), command: outcome };
         if self.context.lanes.finish_job(self.lane, &outcome).await? && has_verdicts {
             self.context.resends.renew(self.lane, self.task);

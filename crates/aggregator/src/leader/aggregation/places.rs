@@ -4,10 +4,12 @@
 //! counts a send only of an open job, and control takes places back only from a closed one. So a driver that has been overtaken
 //! sends the same request as its successor, or none.
 //!
-//! No job returns its own places, since it could crash first. Whoever needs places or a full batch [settles](settle) them.
+//! A job could crash before it had returned its places. So whoever needs places or a full batch [settles](settle) them. So does
+//! each lane's leader, [in the background](settle_after_jobs), since places that stay held end their batch when they expire.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -15,14 +17,14 @@ use dap::{BatchId, JobId};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use state::{
-    GroupId, TaskKey,
+    Capability, GroupId, TaskKey,
     control::{Occupancy, Places, ReadPlaces, ReturnPlaces, TakePlaces},
     lane::{CutJob, ReadTally, Tally},
 };
 use tokio::time::{Instant, sleep};
 
 use super::{
-    attempt::{Attempt, Failure},
+    attempt::{Attempt, Failure, JobContext},
     prepare::LoadedJob,
 };
 use crate::{core::Core, error::TransientError};
@@ -33,22 +35,86 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long a job that has found no place rests.
 pub(super) const REST: Duration = Duration::from_secs(1);
+/// After this many jobs in a row with no valid report, junk is taken to clog a task.
+const JUNK_JOBS: u32 = 8;
+/// That ends this long after the last.
+const JUNK_LASTS: Duration = Duration::from_secs(30);
+/// How often the places of jobs that have ended are settled, if nobody has needed them.
+const SETTLE_EVERY: Duration = Duration::from_secs(1);
 
-/// The tasks of which a job is waiting on this node. One is enough, since any job can fill the places that come free.
+/// What a node's jobs know of each task's places.
 #[derive(Default)]
-pub(super) struct Waiters(Mutex<BTreeSet<TaskKey>>);
+pub(super) struct KnownPlaces {
+    /// The tasks of which a job is waiting. One is enough, since any job can fill the places that come free.
+    waiting: Mutex<BTreeSet<TaskKey>>,
+    /// The jobs that held places when control was last asked.
+    holders: Mutex<BTreeMap<TaskKey, BTreeSet<JobId>>>,
+    /// The tasks in which each lane's jobs may hold places.
+    unsettled: Mutex<BTreeSet<(GroupId, TaskKey)>>,
+    junk: Mutex<BTreeMap<TaskKey, Junk>>,
+    /// The last job that was made to [overtake](super::overtake) junk.
+    favoured: Mutex<BTreeMap<(GroupId, TaskKey), JobId>>,
+}
 
-struct Waiter<'a>(&'a Waiters, TaskKey);
+/// A task's latest jobs, if they had no valid report.
+struct Junk {
+    jobs: u32,
+    /// How many reports the last one had, and when it ended.
+    reports: u64,
+    at: Instant,
+}
 
-impl Waiters {
+struct Waiter<'a>(&'a KnownPlaces, TaskKey);
+
+impl KnownPlaces {
     fn enter(&self, task: TaskKey) -> Option<Waiter<'_>> {
-        self.0.lock().insert(task).then(|| Waiter(self, task))
+        self.waiting.lock().insert(task).then(|| Waiter(self, task))
+    }
+
+    /// The jobs that go before all others: those that hold places, since no other may get any until they end, and the favoured.
+    pub(super) fn foremost(&self) -> BTreeSet<JobId> {
+        let mut jobs = BTreeSet::from_iter(self.favoured.lock().values().copied());
+        jobs.extend(self.holders.lock().values().flatten());
+        jobs
+    }
+
+    pub(super) fn favour(&self, lane: GroupId, task: TaskKey, job: JobId) {
+        self.favoured.lock().insert((lane, task), job);
+    }
+
+    /// The tasks whose free places junk keeps taking and giving back, each with about how many those are.
+    pub(super) fn clogged(&self) -> BTreeMap<TaskKey, u64> {
+        let mut junk = self.junk.lock();
+        junk.retain(|_, it| it.at.elapsed() < JUNK_LASTS);
+        junk.iter().filter(|(_, it)| it.jobs >= JUNK_JOBS).map(|(&task, it)| (task, it.reports)).collect()
+    }
+
+    pub(super) fn note_verdicts(&self, task: TaskKey, valid: u64, invalid: u64) {
+        let mut junk = self.junk.lock();
+        let jobs = junk.remove(&task).map_or(0, |it| it.jobs).saturating_add(1);
+        if valid == 0 {
+            junk.insert(task, Junk { jobs, reports: invalid, at: Instant::now() });
+        }
+    }
+
+    fn note_unsettled(&self, lane: GroupId, task: TaskKey) {
+        self.unsettled.lock().insert((lane, task));
+    }
+
+    async fn read(&self, core: &Core, task: TaskKey) -> Result<Occupancy, TransientError> {
+        let places = core.read(GroupId::CONTROL, &ReadPlaces(task)).await?;
+        let mut holders = self.holders.lock();
+        match places.held.is_empty() {
+            true => holders.remove(&task),
+            false => holders.insert(task, places.held.keys().copied().collect()),
+        };
+        Ok(places)
     }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().remove(&self.1);
+        self.0.waiting.lock().remove(&self.1);
     }
 }
 
@@ -56,20 +122,21 @@ impl Drop for Waiter<'_> {
 pub(super) async fn wait(attempt: &Attempt) -> Result<(), Failure> {
     let Attempt { ref core, ref context, task, id, .. } = *attempt;
     let has_room = |places: &Occupancy| places.free > 0 || places.held.contains_key(&id);
-    let mut places = core.read(GroupId::CONTROL, &ReadPlaces(task)).await?;
-    let waiter = context.waiters.enter(task).filter(|_| !places.held.contains_key(&id));
-    let began = Instant::now();
-    while waiter.is_some() && began.elapsed() < PATIENCE {
+    let mut places = context.places.read(core, task).await?;
+    let waiter = context.places.enter(task).filter(|_| !places.held.contains_key(&id));
+    let is_favoured = context.places.favoured.lock().get(&(attempt.lane, task)) == Some(&id);
+    let (waits, began) = (waiter.is_some() || is_favoured, Instant::now());
+    while waits && began.elapsed() < PATIENCE {
         let has_changed = settle(core, task, &places).await?;
         if has_room(&places) {
             break;
         } else if !has_changed {
             sleep(LOOK_EVERY.max(began.elapsed() / 8)).await;
         }
-        places = core.read(GroupId::CONTROL, &ReadPlaces(task)).await?;
+        places = context.places.read(core, task).await?;
     }
     // The date of a closed job's reports may end the batch that has the free places.
-    if waiter.is_none() && places.free > 0 {
+    if !waits && places.free > 0 {
         settle(core, task, &places).await?;
     }
     has_room(&places).then_some(()).ok_or(Failure::NoPlace)
@@ -77,24 +144,53 @@ pub(super) async fn wait(attempt: &Attempt) -> Result<(), Failure> {
 
 /// The job's places, to which it is cut. It is `None` if the job is no longer open.
 pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Option<Places>, Failure> {
-    let Attempt { ref core, task, lane, id, .. } = *attempt;
+    let Attempt { ref core, ref context, task, lane, id, .. } = *attempt;
     let random = || core.env.platform.random();
-    let first = loaded
-        .job
-        .members()
-        .next()
-        .and_then(|at| loaded.reports.buckets().nth(at as usize))
-        .expect("a job has a report");
+    let buckets = Vec::from_iter(loaded.reports.buckets());
+    let first = buckets[loaded.job.members().next().expect("a job has a report") as usize];
     let new_batch = BatchId([random(), random()].as_flattened().try_into().expect("each half has 16 bytes"));
     let now = core.now().ok_or(TransientError::Starting)?;
     let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch, now };
-    let places = core.propose_idempotent(GroupId::CONTROL, &command).await?.ok_or(Failure::NoPlace)?;
+    let mut places = core.propose_idempotent(GroupId::CONTROL, &command).await?.ok_or(Failure::NoPlace)?;
+    context.places.holders.lock().entry(task).or_default().insert(id);
+    context.places.note_unsettled(lane, task);
     if places.count < loaded.job.count() {
         let cut = CutJob { id, keep: places.count, rest: JobId(random()) };
         let Some(job) = core.propose(lane, &cut).await? else { return Ok(None) };
         loaded.job = job;
     }
+    let latest = loaded.job.members().map(|at| buckets[at as usize]).fold(first, Ord::max);
+    if latest > places.first && core.can(Capability::RedatedPlaces) {
+        let command = TakePlaces { count: places.count, first: latest, ..command };
+        places = core.propose_idempotent(GroupId::CONTROL, &command).await?.ok_or(Failure::NoPlace)?;
+    }
     Ok(Some(places))
+}
+
+/// Settles the places of the lane's jobs soon after they end. It runs on the lane's leader, and begins with every task, since the
+/// last leader may have left any.
+pub(crate) async fn settle_after_jobs(context: Arc<JobContext>, lane: GroupId) {
+    let JobContext { core, places: known, .. } = &*context;
+    let mut has_begun = false;
+    loop {
+        if let Some(cache) = core.cache().filter(|_| !has_begun) {
+            let tasks = cache.metadata.tasks.iter().filter(|(_, it)| it.settings.task.is_leader_selected());
+            tasks.for_each(|(&task, _)| known.note_unsettled(lane, task));
+            has_begun = true;
+        }
+        let due = Vec::from_iter(known.unsettled.lock().extract_if(.., |&(of, _)| of == lane));
+        for (_, task) in due {
+            let settle_own = async {
+                let mut places = known.read(core, task).await?;
+                places.held.retain(|_, held| held.lane == lane);
+                settle(core, task, &places).await.map(|_| places.held.is_empty())
+            };
+            if !settle_own.await.unwrap_or(false) {
+                known.note_unsettled(lane, task);
+            }
+        }
+        core.rest(core.settings.paced(SETTLE_EVERY)).await;
+    }
 }
 
 /// Has control take back those of `places` whose jobs have closed. Returns whether there were any. A lane that does not answer

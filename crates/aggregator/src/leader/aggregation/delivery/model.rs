@@ -157,6 +157,7 @@ fn all_facts() -> impl Iterator<Item = Facts> {
             },
             is_alone: bit(2),
             is_waived: bit(3),
+            may_have_changed: false,
             failures: FAILURES_TO_TEST - u32::from(bit(4)),
             lone_refusals: REFUSALS_TO_REJECT - u32::from(bit(5)),
         }
@@ -244,6 +245,22 @@ fn a_fence_is_no_proof_at_a_helper_that_takes_any_body_for_an_id() {
     for facts in all_facts().filter(|it| it.helper == Helper::Other { has_job_ids: true } && !it.is_waived) {
         let world = World { ignores_ids: true, ..World::default() };
         assert!(matches!(ending_without_faults(facts, world, Some(OBJECTIONS[0])), Action::Wait(_)));
+    }
+}
+
+#[test]
+fn a_job_whose_id_has_another_body_is_remade_only_after_a_recovery_and_if_a_test_passes() {
+    for facts in all_facts().filter(|it| it.helper == Helper::Other { has_job_ids: true }) {
+        for (may_have_changed, passed) in [(false, true), (true, false), (true, true)] {
+            let mut delivery = JobDelivery::new(Facts { may_have_changed, ..facts });
+            delivery.on(Event::Sized(Size::Fits));
+            delivery.on(Event::Sent(Reply::Conflict));
+            let action = match delivery.on(Event::Fenced(FenceReply::Conflict)) {
+                Action::Test => delivery.on(Event::Tested { passed }),
+                action => action,
+            };
+            assert_eq!(action == Action::Change(Change::Remake), may_have_changed && passed);
+        }
     }
 }
 

@@ -10,6 +10,9 @@
 //! | Other software, DAP-09 | It has taken a [fence](super::fence) under the job's ID, and refuses another body there. |
 //! | Other software, DAP-18 | There is none, since a job is named by its body. |
 //!
+//! After `recover`, a selected job may name another batch than it first did. It is made anew if a DAP-09 Helper has another
+//! body under its ID, and the Helper then rejects any report that has counted. The operator has accepted the risk in that.
+//!
 //! Without proof the job waits, until it is answered, its buckets expire, or an operator accepts the risk.
 //!
 //! Test jobs prove nothing. They only show whether a change could help, so that an outage breaks no job into pieces.
@@ -42,6 +45,8 @@ pub(super) struct Facts {
     pub is_alone: bool,
     /// An operator has said that the Helper's answer is to be taken at its word.
     pub is_waived: bool,
+    /// It names a selected batch, and the cluster has gone back in time. So an earlier send may have had another body.
+    pub may_have_changed: bool,
     /// How many earlier attempts have failed.
     pub failures: u32,
     /// How many of those ended in [`Wait::RefusedAlone`].
@@ -197,6 +202,8 @@ enum State {
     /// With no objection, the job has had no answer.
     Testing(Option<Objection>),
     Comparing(Objection),
+    /// The job and its fence have both met another body. A test job shows whether every request does.
+    TestingConflict,
     Splitsum(Inquiring),
     Other(Fencing),
     Over,
@@ -241,7 +248,8 @@ impl JobDelivery {
                 self.replied(Reply::Objects(Objection::TooLarge))
             }
             (State::Sending(_), Event::Sent(reply)) => self.replied(reply),
-            (State::Testing(_), Event::Tested { passed: false }) => wait(Wait::Outage),
+            (State::Testing(_) | State::TestingConflict, Event::Tested { passed: false }) => wait(Wait::Outage),
+            (State::TestingConflict, Event::Tested { passed: true }) => self.change(None),
             (State::Testing(None), Event::Tested { passed: true }) => wait(Wait::FailsAlone),
             (State::Testing(Some(objection)), Event::Tested { passed: true }) => {
                 Continue((State::Comparing(objection), Action::Compare))
@@ -333,6 +341,9 @@ impl JobDelivery {
                 Continue((State::Other(Fencing::Checking(objection)), Action::CheckFence))
             }
             (Fencing::PuttingUp(Some(_)), FenceReply::Conflict) => wait(Wait::Arrived),
+            (Fencing::PuttingUp(None), FenceReply::Conflict) if self.facts.may_have_changed => {
+                Continue((State::TestingConflict, Action::Test))
+            }
             // DAP-09 lets the Helper choose the status.
             (Fencing::Checking(objection), FenceReply::Conflict | FenceReply::Refused) => {
                 self.change(objection)
