@@ -1,13 +1,17 @@
-# Open: dropped report expires a sized batch
+# A dropped report expired a batch of new ones
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** A task with batch_size = 10 has one report that waits out a Helper's outage of 26 hours, and is then
-dropped as too old. Ten new reports fill the first batch. It has no other, so it must still give its result three hours
-later.
+**How it showed.** One report waited out a Helper's outage and was dropped as too old. Ten new ones then filled its
+batch, which the Helper called expired three hours later.
 
-**Cause.** `helper/aggregation.rs:438`, `selection.rs:430`
+**Cause.** The Helper dated a batch by its first job's reports before it had claimed their IDs. So a replay, or one that
+was too old, dated it too.
 
-**Fix.** None has been tried yet.
+**Fix.** It numbers and dates a batch after the claims, by the reports that won. A job of a batch that has begun also
+gets half as much room again under the limit on sums, since a batch that cannot fill is never collected. That was found
+by reading.
 
-**Test.** `tests/cases/dropped-report-expires-a-sized-batch`, expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cases/dropped-report-expires-a-sized-batch`.

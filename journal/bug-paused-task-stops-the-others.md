@@ -1,12 +1,20 @@
-# Open: paused task stops the others
+# A paused task stopped other uploads for good
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** A paused task stops other uploads for good, if checkpoints lag. With 240 MB of room and syncs of 4 s,
-4% of the room was enough.
+**How it showed.** With slow checkpoints, a Leader stayed at its reserve, although a third of its room held nothing that
+was needed.
 
-**Cause.** `relocate.rs:102`. The journal's `copying-a-backlog.md` has a fix.
+**Cause.** The log between a replica's last usable checkpoint and the oldest pending report is dead, and nothing counted
+it. Once it had taken the room, no upload came to make a move worth it.
 
-**Fix.** None has been tried yet.
+**Fix.** A lane at its reserve asks each voter how much log it keeps in front of the backlog. If that is worth a
+sixteenth of the backlog, it waits 5 s for a checkpoint and copies the backlog once. If that did not help, it waits
+three times as long. Before format 7 the leader goes by its own log alone.
 
-**Test.** `tests/cases/paused-task-stops-the-others`, expected to fail.
+**What was turned down, or remains.** [The earlier attempt](copying-a-backlog.md) copied without measuring, and so also
+on a Leader that was simply full.
+
+**Cost.** One more copy of the backlog in such a standstill.
+
+**Test.** `tests/cases/paused-task-stops-the-others`.

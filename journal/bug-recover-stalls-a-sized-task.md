@@ -1,12 +1,17 @@
-# Open: recover stalls a sized task
+# After `recover`, other software refused a job for good
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** After a Leader's `recover`, a DAP-09 task with a `batch_size` gets 409 from other software until its
-reports expire.
+**How it showed.** A recovered Leader had a job open again, which now named another batch. A DAP-09 Helper answered 409,
+and the job kept its places until it expired.
 
-**Cause.** It is a known issue.
+**Cause.** The job's fence got 409 too, which the policy took for an outage.
 
-**Fix.** None has been tried yet.
+**Fix.** If the cluster has ever gone back in time, and a selected job and its fence both get 409 while a test job
+passes, the reports go into a new job. The Helper rejects those that have counted as replays.
 
-**Test.** `tests/cases/recover-stalls-a-sized-task`, expected to fail.
+**Cost.** After a recovery, a proxy that passes a job on and then answers 409 to it and its fence, but not to test jobs,
+could have one batch withheld.
+
+**Test.** `tests/cases/recover-stalls-a-sized-task`, and
+`a_job_whose_id_has_another_body_is_remade_only_after_a_recovery_and_if_a_test_passes`.

@@ -1,12 +1,19 @@
-# Open: recover while catching up
+# After `recover` on a node that was catching up, its lanes never freed their logs
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** After `recover` on a node that was catching up, `log_incomplete` lasts 90 days, and no later log is
-freed.
+**How it showed.** `log_incomplete` lasted until the reports expired, and no later log was deleted.
 
-**Cause.** `sole_voter.rs:73`, `relocate.rs:131`. Write the missing reports off in the ledger.
+**Cause.** The survivor had a snapshot which listed reports, and neither their entries nor the later ones that finished
+them.
 
-**Fix.** None has been tried yet.
+**Fix.** From format 7, the leader of a lane that has been recovered writes off whatever lies before its log's start, by
+a replicated command. The ledger shows the reports as `report_dropped`. Their buckets follow from what is pending and
+not found. The rest of a run that straddles the start is kept. A job in doubt waits for `task settle`, which the alarm
+names.
 
-**Test.** `tests/cases/recover-while-catching-up`, expected to fail.
+**What was turned down, or remains.** The hours that the lost nodes had counted with the Helper are still withheld.
+
+**Cost.** One reading of the lane's late runs after such a recovery.
+
+**Test.** `tests/cases/recover-while-catching-up`, and two tests of `WriteOff` in `state/tests/machines/late.rs`.

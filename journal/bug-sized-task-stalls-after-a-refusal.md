@@ -1,11 +1,14 @@
-# Open: sized task stalls after a refusal
+# A task with a batch size stalled after a refusal
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** A task with a `batch_size` must go on counting once the Helper takes its jobs again.
+**How it showed.** After `task move`, a backlog counted nothing for half a minute or more.
 
-**Cause.** The job that holds the places sorts last (`planner.rs:258`, `places.rs:31`).
+**Cause.** The job that held the last places was tried after all others, through a window that failures had narrowed to
+one job. Each of the others waited 2 s for a place.
 
-**Fix.** None has been tried yet.
+**Fix.** A node remembers which jobs control last listed as holding places, and its lanes plan those first.
 
-**Test.** `tests/cases/sized-task-stalls-after-a-refusal`, expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cases/sized-task-stalls-after-a-refusal`, whose limit is now about half as long.

@@ -1,4 +1,5 @@
-//! Thin entries: those that a replica was sent without their bodies, since its machine would never read them.
+//! Thin entries: those that a replica was sent without their bodies, since its machine would never read them. Only a leader
+//! of release 0.6.0 makes them. This one stores them, and passes them on.
 //!
 //! A machine that uses its log as a queue *finishes* a body at some later entry. A thin entry names a committed entry by which
 //! that had happened, its *finisher*. **No replica holds a thin entry without its finisher:** every append that has the
@@ -17,11 +18,6 @@ use crate::raft::LogEntry;
 const MARK: &[u8] = b"\0thin\0";
 
 impl Entry {
-    /// This entry without its body. It shares no memory with the whole one.
-    pub(crate) fn thinned(&self, finisher: u64) -> Self {
-        Self { head: [MARK, &finisher.to_le_bytes(), &self.head].concat().into(), body: Bytes::new() }
-    }
-
     /// If it is thin, its finisher's index, and the entry as its machine sees it.
     pub(crate) fn as_thin(&self) -> Option<(u64, Self)> {
         let (finisher, head) = self.head.strip_prefix(MARK)?.split_first_chunk()?;

@@ -26,5 +26,5 @@ pub use closed::{BucketState, Closed};
 pub use format::{Capability, Format, load, save};
 pub use id::{GroupId, GroupKind, NodeId, TaskKey};
 pub use message::{Command, Commands, Machine, Queries, Query, Request, Several, Step, Switch};
-pub use purpose::Purpose;
+pub use purpose::{Purpose, concerns_partner};
 pub use stamped::{ReadResets, Stamped};

@@ -1,11 +1,12 @@
 //! What each command of a lane or a shard is for, which decides how full a disk may be and still take it.
 
 use crate::{
-    Request, Several, Switch,
+    Commands, Request, Several, Switch,
     aggregates::Close,
+    control::{NumberBatch, TakePlaces},
     lane::{
         CreateJob, CutJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SplitJob,
-        SplitJobUnlessRevised, Store, WaiveProof, v1,
+        SplitJobUnlessRevised, Store, WaiveProof, WriteOff, v1,
     },
     refusals::CountRefusals,
     shard::{BareClaims, Claims, Commit},
@@ -41,6 +42,7 @@ impl Purpose {
             CutJob::is,
             GateJob::is,
             WaiveProof::is,
+            WriteOff::is,
             Resend::is,
             NoteInvalid::is,
             NoteRefusal::is,
@@ -64,6 +66,16 @@ impl Purpose {
             None
         }
     }
+}
+
+/// Whether the other operator may count a job once this encoded command has been applied: a Leader sends it, or a Helper
+/// answers it. If the command were then forgotten, their sums would differ for good.
+pub fn concerns_partner(command: &[u8]) -> bool {
+    let (_, command) = crate::stamped::unstamp(command);
+    let has_one = |all: Vec<bytes::Bytes>| all.iter().any(|one| concerns_partner(one));
+    [CreateJob::is, Resend::is, Commit::is, TakePlaces::is, NumberBatch::is].iter().any(|is| is(command))
+        || Several::is(command) && Several::decode(command).is_ok_and(|it| has_one(it.0))
+        || Commands::is(command) && Commands::decode(command).is_ok_and(|it| has_one(it.0))
 }
 
 #[cfg(test)]

@@ -25,7 +25,10 @@ use state::{GroupId, GroupKind};
 use tokio::task::JoinSet;
 
 use self::{
-    aggregation::{attempt::JobContext, lane_driver::drive_lane, overtake::overtake_junk, places::settle_after_jobs, relocate::relocate_stuck_reports},
+    aggregation::{
+        attempt::JobContext, lane_driver::drive_lane, overtake::overtake_junk, places::settle_after_jobs,
+        relocate::relocate_stuck_reports, write_off::write_off_missing,
+    },
     collection::{batch_driver::BatchContext, census::Censuses, watcher::drive_batches},
 };
 use crate::{batching::rounds::Rounds, core::Core, limits::throttle::Throttles};
@@ -103,6 +106,7 @@ impl Leader {
                 tasks.spawn(drive_lane(self.jobs.clone(), group));
                 tasks.spawn(settle_after_jobs(self.jobs.clone(), group));
                 tasks.spawn(overtake_junk(self.jobs.clone(), group));
+                tasks.spawn(write_off_missing(self.jobs.core.clone(), group));
                 tasks.spawn(relocate_stuck_reports(self.jobs.clone(), group));
             }
             GroupKind::Shard => {}

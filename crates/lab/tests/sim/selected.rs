@@ -398,3 +398,45 @@ fn an_old_report_that_is_invalid_does_not_shorten_its_batch_s_life() {
         assert_eq!(sim.ask_for_batch(task, 1).await.unwrap().count, 5);
     });
 }
+
+#[test]
+fn old_junk_that_expires_in_a_waiting_job_does_not_end_its_batch() {
+    let adjust = |task: &mut TaskSpec| {
+        of_five(task);
+        short_lived(task);
+    };
+    each_draft_with(adjust, async |sim, task| {
+        count(sim, task, 1).await;
+        let (now, node) = (sim.leader.time(), sim.leader.ids()[0]);
+        let mut reports = sim.reports(task, now, 1);
+        let id = reports[0].id;
+        sim.wire.script(move |sent| if sent.reports.contains(&id) { Act::Lose } else { Act::Pass });
+        reports.insert(0, sim.forged(task, now.minus(3500), Forgery::LeaderUndecryptable));
+        for report in reports.chunks(1) {
+            assert_eq!(sim.upload(node, report).await, [Upload::Stored]);
+        }
+        sleep(secs(10)).await;
+        let jobs = sim.leader.committed::<state::lane::CreateJob>();
+        assert_eq!(jobs.last().unwrap().0.stretches.len(), 2, "they share no job");
+        sim.skip(secs(task.settings.expire_after_secs - 1200)).await;
+        sim.wire.script(|_| Act::Pass);
+        count(sim, task, 4).await;
+        assert_eq!(sim.ask_for_batch(task, 1).await.unwrap().count, 5);
+    });
+}
+
+#[test]
+fn a_helper_that_takes_no_new_batch_still_lets_one_fill() {
+    let mut spec = TaskSpec::new(Draft::V21);
+    spec.options = |_| TaskOptions { batch_size: Some(10), ..Default::default() };
+    (spec.vdaf, spec.max_age_secs) = (dap::Vdaf::Histogram { length: 100_000, chunk_length: 316 }, 600);
+    scenario(Setup { shards: [1, 1], ..Setup::new([spec]) }, async |sim| {
+        let task = &sim.task(0);
+        let (mut leader, most) = (ForeignLeader::new(sim, task), task.settings.most_selected_sums() as u8);
+        for batch in (0..=most).chain([0]) {
+            leader.batch = Some(BatchId([batch + 1; 32]));
+            let job = leader.job(&sim.reports(task, sim.leader.time(), 1));
+            assert_eq!(leader.send(&job.request).await.status().is_success(), batch < most, "batch {batch}");
+        }
+    });
+}

@@ -26,7 +26,7 @@ impl Lag {
         self.ticks = self.ticks.saturating_add(ticks);
     }
 
-    /// Notes what the follower has synced and applied, and what the leader has applied and offered it by now.
+    /// Notes what the follower has synced and applied, and what the leader has applied by now.
     pub(super) fn hear(&mut self, follower: Option<u64>, leader: Option<u64>) {
         if follower >= self.goal.min(leader) {
             let limit = if self.was_late { CAUGHT_UP_TICKS } else { BEHIND_TICKS };

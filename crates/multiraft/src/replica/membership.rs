@@ -199,10 +199,7 @@ impl Reconciler<'_> {
             let followers = replica.raft.get().map(|raft| replica.followers(raft)).unwrap_or_default();
             let applied = replica.applier.applied().next_index();
             followers.iter().any(|one| {
-                one.id.node == node
-                    && one.alive
-                    && one.withheld.is_none()
-                    && one.matched.next_index() + FAR_BEHIND < applied
+                one.id.node == node && one.alive && one.matched.next_index() + FAR_BEHIND < applied
             })
         })
     }

@@ -108,6 +108,9 @@ impl Replica {
         loop {
             match timeout_at(deadline, self.standby.hedge(raft.client_write(entry.clone()))).await {
                 Ok(Ok(response)) => {
+                    if self.applier.resources.machines.is_shared_outside(self.group, &entry) {
+                        self.spread(raft, response.log_id.index, deadline).await;
+                    }
                     // Without the witness, copies of every disk from just before would pass for current after a crash.
                     return match timeout_at(deadline, self.log.witness(response.log_id)).await {
                         Ok(Ok(())) => Ok(response.data),

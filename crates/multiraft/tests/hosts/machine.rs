@@ -16,7 +16,7 @@ pub const FILE_BYTES: usize = (2 << 20) + 17;
 pub struct Diaries;
 
 /// `hold` makes it need the log from that entry on, `release` ends that, and `attach` gives its checkpoints a file.
-/// `publish` is irrevocable. If the first entry is `queue`, replicas may be spared the bodies that it does not need.
+/// `publish` is irrevocable, and `share` is shared outside.
 ///
 /// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up.
 /// `huge` holds up its digests, and is given the heads of the last one that was begun.
@@ -63,6 +63,10 @@ impl Machines for Diaries {
             return Err(io::ErrorKind::InvalidData.into());
         }
         Ok(())
+    }
+
+    fn is_shared_outside(&self, _: GroupId, entry: &Entry) -> bool {
+        entry.head == "share"
     }
 
     fn is_irrevocable(&self, _: GroupId, entry: &Entry) -> bool {
@@ -120,10 +124,6 @@ impl Machine for Diary {
 
     fn oldest_needed(&self) -> Option<u64> {
         self.held
-    }
-
-    fn finishes_bodies(&self) -> bool {
-        self.heads.first().is_some_and(|head| head == "queue")
     }
 
     fn blocks(&self) -> bool {

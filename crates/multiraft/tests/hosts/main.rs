@@ -20,5 +20,4 @@ mod stalls;
 mod standby;
 mod storm;
 mod survivors;
-mod thin;
 mod witness;

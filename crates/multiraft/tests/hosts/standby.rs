@@ -28,6 +28,28 @@ fn the_standby_gets_every_entry_in_fewer_syncs() {
 }
 
 #[test]
+fn a_standby_that_alone_survives_has_every_entry_that_was_shared_outside() {
+    let mut rig = Rig::grown(3, Timing { tick: TICK, ..timing() });
+    propose_until_the_third_rests(&rig);
+    rig.propose(1, "share");
+    rig.kill(3);
+    [1, 2].into_iter().for_each(|node| rig.kill(node));
+    multiraft::force_sole_voter(&rig.configs[&3], GROUP).unwrap();
+    rig.start(3);
+    rig.propose(3, "after");
+    assert!(rig.read(3).ends_with("- share after"));
+}
+
+#[test]
+fn a_voter_that_stands_still_holds_up_only_one_entry_that_is_shared_outside() {
+    let rig = Rig::grown(3, Timing { tick: TICK, ..timing() });
+    let _paused = rig.pause(3);
+    let began = std::time::Instant::now();
+    (0..20).for_each(|_| _ = rig.propose(1, "share"));
+    assert!(began.elapsed() < 100 * TICK, "each would take ten ticks");
+}
+
+#[test]
 fn what_the_standby_lacked_survives_the_leader() {
     let mut rig = Rig::grown(3, timing());
     propose_until_the_third_rests(&rig);

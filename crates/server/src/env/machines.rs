@@ -53,6 +53,10 @@ impl multiraft::Machines for Machines {
     fn is_irrevocable(&self, group: multiraft::GroupId, entry: &Entry) -> bool {
         GroupId(group.0) == GroupId::CONTROL && records_result(&entry.head)
     }
+
+    fn is_shared_outside(&self, _: multiraft::GroupId, entry: &Entry) -> bool {
+        state::concerns_partner(&entry.head)
+    }
 }
 
 /// Whether a command of control's is a [`Finish`], or a bundle with one.
@@ -107,10 +111,6 @@ impl multiraft::Machine for LaneMachine {
 
     fn oldest_needed(&self) -> Option<u64> {
         self.0.oldest_needed()
-    }
-
-    fn finishes_bodies(&self) -> bool {
-        self.0.has_thin_entries()
     }
 
     fn blocks(&self) -> bool {

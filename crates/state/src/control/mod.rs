@@ -119,8 +119,8 @@ pub use self::{
     results::{ListResults, ReadFirstResult, ReadResultAges},
     second_copies::{FindResult, SetSecondCopy},
     selection::{
-        AbandonBatch, AssignBatch, FindBatch, FindSuccessor, NumberBatch, Occupancy, Places, ReadPlaces,
-        ReadSelector, ReturnPlaces, TakePlaces,
+        AbandonBatch, AssignBatch, FindBatch, FindSuccessor, NumberBatch, Occupancy, Places, ReadNumberDue,
+        ReadPlaces, ReadSelector, ReturnPlaces, TakePlaces,
     },
     standing::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
@@ -452,6 +452,9 @@ impl Machine for Control {
             ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
             ReadPlaces::TAG => {
                 message.answer(|query| state.map(|state| state.occupancy(query)).unwrap_or_default())
+            }
+            ReadNumberDue::TAG => {
+                message.answer(|query| state.map(|state| state.number_due(query)).unwrap_or_default())
             }
             FindBatch::TAG => message.answer(|query| state.and_then(|state| state.find_batch(query))),
             FindSuccessor::TAG => message.answer(|query| state.and_then(|state| state.find_successor(query))),

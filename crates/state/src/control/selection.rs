@@ -39,6 +39,11 @@ requests! {
     Query ReadSelector => Option<Selector>;
 }
 
+requests! {
+    since V7;
+    Query ReadNumberDue => Time;
+}
+
 handlers! {
     take_places,
     return_places,
@@ -146,6 +151,10 @@ pub struct FindBatch(pub TaskKey, pub Query);
 /// Asks where a collector goes on, if its query names a number that has been skipped.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindSuccessor(pub TaskKey, pub Query);
+
+/// Asks when the first number after a task's skipped ones is due.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadNumberDue(pub TaskKey);
 
 /// Asks for the names of a batch that has been given to a collector.
 #[derive(Debug, Serialize, Deserialize)]
@@ -279,6 +288,10 @@ impl Founded {
             let selection = self.selections.entry(task).or_default();
             selection.skipped = selection.skipped.max(last_number_at(time));
         }
+    }
+
+    pub(super) fn number_due(&self, ReadNumberDue(task): ReadNumberDue) -> Time {
+        Time(NUMBERS_BEGAN_SECS).plus(self.selections.get(&task).map_or(0, |it| u64::from(it.skipped.0) + 1))
     }
 
     /// The task's start, if it may have had batches before. Until it has a report, it can still be shown to be new.

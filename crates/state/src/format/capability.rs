@@ -28,8 +28,6 @@ capabilities! {
     TaskStanding: V3,
     /// No run of a lane grows past the end of its block of the log.
     Blocks: V3,
-    /// A replica of a lane can take the entries of finished reports without those reports.
-    ThinEntries: V6,
     /// Control itself keeps an imported key from opening the buckets that a task has had elsewhere.
     ImportGuards: V4,
     /// Control knows when a task ends at its Helper, and releases nothing of a task that has been withdrawn.
@@ -112,4 +110,10 @@ capabilities! {
     CountedSums: V7,
     /// A job's places can be dated by the latest report that it keeps.
     RedatedPlaces: V7,
+    /// Control says when a task's next batch may begin.
+    DueNumbers: V7,
+    /// A lane can give up the reports that a recovery has lost.
+    WriteOffs: V7,
+    /// Every node tells a lane's leader how much finished log it keeps.
+    DeadLogCalls: V7,
 }

@@ -18,6 +18,7 @@ mod selected;
 mod store;
 pub mod v1;
 mod work;
+mod write_off;
 
 use std::{collections::BTreeMap, io};
 
@@ -38,6 +39,7 @@ pub use self::{
         Backlog, OpenJob, ReadBacklog, ReadBacklogBytes, ReadJob, ReadOldest, ReadOldestMany, ReadWaiting,
         ReadWork, Ready, TaskWork, Urgency, Waiting, join_touching,
     },
+    write_off::{ReadPending, WriteOff},
 };
 use crate::{
     BucketState, Format, Machine, Request, Several, Switch, TaskKey,
@@ -298,6 +300,7 @@ impl Machine for Lane {
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),
             Resend::TAG => message
                 .answer(|Resend(id)| self.pending.job_mut(id).map(|job| job.sends_in_doubt += 1).is_some()),
+            WriteOff::TAG => message.try_answer(|command| self.write_off(command)),
             Move::TAG => message.try_answer(|command| self.move_forward(index, command)),
             Several::TAG => message.try_answer(|several: Several| several.each(|one| self.apply(index, one))),
             CountRefusals::TAG => message.answer(|command| self.aggregates.count_refusals(command)),
@@ -320,6 +323,7 @@ impl Machine for Lane {
             CountRuns::TAG => message.answer(|CountRuns| self.pending.queued().runs),
             CountRunsByTask::TAG => message.answer(|CountRunsByTask| self.runs_by_task()),
             ReadWaiting::TAG => message.answer(|ReadWaiting(task)| self.waiting(task)),
+            ReadPending::TAG => message.answer(|query| self.read_pending(query)),
             ReadJob::TAG => message.answer(|ReadJob(id)| self.pending.jobs().get(&id).cloned()),
             ReadOldest::TAG => message.answer(|ReadOldest| self.oldest().map(|(_, source)| source)),
             ReadOldestMany::TAG => message.answer(|ReadOldestMany(count)| self.oldest_many(count)),

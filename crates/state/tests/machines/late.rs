@@ -139,6 +139,35 @@ fn late_reports_of_any_number_of_buckets_share_one_run() {
 }
 
 #[test]
+fn the_lost_start_of_a_run_is_written_off_once_and_only_if_the_ledger_balances() {
+    let mut logged = Logged::switched();
+    logged.store(&[2, 1, 0]);
+    let runs = logged.stretches();
+    logged.store(&[2, 0]);
+    let write_off = |hours: &[u64]| {
+        let counts = hours.iter().map(|&hours| (ago(hours), 1)).collect();
+        WriteOff { task: TASK, start: 1, runs: runs.clone(), counts }
+    };
+    let tries = [&[2, 1][..], &[2, 1, 0], &[2, 1, 0]].map(|hours| logged.lane.run(&write_off(hours)));
+    assert_eq!(tries, [false, true, false]);
+    assert_eq!(logged.reports(&logged.stretches()), [0, 2]);
+    let rejected = [(Reason::ReportDropped, 1)].into();
+    assert_eq!(logged.counts(2), Counts { stored: 2, pending: 1, rejected, ..Counts::default() });
+}
+
+#[test]
+fn a_job_that_may_have_counted_is_written_off_only_at_an_operators_word() {
+    let mut logged = Logged::switched();
+    logged.store(&[0]);
+    logged.fix_all(Vec::new());
+    let write_off = WriteOff { task: TASK, start: 1, runs: Vec::new(), counts: [(ago(0), 1)].into() };
+    assert!(!logged.lane.run(&write_off));
+    logged.lane.run(&WaiveProof { id: JOB, task: TASK, revision: u64::MAX });
+    assert!(logged.lane.run(&write_off));
+    assert_eq!((logged.counts(0).pending, logged.lane.oldest_needed()), (0, None));
+}
+
+#[test]
 fn a_lane_that_has_not_switched_keeps_a_queue_for_each_bucket_and_then_drains_them_together() {
     let mut logged = Logged::released();
     logged.store(&[2, 1, 0]);

@@ -13,12 +13,12 @@ use std::{
     time::Duration,
 };
 
-use dap::{BatchId, JobId};
+use dap::{BatchId, JobId, Time};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use state::{
     Capability, GroupId, TaskKey,
-    control::{Occupancy, Places, ReadPlaces, ReturnPlaces, TakePlaces},
+    control::{Occupancy, Places, ReadNumberDue, ReadPlaces, ReturnPlaces, TakePlaces},
     lane::{CutJob, ReadTally, Tally},
 };
 use tokio::time::{Instant, sleep};
@@ -51,6 +51,8 @@ pub(super) struct KnownPlaces {
     holders: Mutex<BTreeMap<TaskKey, BTreeSet<JobId>>>,
     /// The tasks in which each lane's jobs may hold places.
     unsettled: Mutex<BTreeSet<(GroupId, TaskKey)>>,
+    /// See [`ReadNumberDue`].
+    numbers_due: Mutex<BTreeMap<TaskKey, Time>>,
     junk: Mutex<BTreeMap<TaskKey, Junk>>,
     /// The last job that was made to [overtake](super::overtake) junk.
     favoured: Mutex<BTreeMap<(GroupId, TaskKey), JobId>>,
@@ -76,6 +78,13 @@ impl KnownPlaces {
         let mut jobs = BTreeSet::from_iter(self.favoured.lock().values().copied());
         jobs.extend(self.holders.lock().values().flatten());
         jobs
+    }
+
+    /// The tasks whose jobs wait for the clock to pass their skipped numbers, with the time when it does.
+    pub(super) fn awaiting_numbers(&self, now: Time) -> BTreeMap<TaskKey, Time> {
+        let mut all = self.numbers_due.lock();
+        all.retain(|_, due| now < *due);
+        all.clone()
     }
 
     pub(super) fn favour(&self, lane: GroupId, task: TaskKey, job: JobId) {
@@ -151,7 +160,13 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
     let new_batch = BatchId([random(), random()].as_flattened().try_into().expect("each half has 16 bytes"));
     let now = core.now().ok_or(TransientError::Starting)?;
     let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch, now };
-    let mut places = core.propose_idempotent(GroupId::CONTROL, &command).await?.ok_or(Failure::NoPlace)?;
+    let Some(mut places) = core.propose_idempotent(GroupId::CONTROL, &command).await? else {
+        if core.can(Capability::DueNumbers) && core.cache().is_some_and(|it| it.metadata.has_gone_back()) {
+            let due = core.read(GroupId::CONTROL, &ReadNumberDue(task)).await?;
+            context.places.numbers_due.lock().insert(task, due);
+        }
+        return Err(Failure::NoPlace);
+    };
     context.places.holders.lock().entry(task).or_default().insert(id);
     context.places.note_unsettled(lane, task);
     if places.count < loaded.job.count() {

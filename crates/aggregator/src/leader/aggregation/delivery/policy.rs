@@ -248,7 +248,9 @@ impl JobDelivery {
                 self.replied(Reply::Objects(Objection::TooLarge))
             }
             (State::Sending(_), Event::Sent(reply)) => self.replied(reply),
-            (State::Testing(_) | State::TestingConflict, Event::Tested { passed: false }) => wait(Wait::Outage),
+            (State::Testing(_) | State::TestingConflict, Event::Tested { passed: false }) => {
+                wait(Wait::Outage)
+            }
             (State::TestingConflict, Event::Tested { passed: true }) => self.change(None),
             (State::Testing(None), Event::Tested { passed: true }) => wait(Wait::FailsAlone),
             (State::Testing(Some(objection)), Event::Tested { passed: true }) => {
