@@ -436,7 +436,8 @@ fn a_helper_that_takes_no_new_batch_still_lets_one_fill() {
         for batch in (0..=most).chain([0]) {
             leader.batch = Some(BatchId([batch + 1; 32]));
             let job = leader.job(&sim.reports(task, sim.leader.time(), 1));
-            assert_eq!(leader.send(&job.request).await.status().is_success(), batch < most, "batch {batch}");
+            let reply = sim.helper.serve(sim.helper.any_id(), job.request).await.unwrap();
+            assert_eq!(reply.status().is_success(), batch < most, "batch {batch}");
         }
     });
 }
