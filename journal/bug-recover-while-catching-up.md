@@ -16,4 +16,5 @@ names.
 
 **Cost.** One reading of the lane's late runs after such a recovery.
 
-**Test.** `tests/cases/recover-while-catching-up`, and two tests of `WriteOff` in `state/tests/machines/late.rs`.
+**Test.** The case passes with `--leave-old-hour`. Without that it still fails, for the withheld hour's alarm.
+See `tests/cases/recover-while-catching-up`, and two tests of `WriteOff` in `state/tests/machines/late.rs`.

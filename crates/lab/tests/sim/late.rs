@@ -25,7 +25,7 @@ fn spread(
 }
 
 /// Uploads to the first lane, through its leader.
-async fn upload_to_one_lane(sim: &Sim, reports: &[Arc<Report>]) {
+pub async fn upload_to_one_lane(sim: &Sim, reports: &[Arc<Report>]) {
     let node = sim.leader.leader_of(sim.leader.lanes()[0]);
     let at_once = if reports[0].task.dap.draft == Draft::V18 { reports.len() } else { 1 };
     let uploads = reports.chunks(at_once).map(|reports| sim.upload(node, reports));

@@ -159,7 +159,6 @@ fn reopen_a_job_at_other_software(expires: bool) {
 }
 
 #[test]
-#[should_panic(expected = "never true that nothing is pending")]
 fn a_moved_job_holds_up_no_report_at_other_software() {
     reopen_a_job_at_other_software(false);
 }

@@ -18,7 +18,7 @@ use state::{
 };
 use tokio::time::sleep;
 
-use crate::harness::*;
+use crate::{harness::*, late::upload_to_one_lane};
 
 pub fn of_five(task: &mut TaskSpec) {
     task.options = |_| TaskOptions { batch_size: Some(5), ..Default::default() };
@@ -230,14 +230,20 @@ fn a_recovery_of_control_that_forgets_nothing_loses_no_batch() {
 fn a_batch_that_a_recovery_has_left_with_another_size_is_lost_and_the_next_one_fills() {
     for (counted, believed, later) in [(3, 0, 5), (4, 5, 0), (1, 5, 0)] {
         each_draft_with(of_five, async |sim, task| {
-            count(sim, task, counted).await;
-            let places = sim.leader.group(GroupId::CONTROL, |group| group.ask(&ReadPlaces(task.key)));
+            // Control forgets the job's places before the job can give them back.
+            sim.wire.script(|_| Act::Delay(secs(3)));
+            upload_to_one_lane(sim, &sim.reports(task, sim.leader.time(), counted)).await;
+            let read = || sim.leader.group(GroupId::CONTROL, |group| group.ask(&ReadPlaces(task.key)));
+            until("the job has places", async || !read().held.is_empty()).await;
+            let places = read();
             let lane = places.held.values().next().unwrap().lane;
             let tally =
                 Tally { closed: places.held.into_keys().collect(), aggregated: believed, oldest: None };
             sim.leader
                 .order(&ReturnPlaces { task: task.key, batch: places.batch, tallies: vec![(lane, tally)] })
                 .await;
+            sim.drain(task).await;
+            sim.wire.script(|_| Act::Pass);
             count(sim, task, later + 5).await;
             assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost));
             assert_eq!(sim.ask_for_batch(task, 2).await.unwrap().count, 5);
@@ -407,17 +413,21 @@ fn old_junk_that_expires_in_a_waiting_job_does_not_end_its_batch() {
     };
     each_draft_with(adjust, async |sim, task| {
         count(sim, task, 1).await;
-        let (now, node) = (sim.leader.time(), sim.leader.ids()[0]);
+        let now = sim.leader.time();
         let mut reports = sim.reports(task, now, 1);
         let id = reports[0].id;
         sim.wire.script(move |sent| if sent.reports.contains(&id) { Act::Lose } else { Act::Pass });
         reports.insert(0, sim.forged(task, now.minus(3500), Forgery::LeaderUndecryptable));
+        sim.leader.order(&state::control::PauseTask { task: task.key, is_paused: true }).await.unwrap();
+        sleep(secs(5)).await;
         for report in reports.chunks(1) {
-            assert_eq!(sim.upload(node, report).await, [Upload::Stored]);
+            upload_to_one_lane(sim, report).await;
         }
+        sim.leader.order(&state::control::PauseTask { task: task.key, is_paused: false }).await.unwrap();
+        sleep(secs(5)).await;
         sleep(secs(10)).await;
-        let jobs = sim.leader.committed::<state::lane::CreateJob>();
-        assert_eq!(jobs.last().unwrap().0.stretches.len(), 2, "they share no job");
+        let places = sim.leader.group(GroupId::CONTROL, |group| group.ask(&ReadPlaces(task.key)));
+        assert!(places.held.values().any(|it| it.count == 2), "they share no job");
         sim.skip(secs(task.settings.expire_after_secs - 1200)).await;
         sim.wire.script(|_| Act::Pass);
         count(sim, task, 4).await;

@@ -62,6 +62,8 @@ const UNCOLLECTED_BYTES: u64 = 64_000_000;
 const UNCOLLECTED_BATCHES: [u64; 2] = [4, 10_000];
 /// A Helper allows this many times as much, so that it is the Leader that waits.
 const HELPER_SLACK: u64 = 2;
+/// The oldest bucket of a batch that has no report yet.
+const UNDATED: Bucket = Bucket(u64::MAX);
 
 /// Gives an open job places in the batch that is filling, unless it has some. The reply is `None` if none is free, or if a
 /// new batch's number is not due.
@@ -327,6 +329,9 @@ impl Founded {
 
     fn take_places(&mut self, command: TakePlaces) -> Option<Places> {
         let TakePlaces { task, job, lane, count, first, new_batch, now } = command;
+        if self.metadata.format.has(Capability::RedatedPlaces) {
+            self.end_overdue_batch(task, now);
+        }
         let Occupancy { mut batch, held, free } = self.occupancy(ReadPlaces(task));
         if held.contains_key(&job) {
             let places = self.selections.get_mut(&task)?.held.get_mut(&job)?;
@@ -346,7 +351,7 @@ impl Founded {
             if self.next_number(task)? > last_number_at(now) {
                 return None;
             }
-            batch = self.begin_batch(task, new_batch, Bucket(u64::MAX))?;
+            batch = self.begin_batch(task, new_batch, UNDATED)?;
             self.selections.get_mut(&task)?.filling = Some(Filling { batch, aggregated: BTreeMap::new() });
         }
         let selection = self.selections.get_mut(&task)?;
@@ -355,6 +360,18 @@ impl Founded {
             Places { batch, id: selection.batches.get(&batch)?.id, lane, count: count.min(free), first };
         selection.held.insert(job, places);
         Some(places)
+    }
+
+    /// Ends the batch that is filling, if its oldest report is due to expire by `now`. After an outage the watermark is behind,
+    /// and the Helper's need not be.
+    fn end_overdue_batch(&mut self, task: TaskKey, now: Time) -> Option<()> {
+        let (selection, record) = self.selections.get_mut(&task).zip(self.metadata.tasks.get(&task))?;
+        let number = selection.filling(record)?.batch;
+        let batch = selection.batches.get_mut(&number)?;
+        if batch.oldest? != UNDATED && record.settings.expires_at(batch.oldest?) <= now {
+            batch.oldest = record.closed.expired_before().0.checked_sub(1).map(Bucket);
+        }
+        Some(())
     }
 
     /// It is `None` if there may be no new batch, or if the `id` is in use, as when a command is applied for a second time.

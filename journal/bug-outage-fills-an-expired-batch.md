@@ -1,0 +1,14 @@
+# After a Leader's outage, new reports went into a batch that had expired at the Helper
+
+Found by a model tester, after the [fix for a like bug](bug-expired-batch-takes-new-reports.md).
+
+**How it showed.** A batch's oldest report expired at the Helper while the Leader was down. 98 of the next 200 reports
+filled that batch, which gave no result.
+
+**Cause.** The Leader judged the batch by its watermark, which takes a while to catch up after a stop.
+
+**Fix.** From format 7, a job that asks for places first ends the filling batch if that is due to expire by cluster time.
+
+**Cost.** If most voters' clocks are ahead, an unfilled batch can end that much before its time.
+
+**Test.** `tests/cases/outage-fills-an-expired-batch`.
