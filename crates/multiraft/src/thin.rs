@@ -34,3 +34,18 @@ pub(crate) fn missing_finisher(entries: &[LogEntry]) -> Option<u64> {
     let last = entries.last()?.log_id.index;
     entries.iter().filter_map(finisher).max().filter(|&index| index > last)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::raft::log_id;
+
+    #[test]
+    fn a_thin_entry_of_the_last_release_gives_its_head_and_calls_for_its_finisher() {
+        let thin = Entry { head: Bytes::from_static(b"\0thin\0\x02\0\0\0\0\0\0\0head"), body: Bytes::new() };
+        assert_eq!(thin.as_thin().unwrap().1.head, "head");
+        let entries = [(1, EntryPayload::Normal(thin)), (2, EntryPayload::Blank)]
+            .map(|(index, payload)| LogEntry { log_id: log_id(1, index), payload });
+        assert_eq!([&entries[..1], &entries].map(missing_finisher), [Some(2), None]);
+    }
+}
