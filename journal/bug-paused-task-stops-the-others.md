@@ -10,7 +10,7 @@ it. Once it had taken the room, no upload came to make a move worth it.
 
 **Fix.** A lane at its reserve asks each voter how much log it keeps in front of the backlog. If that is worth a
 sixteenth of the backlog, it waits 5 s for a checkpoint and copies the backlog once. If that did not help, it waits
-three times as long. Before format 7 the leader goes by its own log alone.
+1.5 times as long. Before format 7 the leader goes by its own log alone.
 
 **What was turned down, or remains.** [The earlier attempt](copying-a-backlog.md) copied without measuring, and so also
 on a Leader that was simply full.

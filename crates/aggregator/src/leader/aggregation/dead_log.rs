@@ -20,7 +20,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// How long the lane stands still first. Its replicas take a checkpoint meanwhile, up to which the copying frees their logs.
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 /// If checkpoints were slower than that, the next wait is this many times as long, up to [`LONGEST_WAIT`].
-const WAIT_GROWTH: u32 = 3;
+const WAIT_GROWTH: f64 = 1.5;
 /// See [`WAIT_GROWTH`].
 const LONGEST_WAIT: Duration = Duration::from_secs(1800);
 
@@ -56,8 +56,10 @@ impl Standstill {
 
     /// Notes that the whole backlog has been copied.
     pub(super) fn note_copied(&mut self, now: Instant) {
-        self.due =
-            self.due.map(|(_, wait)| (WAIT_GROWTH * wait).min(LONGEST_WAIT)).map(|wait| (now + wait, wait));
+        self.due = self
+            .due
+            .map(|(_, wait)| wait.mul_f64(WAIT_GROWTH).min(LONGEST_WAIT))
+            .map(|wait| (now + wait, wait));
     }
 }
 
@@ -69,12 +71,12 @@ mod tests {
     fn a_lane_that_stays_stuck_is_copied_ever_more_seldom_and_one_that_is_not_stuck_never() {
         let copies = |is_stuck: fn(u64) -> bool| {
             let (mut standstill, start) = (Standstill::default(), Instant::now());
-            Vec::from_iter((0..300).filter(|&secs| {
+            Vec::from_iter((0..100).filter(|&secs| {
                 let now = start + Duration::from_secs(secs);
                 standstill.is_due(now, is_stuck(secs)).then(|| standstill.note_copied(now)).is_some()
             }))
         };
-        assert_eq!(copies(|_| true), [5, 20, 65, 200]);
+        assert_eq!(copies(|_| true), [5, 13, 25, 42, 68]);
         assert_eq!(copies(|secs| secs % 5 != 0), [0; 0]);
     }
 }
