@@ -256,9 +256,7 @@ impl<'a> Injector<'a> {
                 copy?.restore().await?;
                 if fault.reboot && fault.nodes.len() > 1 {
                     // As when whole machines are restored, nothing then shows that their disks are old.
-                    _ = std::fs::remove_file(
-                        server::config::Config::load(&node.config)?.keys_dir.join("witness"),
-                    );
+                    server::config::Config::load(&node.config)?.forget_witness();
                 }
             }
             Kind::DamagedDisk => {

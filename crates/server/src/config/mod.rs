@@ -29,6 +29,10 @@ pub use crate::tls::{Certificate, CertificateFiles};
 pub(crate) const WITNESS: &str = "witness";
 /// An empty file in `data_dir`, which says that the node has a witness in a `witness_dir`.
 const HAS_WITNESS: &str = "has-witness";
+/// The same for a witness in `keys_dir`.
+const HAS_WITNESS_IN_KEYS: &str = "has-witness-in-keys";
+/// A witness that has yet to record anything. It is not empty, so that one which has lost its contents can be told from it.
+const BLANK_WITNESS: &str = "\0";
 
 /// The contents of `node.toml`. Relative paths in it start at the file's own folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -243,32 +247,43 @@ impl Config {
             None => (&self.keys_dir, WITNESS.into()),
         };
         let path = dir.join(name);
-        if self.witness_dir.is_some() {
-            self.keep_witness_apart(dir, &path).context("witness_dir")?;
-        }
-        rustix::fs::access(if path.exists() { &path } else { dir }, rustix::fs::Access::WRITE_OK).with_context(|| {
+        self.keep_witness(dir, &path)?;
+        Ok(path)
+    }
+
+    /// Deletes any witness in `keys_dir`, as if the node had never had one.
+    pub fn forget_witness(&self) {
+        _ = std::fs::remove_file(self.data_dir.join(HAS_WITNESS_IN_KEYS));
+        _ = std::fs::remove_file(self.keys_dir.join(WITNESS));
+    }
+
+    /// Makes the witness at `path` once, and checks that it can be written. If it is missing after that, its volume may only not
+    /// be mounted yet.
+    fn keep_witness(&self, dir: &Path, path: &Path) -> Result<()> {
+        let note =
+            self.data_dir.join(if self.witness_dir.is_some() { HAS_WITNESS } else { HAS_WITNESS_IN_KEYS });
+        let is_there = path.try_exists()? && path.metadata()?.len() > 0;
+        ensure!(
+            is_there || !note.try_exists()?,
+            "the witness, {}, is missing or empty, and without it old copies of the data would pass for current. Mount its \
+             volume. If it is lost, and no data_dir has been put back from a copy, delete {}",
+            path.display(),
+            note.display()
+        );
+        let make_writable = || {
+            if !is_there {
+                files::create_private_dir(dir)?;
+                files::write(path, BLANK_WITNESS, files::Access::Private)?;
+            }
+            anyhow::Ok(rustix::fs::access(path, rustix::fs::Access::WRITE_OK)?)
+        };
+        make_writable().with_context(|| {
             format!(
                 "cannot write the witness, {}, without which old copies of the data would pass for current. Set \
                  witness_dir to a folder that this node can write, and that is never restored with data_dir",
                 path.display()
             )
         })?;
-        Ok(path)
-    }
-
-    /// Makes the witness at `path` once. If it is missing after that, its volume may only not be mounted yet.
-    fn keep_witness_apart(&self, dir: &Path, path: &Path) -> Result<()> {
-        let note = self.data_dir.join(HAS_WITNESS);
-        if !path.try_exists()? {
-            ensure!(
-                !note.try_exists()?,
-                "the witness, {}, is missing, and without it old copies of the data would pass for current. Mount its \
-                 volume. If it is lost, and no data_dir has been put back from a copy, make an empty file in its place",
-                path.display()
-            );
-            files::create_private_dir(dir)?;
-            files::write(path, "", files::Access::Private)?;
-        }
         if !note.exists() {
             // A node starts on a full disk too, and its next start tries again.
             _ = files::create_private_dir(&self.data_dir)

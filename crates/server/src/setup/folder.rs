@@ -192,7 +192,7 @@ impl<'a> PendingNode<'a> {
         write(KeyFile::ServerKey, &self.server_key.serialize_pem(), Access::Private)?;
         write(KeyFile::StorageKey, &(hex::encode(rand::random::<[u8; 32]>()) + "\n"), Access::Private)?;
         // A set-up that was killed may have left a witness, which only its own storage key could read.
-        _ = std::fs::remove_file(config.keys_dir.join(crate::config::WITNESS));
+        config.forget_witness();
         Ok(config)
     }
 
