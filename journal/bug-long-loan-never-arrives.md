@@ -8,9 +8,10 @@ them.
 **Cause.** By reading: a loan was limited only in bytes. Each entry is two parts of a frame, and a frame of over 4,096
 parts is refused.
 
-**Fix.** A loan starts with at most 256 entries. The finishers of thin entries are still added beyond that.
+**Fix.** A loan starts with at most 256 entries. The finishers of thin entries are still added beyond that, but
+those lie within one of the standby's appends, so the loan still fits.
 
 **Cost.** A long loan takes more calls.
 
-**Test.** `long-loan-never-arrives`, which is still marked as one that may fail. It passed its one run with the change,
-but that run made no loan, so the fix is unproven. A steady test must force the loan.
+**Tests.** The case `long-loan-never-arrives` makes a loan only in some runs. So
+`more_entries_than_fit_in_a_frame_are_borrowed_from_a_full_node`, in `multiraft`'s `hosts`, forces one.

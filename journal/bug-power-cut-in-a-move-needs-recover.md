@@ -1,11 +1,16 @@
-# Open: power cut in a move needs recover
+# A power cut in a move waited for an unrelated spare
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on release 0.6.0.
 
-**How it showed.** A power cut during a change of voters waits for an unrelated spare, and `status` hides why.
+**How it showed.** The power failed while control moved a vote, and a spare that had never held anything did not come back. Control stayed
+down with all its voters running.
 
-**Cause.** `recovery/inquiry.rs:173`. Ask only the move's candidates.
+**Cause.** The directory said only that the group was not settled. So its voters could have been anywhere, and every member had to answer.
 
-**Fix.** None has been tried yet.
+**Fix.** From format 7, control records every node that a moving group has been placed on since it was last settled. If those include the
+voters that a recovery knows of, only they must answer. Asking just the wanted nodes would not do, since a move can be redirected after its
+first newcomer has become a voter. The model has the rule, and loses a commit if the newcomer is not asked.
 
-**Test.** `tests/cases/power-cut-in-a-move-needs-recover`, expected to fail.
+**Cost.** One more field in the metadata and the directory. A move that began before format 7 still waits for every member.
+
+**Test.** The case `power-cut-in-a-move-needs-recover`.

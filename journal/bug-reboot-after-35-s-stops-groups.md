@@ -1,13 +1,15 @@
-# Open: reboot after 35 s stops groups
+# A reboot 35 s after a death stopped groups
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on release 0.6.0.
 
-**How it showed.** One Leader node of three dies. 35 s later another reboots. "After a member has been silent for 30 s,
-another node can reboot and its groups go on", so a new hour must be counted. In between, the third node's process is
-restarted, with its marks, as by a rolling change of settings.
+**How it showed.** One node of three died, a second was restarted after 25 s, and the third rebooted after 35 s. The groups whose lead had
+changed had not excused the dead node, and waited for it.
 
-**Cause.** `replica/liveness.rs:87,396`
+**Cause.** Each leader timed a silence from its own election.
 
-**Fix.** None has been tried yet.
+**Fix.** Every node already calls its partners on each beat, so it now times their outages, and its leaders go by that. A process that has
+never heard a partner takes the figure from the first answers of the others. Safety does not rest on it.
 
-**Test.** `tests/cases/reboot-after-35-s-stops-groups`, expected to fail.
+**Cost.** A few bytes in each answer to heartbeats.
+
+**Test.** The case `reboot-after-35-s-stops-groups`.

@@ -1,14 +1,17 @@
-# Open: restore then power cut halts
+# A power cut after one disk's restore halted control
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a walk of the recovery model, which was then made to excuse it, and by a model tester on real processes.
 
-**How it showed.** One Leader node's data disk stalls, and the two others commit a command for it. One of those is
-paused. The other takes one more command, which is not acknowledged, and is then started from an old copy of its disk.
-Now the power fails. One disk of three is old, and the paused node has everything that was acknowledged. So the cluster
-must heal once all three are back.
+**How it showed.** One disk of three was old, and another had every acknowledged entry, but the group halted for old disks.
 
-**Cause.** `recovery/inquiry.rs:132`. The second may have no safe fix.
+**Cause.** A leader with a slow disk writes a commit to its witness before it has synced the entry itself. After a power cut its disk is
+behind the witness, and passed for a second old copy. With two, a group waits for all that they had synced, which included an entry that
+was never committed and is on no disk.
 
-**Fix.** None has been tried yet.
+**Fix.** The witness also records how much of what was committed the replica had synced. The commit must still be reached, but the disk
+counts as old only if it is behind that. Having the leader wait for its own sync would let one slow disk hold up every answer.
 
-**Test.** `tests/cases/restore-then-power-cut-halts`, expected to fail.
+**Cost.** A few bytes for each replica in the witness, which release 0.6.0 ignores.
+
+**Tests.** The case `restore-then-power-cut-halts`, and `one_old_disk_stops_nothing_beside_a_leader_that_loses_power_before_its_sync` in the
+model, which no longer excuses such halts.

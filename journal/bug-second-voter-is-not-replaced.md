@@ -1,13 +1,15 @@
-# Open: second voter is not replaced
+# Open: control replaces no second lost voter
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on release 0.6.0.
 
-**How it showed.** A cluster has three voters and two spares. Its first three machines are lost one by one, each long
-after the last. A spare takes a silent member's place after 30 s, so control must be on both spares by the time of the
-third loss, and outlast that as the other groups do.
+**How it showed.** A cluster of three voters and two spares lost its first three machines one by one. The other groups moved twice. Control
+moved once, and went down with the third machine.
 
-**Cause.** `recovery/inquiry.rs:132`. The second may have no safe fix.
+**Cause.** It is deliberate. Control moves a vote only once each earlier voter has confirmed the last move, or has been removed.
 
-**Fix.** None has been tried yet.
+**Why it is not fixed.** A silent machine may only be cut off. Let A be replaced unawares, and then B. B is no member, so it may be wiped.
+If C is now restored from an old copy, one member has a bad disk, yet A, B and C hold just what a power cut before the first move would have
+left, and elect a second leader. [The model](recovery-model.md#controls-own-replacements) shows that fork, and weighs the other rules. Only
+the operator knows that A is gone. `status` asks for `member remove` from the first loss on, and the case's `--control` shows that this works.
 
-**Test.** `tests/cases/second-voter-is-not-replaced`, expected to fail.
+**Test.** The case `second-voter-is-not-replaced`, expected to fail.

@@ -104,6 +104,9 @@ pub(crate) struct Report {
     /// Release 0.5.0 ends before this.
     #[serde(deserialize_with = "unless_at_end")]
     delays: Option<Delays>,
+    /// For how long each partner has been [out of service](Health::outage). Release 0.6.0 ends before this.
+    #[serde(deserialize_with = "unless_at_end")]
+    outages: BTreeMap<NodeId, Duration>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -169,6 +172,10 @@ struct Partner {
     calls: [Stopwatch; 2],
     /// Whether it answered the last heartbeat.
     answers: bool,
+    /// The time since it last answered one with a disk that works.
+    outage: Duration,
+    /// Whether this process has had such an answer. If not, its other partners may know of a longer outage.
+    has_served: bool,
     ticks_since_probe: u32,
     /// The delay of the last probe behind much work, and for how many more ticks that counts.
     loaded: Option<(Delay, u32)>,
@@ -251,6 +258,9 @@ impl Health {
 
     /// Notes that the call has ended, with an answer or none.
     pub(crate) fn end(&mut self, call: Call, partner: NodeId, took: Duration, answer: Option<Report>) {
+        if let (Call::Heartbeat, Some(report)) = (call, &answer) {
+            self.time_outages(partner, report);
+        }
         let Some(partner) = self.partners.get_mut(&partner) else { return };
         let watch = &mut partner.calls[call as usize];
         if watch.waited.take().is_none() {
@@ -267,10 +277,30 @@ impl Health {
         }
     }
 
+    fn time_outages(&mut self, from: NodeId, report: &Report) {
+        let Some(partner) = self.partners.get_mut(&from) else { return };
+        if report.own() < Delay::FAILED {
+            (partner.outage, partner.has_served) = (Duration::ZERO, true);
+        }
+        // Only a first answer counts, or two nodes could drive each other's figures up.
+        if !partner.answers {
+            for (node, other) in self.partners.iter_mut().filter(|(_, other)| !other.has_served) {
+                other.outage = other.outage.max(report.outages.get(node).copied().unwrap_or_default());
+            }
+        }
+    }
+
+    /// For how long `node` has been silent, or has said that its disk has failed. This outlasts a change of leader, and a
+    /// restart of this node.
+    pub(crate) fn outage(&self, node: NodeId) -> Duration {
+        self.partners.get(&node).map_or(Duration::ZERO, |partner| partner.outage)
+    }
+
     /// Counts a wake-up's ticks, and judges this node.
     pub(crate) fn tick(&mut self, now: Instant, ticks: u32, work: OwnWork) {
         for partner in self.partners.values_mut() {
             partner.ticks_since_probe = partner.ticks_since_probe.saturating_add(ticks);
+            partner.outage += ticks * self.timing.tick;
             let waits = partner.calls.iter_mut().flat_map(|call| &mut call.waited);
             waits.for_each(|waited| *waited += ticks * self.timing.tick);
             partner.loaded = partner.loaded.and_then(|(delay, left)| Some((delay, left.checked_sub(ticks)?)));
@@ -369,6 +399,7 @@ impl Health {
             grades: self.partners.iter().map(|(&id, partner)| (id, grade(partner))).collect(),
             stands_back: is_unfit || self.has_penalty,
             delays: Some(Delays { own: self.own_delay(true), links, loaded, is_unfit }),
+            outages: self.partners.iter().map(|(&id, partner)| (id, partner.outage)).collect(),
         }
     }
 }

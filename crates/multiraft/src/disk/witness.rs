@@ -19,12 +19,12 @@ use serde::{Deserialize, Serialize};
 
 use super::slowness::Timed;
 use super::{Cipher, Disk, Pool, files};
-use crate::api::{Config, GroupId};
+use crate::api::{Config, GroupId, unless_at_end};
 use crate::raft::{LogId, ReplicaId};
 
 /// The most replicas that it tells of. Deleted ones stay until then, since an old copy of the disk still holds them.
 const MAX_REPLICAS: usize = 4096;
-/// Where the second slot starts. A replica takes at most 45 bytes, and what a slot does not use is a hole in the file.
+/// Where the second slot starts. A replica takes under 64 bytes, and what a slot does not use is a hole in the file.
 const SLOT_BYTES: usize = 64 * MAX_REPLICAS;
 /// What a slot's encryption is bound to.
 const LABEL: &[u8] = b"witness";
@@ -46,6 +46,18 @@ struct Record {
     number: u64,
     /// The latest to have moved on is last.
     replicas: Vec<(GroupId, ReplicaId, LogId)>,
+    /// [`Witnessed::synced`] for each of them. Release 0.6.0 leaves it out, and takes every such entry for synced.
+    #[serde(deserialize_with = "unless_at_end")]
+    synced: Vec<Option<LogId>>,
+}
+
+/// What the witness says of one replica.
+#[derive(Clone, Copy)]
+pub(crate) struct Witnessed {
+    /// The last entry that it knew to be committed.
+    pub committed: LogId,
+    /// The last committed entry that its own disk had synced. A leader's disk may lag behind a commit.
+    pub synced: Option<LogId>,
 }
 
 struct State {
@@ -68,7 +80,11 @@ impl Record {
         let (length, rest) = slot.split_first_chunk_mut()?;
         let encrypted = rest.get_mut(..u32::from_le_bytes(*length) as usize)?;
         let length = cipher.decrypt_in_place(LABEL, encrypted).ok()?;
-        files::decode(&encrypted[..length]).ok()
+        let mut record: Self = files::decode(&encrypted[..length]).ok()?;
+        if record.synced.len() != record.replicas.len() {
+            record.synced = record.replicas.iter().map(|it| Some(it.2)).collect();
+        }
+        Some(record)
     }
 
     /// The newer slot of a file, or `None` if no write of it has ever ended.
@@ -88,7 +104,7 @@ impl Record {
         match slots.max_by_key(|it| it.number) {
             // The second slot is begun only once the first is whole.
             None if bytes.len() > SLOT_BYTES => {
-                Err(unreadable(&"it is damaged, or this is the wrong storage key"))
+                Err(unreadable(&"it is damaged, or is under another storage key"))
             }
             newer => Ok(newer),
         }
@@ -134,8 +150,9 @@ impl Witness {
         };
         let earlier =
             config.earlier_witness_file.as_ref().map_or(Ok(None), |path| Record::load(cipher, path))?;
-        for (group, id, committed) in earlier.unwrap_or_default().replicas {
-            witness.note(group, id, Some(committed));
+        let Record { replicas, synced, .. } = earlier.unwrap_or_default();
+        for ((group, id, committed), synced) in replicas.into_iter().zip(synced) {
+            witness.note(group, id, Some(committed), synced);
         }
         Ok(witness)
     }
@@ -150,9 +167,11 @@ impl Witness {
         !self.state.lock().is_failing && self.thread.longest_running() < timeout
     }
 
-    /// The last committed entry that this very replica is known to have had.
-    pub(crate) fn committed(&self, group: GroupId, id: ReplicaId) -> Option<LogId> {
-        self.state.lock().record.replicas.iter().find(|it| (it.0, it.1) == (group, id)).map(|it| it.2)
+    /// How far this very replica is known to have come.
+    pub(crate) fn of_replica(&self, group: GroupId, id: ReplicaId) -> Option<Witnessed> {
+        let Record { replicas, synced, .. } = &self.state.lock().record;
+        let at = replicas.iter().position(|it| (it.0, it.1) == (group, id))?;
+        Some(Witnessed { committed: replicas[at].2, synced: synced[at] })
     }
 
     /// The last write, and how long the one under way has taken so far.
@@ -161,18 +180,24 @@ impl Witness {
         (Timed { began, took }, self.thread.longest_running())
     }
 
-    /// Notes an entry that the replica knows to be committed.
-    pub(crate) fn note(&self, group: GroupId, id: ReplicaId, committed: Option<LogId>) {
-        let Some(committed) = committed else { return };
-        let State { record: Record { replicas, .. }, changes, .. } = &mut *self.state.lock();
+    /// Notes an entry that the replica knows to be committed, and how far its log is synced.
+    pub(crate) fn note(&self, group: GroupId, id: ReplicaId, committed: Option<LogId>, end: Option<LogId>) {
+        let mut held = end.min(committed);
+        let Some(mut committed) = committed else { return };
+        let State { record: Record { replicas, synced, .. }, changes, .. } = &mut *self.state.lock();
         let known = replicas.iter().rposition(|it| (it.0, it.1) == (group, id));
-        if known.is_some_and(|at| replicas[at].2 >= committed) {
-            return;
+        if let Some(at) = known {
+            (committed, held) = (committed.max(replicas[at].2), held.max(synced[at]));
+            if (committed, held) == (replicas[at].2, synced[at]) {
+                return;
+            }
         }
         if let Some(at) = known.or((replicas.len() >= MAX_REPLICAS).then_some(0)) {
             replicas.remove(at);
+            synced.remove(at);
         }
         replicas.push((group, id, committed));
+        synced.push(held);
         *changes += 1;
     }
 

@@ -19,7 +19,8 @@ use crate::raft::{LogId, term_of};
 pub(crate) struct Loss {
     /// The term of its vote.
     pub term: u64,
-    /// The last entry that it had synced, which may never have been committed.
+    /// The last entry that it had synced, which may never have been committed. `None` if the disk has all that it synced, and
+    /// lacks only entries that the others committed without it.
     pub synced: Option<LogId>,
     /// The last entry that it knew to be committed.
     pub committed: Option<LogId>,
@@ -33,8 +34,13 @@ impl Loss {
     }
 
     /// What a witness that is ahead of its disk proves.
-    pub(crate) fn witnessed(committed: LogId) -> Self {
-        Self { term: term_of(&committed), synced: Some(committed), committed: Some(committed) }
+    pub(crate) fn witnessed(committed: LogId, synced: Option<LogId>) -> Self {
+        Self { term: term_of(&committed), synced, committed: Some(committed) }
+    }
+
+    /// Whether the disk has lost entries that it had synced.
+    pub(crate) fn is_of_synced_entries(self) -> bool {
+        self.synced.is_some()
     }
 
     /// The furthest of two losses, in each respect.

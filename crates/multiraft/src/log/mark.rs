@@ -24,7 +24,8 @@ const MARK_VERSION: u8 = 1;
 /// A mark is padded to this size, so that each write covers the last one whole.
 const MARK_BYTES: usize = 128;
 
-static BOOT: LazyLock<Vec<u8>> =
+/// The kernel's boot ID.
+pub(crate) static BOOT: LazyLock<Vec<u8>> =
     LazyLock::new(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
 /// How far a replica's disk is known to have come.

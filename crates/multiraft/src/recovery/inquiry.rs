@@ -9,13 +9,14 @@
 //! of the old voters acknowledged any such change, so one of them would tell of it, unless that one is now
 //! empty or an old copy itself. So if a voter is empty or recovering, the membership is *in doubt*: the rest
 //! may be replicas that were removed long ago. Then the directory must have the group settled on these very
-//! voters, or else every node in it must answer.
+//! voters, or else every node in it must answer. If it has the group moving among nodes that include these voters, only those must.
 //!
 //! A replica whose disk is behind its mark also tells how far it had come. What it knew to be committed always
 //! counts as a position. What it had merely synced may never have been committed, and waiting for that would stop
 //! a group for one bad disk. So that counts only if the voters that are known to have lost entries make a quorum.
 //! Otherwise every commit has reached some other voter too. An empty member tells what its node's witness knew to be
-//! committed, which always counts as well.
+//! committed, which always counts as well. A leader's witness may tell of a commit that its own disk had yet to sync when
+//! the power failed. That disk has lost nothing.
 //!
 //! A member that the group has excused is part of no commit, so it need not answer. But it may have been recalled for the sake
 //! of voters that were empty. So the asker and the voters that have recovered must make a quorum without it.
@@ -114,7 +115,7 @@ impl Inquiry {
         let losses = round.values().flatten().chain([&self.own]).filter_map(|answer| answer.loss);
         // A replica that is no member may be of a history that the operator has given up.
         let witnessed = members(self.best.membership.membership()).filter_map(|id| self.witnessed.get(&id));
-        let losses = losses.chain(witnessed.max().copied().map(Loss::witnessed));
+        let losses = losses.chain(witnessed.max().map(|&committed| Loss::witnessed(committed, None)));
         let terms = answers.clone().map(|answer| answer.term).chain(losses.clone().map(|loss| loss.term));
         let held = answers.filter(|answer| answer.counts).filter_map(|answer| answer.last).max();
         let has_quorum_lost = is_quorum(self.best.membership.membership(), |&id| self.has_lost(round, id));
@@ -132,7 +133,9 @@ impl Inquiry {
     fn has_lost(&self, round: &Round, id: ReplicaId) -> bool {
         let mut answers = round.values().flatten().chain([&self.own]);
         let has_answered = self.have_answered(round, [id.node].into_iter());
-        answers.find(|answer| answer.id == id).map_or(has_answered, |answer| answer.loss.is_some())
+        answers
+            .find(|answer| answer.id == id)
+            .map_or(has_answered, |answer| answer.loss.is_some_and(Loss::is_of_synced_entries))
     }
 
     /// The nodes of voters and of learners, who may still lead.
@@ -174,7 +177,11 @@ impl Inquiry {
         let votes = |node: &NodeId| self.best.membership.voter_ids().any(|id| id.node == *node);
         let agrees =
             directory.settled.contains(&self.group) && directory.wanted(self.group).iter().all(votes);
-        directory.nodes.keys().copied().filter(move |_| !agrees)
+        let mut voters = self.best.membership.voter_ids();
+        let movers =
+            directory.moves.get(&self.group).filter(|nodes| voters.all(|id| nodes.contains(&id.node)));
+        let is_needed = move |node: &NodeId| !agrees && movers.is_none_or(|nodes| nodes.contains(node));
+        directory.nodes.keys().copied().filter(is_needed)
     }
 }
 
@@ -200,6 +207,7 @@ mod tests {
             recovering: false,
             committed: CommittedMembers { at: None, members: Vec::new() },
             loss: None,
+            hold: None,
         }
     }
 
@@ -271,6 +279,12 @@ mod tests {
         assert_eq!(aim(voter(1, 5), &[restored(2, 4, 9)], &[3]), (9, true));
     }
 
+    #[test]
+    fn a_disk_that_had_yet_to_sync_a_witnessed_commit_has_lost_nothing() {
+        let hasty = RecoveryStatus { loss: Some(Loss::witnessed(log_id(1, 5), None)), ..restored(2, 0, 0) };
+        assert_eq!(aim(restored(1, 4, 9), &[hasty, voter(3, 5)], &[]), (5, false));
+    }
+
     /// The same answer, from a log that gives voter 3 this presence.
     fn with_third(presence: Presence, answer: RecoveryStatus) -> RecoveryStatus {
         let info = |node| MemberInfo {
@@ -301,7 +315,7 @@ mod tests {
     #[test]
     fn an_answer_that_ends_before_the_loss_tells_of_none() {
         let bytes = postcard::to_stdvec(&voter(1, 1)).unwrap();
-        assert!(postcard::from_bytes::<RecoveryStatus>(&bytes[..bytes.len() - 1]).unwrap().loss.is_none());
+        assert!(postcard::from_bytes::<RecoveryStatus>(&bytes[..bytes.len() - 2]).unwrap().loss.is_none());
     }
 
     #[test]
@@ -328,6 +342,20 @@ mod tests {
         let mut inquiry = Inquiry::new(GROUP, voter(1, 1));
         let mut take = || inquiry.take(round(&[voter(2, 5), voter(3, 5)], &[]), None);
         assert_eq!([take(), take()], [Verdict::AskAgain, target(5, 5)]);
+    }
+
+    #[test]
+    fn during_a_move_only_its_nodes_must_answer_if_the_voters_are_among_them() {
+        let recovering = RecoveryStatus { recovering: true, ..voter(3, 5) };
+        let verdict = |movers: [u32; 4], empty: &[u32]| {
+            let moves = [(GROUP, movers.map(NodeId).into())].into();
+            let directory = Directory { moves, ..directory([1, 2, 4], false) };
+            Inquiry::new(GROUP, voter(1, 1))
+                .take(round(&[voter(2, 5), recovering.clone()], empty), Some(&directory))
+        };
+        assert_eq!(verdict([1, 2, 3, 4], &[4]), Verdict::AskAgain);
+        assert_eq!(verdict([1, 2, 3, 4], &[5]), Verdict::Incomplete);
+        assert_eq!(verdict([1, 2, 4, 6], &[4]), Verdict::Incomplete);
     }
 
     #[test]

@@ -11,7 +11,8 @@
 //!    election and backs no candidate who is behind that position. If only a member that cannot write has
 //!    that, it gets there by `borrowing`.
 //!
-//! If marks show that the highest position is on no disk, that never happens, and the group stays down.
+//! If marks show that the highest position is on no disk, that never happens, and the group stays down. `old_copy` then keeps
+//! the other groups of those nodes down too.
 //! `sole_voter` holds the operator's last resort, for when the others are gone for good, and `survivors`
 //! checks that it is used on the right replica. `overruled` halts the group if that turns out to have been the wrong one,
 //! or to have left a node `forgotten`.
@@ -19,6 +20,7 @@
 pub(crate) mod borrowing;
 pub(crate) mod forgotten;
 mod inquiry;
+pub(crate) mod old_copy;
 pub(crate) mod overruled;
 pub(crate) mod sole_voter;
 pub(crate) mod survey;
@@ -31,10 +33,10 @@ use std::sync::Arc;
 use futures::future::join_all;
 use inquiry::{Inquiry, Round, Target, Verdict};
 
-use crate::api::{Directory, GroupId, NodeId, OLD_DISKS};
+use crate::api::{Directory, GroupId, NodeId};
 use crate::disk::files;
 use crate::log::Store;
-use crate::message::{self, RecoveryStatus, Refusal, Request};
+use crate::message::{self, Hold, RecoveryStatus, Refusal, Request};
 use crate::net::{ConnectionClass, Packet};
 use crate::raft::{LogId, ReplicaId, Vote};
 use crate::replica::{Context, Phase, Replica};
@@ -70,13 +72,8 @@ fn spent_vote(own: Option<Vote>, learnt_term: u64) -> Option<Vote> {
 }
 
 fn aim_at(replica: &Replica, target: &Target) {
-    if !target.is_out_of_reach {
-        return replica.set_phase(Phase::CatchingUp(target.position));
-    }
-    if replica.status().halted.is_none() {
-        tracing::error!(group = %replica.group, "a replica cannot go on: {OLD_DISKS}");
-    }
-    replica.set_phase(Phase::OutOfReach(target.position));
+    let phase = if target.is_out_of_reach { Phase::OutOfReach } else { Phase::CatchingUp };
+    replica.set_phase(phase(target.position));
 }
 
 /// The second half, beside Raft: waits until the log has caught up, and then writes the mark. Returns false
@@ -181,7 +178,7 @@ async fn ask_all(context: &Context, group: GroupId, asked: &BTreeSet<NodeId>) ->
 ///
 /// A `removed` node may still run, and count a vote or an acknowledgement that the asker has forgotten. To use that,
 /// it needs another's too. So only a node that has already shut it out is asked.
-async fn ask(
+pub(crate) async fn ask(
     context: &Context,
     group: GroupId,
     other: NodeId,
@@ -193,6 +190,7 @@ async fn ask(
         return None;
     }
     let status = match status_of(context, other, group).await {
+        Ok(status) if status.hold.is_some() => return None,
         Ok(status) => Some(status),
         Err(Refusal::Empty) => None,
         Err(_) => return None,
@@ -221,14 +219,18 @@ pub(crate) async fn status_of(
         return message::call(&context.net, node, &request).await;
     };
     let request = Packet::new(&(request, &*own.incarnations.known()), Vec::new());
-    let reply = context.net.call(node, ConnectionClass::Urgent, request).await?;
+    let reply = context.net.call(node, ConnectionClass::Urgent, request).await;
+    let status: Result<RecoveryStatus, _> =
+        reply.as_ref().map_err(|&it| it.into()).and_then(message::decode_reply);
+    own.note_old_disk(node, status.as_ref().is_ok_and(|it| it.hold == Some(Hold::OldDisks)));
+    let reply = reply?;
     own.hear_incarnations(reply.blobs.first().map_or(&[], |known| known))?;
     if let Some(witnessed) = reply.blobs.get(1) {
         let witnessed: Vec<(ReplicaId, LogId)> =
             files::decode(witnessed).map_err(|_| Refusal::Unavailable)?;
         own.witnessed.lock().extend(witnessed);
     }
-    message::decode_reply(&reply)
+    status
 }
 
 #[cfg(test)]

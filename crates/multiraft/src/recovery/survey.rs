@@ -8,27 +8,34 @@ use futures::future::join_all;
 
 use super::status_of;
 use crate::api::{GroupId, NodeId};
-use crate::message::RecoveryStatus;
-use crate::raft::{Presence, ReplicaId, awaited, is_quorum, members, presence, term_of};
+use crate::message::{RecoveryStatus, Refusal};
+use crate::raft::{LogId, Presence, ReplicaId, awaited, is_quorum, members, presence, term_of};
 use crate::replica::Context;
 
 /// The answers of those replicas of one group that could be reached. Its members are those of the furthest log.
 #[derive(Default)]
 pub struct Survey {
     pub(super) answers: Vec<RecoveryStatus>,
+    /// The nodes that did not even say that they are empty.
+    pub(super) silent: BTreeSet<NodeId>,
 }
 
 impl Survey {
     /// Asks this node and the `first`, and then each member that the answers name. Each of these rounds takes at most
     /// `timeout`.
     pub(crate) async fn take(context: &Context, group: GroupId, first: &[NodeId], timeout: Duration) -> Self {
-        let ask =
-            async |node| tokio::time::timeout(timeout, status_of(context, node, group)).await.ok()?.ok();
+        let ask = async |node| (node, tokio::time::timeout(timeout, status_of(context, node, group)).await);
         let mut survey = Self::default();
         let mut asked = BTreeSet::new();
         let mut next = BTreeSet::from_iter(first.iter().copied().chain([context.node]));
         while !next.is_empty() {
-            survey.answers.extend(join_all(next.iter().copied().map(&ask)).await.into_iter().flatten());
+            for (node, answer) in join_all(next.iter().copied().map(&ask)).await {
+                match answer {
+                    Ok(Ok(status)) => survey.answers.push(status),
+                    Ok(Err(Refusal::Empty)) => {}
+                    _ => _ = survey.silent.insert(node),
+                }
+            }
             asked.append(&mut next);
             let named = survey.furthest().into_iter().flat_map(|it| members(it.membership.membership()));
             next.extend(named.map(|id| id.node).filter(|node| !asked.contains(node)));
@@ -68,6 +75,31 @@ impl Survey {
     /// Whether a quorum of the voters has answered.
     pub(crate) fn is_conclusive(&self) -> bool {
         self.has_quorum_of(|_| true)
+    }
+
+    /// The furthest entry that a mark or a witness proves committed, if no answer's log reaches it.
+    pub(super) fn missing(&self) -> Option<LogId> {
+        let committed = self.answers.iter().filter_map(|answer| answer.loss?.committed).max();
+        committed.filter(|_| self.answers.iter().all(|answer| answer.last < committed))
+    }
+
+    /// Whether every member has answered, but those that are excused or `removed` from the cluster.
+    pub(super) fn is_complete(&self, removed: &BTreeSet<NodeId>) -> bool {
+        self.furthest().map(|furthest| furthest.membership.membership()).is_some_and(|membership| {
+            members(membership).all(|id| {
+                !self.silent.contains(&id.node)
+                    || removed.contains(&id.node)
+                    || presence(membership, id) == Presence::Excused
+            })
+        })
+    }
+
+    /// Whether some log holds every committed entry that an old disk has lost. A silent member may know that more was committed
+    /// of what that disk had synced.
+    pub(super) fn covers_losses(&self, removed: &BTreeSet<NodeId>) -> bool {
+        let synced = self.answers.iter().filter_map(|answer| answer.loss?.synced).max();
+        let holds_all = self.answers.iter().any(|answer| answer.last >= synced);
+        self.missing().is_none() && (holds_all || self.is_up() || self.is_complete(removed))
     }
 
     /// The term of the furthest log, if a quorum has answered.

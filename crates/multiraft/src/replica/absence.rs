@@ -8,7 +8,8 @@
 //! 2. Once that is committed, every later leader knows it. The member is then [excused](Presence::Excused), and recoveries
 //!    go on without its answer.
 //!
-//! When it answers heartbeats again, it comes back by the same two steps. Those need a quorum of the others, and that is the
+//! A member whose disk has failed counts as silent. When it answers heartbeats again,
+//! it comes back by the same two steps. Those need a quorum of the others, and that is the
 //! price: if too many of them are down by then, the group waits for them. It does not wait for one that is empty. A replica
 //! that hears this from too many *recalls* the absent ones, and a recovery then needs their answers too.
 //!
@@ -17,17 +18,19 @@
 //!
 //! To Raft, all this is only lost messages. `tests/recovery_model` checks that recoveries stay safe.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 
+use super::liveness::ALIVE_TICKS;
 use super::{Context, Replica};
 use crate::log::Log;
 use crate::message::Refusal;
 use crate::raft::{Presence, ReplicaId, is_quorum, presence};
-use crate::recovery::status_of;
+use crate::recovery;
 
 /// The first format version in which every node knows what an absent member is.
 pub(super) const FORMAT: u8 = 6;
@@ -44,6 +47,17 @@ pub(crate) enum Heard {
     NotFor(Duration),
 }
 
+impl Heard {
+    /// Adds what the leader's node knows: that the member's node has been out of service for so long.
+    pub(super) fn given(self, outage: Duration, tick: Duration) -> Self {
+        match self {
+            Self::NotFor(silence) => Self::NotFor(silence.max(outage)),
+            _ if outage >= ALIVE_TICKS * tick => Self::NotFor(outage),
+            _ => self,
+        }
+    }
+}
+
 impl Presence {
     /// A member's next presence. `patience` is `None` if the group cannot do without it now.
     pub(super) fn next(self, heard: Heard, patience: Option<Duration>) -> Self {
@@ -57,9 +71,14 @@ impl Presence {
     }
 }
 
-/// The voters that one replica has asked whether they are empty, and whether each has said so.
+/// What one replica knows of empty voters.
 #[derive(Default)]
-pub(crate) struct Recall(Mutex<BTreeMap<ReplicaId, bool>>);
+pub(crate) struct Recall {
+    /// Those that it has asked whether they are empty, and whether each has said so.
+    asked: Mutex<BTreeMap<ReplicaId, bool>>,
+    /// Whether it has ever taken one for empty.
+    has_begun: AtomicBool,
+}
 
 impl Recall {
     /// Whether the replica with this `log` may send none of Raft's messages to `member`.
@@ -67,7 +86,7 @@ impl Recall {
         if !is_absent(log, member) {
             return false;
         }
-        let (stored, empty) = (log.membership(), self.0.lock());
+        let (stored, empty) = (log.membership(), self.asked.lock());
         let is_left =
             |id: &_| presence(stored.membership(), *id) == Presence::Present && empty.get(id) != Some(&true);
         is_quorum(stored.membership(), is_left)
@@ -76,7 +95,7 @@ impl Recall {
     /// Notes that `member` has its files after all. It must not be told where this replica stands before that, or it could
     /// recover and still be left out of commits.
     pub(crate) fn hear_from(&self, member: ReplicaId) {
-        self.0.lock().remove(&member);
+        self.asked.lock().remove(&member);
     }
 }
 
@@ -84,6 +103,17 @@ impl Replica {
     /// Whether its own log calls this replica absent, as it may after a recall. It must not stand for election then.
     pub(crate) fn is_absent(&self) -> bool {
         is_absent(&self.log, self.id)
+    }
+
+    /// Syncs whatever it may have sent to a recalled voter, before it answers one that has its files after all. Those two could
+    /// otherwise commit an entry that this replica then loses in a crash, and a recovery would not ask the recalled one.
+    pub(crate) async fn sync_after_recall(&self) -> Result<(), Refusal> {
+        let position = self.log.position();
+        if !self.recall.has_begun.load(SeqCst) || position.synced >= position.last {
+            return Ok(());
+        }
+        let synced = tokio::time::timeout(self.timing.disk_timeout, self.log.write(|_| Ok(()))).await;
+        synced.ok().and_then(Result::ok).ok_or(Refusal::Unavailable)
     }
 }
 
@@ -93,19 +123,21 @@ pub(super) fn is_absent(log: &Log, member: ReplicaId) -> bool {
 
 /// If some voters are absent, asks all whether they are empty. Returns whether a recalled one cannot stand, and would refuse its
 /// vote since its log is further on. This replica must then recover, in order to [borrow](crate::recovery::borrowing) from it.
-/// It also must if a witness goes beyond its log.
+/// It also must if a witness goes beyond its log. As in a recovery, a node that was removed from the cluster counts as empty.
 pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
     let voters = Vec::from_iter(replica.log.membership().voter_ids().filter(|&id| id != replica.id));
     if !voters.iter().any(|&id| is_absent(&replica.log, id)) {
         return false;
     }
+    let removed = &BTreeSet::from_iter(voters.iter().map(|id| id.node)) & &context.directory.get().removed;
     let ask = async |id: ReplicaId| {
-        replica.recall.0.lock().entry(id).or_default();
-        let answer = status_of(context, id.node, replica.group);
-        let status = match tokio::time::timeout(ANSWER_TICKS * context.timing.tick, answer).await.ok()? {
-            Err(Refusal::Empty) => None,
-            answer => Some(answer.ok()?).filter(|status| status.id == id),
-        };
+        replica.recall.asked.lock().entry(id).or_default();
+        if removed.contains(&id.node) {
+            return Some((id, None));
+        }
+        let answer = recovery::ask(context, replica.group, id.node, &removed);
+        let (_, status) = tokio::time::timeout(ANSWER_TICKS * context.timing.tick, answer).await.ok()??;
+        let status = status.filter(|status| status.id == id);
         if status.is_some() {
             replica.recall.hear_from(id);
         }
@@ -120,8 +152,9 @@ pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
     }
     if voters.iter().all(|id| is_absent(&replica.log, *id) || is_no_further(id)) {
         for (&id, status) in &answers {
+            replica.recall.has_begun.fetch_or(status.is_none(), SeqCst);
             // The entry is gone if the voter has been heard from meanwhile.
-            replica.recall.0.lock().entry(id).and_modify(|is_empty| *is_empty = status.is_none());
+            replica.recall.asked.lock().entry(id).and_modify(|is_empty| *is_empty = status.is_none());
         }
     }
     answers.into_values().flatten().any(|other| {

@@ -10,6 +10,7 @@ use openraft::raft::{AppendEntriesRequest, AppendResult, StreamAppendResult};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use super::absence::{Recall, is_absent};
 use super::applier::Applier;
@@ -23,6 +24,7 @@ use crate::log::Log;
 use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
 use crate::net::{ConnectionClass, Net, Packet};
 use crate::raft::{ReplicaId, Types};
+use crate::rollback::Rollbacks;
 
 /// What all of one replica's clients share. `openraft` makes them from it.
 #[derive(Clone)]
@@ -37,6 +39,8 @@ pub(crate) struct Network {
     pub applier: Arc<Applier>,
     pub incarnations: Arc<Incarnations>,
     pub recall: Arc<Recall>,
+    pub rollbacks: Arc<Rollbacks>,
+    pub rolled_back: CancellationToken,
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,
     pub standby: Arc<Standby>,
@@ -59,13 +63,20 @@ impl Client {
         message: RaftMessage,
         blobs: Vec<Bytes>,
     ) -> Result<impl Future<Output = Result<T, Refusal>> + use<T>, Refusal> {
-        let Network { log, recall, .. } = &self.network;
+        let Network { log, net, recall, rollbacks, rolled_back, .. } = &self.network;
         // It may have become absent since it was told to stand.
         let stands_while_absent = matches!(&message, RaftMessage::Vote(request) if is_absent(log, request.vote.leader_id.voted_for));
         if stands_while_absent || recall.shuns(log, self.target) {
             return Err(Refusal::NotSent);
         }
-        let slot = self.network.net.reserve(self.target.node, class).await?;
+        let mut slot = net.reserve(self.target.node, class).await?;
+        while !slot.link().is_greeted() {
+            rollbacks.exchange(self.target.node, slot, Vec::new()).await.map_err(|_| Refusal::NotSent)?;
+            slot = net.reserve(self.target.node, class).await?;
+        }
+        if rolled_back.is_cancelled() {
+            return Err(Refusal::NotSent);
+        }
         let request = Request::Raft { group: self.network.group, to: self.target, message };
         let reply = slot.send(Packet::new(&(request, &*self.network.incarnations.known()), blobs));
         let (incarnations, log) = (self.network.incarnations.clone(), self.network.log.clone());

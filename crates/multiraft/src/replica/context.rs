@@ -17,6 +17,7 @@ use crate::log::SharedLog;
 use crate::message::Refusal;
 use crate::net::Net;
 use crate::raft::{LogId, ReplicaId};
+use crate::rollback::Rollbacks;
 
 /// What the operator is told of a stranded replica.
 const STRANDED: &str = "it was its group's only voter, and its node has rebooted: if `splitsum recover` made it that, \
@@ -36,6 +37,9 @@ pub(crate) struct Context {
     /// How many calls of other members have reached this node.
     pub calls: AtomicU64,
     pub replicas: ReplicaTable,
+    pub rollbacks: Arc<Rollbacks>,
+    /// The groups that may need a newer copy of this node's disk. `None` until every replica has been opened.
+    pub behind: watch::Sender<Option<BTreeSet<GroupId>>>,
     /// Notified when any replica applies a leader's first entry.
     pub new_term: Arc<Notify>,
 }
@@ -54,6 +58,8 @@ impl Context {
             health: Health::new(node, timing.clone()).into(),
             timing,
             disk: shared.disk.clone(),
+            rollbacks: Rollbacks::open(shared.disk.clone()).into(),
+            behind: watch::Sender::default(),
             shared,
             net,
             machines,
@@ -115,8 +121,8 @@ impl ReplicaTable {
     /// The group's replica if it is open, or else the refusal that its requests get.
     pub(crate) fn get(&self, group: GroupId) -> Result<Arc<Replica>, Refusal> {
         match self.state(group) {
-            Some(SlotState::Open(replica)) => Ok(replica),
-            Some(SlotState::Closed | SlotState::Halted(_)) => Err(Refusal::Unavailable),
+            Some(SlotState::Open(replica)) if !replica.rolled_back.is_cancelled() => Ok(replica),
+            Some(SlotState::Open(_) | SlotState::Closed | SlotState::Halted(_)) => Err(Refusal::Unavailable),
             Some(SlotState::Damaged | SlotState::Stranded) | None => Err(Refusal::Empty),
         }
     }

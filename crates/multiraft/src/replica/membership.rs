@@ -158,6 +158,7 @@ impl Reconciler<'_> {
         let changed = membership.nodes().filter_map(|(&member, info)| {
             let patience = patience.filter(|_| !health.lock().answers_only_others(member.node));
             let heard = group.follower(member).map_or(absence::Heard::Lately, |one| one.heard);
+            let heard = heard.given(health.lock().outage(member.node), timing.tick);
             let presence = Some(info.presence.next(heard, patience)).filter(|&next| next != info.presence)?;
             tracing::info!(group = %self.replica.group, %member, ?presence, "a member's presence changes");
             Some((member, MemberInfo { presence, ..info.clone() }))

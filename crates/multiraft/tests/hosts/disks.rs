@@ -454,3 +454,26 @@ fn entries_that_are_borrowed_from_a_full_node_replace_those_that_were_never_comm
     });
     (2..=3).for_each(|node| assert!(rig.read_stale(node).unwrap().ends_with("before bulk bulk bulk during")));
 }
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn more_entries_than_fit_in_a_frame_are_borrowed_from_a_full_node() {
+    let (mut rig, small) = rig_with_a_small_disk(timing());
+    rig.kill(2);
+    rig.stop(3);
+    rig.back_up(3);
+    rig.start(3);
+    rig.read(1);
+    for _ in 0..30 {
+        rig.on(1, |host| async move {
+            let propose = |_| host.propose(GROUP, Entry { head: "small".into(), body: "".into() }, TIMEOUT);
+            futures::future::try_join_all((0..100).map(propose)).await.unwrap();
+        });
+    }
+    [1, 3].into_iter().for_each(|node| rig.kill(node));
+    rig.restore(3);
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    fill(&small);
+    (1..=3).for_each(|node| rig.start(node));
+    assert_eq!(rig.read(2).matches("small").count(), 3000);
+}

@@ -15,6 +15,7 @@ mod progress;
 mod recovery;
 mod removal;
 mod rig;
+mod rollback;
 mod sick_disks;
 mod stalls;
 mod standby;

@@ -368,7 +368,7 @@ pub fn files_under(dir: &Path) -> Vec<PathBuf> {
 }
 
 /// No test starts a process: until its `exec`, a child would hold other tests' ports and locks.
-fn copy_dir(from: &Path, to: &Path) {
+pub fn copy_dir(from: &Path, to: &Path) {
     _ = fs::remove_dir_all(to);
     fs::create_dir(to).unwrap();
     for file in fs::read_dir(from).unwrap().map(Result::unwrap) {

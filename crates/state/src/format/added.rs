@@ -15,6 +15,8 @@ pub(crate) struct AddedToMetadata {
     pub copy_noticed_at: Option<dap::Time>,
     /// The keys that repairs have given, since the last backup, to tasks which a backup had settled.
     pub settled_anew: std::collections::BTreeSet<TaskKey>,
+    /// The nodes that each moving group has been placed on since it was last settled, where that is known.
+    pub moves: BTreeMap<crate::GroupId, std::collections::BTreeSet<crate::NodeId>>,
     /// The tokens that an earlier Leader has too, of each moved task that has since got a newer one.
     pub shared_tokens: BTreeMap<TaskKey, Vec<crate::control::TokenHash>>,
 }

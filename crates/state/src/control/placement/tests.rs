@@ -518,3 +518,23 @@ fn control_is_told_to_move_only_one_vote_while_its_former_voter_is_silent() {
     assert_eq!(voters(&cluster), ids([2, 3, 4]));
     assert!(cluster.placement().is_placed(NodeId(7)));
 }
+
+#[test]
+fn a_move_lists_every_node_that_its_group_has_been_placed_on_until_it_settles() {
+    let mut cluster = Cluster::of(5);
+    let mut placed = BTreeSet::from_iter(cluster.placement().nodes(GroupId::CONTROL));
+    let mut lost = NodeId(3);
+    for count in [4, 5] {
+        cluster.down.insert(lost);
+        cluster.arrange();
+        lost = cluster
+            .placement()
+            .nodes(GroupId::CONTROL)
+            .into_iter()
+            .find(|&node| placed.insert(node))
+            .unwrap();
+        assert_eq!((&cluster.state.metadata.moves()[&GroupId::CONTROL], count), (&placed, placed.len()));
+    }
+    cluster.settle();
+    assert!(cluster.state.metadata.moves().is_empty());
+}
