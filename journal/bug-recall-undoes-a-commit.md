@@ -9,7 +9,7 @@ elected the old replica. The hour gave 100 of 150 acknowledged reports.
 it had since run elsewhere.
 
 **Fix.** It recalls them only after every present voter has answered, and if no log or witness among those goes beyond
-its own log. A witness that does sends it into a recovery. The recovery model does not have this rule yet.
+its own log. A witness that does sends it into a recovery. The recovery model loses a commit without either half.
 
 **Cost.** With five copies, a recall waits for every present voter.
 

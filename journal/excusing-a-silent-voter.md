@@ -32,7 +32,7 @@ Each row is a test in `recovery_model/absence.rs`, under control's rules and the
 | Borrowing from it if its log is the furthest | recovery |
 | Ending the recall when that voter asks after all | a commit |
 
-Random walks mix absences with every other fault, with three voters and five. They leave out removed nodes and witnesses. One found an older gap that needs no absence: a replica that comes home
+Random walks mix absences with every other fault, with three voters and five. One found an older gap that needs no absence: a replica that comes home
 from another machine could lead one term twice, if all others rebooted and none held an entry of that term. That seemed harmless, since no walk lost a commit by it. A test in `moving.rs` does,
 by then restoring the other machine's disk. The cause was that a recovered replica would repeat its last vote, so a recovery now spends that too.
 

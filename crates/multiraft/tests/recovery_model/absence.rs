@@ -9,7 +9,9 @@ use crate::members::Change::{AddLearner, Swap};
 use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
-use crate::system::Step::{self, Backup, FindEmpty, Lead, Mislay, Note, Reappear, Sync, Wipe, Write};
+use crate::system::Step::{
+    self, Backup, ComeHome, FindEmpty, Lead, Mislay, MoveAway, Note, Reappear, Sync, Wipe, Witness, Write,
+};
 use crate::system::{Status, System};
 use Presence::{Absent, Excused, Present};
 
@@ -29,7 +31,7 @@ impl System {
         steps.extend(self.may_fail(id).then_some(Mislay(id)));
         let Some((len, membership)) = replica.disk.log.memberships().next() else { return };
         if membership.absent != Set::NONE && replica.status == Status::Ready {
-            let news = self.empty().among(membership.voters()).minus(replica.found_empty);
+            let news = self.poll(rules, id).minus(replica.found_empty);
             steps.extend(news.iter().map(|to| FindEmpty { from: id, to }));
         }
         let committed = replica.disk.log.position_at(self.known_committed(id));
@@ -85,9 +87,22 @@ impl System {
         self[id].backup = files;
     }
 
-    pub fn find_all_empty(&mut self) {
-        let empty = self.empty();
-        self.replicas.iter_mut().for_each(|replica| replica.found_empty = empty);
+    pub fn find_all_empty(&mut self, rules: Rules) {
+        self.ids().for_each(|id| self[id].found_empty = self[id].found_empty.union(self.poll(rules, id)));
+    }
+
+    /// The voters that a replica may take for empty, having asked them all.
+    fn poll(&self, rules: Rules, id: Id) -> Set {
+        let (own, membership) = (&self[id], self[id].membership());
+        let empty = self.empty().union(own.shut_out).among(membership.voters());
+        let present = membership.voters().minus(membership.absent).minus(empty).without(id);
+        let answers = |other: Id| self[other].shut_out.covers(own.shut_out) && !self[other].shut_out.has(id);
+        let is_further = |other: Id| self[other].disk.log.position() > own.disk.log.position();
+        let tells_more = |other: Id| self[other].witness > own.disk.log.position();
+        let objects = !present.iter().all(answers)
+            || rules.has(Clause::RecallOnlyIfFurthest) && present.iter().any(is_further)
+            || rules.has(Clause::RecallHeedsWitness) && empty.minus(own.shut_out).iter().any(tells_more);
+        if objects { Set::NONE } else { empty }
     }
 
     fn empty(&self) -> Set {
@@ -228,6 +243,14 @@ fn still_calling_on_an_excused_voter_once_the_empty_one_is_back_loses_a_commit()
 }
 
 #[test]
+fn answering_the_one_that_is_back_before_syncing_what_the_excused_voter_was_sent_loses_a_commit() {
+    assert_needed(Clause::SyncAfterRecall, Promise::KeepsCommits, |rules| {
+        let script = recalled(rules).then(Write(0)).send(0, &[2]).then(Reappear(1)).ask(1, &[0]);
+        script.send(0, &[1]).then(Step::Commit(0)).then(restart(0, false)).restore(1).ask(1, &[0])
+    });
+}
+
+#[test]
 fn an_absent_voter_that_stands_for_election_loses_a_commit() {
     assert_needed(Clause::AbsentNeverStands, Promise::KeepsCommits, |rules| {
         let script = recalled(rules).send(0, &[2]).then(Reappear(1)).ask(1, &[0]);
@@ -251,14 +274,45 @@ fn two_old_disks_of_five_that_skip_the_excused_lose_a_commit() {
     });
 }
 
+/// The excused voters have never heard that replica 1 has run elsewhere.
+#[test]
+fn a_recall_by_an_old_disk_that_matches_its_mark_loses_a_commit() {
+    assert_needed_by_five(Clause::RecallOnlyIfFurthest, |rules| {
+        let script = two_of_five_excused(rules).then(MoveAway(1)).ask(1, &[0, 2]);
+        let script = script.then(Write(0)).commit(0, &[1, 2]).then(ComeHome(1)).then(Wipe(0));
+        script.attempt(&[FindEmpty { from: 1, to: 0 }])
+    });
+}
+
+/// Two bad disks of three are beyond the fault model, so the group need only stay down.
+#[test]
+fn so_does_one_beside_an_empty_disk_whose_witness_is_ignored() {
+    let search = |rules| {
+        let script = excused(rules).then(MoveAway(1)).ask(1, &[0]).then(Write(0)).commit(0, &[1]);
+        let mut script = script.then(Witness(0)).then(ComeHome(1));
+        script.system.take(rules, Wipe(0));
+        Search::new(script, SAFETY, ONE_ELECTION)
+    };
+    assert!(search(Rules::DATA.without(Clause::RecallHeedsWitness)).nearest_first().broken.is_some());
+    search(Rules::DATA).exhaust().assert_unbroken("heeded");
+}
+
 fn walk(rules: Rules, states: usize) {
     let fixed = Budget { notes: 12, changes: 0, mislayings: 2, ..Budget::AMPLE };
     let changing = Budget { notes: 12, ..Budget::AMPLE };
     let lending = Budget { loans: 2, ..changing };
     let moving = Budget { moves: 3, ..changing };
-    for (budget, promises) in
-        [(fixed, Promise::ALL), (changing, Promise::ALL), (lending, SAFETY), (moving, SAFETY)]
-    {
+    let removing = Budget { witnesses: 8, removals: 2, ..changing };
+    let everything = Budget { loans: 2, moves: 3, ..removing };
+    for (budget, promises) in [
+        (fixed, Promise::ALL),
+        (changing, Promise::ALL),
+        (lending, SAFETY),
+        (moving, SAFETY),
+        (Budget { witnesses: 8, removals: 2, ..fixed }, Promise::ALL),
+        (removing, Promise::ALL),
+        (everything, SAFETY),
+    ] {
         let replacing =
             excused(rules).change(0, AddLearner, &[1, 3]).change(0, Swap { old: 2, new: 3 }, &[1]);
         let openings = [
@@ -280,13 +334,13 @@ fn random_faults_and_absences_break_no_promise() {
 }
 
 #[test]
-#[ignore = "40 million states"]
+#[ignore = "70 million states"]
 fn long_walks_with_absences_break_no_promise() {
     walk(Rules::DATA, 2_000_000);
 }
 
 #[test]
-#[ignore = "40 million states"]
+#[ignore = "70 million states"]
 fn long_walks_with_absences_break_no_promise_of_control() {
     walk(Rules::CONTROL, 2_000_000);
 }

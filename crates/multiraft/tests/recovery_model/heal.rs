@@ -19,7 +19,7 @@ impl System {
         (0..PASSES).any(|_| {
             system.ids().for_each(|id| system.inquire(rules, id));
             system.ids().for_each(|id| system.borrow_from_absent(rules, id));
-            system.find_all_empty();
+            system.find_all_empty(rules);
             system.ids().any(|id| system.elect(rules, id) && system.replicate(rules, id))
         })
     }

@@ -130,15 +130,19 @@ impl System {
         if replica.role != Role::Follower {
             let vote = replica.disk.vote;
             let log = replica.disk.log.clone();
-            self.stray = Some(Stray { vote, log, is_append: replica.leads() });
+            let shunned = Set::of(self.ids().filter(|&to| self.shuns(Rules::DATA, id, to)));
+            self.stray = Some(Stray { vote, log, is_append: replica.leads(), shunned });
             self[id].role = Role::Follower;
         }
     }
 
     pub fn deliver_stray(&mut self, rules: Rules, to: Id) {
-        let Stray { vote, log, is_append } =
+        let Stray { vote, mut log, is_append, shunned } =
             self.stray.take().expect("the step is offered only with a stray");
         if is_append {
+            while shunned.has(to) && log.membership().absent.has(to) {
+                log.0.pop();
+            }
             self.accept(to, vote, &log);
         } else {
             self.grant(rules, to, vote, log.position());

@@ -32,6 +32,8 @@ pub struct Directory {
     version: u8,
     /// The recorded voters, unless a change has begun since.
     settled: Option<Set>,
+    /// If one has, the replicas that the group has been placed on since that record.
+    movers: Option<Set>,
     pub nodes: Set,
 }
 
@@ -76,13 +78,16 @@ impl Inquiry {
         membership.members() != Set::NONE
             && answered.union(self.skipped(rules, asker, answered)).covers(self.must_answer(rules, asker))
             && (membership.is_quorum(present.with(asker)) || !rules.has(Clause::QuorumPresent))
-            && (self.is_borne_out(answered.with(asker)) || !rules.has(Clause::HeedDirectory))
+            && (self.is_borne_out(rules, answered.with(asker)) || !rules.has(Clause::HeedDirectory))
     }
 
-    fn is_borne_out(&self, answered: Set) -> bool {
+    fn is_borne_out(&self, rules: Rules, answered: Set) -> bool {
         let voters = self.furthest.1.voters();
         voters.minus(self.empty).minus(self.recovering) == voters
             || self.directory.settled.is_some_and(|settled| voters.covers(settled))
+            || self.directory.movers.is_some_and(|movers| {
+                movers.covers(voters) && (answered.covers(movers) || !rules.has(Clause::AskMovers))
+            })
             || answered.covers(self.directory.nodes)
     }
 
@@ -117,11 +122,15 @@ impl Inquiry {
         if counts && rules.has(Clause::CountLosses) { self.learnt.max(marked) } else { self.learnt }
     }
 
-    /// A witness that is ahead of its disk proves a loss, and one of committed entries.
+    /// A witness that is ahead of its disk tells of committed entries, and of a loss if the disk had synced them.
     fn hear_witness(&mut self, rules: Rules, id: Id, replica: &Replica) {
         let is_ahead = replica.status != Status::Ready && replica.witness > replica.disk.synced_position();
         if is_ahead && rules.has(Clause::CountWitness) {
-            self.lost.0 = self.lost.0.with(id);
+            if replica.witnessed_sync > replica.disk.synced_position()
+                || !rules.has(Clause::WitnessTellsSynced)
+            {
+                self.lost.0 = self.lost.0.with(id);
+            }
             self.learnt = self.learnt.max(replica.witness);
             self.term = self.term.max(replica.witness.term);
         }
@@ -215,7 +224,8 @@ impl System {
             } else if rules.has(Clause::HeedDirectory) && replica.shut_out == Set::NONE {
                 // News of a removal is saved only as part of the directory that brought it.
                 let own = replica.membership();
-                replica.directory = Directory { version: 0, settled: Some(own.new), nodes: own.members() };
+                replica.directory =
+                    Directory { version: 0, settled: Some(own.new), movers: None, nodes: own.members() };
             }
             self.begin_inquiry(rules, id);
         }
@@ -231,6 +241,7 @@ impl System {
         Directory {
             version: 2 * position.len + u8::from(is_moving),
             settled: (!is_moving).then_some(recorded.new),
+            movers: is_moving.then(|| Set::of(self.ids()).minus(self.retired)),
             nodes: Set::of(self.ids()),
         }
     }
@@ -246,6 +257,9 @@ impl System {
 
     pub fn ask(&mut self, rules: Rules, from: Id, to: Id) {
         let mut inquiry = self[from].inquiry.expect("only a replica with an inquiry asks");
+        if self[to].found_empty.has(from) && rules.has(Clause::SyncAfterRecall) {
+            self.sync(to);
+        }
         if rules.has(Clause::AskerIsNotEmpty) {
             self[to].found_empty = self[to].found_empty.without(from);
         }

@@ -136,6 +136,15 @@ fn the_directory_makes_it_safe_to_drop_a_learner_while_a_voter_lags() {
     }
 }
 
+/// Replica 1 lags, replica 2 is gone and replica 0 is an old copy, so only the newcomer knows of the move.
+#[test]
+fn a_recovery_during_a_move_loses_a_commit_unless_it_asks_the_newcomer() {
+    let search =
+        |rules| Search::new(dropped_early(rules).ask(0, &[1, 2]), SAFETY, ONE_ELECTION).exhaust_to(6);
+    assert!(search(Rules::DATA.without(Clause::AskMovers)).broken.is_some());
+    search(Rules::DATA).assert_unbroken("asked");
+}
+
 #[test]
 #[ignore = "millions of states"]
 fn no_schedule_or_walk_with_a_removal_breaks_a_promise() {

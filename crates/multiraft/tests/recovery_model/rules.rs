@@ -63,6 +63,8 @@ pub enum Clause {
     /// If a voter is empty or recovering, the directory must have the group settled on these voters, or else
     /// every replica in it must answer.
     HeedDirectory,
+    /// While the group moves, those that it has been placed on since it was last settled must. Off: none must.
+    AskMovers,
     /// The directory was read since the replica started. Off, as for control itself: it is as old as the disk,
     /// unless an answerer deleted its replica under a newer one.
     FreshDirectory,
@@ -95,6 +97,8 @@ pub enum Clause {
     WitnessBeforeAnswer,
     /// A witness tells only of what its replica knew to be committed. Off: of all that it had synced.
     WitnessOnlyCommits,
+    /// A disk that is behind its witness has lost entries only if it had synced them.
+    WitnessTellsSynced,
     /// Raft's messages are refused between a superseded incarnation and a replica that knows it to be one.
     RefuseSuperseded,
     /// A replica that recovers learns of the incarnations that its answerers know.
@@ -119,14 +123,20 @@ pub enum Clause {
     RecoveredQuorum,
     /// A replica calls on absent members once too many of the others have said that they are empty.
     RecallAbsent,
+    /// It does so only if no present voter's log goes beyond its own.
+    RecallOnlyIfFurthest,
+    /// Nor may an empty voter's witness.
+    RecallHeedsWitness,
     /// It no longer takes a replica for empty that has asked it where it stands.
     AskerIsNotEmpty,
+    /// It syncs its log before it answers that one.
+    SyncAfterRecall,
 }
 
 /// The clauses in force.
 #[derive(Clone, Copy, Debug)]
 pub struct Rules {
-    off: u64,
+    off: u128,
 }
 
 impl Rules {

@@ -27,9 +27,7 @@ impl Promise {
         match self {
             Self::KeepsCommits => system.keeps_committed_entries(),
             Self::OneLeader => !system.term_led_twice,
-            Self::Heals => {
-                system.heals(rules) || system.needs_operator(rules) || system.halts_for_a_hasty_witness(rules)
-            }
+            Self::Heals => system.heals(rules) || system.needs_operator(rules),
             Self::SparesSurvivors => system.spares_survivors(rules),
         }
     }

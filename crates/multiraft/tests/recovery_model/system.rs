@@ -39,6 +39,8 @@ pub struct Replica {
     pub shut_out: Set,
     /// How far its witness says that it had come. Neither a reboot nor a restore touches that.
     pub witness: Position,
+    /// How much of that the witness says that it had synced.
+    pub witnessed_sync: Position,
     pub travels: Travels,
     /// The members that have told this life of it that they are empty.
     pub found_empty: Set,
@@ -76,6 +78,8 @@ pub struct Stray {
     pub vote: Vote,
     pub log: Log,
     pub is_append: bool,
+    /// The members that were sent no entry from their absence on.
+    pub shunned: Set,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -241,7 +245,7 @@ impl System {
             Step::Wipe(id) => self.wipe(rules, id),
             Step::Remove(id) => self.remove(rules, id),
             Step::HearOfRemoval(id) => self.hear_of_removal(rules, id),
-            Step::Witness(id) => self[id].witness = self.witnessed(rules, id),
+            Step::Witness(id) => self.write_witness(rules, id),
             Step::MoveAway(id) => self.move_away(rules, id),
             Step::ComeHome(id) => self.come_home(rules, id),
             Step::Note { by, of, presence } => self.note(by, of, presence),

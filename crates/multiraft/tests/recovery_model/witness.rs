@@ -1,11 +1,11 @@
 //! The witness, which shows that a disk is an old copy even after a reboot has cleared its mark.
 
-use crate::log::{Id, Position, Set};
+use crate::log::{Id, Position};
 use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
 use crate::system::Step::{self, PowerCut, Sync, Wipe, Witness, Write};
-use crate::system::{Status, System};
+use crate::system::System;
 
 impl System {
     /// The witness is written at any time, so it lags by any amount. Beyond the fault model, any disk may be restored at a
@@ -27,16 +27,10 @@ impl System {
         disk.log.position_at(known)
     }
 
-    /// Whether the group would heal but for the witnesses that a power cut has left ahead of good disks. That is a known issue.
-    pub fn halts_for_a_hasty_witness(&self, rules: Rules) -> bool {
-        let mut system = self.clone();
-        for id in self
-            .ids()
-            .filter(|&id| !self.faulty.union(self.retired).has(id) && self[id].status != Status::Empty)
-        {
-            system[id].witness = self[id].witness.min(self[id].disk.synced_position());
-        }
-        self.faulty != Set::NONE && system != *self && system.heals(rules)
+    pub fn write_witness(&mut self, rules: Rules, id: Id) {
+        self[id].witness = self.witnessed(rules, id);
+        let synced = self[id].witness.min(self[id].disk.synced_position());
+        self[id].witnessed_sync = self[id].witnessed_sync.max(synced);
     }
 }
 
@@ -85,15 +79,17 @@ fn a_witness_of_what_was_only_synced_would_stop_a_group_for_one_old_disk() {
     assert!(heals(Rules::BARE) && !heals(Rules::BARE.without(Clause::WitnessOnlyCommits)));
 }
 
-/// The leader's disk passes for a second old copy, so the group waits for an entry that was never committed.
+/// If the leader's disk passed for a second old copy, the group would wait for an entry that was never committed.
 #[test]
-#[should_panic = "the group halts"]
 fn one_old_disk_stops_nothing_beside_a_leader_that_loses_power_before_its_sync() {
-    let script = Script::new(Rules::DATA, 3).then(Write(0)).send(0, &[1, 2]).then(Step::Commit(0));
-    let script = script.then(Witness(0)).then(Write(0)).send(0, &[2]);
-    let system = script.then(Step::Restart { id: 2, reboot: false, restore: true }).then(PowerCut).system;
-    assert!(system.keeps_committed_entries());
-    assert!(system.heals(Rules::DATA), "the group halts");
+    let heals = |rules| {
+        let script = Script::new(rules, 3).then(Write(0)).send(0, &[1, 2]).then(Step::Commit(0));
+        let script = script.then(Witness(0)).then(Write(0)).send(0, &[2]);
+        let system = script.then(Step::Restart { id: 2, reboot: false, restore: true }).then(PowerCut).system;
+        assert!(system.keeps_committed_entries());
+        system.heals(rules)
+    };
+    assert!(heals(Rules::DATA) && !heals(Rules::DATA.without(Clause::WitnessTellsSynced)));
 }
 
 #[test]
