@@ -4,7 +4,6 @@
 - **How it showed.** The running bucket was released, and again after a restore. The difference was one measurement.
 - **Cause.** Both checks that bound what a lost Helper may have released went by cluster time, which follows a step at once.
 - **Fix.** They leave out any step forward that is still in doubt.
-- **Not taken.** Proven time, which after every restart trails by up to a minute. It would also cover a step of under two minutes
-  just before a node starts. `--lost-at` must allow for that, as it goes by the nodes' own clocks.
+- **Not enough.** A step just before a node starts [needed proven time](bug-helper-that-boots-fast-releases-twice.md).
 - **Cost.** After a stop of all its nodes, a Helper may hold the newest batches for ten minutes.
 - **Test.** `tests/cases/fast-helper-releases-twice`.

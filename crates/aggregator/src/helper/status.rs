@@ -135,8 +135,8 @@ pub(super) async fn heed(
         Some(successor) if successor != ask.leader && !ask.is_new => {
             ask.generation.filter(|&heard| record.handshake.restores.is_news(heard)).map(Some)
         }
-        // It must not set aside the generation that the present Leader's jobs name.
-        Some(_) if !ask.is_new => generation.filter(Option::is_some),
+        // It must not displace the generation that the present Leader's jobs name.
+        Some(_) if !ask.is_new => None,
         _ => generation,
     };
     generation.flatten().map(|heard| generations::check_date(core, heard.since)).transpose()?;

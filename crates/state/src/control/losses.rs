@@ -377,13 +377,21 @@ impl Founded {
             return self.change_handshake(task, |it| it.restores.partners = None);
         };
         // While a task moves, two clusters speak in turn. Each restore resets the sums once, however often it is named.
-        let successor = self.metadata.tasks[&task].handshake.successor.map(|it| it.id.0);
+        let successor = self.metadata.tasks[&task].handshake.successor.filter(|it| it.id.0 == heard.cluster);
+        // A successor that was restored before its start had counted nothing, and the sums are all an earlier Leader's.
+        let had_not_started =
+            successor.is_some_and(|it| heard.since.plus(TaskSettings::MAX_LEAD_SECS) < it.from);
         let earlier = self.added.generations.get(&task).and_then(|known| {
-            let inherited = known.get(&ANY_EARLIER_LEADER).filter(|_| successor != Some(heard.cluster));
+            let inherited = known.get(&ANY_EARLIER_LEADER).filter(|_| successor.is_none());
             known.get(&heard.cluster).copied().or(inherited.map(|&until| until.min(heard.since)))
         });
         if let Some(since) = earlier.filter(|&since| since >= heard.since) {
             self.change_handshake(task, |it| it.restores.partners = Some(Generation { since, ..heard }));
+        } else if restores.is_news(heard)
+            && had_not_started
+            && self.metadata.format.has(Capability::LossesByTask)
+        {
+            self.change_handshake(task, |it| it.restores.partners = generation);
         } else if restores.is_news(heard) && self.change_task(task).closed.reset() {
             self.change_task(task).handshake.restores.partners = generation;
             lost_before.into_iter().for_each(|edge| self.lose_before(task, edge));

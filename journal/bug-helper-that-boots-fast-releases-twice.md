@@ -1,0 +1,10 @@
+# A Helper that started with fast clocks released a bucket early
+
+- **Found by** a model tester, while 0.7.0 was in the making.
+- **How it showed.** With clocks 55 s ahead from their start, its nodes released the running bucket, and again after a
+  restore.
+- **Cause.** Steady time believes a step of under two minutes that comes before a node starts.
+- **Fix.** A Helper with backups goes by proven time.
+- **Cost.** In a node's first ten minutes, the newest batches can wait up to two minutes. A cluster's first ten minutes
+  after a restore still go by steady time, since proven time is then the backup's.
+- **Test.** `tests/cases/helper-that-boots-fast-releases-twice`.
