@@ -116,11 +116,17 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     // Every line is checked before any is sent, so that a slip does not leave half a file uploaded.
     let digest = input.digest(vdaf, &selection.lines, u64::MAX)?;
     ensure!(digest.count > 0, "there is no measurement to upload");
-    let cache = KeyCache::open(&args, client.task())?;
+    let mut cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
     let left = &mut selection.lines.clone();
     let upload = async {
+        if args.relay.is_some() {
+            // The Leader can delay any later reply until this run is killed, and the next would ask it for this key again.
+            client.fetch_gateway_key().await?;
+            cache.save(&client).await;
+        }
         client.sharder().await?;
+        cache.save(&client).await;
         let (selected, mut total) = (selection.lines.clone(), digest.count);
         let state = State::new(origin, args.at[0].1.clone(), selected, digest);
         let (folder, is_named) = (args.state.folder(&args.source)?, selection.origin.is_some());
@@ -148,6 +154,7 @@ struct KeyCache {
     /// `None` if this user has no folder for caches.
     path: Option<PathBuf>,
     found: Option<SavedKeys>,
+    has_warned: bool,
 }
 
 impl KeyCache {
@@ -165,7 +172,11 @@ impl KeyCache {
         let name: String = hash[..16].iter().map(|byte| format!("{byte:02x}")).collect();
         // 0.5.0 reads `keys-{name}.json`, and would fail on a key of another suite.
         let path = folder.map(|folder| folder.join(format!("hpke-{name}.json")));
-        Ok(Self { found: path.as_deref().and_then(|path| files::read_json(path).ok()), path })
+        Ok(Self {
+            found: path.as_deref().and_then(|path| files::read_json(path).ok()),
+            path,
+            has_warned: false,
+        })
     }
 
     /// Gives `client` the keys that were saved.
@@ -174,14 +185,19 @@ impl KeyCache {
     }
 
     /// Saves the client's keys, if they have changed.
-    async fn save(&self, client: &Client) {
+    async fn save(&mut self, client: &Client) {
         let keys = client.saved_keys().await;
         if self.found.as_ref() == Some(&keys) {
             return;
         }
         let path = self.path.as_deref().context("there is no home folder: give --key-cache");
-        if let Err(error) = path.and_then(|path| files::write_json(path, &keys, Access::Private)) {
-            say!("warning: the operators' keys were not saved, so the next upload needs both: {error:#}");
+        match path.and_then(|path| files::write_json(path, &keys, Access::Private)) {
+            Ok(()) => self.found = Some(keys),
+            Err(_) if self.has_warned => {}
+            Err(error) => {
+                self.has_warned = true;
+                say!("warning: the operators' keys were not saved, so the next upload needs both: {error:#}");
+            }
         }
     }
 }

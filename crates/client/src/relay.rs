@@ -109,12 +109,19 @@ impl<'a> Route<'a> {
         })
     }
 
+    pub(crate) async fn gateway_key(self) -> Result<HpkeConfig, Error> {
+        if let Some(key) = &self.relay.pinned_key {
+            return Ok(key.clone());
+        }
+        let (source, began) = (KeySource::Gateway(self.leader), Instant::now());
+        self.key.lock().await.current(source, began, self.patience).await.map_err(|error| {
+            error.context(format!("cannot get the gateway's key from {}", self.leader.url()))
+        })
+    }
+
     /// No reply makes it fetch the key again. The Leader could give that reply to one report, and see which address then asks.
     async fn send_under_fetched_key(self, request: &[u8]) -> Result<Response<Bytes>, Error> {
-        let (source, began) = (KeySource::Gateway(self.leader), Instant::now());
-        let key = self.key.lock().await.current(source, began, self.patience).await.map_err(|error| {
-            error.context(format!("cannot get the gateway's key from {}", self.leader.url()))
-        })?;
+        let key = self.gateway_key().await?;
         self.relay.send(&key, request, self.timeout).await.map_err(|mut error| {
             // A relay may put an error of its own in place of the gateway's word that the key is closed.
             match &mut error {

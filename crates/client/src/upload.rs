@@ -151,6 +151,15 @@ impl Client {
         }
     }
 
+    /// Fetches the gateway's key, if the client has a relay and needs one. A program that may be killed does this first, and
+    /// [stores its keys](Self::saved_keys) before it uploads. Otherwise a Leader that delays its replies sees each run's address.
+    pub async fn fetch_gateway_key(&self) -> Result<(), Error> {
+        match self.route(REQUEST_TIMEOUT) {
+            Some(route) => route.gateway_key().await.map(drop),
+            None => Ok(()),
+        }
+    }
+
     /// The task that this client uploads to.
     pub fn task(&self) -> &Task {
         &self.task
