@@ -5,7 +5,7 @@
 
 use std::{collections::HashSet, mem::take, sync::Mutex};
 
-use dap::{ReportId, Shape};
+use dap::{ReportId, Shape, Time};
 use transport::random;
 
 use super::{
@@ -18,6 +18,10 @@ use crate::{Client, Error, SealedReport, runtime::is_offline};
 
 /// The size of the reports that are made, and held in memory, at one time.
 const ROUND_BYTES: usize = 1 << 20;
+
+/// A Leader accepts a repeated ID, and then does not count it.
+const TWIN: &str =
+    "a forked process of release 0.6.0 gave another value this ID, so only one of them may count";
 
 /// Does [`Outbox::try_flush`](super::Outbox::try_flush) for any store. If two overlap, both may report an outcome.
 pub async fn flush<S: Store>(
@@ -56,14 +60,20 @@ pub async fn flush<S: Store>(
         let outcomes = client.upload_items(&items, &note_sent).await;
         let outcomes = outcomes.map_err(|cause| flusher.stop(cause)).unwrap_or_default();
         flusher.end.unsent = unsent.into_inner().expect("no holder panics");
+        let (mut accepted, mut staying) = (HashSet::new(), HashSet::new());
         for (&(id, time, _), outcome) in items.iter().zip(outcomes) {
             let is_final = Queue::is_final(&outcome, time, crate::now());
-            flusher.note(&outcome, is_final, newly_dated.contains(&id));
+            flusher.note(&outcome, time, is_final, newly_dated.contains(&id));
             if is_final {
-                settled(id, outcome.map(drop))?;
+                let is_twin = outcome.is_ok() && !accepted.insert(id);
+                settled(id, if is_twin { Err(Error::unknown(TWIN)) } else { outcome.map(drop) })?;
                 flusher.end.settled.insert(id);
+            } else {
+                staying.insert(id);
             }
         }
+        // Twins are removed together.
+        flusher.end.settled.retain(|id| !staying.contains(id));
     }
     flusher.finish(store).await
 }
@@ -93,7 +103,11 @@ impl<'a> Flusher<'a> {
         let mut most = Shape::of_task(task).map_or(1, |shape| (ROUND_BYTES / shape.report_bytes()).max(1));
         self.left.first()?;
         self.client.sharder().await.map_err(|cause| self.stop(cause)).ok()?;
-        if let Some(first) = self.left.iter().take(most).position(|&(_, is_dated)| !is_dated) {
+        let first_undated = self.left.iter().take(most).position(|&(_, is_dated)| !is_dated);
+        if let Some(first @ 1..) = first_undated.filter(|_| !self.has_proof) {
+            // What an earlier flush could not deliver goes first, so that no more is dated while that still fails.
+            most = first;
+        } else if first_undated.is_some() {
             if self.clearance.is_none_or(|it| it.date != rounded(task, crate::now())) {
                 let cleared = dating::clear(self.client).await;
                 let fail = |cause: Error| {
@@ -103,7 +117,7 @@ impl<'a> Flusher<'a> {
             }
             // With nothing else to go by, one value finds out whether the Leader takes this date.
             if self.clearance.is_some_and(|it| !it.is_promised) && !self.has_proof {
-                most = first + 1;
+                most = 1;
             }
         }
         let ids = HashSet::from_iter(self.left.drain(..most.min(self.left.len())).map(|(id, _)| id));
@@ -111,13 +125,14 @@ impl<'a> Flusher<'a> {
         (!ids.is_empty()).then(|| Round { mark: random::number(), ids, date })
     }
 
-    fn note(&mut self, outcome: &Result<ReportId, Error>, is_final: bool, is_newly_dated: bool) {
+    fn note(&mut self, outcome: &Result<ReportId, Error>, date: Time, is_final: bool, is_newly_dated: bool) {
         let Err(error) = outcome else {
             self.has_proof |= is_newly_dated;
             self.end.has_success = true;
             return;
         };
-        if is_newly_dated {
+        // If a date that has come is too early, so is the present one.
+        if is_newly_dated || error.is_too_early() && date <= crate::now() {
             self.stop_dating(error.clone());
         }
         match (is_final, error.is_too_early()) {

@@ -163,9 +163,15 @@ impl Queue {
         !self.items.iter().all(|item| seen.insert(item.id))
     }
 
-    /// Removes the `unfit`, and gives a twin an ID of its own. One that has a date may have counted, and keeps its ID.
+    /// Removes the `unfit`, and gives a twin an ID of its own. One that has a date may have counted, and keeps its ID,
+    /// unless an equal one stands for it: at most one of those has counted, and it does not matter which.
     pub(super) fn repair(&mut self, unfit: &HashSet<ReportId>, mut new_id: impl FnMut() -> ReportId) {
         self.items.retain(|item| !unfit.contains(&item.id));
+        let mut lines = HashSet::new();
+        self.items
+            .iter_mut()
+            .filter(|item| item.time.is_some() && !lines.insert(item.line()))
+            .for_each(|item| item.id = new_id());
         let (dated, undated): (Vec<_>, Vec<_>) = self.items.iter_mut().partition(|item| item.time.is_some());
         let mut seen: HashSet<_> = dated.iter().map(|item| item.id).collect();
         undated.into_iter().filter(|item| !seen.insert(item.id)).for_each(|item| item.id = new_id());
