@@ -7,6 +7,8 @@ mod flushing;
 #[cfg(not(target_family = "wasm"))]
 mod folder;
 #[cfg(not(target_family = "wasm"))]
+mod lock;
+#[cfg(not(target_family = "wasm"))]
 mod on_disk;
 mod queue;
 #[cfg(not(target_family = "wasm"))]

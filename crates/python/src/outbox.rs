@@ -73,7 +73,9 @@ impl Outbox {
         let by = Vec::from_iter(by.iter().map(|(name, label)| (name.as_str(), label.as_str())));
         let outbox = self.0.get(py)?;
         let measurement = given.value().measurement(outbox.client().task(), &by).map_err(invalid)?;
-        match py.detach(|| outbox.record_measurement(measurement, time.map(Time))) {
+        let on_signal =
+            || Python::try_attach(|py| py.check_signals()).unwrap_or(Ok(())).map_err(io::Error::other);
+        match py.detach(|| outbox.try_record_measurement(measurement, time.map(Time), on_signal)) {
             Ok(id) => Ok(id.to_string()),
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => Err(invalid(error)),
             Err(error) if error.kind() == io::ErrorKind::QuotaExceeded => {

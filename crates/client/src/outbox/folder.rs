@@ -8,7 +8,7 @@ use std::{
 
 use tokio::task::spawn_blocking;
 
-use super::{Item, Queue, Store, turn::Turn};
+use super::{Item, Queue, Store, lock::Lock, turn::Turn};
 
 /// The reserve grows by this much at a time, so that few calls of `record` write to it.
 const RESERVE_STEP: u64 = 16 << 10;
@@ -16,15 +16,6 @@ const RESERVE_STEP: u64 = 16 << 10;
 /// One task's folder.
 #[derive(Clone, Debug)]
 pub(super) struct Folder(PathBuf);
-
-/// A locked file. Closing it would not unlock it while a process that was forked meanwhile lives.
-struct Lock(File);
-
-impl Drop for Lock {
-    fn drop(&mut self) {
-        _ = self.0.unlock();
-    }
-}
 
 impl Folder {
     pub(super) fn create(path: &Path) -> io::Result<Self> {
@@ -39,7 +30,13 @@ impl Folder {
     }
 
     /// Adds an item durably, unless the queue would then be longer than `max_bytes`.
-    pub(super) fn append(&self, item: &Item, max_bytes: u64) -> io::Result<()> {
+    pub(super) fn append(
+        &self,
+        item: &Item,
+        max_bytes: u64,
+        on_signal: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<()> {
+        let _lock = self.lock(on_signal)?;
         // The file may be new, or a flusher may have been killed just after replacing it.
         self.append_and(item, max_bytes, |file| file.sync_data().and_then(|()| sync_folder(&self.0)))
     }
@@ -50,7 +47,6 @@ impl Folder {
         max_bytes: u64,
         sync: impl FnOnce(&File) -> io::Result<()>,
     ) -> io::Result<()> {
-        let _lock = self.lock()?;
         let (mut file, line) = (self.open("queue")?, item.line());
         let len = file.metadata()?.len();
         if len + line.len() as u64 > max_bytes {
@@ -85,7 +81,7 @@ impl Folder {
 
     /// Changes the queue atomically and durably.
     fn rewrite<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
-        let _lock = self.lock()?;
+        let _lock = self.lock(|| Ok(()))?;
         let mut queue = self.read()?;
         let result = change(&mut queue);
         let (path, bytes) = (self.0.join("queue.new"), queue.encode());
@@ -110,12 +106,11 @@ impl Folder {
         self.or_afresh(|| Turn::take(&self.0))
     }
 
-    fn lock(&self) -> io::Result<Lock> {
-        let file = self.or_afresh(|| self.open("queue.lock"))?;
+    fn lock(&self, mut on_signal: impl FnMut() -> io::Result<()>) -> io::Result<Lock> {
         loop {
-            match file.lock() {
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                locked => return locked.map(|()| Lock(file)),
+            match self.or_afresh(|| Lock::take(&self.0.join("queue.lock"))) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => on_signal()?,
+                locked => return locked,
             }
         }
     }
@@ -166,17 +161,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::create(dir.path()).unwrap();
         let item = |number| Item { id: ReportId([number; 16]), time: None, measurement: Measurement::Sum(1) };
-        folder.append(&item(1), 1000).unwrap();
+        folder.append(&item(1), 1000, || Ok(())).unwrap();
         folder.append_and(&item(2), 1000, |_| Err(ErrorKind::StorageFull.into())).unwrap_err();
-        folder.append(&item(3), 1000).unwrap();
+        folder.append(&item(3), 1000, || Ok(())).unwrap();
         assert_eq!(folder.read().unwrap().items(), [item(1), item(3)]);
-    }
-
-    #[test]
-    fn the_copies_of_a_forked_process_hold_no_lock() {
-        let dir = tempfile::tempdir().unwrap();
-        let folder = Folder::create(dir.path()).unwrap();
-        let _copy = folder.lock().unwrap().0.try_clone().unwrap();
-        folder.open("queue.lock").unwrap().try_lock().unwrap();
     }
 }

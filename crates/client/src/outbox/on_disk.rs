@@ -45,8 +45,19 @@ impl Outbox {
 
     /// Like [`Self::record`], for any task. With a `time`, the report has that date, and is refused if its batch closes first.
     pub fn record_measurement(&self, measurement: Measurement, time: Option<Time>) -> io::Result<ReportId> {
+        self.try_record_measurement(measurement, time, || Ok(()))
+    }
+
+    /// Like [`Self::record_measurement`], but calls `on_signal` if a signal comes while it waits for another process. An error
+    /// of that ends the call, with nothing stored.
+    pub fn try_record_measurement(
+        &self,
+        measurement: Measurement,
+        time: Option<Time>,
+        on_signal: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<ReportId> {
         let item = Item::new(self.client.task(), measurement, time).map_err(invalid)?;
-        self.folder.append(&item, self.max_bytes).map(|()| item.id)
+        self.folder.append(&item, self.max_bytes, on_signal).map(|()| item.id)
     }
 
     /// The IDs of the measurements that have no outcome yet, oldest first.
