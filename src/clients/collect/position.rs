@@ -3,9 +3,11 @@
 //! The position is a write-ahead log of one entry. It moves on in the same atomic write that stores the entry and the length
 //! of each output. The entry is then appended, and a follower that was killed meanwhile appends whatever is missing.
 //! For that time the record has a second name, by which the next follower finds it even if it has been rotated.
+//! If there is no record, a new one is written under another name and then renamed, so that no rotation can come too soon.
 
 use std::{
     fs::{self, File},
+    io::ErrorKind,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -47,6 +49,9 @@ struct Contents {
     /// The record's length before that entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     recording_at: Option<u64>,
+    /// That entry is in a new record, which has been renamed unless it is still there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_in_new_record: bool,
     /// The length of standard output before it, if that is a regular file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     printing_at: Option<u64>,
@@ -83,12 +88,15 @@ impl<'a> PositionFile<'a> {
                 unwritten,
                 quantiles,
                 recording_at,
+                is_in_new_record: false,
                 printing_at,
             }
         };
         let mut file = Self { path, printer, saved, _lock };
         // A record that cannot be written shows now, and not after a batch has been closed.
-        file.open_record()?;
+        if file.open_record()?.is_none() && file.saved.unwritten.is_none() {
+            files::rename(&file.new_record(b"")?, &file.record_path())?;
+        }
         file.finish_entry()?;
         Ok(file)
     }
@@ -129,6 +137,7 @@ impl<'a> PositionFile<'a> {
             }
             Sink::standard()?.append_once(&text, self.saved.printing_at.take())?;
             (self.saved.unwritten, self.saved.quantiles, self.saved.recording_at) = Default::default();
+            self.saved.is_in_new_record = false;
         }
         self.write()?;
         if self.second_name().try_exists()? {
@@ -142,13 +151,30 @@ impl<'a> PositionFile<'a> {
         let second_name = self.second_name();
         loop {
             let current = self.open_record()?;
+            if self.saved.is_in_new_record {
+                if !self.new_name().try_exists()? {
+                    return Ok(());
+                } else if current.is_none() {
+                    return files::rename(&self.new_name(), &self.record_path());
+                }
+                // Whoever rotates the record has made one meanwhile.
+                self.saved.is_in_new_record = false;
+                self.write()?;
+                fs::remove_file(self.new_name())?;
+            }
             if !second_name.try_exists()? {
+                if current.is_none() {
+                    self.new_record(line)?;
+                    (self.saved.is_in_new_record, self.saved.recording_at) = (true, None);
+                    self.write()?;
+                    continue;
+                }
                 match fs::hard_link(
                     self.record_path().canonicalize().unwrap_or(self.record_path()),
                     &second_name,
                 ) {
                     // It has just been rotated.
-                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => continue,
+                    Err(error) if error.kind() == ErrorKind::NotFound => continue,
                     linked => linked.context("it needs a hard link in the position's folder")?,
                 }
             }
@@ -160,7 +186,7 @@ impl<'a> PositionFile<'a> {
                 continue;
             };
             let rest = missing(line, &begun.read_from(at)?);
-            if rest.is_empty() || begun.is_same_file(&current)? {
+            if rest.is_empty() || current.map_or(Ok(false), |current| begun.is_same_file(&current))? {
                 return Ok(begun.append(rest)?);
             }
             // A rotated file may have been read for the last time, so the whole line goes to the current one.
@@ -181,17 +207,34 @@ impl<'a> PositionFile<'a> {
         self.path.with_added_extension("appending")
     }
 
-    /// It is opened anew for each entry, so that it can be rotated like a log.
-    fn open_record(&self) -> Result<Sink> {
+    fn new_name(&self) -> PathBuf {
+        self.path.with_added_extension("beginning")
+    }
+
+    /// Writes a record under [`Self::new_name`], and returns that.
+    fn new_record(&self, contents: &[u8]) -> Result<PathBuf> {
+        let path = self.new_name();
+        files::write(&path, contents, Access::Private)?;
+        files::keep_owner(&path, self.path).with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(path)
+    }
+
+    /// The record, if there is one. It is opened anew for each entry, so that it can be rotated like a log.
+    fn open_record(&self) -> Result<Option<Sink>> {
         let path = self.record_path();
-        let context = || format!("cannot write {}", path.display());
-        if !path.try_exists().with_context(context)? {
-            ensure!(!path.is_symlink(), "{} is a link to nothing", path.display());
-            files::write(&path, "", Access::Private)?;
-            files::keep_owner(&path, self.path).with_context(context)?;
+        // Opening a pipe would wait for its reader.
+        ensure!(
+            path.metadata().ok().is_none_or(|it| it.is_file()),
+            "{} must be a regular file",
+            path.display()
+        );
+        match Sink::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                ensure!(!path.is_symlink(), "{} is a link to nothing", path.display());
+                Ok(None)
+            }
+            opened => opened.map(Some).with_context(|| format!("cannot write {}", path.display())),
         }
-        ensure!(path.is_file(), "{} must be a regular file", path.display());
-        Sink::open(&path).with_context(context)
     }
 
     fn write(&self) -> Result<()> {
