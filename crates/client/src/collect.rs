@@ -1,8 +1,9 @@
 //! Collecting: asking the Leader for a batch, waiting for it, and adding up the two shares.
 
 use std::{
+    collections::HashMap,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -61,6 +62,8 @@ pub struct Collector {
     credential: Arc<CollectorCredential>,
     authorization: HeaderValue,
     trust: Arc<Trust>,
+    /// The job of each number that [`Self::collect_batch`] has had.
+    had: Arc<Mutex<HashMap<u64, CollectionJob>>>,
 }
 
 /// What a collector has seen of the Leader.
@@ -251,7 +254,14 @@ impl Collector {
         let mut authorization = HeaderValue::from_bytes(&[b"Bearer ", credential.token().expose()].concat())
             .map_err(Error::input)?;
         authorization.set_sensitive(true);
-        Ok(Self { task, leader, credential: credential.into(), authorization, trust: Arc::default() })
+        Ok(Self {
+            task,
+            leader,
+            credential: credential.into(),
+            authorization,
+            trust: Arc::default(),
+            had: Arc::default(),
+        })
     }
 
     /// The task that this collector collects.
@@ -284,12 +294,18 @@ impl Collector {
     }
 
     /// The same for a task that has a `batch_size`. Its batches are numbered from 1, and are to be asked for in that order.
-    /// To ask a Leader of other software for one again, [wait](Self::wait) for its [repeated](CollectionJob::repeated) job.
+    ///
+    /// A Leader of other software gives a new batch to a number that it has forgotten. For a number that this collector has had,
+    /// the call then fails. For one that an earlier program had, [wait](Self::wait) for its [repeated](CollectionJob::repeated) job.
     pub async fn collect_batch(&self, number: u64, patience: Duration) -> Result<Batch, Error> {
         if !self.task.is_leader_selected() {
             return Err(Error::input("the task has no batch_size, so ask for an interval of time"));
         }
-        self.wait(&mut CollectionJob::numbered(number), patience, |_| {}).await
+        let had = || self.had.lock().expect("no holder panics");
+        let mut job = had().get(&number).cloned().unwrap_or_else(|| CollectionJob::numbered(number));
+        let batch = self.wait(&mut job, patience, |_| {}).await?;
+        had().insert(number, job.repeated());
+        Ok(batch)
     }
 
     /// The idempotency key of a job, if the Leader selects the batches.
@@ -357,7 +373,8 @@ impl Collector {
             && problem.obstacle.is_none()
             && job.stage != Some(Stage::Closed)
         {
-            job.stands = Some(false);
+            // Other software names no stage, but has said the same.
+            (job.stands, job.stage) = (Some(false), job.stage.or(Some(Stage::Short)));
             let reason =
                 if problem.detail.is_empty() { "the Leader has no full batch" } else { &problem.detail };
             return Ok(Progress::Waiting { reason: Some(reason.into()), retry_after: None });

@@ -73,6 +73,11 @@ impl Position {
     pub fn at(first: Bucket) -> Self {
         Self { job: CollectionJob::new(Interval::of(first)), overlap_at: None }
     }
+
+    /// The first bucket of the follower's next batch.
+    pub fn start(&self) -> Bucket {
+        self.job.query.start
+    }
 }
 
 /// What became of some buckets. Each of a follower's entries starts where the last one ended.

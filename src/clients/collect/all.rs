@@ -20,6 +20,7 @@ use client::{Aggregator, follow::Follower, http::Http};
 use dap::{Bucket, Task, TaskId, Time};
 use tokio::task::JoinHandle;
 
+pub(super) use self::store::followed_until;
 use self::{
     store::{Standing, Store},
     worker::{Leader, Shared, Worker},
@@ -69,6 +70,7 @@ pub(super) async fn run(args: &Args) -> Result<()> {
     let store = Store::open(&folder)?;
     let shared = Arc::new(Shared {
         journal: store.journal(),
+        folder,
         quantiles: args.quantiles.clone(),
         horizon: args.once.then(client::now),
         patience: args.patience(),

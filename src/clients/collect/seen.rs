@@ -17,6 +17,9 @@ use dap::{Bucket, Interval, Task, Time};
 
 use crate::print::say;
 
+/// Where the files are, inside the folder of `--state`.
+const FOLDER: &str = "results";
+
 /// One task's results, in a file with a line for each: its start, its end and its hash.
 ///
 /// A selected batch may also have a line with the job that fetched it. It then counts as had only once a line with its bare
@@ -28,7 +31,7 @@ impl SeenResults {
     /// time, so that costs only a warning.
     pub(super) fn new(root: Result<PathBuf>, task: &Task) -> Self {
         let path = root.and_then(|root| {
-            let folder = root.join("results");
+            let folder = root.join(FOLDER);
             files::check_expanded(&folder)?;
             files::create_private_dir(&folder)?;
             let path = folder.join(task.id.to_string());
@@ -54,12 +57,23 @@ impl SeenResults {
 
     /// Keeps the job of a selected batch that has been had from taking a new one.
     pub(super) fn guard(&self, task: &Task, job: &mut CollectionJob) -> Result<()> {
-        if task.is_leader_selected()
-            && let Some(earlier) = self.had(task)?.remove(&edges(task, job.query))
-        {
+        if !task.is_leader_selected() {
+            return Ok(());
+        }
+        if let Some(earlier) = self.had(task)?.remove(&edges(task, job.query)) {
             *job = earlier.unwrap_or_else(|| job.clone()).repeated();
+        } else if let Some(root) = self.0.as_ref().and_then(|path| path.ancestors().nth(2))
+            && Some(job.query.start) < super::all::followed_until(root, task)?
+        {
+            *job = job.clone().repeated();
         }
         Ok(())
+    }
+
+    /// The same for `--all`, which keeps no such file, but whose folder other commands may have been given.
+    pub(super) fn guard_follower(root: &Path, task: &Task, job: &mut CollectionJob) -> Result<()> {
+        let path = root.join(FOLDER).join(task.id.to_string());
+        Self(Some(path).filter(|path| task.is_leader_selected() && path.exists())).guard(task, job)
     }
 
     /// The edges of all that has been had or passed, each with its job if that is known.

@@ -17,7 +17,7 @@ use std::{
 use admin::files::{self, Access};
 use anyhow::{Context, Result, ensure};
 use client::follow::Position;
-use dap::{TaskId, Time};
+use dap::{Bucket, Task, TaskId, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -113,6 +113,16 @@ pub(super) struct Store {
 
 pub(super) fn positions_path(folder: &Path) -> PathBuf {
     folder.join(HIDDEN).join("positions")
+}
+
+/// The first bucket of a task that `--all` has not passed, if it has followed that task into this folder.
+pub(in crate::clients::collect) fn followed_until(folder: &Path, task: &Task) -> Result<Option<Bucket>> {
+    let path = positions_path(folder);
+    if !path.try_exists().with_context(|| format!("cannot read {}", path.display()))? {
+        return Ok(None);
+    }
+    let standing = files::read_json::<Positions>(&path)?.tasks.remove(&task.id);
+    Ok(standing.map(|(Standing::At(position) | Standing::Ended(position))| position.start()))
 }
 
 impl Store {

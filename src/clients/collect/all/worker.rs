@@ -18,7 +18,10 @@ use tokio::sync::Semaphore;
 
 use super::store::{Journal, Standing};
 use crate::{
-    clients::collect::output::{self, Format, Printer},
+    clients::collect::{
+        output::{self, Format, Printer},
+        seen::SeenResults,
+    },
     print::say,
 };
 
@@ -34,6 +37,8 @@ const ENDED_PAUSE: Duration = Duration::from_secs(3600);
 /// What all workers have in common.
 pub(super) struct Shared {
     pub journal: Arc<Journal>,
+    /// That of `--state`.
+    pub folder: PathBuf,
     pub quantiles: Vec<Percent>,
     /// With `--once`, the run's start. No batch is asked for that is due later.
     pub horizon: Option<Time>,
@@ -287,7 +292,9 @@ impl Worker {
         // Thousands of polls that each time out would hold the run for hours.
         let is_down = leader.failing_since().is_some_and(|since| self.is_long(since, client::now()));
         anyhow::ensure!(self.shared.horizon.is_none() || !is_down, "its Leader is failing");
-        let outcome = Box::pin(self.collector()?.poll(self.follower.job())).await;
+        let collector = self.collector()?;
+        SeenResults::guard_follower(&self.shared.folder, collector.task(), self.follower.job())?;
+        let outcome = Box::pin(collector.poll(self.follower.job())).await;
         let answer = Answer::of(outcome, self.follower.job());
         match (&answer, &mut *leader.failing_since()) {
             (Ok(Answer::Outage(_)), Some(_)) => {}

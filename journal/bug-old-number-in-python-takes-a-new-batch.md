@@ -1,0 +1,21 @@
+# An old number took a new batch in Python, and after `--all`
+
+**Found by** a model tester, before 0.7.0. Once a Leader of other software had forgotten batch 1, asking for it again gave
+batch 2's totals.
+
+**Cause.** Only the command's file of results guarded a number. The library had no memory, and `--all` keeps its positions
+elsewhere.
+
+**Fix.** A `Collector` remembers the job of each number that it has had. `--batch`, `--next` and `--follow` read the
+positions of `--all` in their `--state`, and `--all` reads their file.
+
+**Still open:** a collector with no memory of the number, such as a restarted Python program. A Leader that has forgotten
+every job is in the same state as one that never had any, so no request tells them apart, and a first `batch(1)` must make
+the job. Polling later numbers would show only those that are not yet forgotten. The library would need a folder to remember
+in, which is a new option.
+
+**Cost.** A collector holds one job in memory for each batch. Under DAP-18 and later, a batch that `--all` had from other
+software cannot be fetched again with that `--state`.
+
+**Test.** `tests/cases/old-number-in-python-takes-a-new-batch` with and without `--all`. With `--restart` it is expected to
+fail.
