@@ -406,7 +406,14 @@ impl Uploads {
         {
             return Ok(None);
         }
+        if task.dap().options.excludes(bounds.earliest) == Some(Reason::TaskExpired) {
+            return Ok(None);
+        }
+        // The device's clock is slow, and collectors may never ask for that bucket.
+        let is_past = task.dap().bucket_of(date)
+            < task.dap().bucket_of(bounds.likely.minus(TaskSettings::MAX_LEAD_SECS));
         match admit_at(task, bounds, date, || true) {
+            Ok(_) if is_past => Ok(Some(Reason::ReportDropped)),
             Ok(_) => check_doubts(task, bounds, Some(date)).map(|()| None),
             Err(reason) => Ok(Some(reason)),
         }
