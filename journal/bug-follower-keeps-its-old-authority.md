@@ -1,11 +1,13 @@
-# Open: follower keeps its old authority
+# A follower kept its old authority
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by** a model tester, on 0.6.0. After the Leader's certificates came from another authority, it neither printed nor
+exited.
 
-**How it showed.** A follower never reads `--ca` again, so after a change of authority it neither prints nor exits.
+**Cause.** `--ca` and the system's authorities were read once.
 
-**Cause.** `src/clients.rs:128`
+**Fix.** The commands read them again when a certificate fails, at most once a second.
 
-**Fix.** None has been tried yet.
+**What did not work.** A new collector at each failure was ruled out. It has never had a reply, so it would take the failure
+for a mistake and exit before the file was updated.
 
-**Test.** There is none yet.
+**Test.** `tests/cases/follower-keeps-its-old-authority`, also with `--all`.

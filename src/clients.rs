@@ -14,7 +14,10 @@ use admin::{
     local::LocalTask,
 };
 use anyhow::{Context, Result};
-use client::{Aggregator, Client, Collector, LeaderSoftware, LeaderTraits, http::Http};
+use client::{
+    Aggregator, Client, Collector, LeaderSoftware, LeaderTraits,
+    http::{Http, roots, tls_config_rereading},
+};
 use dap::Task;
 use serde::Deserialize;
 
@@ -63,10 +66,11 @@ impl Source {
     }
 
     fn leader_traits(&self) -> Result<LeaderTraits> {
-        match self.dir {
-            Some(_) => Ok(LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..Default::default() }),
-            None => read_json(self.task.as_ref()),
-        }
+        let Some(dir) = &self.dir else { return read_json(self.task.as_ref()) };
+        let (Clusters { tasks, .. }, _) = admin::local::read(dir)?;
+        let file = LocalTask::find_any(&tasks, &self.task)?.task_file;
+        let traits = if file.is_file() { read_json(&file)? } else { LeaderTraits::default() };
+        Ok(LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..traits })
     }
 
     fn task_file(&self) -> Result<Task> {
@@ -123,10 +127,15 @@ impl Cluster {
 }
 
 /// An HTTP client that trusts the authority in a PEM file, or else the system's, and uses the environment's proxy.
+/// It reads them again when a certificate fails, since a follower may outlive an authority.
 fn trusting(authority: Option<&Path>) -> Result<Http> {
-    let http = match authority {
-        Some(path) => Http::new(Some(&read_text(path)?)).with_context(|| path.display().to_string())?,
-        None => Http::new(None)?,
+    let is_lasting = authority.is_none_or(Path::is_file);
+    let authority = authority.map(Path::to_owned);
+    let read = move || match &authority {
+        Some(path) => roots(Some(&read_text(path)?)).with_context(|| path.display().to_string()),
+        None => Ok(roots(None)?),
     };
-    Ok(http.with_proxy_from_env())
+    // A pipe can be read only once.
+    let tls = tls_config_rereading(read()?, move || is_lasting.then(&read)?.ok())?;
+    Ok(Http::with_tls(tls).with_proxy_from_env())
 }

@@ -1,5 +1,7 @@
 //! An HTTPS client whose errors say whether the request can have reached the server.
 
+#[cfg(not(target_family = "wasm"))]
+mod authorities;
 #[cfg(target_family = "wasm")]
 mod fetch;
 #[cfg(not(target_family = "wasm"))]
@@ -9,6 +11,8 @@ use std::{net::IpAddr, time::Duration};
 
 use http::Uri;
 
+#[cfg(not(target_family = "wasm"))]
+pub use self::authorities::tls_config_rereading;
 #[cfg(target_family = "wasm")]
 pub use self::fetch::Http;
 #[cfg(not(target_family = "wasm"))]
