@@ -1,14 +1,18 @@
-# Open: a copied outbox can count twice
+# Open: a copied outbox counts twice
 
-**Found by.** A model, by reading the manual.
+**Found by** a model tester, by reading 0.6.0's manual. Ten undated values counted twenty times when a backup of their folder
+was flushed in a later bucket.
 
-**How it showed.** It has not been run. A copy of a queue holds values that have IDs but no dates. If the original has
-been sent, and the operators have since forgotten those IDs, the copy counts again under a new date.
+**Cause.** An ID counts once only under one date, and each copy chooses its own.
 
-**Why it stays open.** Such a copy holds the same bytes as the queue of a device that has been offline ever since, whose
-values must be sent. Noting the folder's inode would not notice a disk image, and would lose the values of a queue that
-was only moved. Dating a value when it is recorded loses it once that hour is collected. The operators could tell only
-by keeping every ID for good. [The retry after 30 days](bug-old-unfinished-upload-is-forgotten.md) is fixed.
+**Fix.** None was built. A copy has the same bytes whether the original was flushed or, as in the case's control, only moved.
+So the device must either send both kinds or lose both. Dating a value as it is recorded would lose those of every device
+that is offline for long. The Leader could tell only by keeping every ID for good, across buckets, since a backup may be
+restored at any age.
 
-**Test.** `a_forgotten_id_is_refused_under_its_own_time_and_is_new_under_another` shows the operators' half. No case
-shows the whole.
+**Left to try.** A stamp of the queue file's birth time would show most copies, though no image of a disk, and their values
+could wait for the user's word. That would also strand the values of a folder that was moved between file systems, which the
+manual allows, on devices that nobody attends.
+
+**Test.** `tests/cases/copied-outbox-counts-twice`, which is expected to fail. An unfinished `upload` is now remembered at
+any age: `an_unfinished_upload_is_remembered_however_old`.
