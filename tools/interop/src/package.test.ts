@@ -129,7 +129,7 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
     await second.run(recordMany);
     await first.run(`
       await recorded;
-      setClockBack(3);
+      setClockBack(3 / 60);
       onUpload((url, init) => realFetch(url, init).then(() => new Promise(() => ${noteStart})));
       outbox.flush();
     `);
@@ -139,7 +139,7 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
     await first.close();
 
     await second.run(`
-      setClockBack(2);
+      setClockBack(2 / 60);
       onUpload(async (url, init) => {
         ${noteStart};
         window.duringFlush ??= await outbox.record(1000);
@@ -171,7 +171,7 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
     ];
     assert.match(failed.cause, /cannot get the Leader's key.*no response within/);
     assert.deepEqual(paused, { state: "paused", until: failed.until });
-    assert.deepEqual(await tab.run("setClockBack(2); return outbox.flush()"), DONE);
+    assert.deepEqual(await tab.run("setClockBack(2 / 60); return outbox.flush()"), DONE);
     await assertCollected("offline", 2, [3]);
   },
 
