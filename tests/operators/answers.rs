@@ -135,7 +135,13 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
     // Buckets expire after 90 days, and a short span waits for the next.
     fails(dir, &line.replace("--align 2h", "--align 46d --once"), &["--align is too long", "2 of 2 tasks"])
         .await;
-    fails(dir, "collect new --dir . --follow place --align 2d", &["expire_after_secs"]).await;
+    fails(dir, "collect new --dir . --follow place --align 46d", &["--align is too long"]).await;
+    let mut blind: serde_json::Value =
+        admin::files::read_json(&dir.join("leader/tasks/new.task.json")).unwrap();
+    blind.as_object_mut().unwrap().remove("expire_after_secs").unwrap();
+    std::fs::write(dir.join("blind.json"), blind.to_string()).unwrap();
+    let blindly = "collect blind.json --credential collector/new.json --follow place --align 2d";
+    fails(dir, blindly, &["expire_after_secs"]).await;
     succeeds(dir, &format!("{line} --once")).await;
     // The second and the fourth hour are short, and each ends at an edge.
     let rows = json!([[0, 1, "inside_batch"], [1, 4, 7], [4, 6, 13]]);
