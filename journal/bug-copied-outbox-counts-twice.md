@@ -1,7 +1,8 @@
 # Open: a copied outbox counts twice
 
 **Found by** a model tester, by reading 0.6.0's manual. Ten undated values counted twenty times when a backup of their folder
-was flushed in a later bucket.
+was flushed 30 hours later.
+The operators catch the repeat until they forget the IDs, at the latest a day after `max_report_age`.
 
 **Cause.** An ID counts once only under one date, and each copy chooses its own.
 
@@ -14,5 +15,6 @@ restored at any age.
 could wait for the user's word. That would also strand the values of a folder that was moved between file systems, which the
 manual allows, on devices that nobody attends.
 
-**Test.** `tests/cases/copied-outbox-counts-twice`, which is expected to fail. An unfinished `upload` is now remembered at
+**Test.** `tests/cases/copied-outbox-counts-twice`, which is expected to fail. It shows the two dates, and with
+`--days-later` the count. An unfinished `upload` is now remembered at
 any age: `an_unfinished_upload_is_remembered_however_old`.
