@@ -292,14 +292,14 @@ impl Unfinished {
         self.state.ended_in_boot.as_ref().is_some_and(|boot| *boot != boot_id())
     }
 
-    /// Names both ways on, after saying what is known of the `earlier` upload.
+    /// Names both ways on, after saying what is known of the `earlier` upload. That may yet be retried, so both keep its state.
     fn doubt(&self, earlier: &str, new: &State) -> String {
-        let origin = self.state.origin;
+        let options = |origin: Origin| format!("`--at {} --lines {}@{origin}`", origin.at.0, new.selected);
         format!(
-            "{earlier}, and this one may be its retry or a new one\nif it is the retry, add `--at {} --lines {}@{origin}`\n\
-             if it is new, delete {}",
-            origin.at.0,
-            new.selected,
+            "{earlier}, and this one may be its retry or a new one\nif it is the retry, add {}\nif it is new, add {}\n\
+             only if the earlier one will never be run again, you can instead delete {}",
+            options(self.state.origin),
+            options(new.origin),
             self.path.display(),
         )
     }
