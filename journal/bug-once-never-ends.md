@@ -5,7 +5,7 @@
 **Cause.** A run ends once each task's next batch is due after its start. A numbered batch is always due, and each one that came
 started the wait for `--timeout` afresh.
 
-**Fix.** A task that has given a batch is left once `--timeout` has passed since the run's start and its next batch is not full, or once
+**Fix.** A task is left at its first batch after `--timeout`, if the run has had to wait for one to fill, or once
 a batch holds only reports from after that. All that was full at the start has then been taken.
 
 **What was not done.** Stopping at the first batch that is not full would leave a backlog that is just being counted to the next run.

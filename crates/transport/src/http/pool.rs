@@ -97,7 +97,7 @@ impl Http {
     }
 
     /// Sends `request` once, and reads the whole response within `timeout`, to which each 16 KiB that arrive add a second.
-    /// Redirects are not followed.
+    /// No more than `timeout` is ever left. Redirects are not followed.
     pub async fn send(
         &self,
         mut request: Request<Bytes>,
@@ -112,7 +112,8 @@ impl Http {
         let connection = capture_connection(&mut request);
         let pool = self.0.pool.lock().clone();
         let proxy = self.0.dialer.proxy_for(request.uri());
-        let deadline = Mutex::new(Instant::now() + timeout.min(LONGEST_TIMEOUT));
+        let latest = || Instant::now() + timeout.min(LONGEST_TIMEOUT);
+        let deadline = Mutex::new(latest());
         let exchange = async {
             let response = pool.request(request.map(Full::new)).await.map_err(|error| match proxy {
                 _ if !error.is_connect() => Error::Broken(cause(&error)),
@@ -131,7 +132,8 @@ impl Http {
             let (head, body) = response.into_parts();
             let body = body.map_frame(|frame| {
                 let bytes = frame.data_ref().map_or(0, Bytes::len);
-                *deadline.lock() += Duration::from_secs(bytes as u64) / SLOW_BYTES_PER_SEC;
+                let mut deadline = deadline.lock();
+                *deadline = latest().min(*deadline + Duration::from_secs(bytes as u64) / SLOW_BYTES_PER_SEC);
                 frame
             });
             let body = Limited::new(body, MAX_RESPONSE_BYTES).collect().await.map_err(|error| {

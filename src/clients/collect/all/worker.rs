@@ -74,8 +74,8 @@ pub(super) struct Worker {
     collector: Option<(blake3::Hash, Collector)>,
     /// What was last said of the current batch.
     said: String,
-    /// Whether this run has had a batch, or passed one.
-    has_advanced: bool,
+    /// Whether this run has had to wait for a batch to fill.
+    has_caught_up: bool,
     /// The follower as it is stored, if the task has ended. The other then only looks ahead, and nothing is stored until it
     /// finds more than expired buckets.
     ended: Option<Box<Follower>>,
@@ -98,7 +98,7 @@ impl Worker {
             credential,
             collector: None,
             said,
-            has_advanced: false,
+            has_caught_up: false,
             ended,
         }
         .into()
@@ -149,7 +149,6 @@ impl Worker {
                     if is_past_horizon {
                         return true;
                     }
-                    self.has_advanced = true;
                     (pause, waiting_since, self.said) = (PAUSES[0], None, String::new());
                     continue;
                 }
@@ -183,7 +182,7 @@ impl Worker {
                     self.ended = Some(self.follower.clone().into());
                     continue;
                 }
-                Ok(Step::Wait { .. }) if horizon.is_some() && is_short || is_past_horizon => return true,
+                Ok(Step::Wait { .. }) if horizon.is_some() && is_short => return true,
                 Ok(Step::Wait { reason, after }) => {
                     if !is_short
                         && self.is_long(*waiting_since.get_or_insert(now), now)
@@ -225,21 +224,12 @@ impl Worker {
 
     /// Whether a task with a `batch_size` has given every batch that was full at the horizon. Its batches have no time at which
     /// they are due, and more keep coming for as long as clients upload.
-    fn is_past_horizon(&self, answer: &Answer) -> bool {
+    fn is_past_horizon(&mut self, answer: &Answer) -> bool {
+        self.has_caught_up |= matches!(answer, Answer::Waiting { stage: Some(Stage::Filling), .. });
         let task = self.follower.task();
-        let Some(horizon) = self.shared.horizon.filter(|_| task.is_leader_selected() && self.has_advanced)
-        else {
-            return false;
-        };
-        match answer {
-            Answer::Released(batch) => {
-                task.start_of(batch.span.start) > horizon.plus(self.shared.patience.as_secs())
-            }
-            Answer::Waiting { stage: Some(Stage::Filling) | None, .. } => {
-                self.is_long(horizon, client::now())
-            }
-            _ => false,
-        }
+        let (Answer::Released(batch), Some(horizon)) = (answer, self.shared.horizon) else { return false };
+        let filled_after = if self.has_caught_up { client::now() } else { task.start_of(batch.span.start) };
+        task.is_leader_selected() && self.is_long(horizon, filled_after)
     }
 
     fn is_long(&self, since: Time, now: Time) -> bool {

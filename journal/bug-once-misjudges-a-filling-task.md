@@ -1,0 +1,15 @@
+# Open: once misjudges a filling task
+
+Found by a model tester, who tried to break a fix. Its report:
+
+Kind: promise (FL9, pipeline.md). Two ways, both with a splitsum Leader and a `batch_size` task.
+
+1. With --paused, a regression from 31a5aa36: after one batch, 2,000 reports are stuck. `--once` waits out --timeout, prints nothing and exits with 0. 0.6.0 says why and exits with 1. Cause: src/clients/collect/all/worker.rs:233 takes any wait in `Filling` (or with no stage) for "past the horizon", however long that batch has made no progress.
+
+2. Plain use: a healthy task under steady uploads has no full batch during the run. `--once` waits out --timeout and exits with 1, "1 of 1 tasks are not up to date". Cause: worker.rs:225 needs `has_advanced`, and collection/next_batch.rs never says Short while a report is pending.
+
+Repeated: 2 of 2 each. Both controls pass.
+
+**Fix.** The first is fixed: a run ends well only on a batch, and never in a wait. The second is open, since the Leader does not say whether a filling batch is growing.
+
+**Test.** `tests/cases/once-misjudges-a-filling-task`, expected to fail.
