@@ -130,31 +130,36 @@ impl Record {
 }
 
 impl Witness {
-    /// Reads it, and carries over what an earlier file holds.
-    pub(super) fn open(cipher: &Cipher, config: &Config) -> io::Result<Self> {
-        let last = Record::load(cipher, &config.witness_file)?;
-        let record = last.map(|last| Record { number: last.number + 1, ..last }).unwrap_or_default();
+    /// One that must be [read](Self::read) before it is used.
+    pub(super) fn new(config: &Config) -> io::Result<Self> {
         let state = State {
-            record,
+            record: Record::default(),
             changes: 0,
             written: 0,
             last_write: Instant::now(),
             took: Duration::ZERO,
             is_failing: false,
         };
-        let witness = Self {
+        Ok(Self {
             path: config.witness_file.clone(),
             thread: Pool::new("disk-witness", 1, 0)?,
             turn: Default::default(),
             state: state.into(),
-        };
+        })
+    }
+
+    /// Reads it, and carries over what an earlier file holds.
+    pub(super) fn read(&self, cipher: &Cipher, config: &Config) -> io::Result<()> {
+        if let Some(last) = Record::load(cipher, &self.path)? {
+            self.state.lock().record = Record { number: last.number + 1, ..last };
+        }
         let earlier =
             config.earlier_witness_file.as_ref().map_or(Ok(None), |path| Record::load(cipher, path))?;
         let Record { replicas, synced, .. } = earlier.unwrap_or_default();
         for ((group, id, committed), synced) in replicas.into_iter().zip(synced) {
-            witness.note(group, id, Some(committed), synced);
+            self.note(group, id, Some(committed), synced);
         }
-        Ok(witness)
+        Ok(())
     }
 
     /// The last committed entry of each replica of the group that this node has or had.

@@ -30,6 +30,10 @@ fn a_data_directory_opens_only_for_its_node_its_key_and_one_process() {
     let mut rig = Rig::grown(3, timing());
     rig.propose(1, "kept");
     assert!(rig.try_start(2).unwrap_err().to_string().contains("in use"));
+    // Only a witness with both of its slots can tell a wrong key from a torn write.
+    until("the witness is written twice", || {
+        rig.configs[&2].witness_file.metadata().is_ok_and(|it| it.len() > 4096)
+    });
     (2..=3).for_each(|node| rig.kill(node));
     let right = rig.configs[&2].clone();
     rig.configs.insert(2, Config { storage_key: [0; 32], ..right.clone() });
