@@ -5,6 +5,7 @@ use std::{collections::HashMap, env, path::Path, process::Stdio, time::Duration}
 use client::{Measurement, Outbox, outbox::Flush};
 use dap::Interval;
 use lab::local::Local;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::Command,
@@ -49,6 +50,7 @@ async fn a_device_that_is_killed_at_random_counts_each_confirmed_measurement_onc
     let (mut confirmed, mut unsettled) = (Vec::new(), HashMap::new());
     // It follows the length of a run, so that kills fall on every step of one.
     let mut longest = Duration::from_millis(50);
+    let mut dice = StdRng::seed_from_u64(0);
     for run in 0..2 * kills {
         let mut command = Command::new(env::current_exe().unwrap());
         command
@@ -59,7 +61,7 @@ async fn a_device_that_is_killed_at_random_counts_each_confirmed_measurement_onc
             command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
         let mut lines = BufReader::new(device.stderr.take().unwrap()).lines();
         assert_eq!(lines.next_line().await.unwrap().unwrap(), "started");
-        tokio::time::sleep(longest.mul_f64(rand::random())).await;
+        tokio::time::sleep(longest.mul_f64(dice.random())).await;
         device.kill().await.unwrap();
         let mut was_idle = false;
         while let Some(line) = lines.next_line().await.unwrap() {

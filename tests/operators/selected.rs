@@ -2,6 +2,7 @@
 
 use std::{fs, process::Stdio, time::Duration};
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
@@ -63,13 +64,14 @@ async fn each_batch_has_exactly_its_size_and_is_recorded_once_while_nodes_and_fo
     };
     let (nodes, values) =
         (Vec::from_iter(local.nodes()), Vec::from_iter((0..REPORTS).map(|it| it.to_string())));
+    let mut dice = StdRng::seed_from_u64(0);
     for (node, values) in nodes.iter().zip(values.chunks(REPORTS.div_ceil(nodes.len()))) {
         let _followers = [&follow, &all].map(spawn);
         let [old, new] =
             ["old", "new"].map(|name| format!("upload a/{name}.task.json {TRUST} {}", values.join(" ")));
         tokio::join!(succeeds(dir, &old), succeeds(dir, &new));
         // The fault falls among the jobs, which begin a second after the uploads.
-        sleep(Duration::from_millis(rand::random_range(900..1700))).await;
+        sleep(Duration::from_millis(dice.random_range(900..1700))).await;
         node.kill().await.unwrap();
         sleep(Duration::from_secs(1)).await;
         node.start(SPLITSUM.as_ref()).await.unwrap();

@@ -178,6 +178,30 @@ fn a_loan_between_upgraded_nodes_leaves_the_way_back_open() {
 
 #[test]
 #[ignore = "builds the last release"]
+fn a_node_of_the_last_release_lends_to_an_upgraded_one() {
+    assert_case_passes("way-back-after-a-loan", "old-lender");
+}
+
+#[test]
+#[ignore = "builds the last release"]
+fn a_node_of_the_last_release_borrows_from_an_upgraded_one() {
+    assert_case_passes("way-back-after-a-loan", "old-borrower");
+}
+
+#[test]
+#[ignore = "builds the last release"]
+fn recover_does_not_overrule_a_survivor_of_the_last_release_that_has_rebooted() {
+    assert_case_passes("recover-rebooted-survivor", "released");
+}
+
+#[test]
+#[ignore = "builds the last release"]
+fn a_control_that_is_recovered_beside_the_last_release_uses_no_number_again() {
+    assert_case_passes("recover-forgets-tasks", "mixed");
+}
+
+#[test]
+#[ignore = "builds the last release"]
 fn a_leader_of_the_last_release_is_asked_early_for_an_imported_task() {
     assert_case_passes("collect-early-is-never-asked", "released");
 }
