@@ -8,7 +8,9 @@ use dap::{Bucket, Draft, Interval, Obstacle, TaskOptions};
 use state::{
     Closed, GroupId, TaskKey,
     aggregates::{Close, ReadRevisions},
-    control::{BatchError, DeleteTasks, IsBackupOutdated, KeepResults, Launch, ListResults, ReadBatch},
+    control::{
+        Advance, BatchError, DeleteTasks, IsBackupOutdated, KeepResults, Launch, ListResults, ReadBatch,
+    },
     usage::ReadUsage,
 };
 use tokio::time::sleep;
@@ -243,6 +245,29 @@ fn a_collector_is_told_that_an_old_result_was_deleted_and_its_interval_stays_clo
             }
             sim.leader.destroy();
             sim.restore(&sim.leader, &backup, None).await;
+        }
+    });
+}
+
+#[test]
+fn a_helper_keeps_its_share_until_the_batch_would_have_expired_and_then_deletes_it() {
+    let spec =
+        TaskSpec { max_age_secs: 3600, expire_after_secs: 3600 + DAY_SECS, ..TaskSpec::new(Draft::V18) };
+    scenario(Setup { shards: [1; 2], ..Setup::new([spec]) }, async |sim| {
+        let task = &sim.task(0);
+        sim.helper.order(&KeepResults(task.key, Some(600))).await.unwrap();
+        let (time, batch) = sim.past(task);
+        sim.store(task, time, 3).await;
+        sim.collect(task, batch).await.unwrap();
+        sim.leader.destroy();
+        for (wait_secs, is_kept) in [(spec.expire_after_secs, true), (1200, false)] {
+            // A longer step of the watermark would add no more to the share's age.
+            for _ in 0..wait_secs / Advance::EVERY_SECS {
+                let before = sim.helper.watermark();
+                tokio::time::advance(secs(Advance::EVERY_SECS)).await;
+                until("the watermark moves", async || sim.helper.watermark() != before).await;
+            }
+            assert_eq!(releases(&sim.helper), [(3, is_kept)]);
         }
     });
 }

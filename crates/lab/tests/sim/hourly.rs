@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use crate::harness::*;
 
-const TASKS: usize = 120;
+const TASKS: usize = 300;
 
 /// Collects every task's batch. With `crash_after`, control's leader crashes that long into the round, at both operators.
 fn round(crash_after: Option<Duration>) {

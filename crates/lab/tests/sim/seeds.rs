@@ -17,7 +17,7 @@ use dap::{Bucket, Draft, Interval, Problem, ProblemType, Reason, ReportId, Time}
 use parking_lot::Mutex;
 use state::{
     Format, GroupId,
-    control::{CloseKey, ReopenKey},
+    control::{Advance, CloseKey, KeepResults, ReopenKey},
     shard::Claims,
 };
 use tokio::{
@@ -94,6 +94,13 @@ async fn tell_of(env: Arc<Env>, setup: Setup, is_stormy: bool, is_crowded: bool)
             sim.add_task(spec).await;
         }
     }
+    let outage = endure(sim.clone(), &setup, is_stormy, is_crowded).await;
+    sim.finish_after(outage).await;
+}
+
+/// Sends traffic through faults. Returns how long any storm has lasted.
+async fn endure(sim: Arc<Sim>, setup: &Setup, is_stormy: bool, is_crowded: bool) -> Duration {
+    let env = sim.env.clone();
     for (cluster, founders) in [&sim.leader, &sim.helper].into_iter().zip(setup.founder_error_secs) {
         if founders == 0 && env.chance(0.3) {
             cluster.host(cluster.any_id(), |host| host.clock_error_secs = clock_error(&env));
@@ -116,10 +123,14 @@ async fn tell_of(env: Arc<Env>, setup: Setup, is_stormy: bool, is_crowded: bool)
         users.spawn_local(deceive(sim.clone(), liar, time));
     }
     with_faults(&sim, traffic.run(&mut users, time)).await;
+    let mut outage = Duration::ZERO;
     if is_stormy || env.chance(if setup.clock_error_secs[1] > 0 { 0.3 } else { 0.05 }) {
-        let storm = is_stormy.then(|| spawn_local(storm(sim.clone())));
+        let storm = is_stormy.then(|| (spawn_local(storm(sim.clone())), Instant::now()));
         age(&traffic, &mut users).await;
-        storm.inspect(|storm| storm.abort());
+        if let Some((storm, began)) = storm {
+            storm.abort();
+            outage = began.elapsed();
+        }
         // Clients may hold on to their keys.
         if env.chance(0.5) {
             use_newest_keys(&sim);
@@ -131,7 +142,7 @@ async fn tell_of(env: Arc<Env>, setup: Setup, is_stormy: bool, is_crowded: bool)
         users.is_empty()
     })
     .await;
-    sim.finish().await;
+    outage
 }
 
 async fn with_faults(sim: &Arc<Sim>, work: impl Future<Output = ()>) {
@@ -426,7 +437,7 @@ impl Traffic {
 }
 
 /// Runs the seeds, and returns how many reached each mark.
-fn run_all(seeds: Range<u64>) -> BTreeMap<Mark, u64> {
+fn run_all(seeds: Range<u64>, story: impl AsyncFnOnce(Arc<Env>) + Copy + Sync) -> BTreeMap<Mark, u64> {
     let (next, failures) = (AtomicU64::new(seeds.start), Mutex::new(BTreeMap::new()));
     let reached = Mutex::new(BTreeMap::from_iter(Mark::ALL.iter().map(|&mark| (mark, 0))));
     let work = || {
@@ -458,7 +469,7 @@ fn run_all(seeds: Range<u64>) -> BTreeMap<Mark, u64> {
 
 #[test]
 fn random_faults_break_no_promise() {
-    run_all(0..200);
+    run_all(0..200, story);
 }
 
 #[test]
@@ -482,10 +493,11 @@ fn random_faults_break_no_promise_of_tasks_with_noise_and_a_dialect() {
     }
 }
 
+fn sized<const SIZE: u64>(_: Time) -> dap::TaskOptions {
+    dap::TaskOptions { batch_size: Some(SIZE), ..Default::default() }
+}
+
 async fn story_of_selected_batches(env: Arc<Env>) {
-    fn sized<const SIZE: u64>(_: Time) -> dap::TaskOptions {
-        dap::TaskOptions { batch_size: Some(SIZE), ..Default::default() }
-    }
     let mut setup = Setup { format: Format::LATEST, ..draw_setup(&env) };
     for task in &mut setup.tasks {
         (task.min_batch_size, task.options) = (1, env.one_of([sized::<1>, sized::<3>, sized::<10>]));
@@ -499,6 +511,63 @@ fn random_faults_leave_each_selected_batch_with_exactly_its_size() {
     for seed in seeds_or("0..30").chain([32, 218]) {
         run(seed, story_of_selected_batches).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
+}
+
+/// Draws what [`story`] leaves out. It is a story of its own, so that the seeds of that one keep their meaning.
+async fn story_of_options(env: Arc<Env>) {
+    let mut setup = Setup { format: env.one_of([Format::V6, Format::LATEST]), ..draw_setup(&env) };
+    let is_sized = env.chance(0.3);
+    for task in &mut setup.tasks {
+        task.draft = env.one_of([task.draft, Draft::V21]);
+        if is_sized {
+            (task.min_batch_size, task.options) = (1, env.one_of([sized::<1>, sized::<3>, sized::<10>]));
+        }
+    }
+    setup.shards = Setup::new(setup.tasks.clone()).shards;
+    let (is_agreed, is_restored) = (env.chance(0.4), setup.format == Format::LATEST && env.chance(0.4));
+    let (kept, is_stormy) = (env.one_of([None, Some(120), Some(3000)]), env.chance(0.25));
+    tracing::info!(is_sized, is_agreed, is_restored, kept, is_stormy, "{setup:?}");
+    let sim = Sim::found(&env, &setup).await;
+    until("every node is ready", async || sim.leader.is_ready() && sim.helper.is_ready()).await;
+    if is_agreed {
+        sim.launch_among(&setup.tasks, 0).await;
+    } else {
+        for spec in &setup.tasks {
+            sim.add_task(spec).await;
+        }
+    }
+    // Until format 7, a Helper may delete a share that its Leader has not had.
+    for (cluster, kept) in [(&sim.leader, kept), (&sim.helper, kept.filter(|_| setup.format > Format::V6))] {
+        for task in sim.tasks() {
+            cluster.order(&KeepResults(task.key, kept)).await.unwrap();
+        }
+    }
+    if is_restored {
+        lose_and_restore(&sim, env.one_of([&sim.leader, &sim.helper])).await;
+    }
+    let outage = endure(sim.clone(), &setup, is_stormy, false).await;
+    // A refused job that has grown too old for the Helper ends only by expiry. After a storm, that waits for the Leader's
+    // watermark, which catches up at a limited pace.
+    let lag_secs = sim.leader.time().minus(sim.leader.watermark().0).0.min(outage.as_secs());
+    sim.skip(secs(lag_secs / (Advance::MAX_STEP_SECS / Advance::EVERY_SECS))).await;
+    sim.finish_after(outage).await;
+}
+
+/// It then waits until the buckets that the restore has closed are too old for any report, so that no loss needs an excuse.
+async fn lose_and_restore(sim: &Sim, cluster: &Arc<Cluster>) {
+    sleep(secs(10)).await;
+    let is_early = |task: &Arc<TaskInfo>| task.settings.collect_early || task.dap.is_leader_selected();
+    let early = Vec::from_iter(sim.tasks().into_iter().filter(is_early).map(|task| task.key));
+    let backup = cluster.back_up(&early).await;
+    let lost_at = cluster.destroy();
+    sim.restore(cluster, &backup, sim.env.chance(0.5).then_some(lost_at)).await;
+    sim.skip(secs(2 * MAX_AGE_SECS + if early.is_empty() { 0 } else { DAY_SECS })).await;
+    use_newest_keys(sim);
+}
+
+#[test]
+fn random_faults_break_no_promise_whatever_the_options_and_after_a_restore() {
+    run_all(seeds_or("0..40"), story_of_options);
 }
 
 fn seeds_or(default: &str) -> Range<u64> {
@@ -558,7 +627,7 @@ fn a_seed_replays_exactly() {
 #[ignore = "takes minutes; SPLITSUM_SEEDS=FROM..TO chooses the seeds"]
 fn many_seeds_break_no_promise_and_reach_every_mark() {
     let seeds = seeds_or("0..500");
-    let reached = run_all(seeds.clone());
+    let reached = run_all(seeds.clone(), story);
     println!("seeds that reached each mark, of {seeds:?}: {reached:#?}");
     // A short range is for replaying a failure.
     assert!(seeds.count() < 500 || !reached.values().any(|&count| count == 0), "a mark was never reached");

@@ -144,7 +144,7 @@ fn a_share_that_a_slow_helper_must_vouch_for_is_waited_for() {
 
 #[test]
 fn a_foreign_helper_is_asked_for_its_share_only_once_though_storing_the_result_fails_at_first() {
-    for format in [Format::V5, Format::LATEST] {
+    for format in [Format::V5, Format::V6, Format::LATEST] {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
             let task = &sim.task(0);
             sim.make_helper_foreign().await;

@@ -65,14 +65,27 @@ fn a_refused_job_that_arrives_after_the_inquiry_is_not_split() {
 
 #[test]
 fn a_lost_inquiry_does_not_leave_a_task_without_vouching() {
+    lose_inquiries(Some(secs(60)));
+}
+
+/// A known issue: the reports wait until an inquiry is answered.
+#[test]
+#[should_panic(expected = "never true that nothing is pending")]
+fn reports_count_though_every_inquiry_is_lost() {
+    lose_inquiries(None);
+}
+
+fn lose_inquiries(time: Option<std::time::Duration>) {
     each_draft(async |sim, task| {
         sim.wire.proxy(|sent| {
             if is_inquiry(&sent.request) { Act::Refuse(Problem::plain(502, "no")) } else { Act::Pass }
         });
         sim.link_anew().await;
         sim.upload(NodeId(1), &sim.reports(task, sim.past(task).0.minus(600), 2)).await;
-        sleep(secs(60)).await;
-        sim.wire.heal();
+        if let Some(time) = time {
+            sleep(time).await;
+            sim.wire.heal();
+        }
         sim.drain(task).await;
         _ = sim.wire.always(|| Act::Overrule(too_large()));
         all_count(sim, task, 4).await;

@@ -18,12 +18,18 @@ use tokio::time::{Instant, sleep};
 use super::{
     Cluster, Mark, Sim, TaskInfo, Weather,
     history::{Fate, Record},
+    keeping::Asked,
     until,
 };
 
 impl Sim {
     /// Ends every fault, demands that all work finishes, and checks where each report ended.
     pub async fn finish(&self) {
+        self.finish_after(Duration::ZERO).await;
+    }
+
+    /// Like [`Self::finish`], after faults that may have held the Leader's watermark back for this long.
+    pub async fn finish_after(&self, outage: Duration) {
         self.heal();
         until("every node is ready", async || self.leader.is_ready() && self.helper.is_ready()).await;
         let unsure = |fate: &&Fate| fate.open_uploads > 0 && !fate.acknowledged;
@@ -37,7 +43,7 @@ impl Sim {
         let have_ended = |kinds: &[AlarmKind]| !kinds.iter().any(|&kind| self.leader.has_alarm(kind));
         // After an outage the Leader's watermark trails. That alarm alone gets the time to catch up at full pace.
         let lag = self.helper.watermark().min(self.leader.time()).minus(self.leader.watermark().0).0;
-        let steps = lag / (Advance::MAX_STEP_SECS - Advance::EVERY_SECS);
+        let steps = lag.min(outage.as_secs()) / (Advance::MAX_STEP_SECS - Advance::EVERY_SECS);
         let all_end = async {
             for _ in (0..steps).take_while(|_| !have_ended(&lasting)) {
                 sleep(super::secs(Advance::EVERY_SECS)).await;
@@ -153,7 +159,8 @@ impl Sim {
         self.latest_time() >= task.settings.remembers_until(bucket)
     }
 
-    /// A collection fails only if its interval overlaps another batch, has expired, or is short for good.
+    /// A collection fails only if its interval overlaps another batch, has expired, is short for good, or has outlived
+    /// `keep_results`.
     pub fn check_failure(&self, task: &TaskInfo, interval: Interval, problem: &Problem) {
         let record = self.history.record.lock();
         let overlaps =
@@ -166,7 +173,7 @@ impl Sim {
             self.env.mark(Mark::BatchOverlapped);
         } else if problem.is(ProblemType::BatchInvalid) && self.may_have_expired(task, interval.start) {
             self.env.mark(Mark::BatchExpired);
-        } else {
+        } else if !self.is_rightly_deleted(task, Asked::Interval(interval), problem) {
             panic!("collecting {interval:?} fails without cause: {problem}");
         }
     }

@@ -12,6 +12,7 @@ mod env;
 mod foreign;
 mod group;
 mod history;
+mod keeping;
 mod liar;
 mod marks;
 mod refusals;
@@ -103,6 +104,7 @@ pub struct Sim {
     pub history: Arc<History>,
     /// The latest time that either operator's clocks had shown when they were last set.
     high_time: Mutex<Time>,
+    first_asks: Mutex<keeping::FirstAsks>,
 }
 
 impl Sim {
@@ -111,8 +113,15 @@ impl Sim {
         let (helper, history) = (Cluster::new(Role::Helper, env, &setup.settings, None), History::new(env));
         let wire = Wire::new(&helper, &history);
         let leader = Cluster::new(Role::Leader, env, &setup.settings, Some(wire.clone()));
-        let sim =
-            Arc::new(Self { env: env.clone(), leader, helper, wire, history, high_time: Mutex::default() });
+        let sim = Arc::new(Self {
+            env: env.clone(),
+            leader,
+            helper,
+            wire,
+            history,
+            high_time: Mutex::default(),
+            first_asks: Mutex::default(),
+        });
         for (side, cluster) in [&sim.leader, &sim.helper].into_iter().enumerate() {
             cluster.machines.lock().clock_error_secs = setup.clock_error_secs[side];
             cluster.found(setup, side).await;

@@ -14,6 +14,7 @@ use http::{Method, Response};
 use super::{
     COLLECTOR_TOKEN, Sim, TaskInfo,
     history::{Fate, Record},
+    keeping::Asked,
     problem, until,
 };
 
@@ -56,6 +57,7 @@ impl Sim {
     /// Asks once with this key. It is `None` if there is no answer yet.
     pub async fn ask_with(&self, task: &TaskInfo, key: JobId) -> Option<Result<Batch, Problem>> {
         self.history.record.lock().keys.entry((task.key, key)).or_default();
+        self.note_ask(task, Asked::Key(key));
         let content = (Media::CollectionRequest, Query::Next(key.0.into()).encode(&task.dap));
         let request = task.create("collection_jobs", key, COLLECTOR_TOKEN, content);
         let mut reply = self.ask_leader(self.leader.any_id(), request).await?;
@@ -69,9 +71,7 @@ impl Sim {
         }
         if !reply.status().is_success() {
             let has_had_result = self.history.record.lock().keys[&(task.key, key)].is_some();
-            let may_be_deleted = || {
-                reply.status() == 410 && self.leader.metadata().tasks[&task.key].keep_results_secs.is_some()
-            };
+            let may_be_deleted = || self.is_rightly_deleted(task, Asked::Key(key), &problem(&reply));
             return (!has_had_result || may_be_deleted()).then(|| Err(problem(&reply)));
         }
         (!reply.body().is_empty()).then(|| Ok(self.check_selected(task, key, reply.body())))
@@ -127,15 +127,25 @@ impl Sim {
             self.history.record.lock().keys.keys().filter(|it| it.0 == task.key).map(|it| it.1),
         );
         let fresh = std::iter::repeat_with(|| JobId(self.env.bytes()));
+        let mut deleted_unseen = 0;
         for (at, key) in asked.iter().copied().chain(fresh).enumerate() {
             let outcome = until("a collection ends", async || self.ask_with(task, key).await).await;
+            if outcome.as_ref().is_err_and(|it| self.is_rightly_deleted(task, Asked::Key(key), it))
+                && self.history.record.lock().keys[&(task.key, key)].is_none()
+            {
+                deleted_unseen += 1;
+            }
             if at >= asked.len()
                 && outcome
+                    .as_ref()
                     .is_err_and(|it| it.is(ProblemType::InvalidBatchSize) && !it.detail.contains("verified"))
             {
                 break;
             }
-            assert!(at < asked.len() + 10_000, "no progress: places are held, though nothing is pending");
+            assert!(
+                at < asked.len() + 10_000,
+                "no progress: places are held, though nothing is pending: {outcome:?}"
+            );
         }
         let (record, mut unfilled) = (self.history.record.lock(), 0);
         for (id, fates) in record.batches(task) {
@@ -143,8 +153,12 @@ impl Sim {
             assert!(valid <= task.dap.options.batch_size, "R14c: a batch is overfilled");
             let has_result = record.keys.values().flatten().any(|(other, _)| *other == id);
             if !has_result && !fates.iter().any(|fate| self.may_have_expired(task, fate.report.bucket())) {
-                assert!(valid < task.dap.options.batch_size, "P1: a full batch is given to no collector");
-                unfilled += 1;
+                if valid < task.dap.options.batch_size {
+                    unfilled += 1;
+                } else {
+                    assert!(deleted_unseen > 0, "P1: a full batch is given to no collector");
+                    deleted_unseen -= 1;
+                }
             }
         }
         assert!(unfilled <= 1, "R14c: {unfilled} batches are left unfilled");

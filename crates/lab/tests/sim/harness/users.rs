@@ -209,6 +209,7 @@ impl Sim {
     pub async fn poll(&self, job: &mut Collection) -> Option<Result<Batch, Problem>> {
         let (task, interval) = (&job.task, job.interval);
         self.history.record.lock().asked.insert((task.key, interval));
+        self.note_ask(task, super::keeping::Asked::Interval(interval));
         let method = if task.dap.draft == Draft::V09 { Method::POST } else { Method::GET };
         let request = match &job.resource {
             Some(resource) => task.request(method, resource, Some(COLLECTOR_TOKEN), None),
