@@ -28,3 +28,6 @@ removed node could then sign for strangers too, before any node that has not hea
 
 **Tests.** The case `stale-pins backup`, and in `hosts::access` those with a pass. `a_node_with_old_keys_trusts_a_member_that_it_has_never_run_beside`
 is expected to fail.
+
+**Still open.** Such a node has to join again. `stale-pins backup --unaided` demands that it comes back by itself, as the case first
+did, and is expected to fail.

@@ -39,3 +39,6 @@ that rule covers, no upload failed.
 **A wrong guess.** That nginx's workers get uneven shares of the clients. `reuseport` changed nothing.
 
 **No test is kept,** since whether a second is enough depends on how busy the machine is.
+
+**Still open.** `overload-resets-browsers --all-answered` demands success or 503 for each browser, as the case first did. It may fail:
+a model saw about 3,500 of 144,000 reset.
