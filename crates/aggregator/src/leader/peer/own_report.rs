@@ -7,7 +7,7 @@
 
 use dap::{HpkeConfig, Reason, ReportId, Time};
 use state::{
-    Capability, GroupId,
+    BucketState, Capability, GroupId,
     control::{NoteOwnReport, OwnReport, ReadOwnReport},
 };
 
@@ -15,7 +15,7 @@ use super::{
     client::{CallResult, PeerError},
     prober::{Prober, TestJob, usable_key},
 };
-use crate::error::TransientError;
+use crate::{core::alarms::AlarmKind, error::TransientError};
 
 impl Prober<'_> {
     /// Whether the Helper calls a valid report invalid, unless no test has shown that either way.
@@ -49,9 +49,11 @@ impl Prober<'_> {
         let mut own = match last.filter(|it| it.is_counted.is_none()) {
             Some(unanswered) => unanswered.clone(),
             None => {
-                let Some(time) = self.oldest_verified_date(base, &key).await? else { return Ok(None) };
-                let (TestJob { report, request }, offset) = Self { now: time, ..self }.make_valid(&key).await;
                 let shows_difference = last.is_some_and(|it| it.shows_difference);
+                let Some(time) = self.oldest_verified_date(base, &key, shows_difference).await? else {
+                    return Ok(None);
+                };
+                let (TestJob { report, request }, offset) = Self { now: time, ..self }.make_valid(&key).await;
                 self.note(OwnReport {
                     id: report.0,
                     time,
@@ -65,7 +67,11 @@ impl Prober<'_> {
         };
         if own.is_counted.is_none() {
             let job = TestJob { report: ReportId(own.id), request: own.request.clone() };
-            let verdict = Self { now: own.time, ..self }.send_valid(base, &job).await?;
+            let verdict = Self { now: own.time, ..self }.send_valid(base, &job).await;
+            if own.shows_difference {
+                self.show_failure(own.id, verdict.as_ref().err());
+            }
+            let verdict = verdict?;
             // A Helper that does not repeat its answers calls a replay what it has counted.
             let is_counted = matches!(verdict, Ok(()) | Err(Reason::ReportReplayed));
             let shows_difference =
@@ -75,15 +81,39 @@ impl Prober<'_> {
         Ok((own.shows_difference || own.is_counted == Some(true)).then_some(own.shows_difference))
     }
 
+    /// Raises or ends the alarm for a test on which the task's reports wait. No other can take its place, since the Helper may
+    /// have counted it, and only one can be taken out of a batch.
+    fn show_failure(self, id: [u8; 16], error: Option<&PeerError>) {
+        let (core, kind) = (&self.client.core, AlarmKind::JobRefused);
+        let Some(error) = error else { return core.clear_alarm(kind, self.task.key) };
+        let detail = format!(
+            "the task's reports wait until the Helper answers the job with the test report {}, even if the verify \
+             key has been mended. If this lasts, ask its operator why that job fails: {error}",
+            ReportId(id)
+        );
+        core.raise_alarm(kind, self.task.key, detail);
+    }
+
     /// About the oldest timestamp that the Helper verifies, in a bucket that is open and that no earlier Leader can collect.
-    async fn oldest_verified_date(self, base: &str, key: &HpkeConfig) -> Result<Option<Time>, PeerError> {
+    ///
+    /// If the task `is_held`, a sealed bucket will do, since its batch gets no reports until the test's verdict is on record.
+    async fn oldest_verified_date(
+        self,
+        base: &str,
+        key: &HpkeConfig,
+        is_held: bool,
+    ) -> Result<Option<Time>, PeerError> {
         let (task, key) = (self.task, &Some(key.clone()));
         let precision = task.dap().time_precision_secs;
         let younger = |&age: &u64| (age > 0).then_some(if age > precision { age / 2 } else { 0 });
+        // Reports still count after the task's end, but only those from before it.
+        let ends = task.dap().options.task_interval.map(|it| it.end).into_iter().chain(task.helper_ends_at);
+        let latest = ends.map(|end| end.minus(1)).fold(self.now, Time::min);
         for age in Vec::from_iter(std::iter::successors(Some(task.settings.max_report_age_secs), younger)) {
-            let now = self.now.minus(age);
+            let now = latest.minus(age);
             let bucket = task.dap().bucket_of(now);
-            if task.closed.is_open(bucket)
+            let state = task.closed.state(bucket);
+            if (state == BucketState::Open || is_held && state == BucketState::Sealed)
                 && !task.precedes_start(bucket)
                 && task.dap().options.excludes(now).is_none()
                 && (Self { now, ..self }).try_broken_proof(base, key).await? == Err(Reason::VdafVerifyError)
