@@ -9,9 +9,10 @@ reports.
 any draft, the test before a job took it to mean that the job's reports were too old.
 
 **Fix.** Either reading now needs a test of another date that the Helper verifies: an earlier one for an end, and one of the
-present for an age. Otherwise the reports wait, with an alarm.
+present for an age. After a known end, which this fix at first left out, a test of some date before the end must not be dropped.
+Otherwise the reports wait, with an alarm.
 
 **Cost.** A few more tests while reports are dropped. A DAP-21 Helper that drops even earlier reports after its end pauses
-the task, and does not end it. One that begins to drop everything after a known end is still sent the reports.
+the task, and does not end it. If a Helper drops everything for good after a known end, reports wait until their IDs expire.
 
-**Test.** `dropping-helper-only-looks-ended`, also with `--dap18`.
+**Test.** `dropping-helper-only-looks-ended`, also with `--dap18` and `--ended`.

@@ -1,17 +1,15 @@
-# Open: ended helper seems to have its key
+# A Helper that had ended a task seemed to have its lost key again
 
-Found by a model tester, who tried to break a fix. Its report:
+**Found by** a model tester, who tried to break [an earlier fix](bug-lost-key-burns-a-later-drafts-backlog.md).
 
-Kind: loss. The Helper of other software is a front for a real one, as in lost-key-burns-a-later-drafts-backlog.
+**How it showed.** 300 reports were held for a key that other software had lost. The task ended, and all were sent and rejected.
 
-Promise: KY8 (reports for a lost key wait until it is back or abandoned), TK9 (stored reports still count after an end).
+**Cause.** Every verdict but `hpke_unknown_config_id` was taken to show the key. The test had the present date, for which
+the Helper now rejected it.
 
-Seen: 300 reports are held for a lost key. The task ends at both sides. All 300 are then sent and rejected, with no `key abandon`.
+**Fix.** Only `hpke_decrypt_error` shows that a key is back. Tests of keys are dated before any known end. If the verdict on a lost
+key is about something else, ever earlier dates are tried, and if none tells, it stays lost.
 
-Cause: leader/peer/prober.rs:284 (`lacks_key`) takes every verdict but `hpke_unknown_config_id` for "it holds the key", and peer/keys.rs:225 then clears `lost_at`. The test is dated now, so a Helper that checks dates first says task_expired or report_dropped. By reading, the same follows from a `task_interval`'s end, a slow clock at the Helper, or one that drops everything for a moment. Only `hpke_decrypt_error` shows that a key is back.
+**Cost.** While a Helper drops everything, each review of a lost key takes one test for each doubling of the age.
 
-Repeated: 2 of 2 (DAP-21, --dap9). The control passes.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/ended-helper-seems-to-have-its-key`, expected to fail.
+**Test.** `ended-helper-seems-to-have-its-key`.

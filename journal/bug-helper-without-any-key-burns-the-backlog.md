@@ -1,17 +1,15 @@
-# Open: helper without any key burns the backlog
+# A Helper with no key at all got the backlog rejected
 
-Found by a model tester, who tried to break a fix. Its report:
+**Found by** a model tester, who tried to break [an earlier fix](bug-lost-key-burns-a-later-drafts-backlog.md).
 
-Kind: loss. Another trigger of KEY3. The Helper of other software is a front for a real one. The 404 is my choice: I did not check what Janus answers without keys.
+**How it showed.** A Helper of other software came back from an outage without its only key, and `hpke_config` gave 404. All 300
+waiting reports were sent and rejected.
 
-Promise: KY8, and limits.md: "loses its key ... Later reports wait".
+**Cause.** The Leader tested for lost keys only if some usable key was advertised, though that test needs none.
 
-Seen: a Helper returns from an outage without its only key, and `hpke_config` gives 404. All 300 waiting reports are rejected, although the test before each job says `hpke_unknown_config_id`.
+**Fix.** [The keys that a job names are tested](bug-retired-key-is-lost-unseen.md) whatever `hpke_config` gives. So is a lost
+key's return, since a working link may never serve keys.
 
-Cause: leader/peer/prober.rs:91 and :261 skip `review_before_jobs` if the reply has no usable key, and :248 ignores the verdict. `lacks_key` needs no advertised key. By reading, an empty list, a 403 or a 429 does the same.
+**Cost.** On such a link, one more test job before each job, for each known key that it names.
 
-Repeated: 2 of 2 (DAP-21, --dap9). The control (500) passes.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/helper-without-any-key-burns-the-backlog`, expected to fail.
+**Test.** `helper-without-any-key-burns-the-backlog`.

@@ -1,17 +1,18 @@
-# Open: retired key is lost unseen
+# A retired key was lost unseen
 
-Found by a model tester, who tried to break a fix. Its report:
+**Found by** a model tester, who tried to break [an earlier fix](bug-lost-key-burns-a-later-drafts-backlog.md).
 
-Kind: loss, with no alarm. Another trigger of KEY3. The Helper of other software is a front for a real one.
+**How it showed.** A Helper of other software rotated, and later lost the retired key with no outage. One client in five still
+had it. 600 of 3,000 acknowledged reports were rejected, with no alarm.
 
-Promise: KY8, and limits.md: a Helper that loses its key "rejects the jobs that are under way ... Later reports wait".
+**Cause.** The test before a job used the key that the Helper advertised, whichever keys the job's reports were for. A retired
+key was tested only when a new one appeared, or after a job with more rejections than acceptances.
 
-Seen: the Helper rotates, and later loses or deletes the retired key, with no outage. One client in five still has it. From 70 s later, 600 of 3,000 acknowledged reports are rejected as `hpke_unknown_config_id`. The clients are never told to refetch, and `status` has no problem just afterwards.
+**Fix.** That test now covers each known key that the job names and the Helper no longer advertises. Jobs share a pass only if
+it covered their keys. A job that is taken up again also looks for lost keys after the test. It looked only before, so it
+would have gone although its own test had recorded the loss. That was found by reading, and has no case of its own.
 
-Cause: a retired key is tested only when a new key appears (leader/peer/keys.rs:220, prober.rs:263) or a node's finding lapses, which takes a job with more rejections than acceptances (aggregation/delivery.rs:379). A real `hpke_unknown_config_id` for a key that is believed held triggers no test. A node's first job does test, which is probably why a first version without the warm-up passed.
+**Cost.** One more test job for each retired key in a job. A key that the Helper has deleted on purpose looks the same, so the
+jobs that name it wait, with their other reports, until `key abandon`. One upload can cause that, once for each such key.
 
-Repeated: 3 of 3 (DAP-21 twice, --dap9 once). The control passes.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/retired-key-is-lost-unseen`, expected to fail.
+**Test.** `retired-key-is-lost-unseen`.

@@ -5,7 +5,11 @@
 //! once a test report with its latest timestamp has passed. The time in a `Date` header decides nothing, since a proxy
 //! may have set it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use dap::{Bucket, JobId, Time};
 use parking_lot::Mutex;
@@ -33,20 +37,30 @@ struct Tested {
 
 impl DateTests {
     /// Whether the Helper would call a report too early that has the timestamp of `prober`. It is tested unless that
-    /// is known.
-    pub(super) async fn is_too_early(&self, prober: Prober<'_>) -> Result<bool, PeerError> {
+    /// is known. The test covers the keys that the job has `named` too.
+    pub(super) async fn is_too_early(
+        &self,
+        prober: Prober<'_>,
+        named: &BTreeSet<u8>,
+    ) -> Result<bool, PeerError> {
         let date = prober.now;
         let asked = Instant::now();
         let tested = self.0.lock().entry(prober.task.key).or_default().clone();
-        if let Some(outcome) = tested.known.lock().judge(date, asked) {
+        if let Some(outcome) = tested.known.lock().judge_job(date, named, asked) {
             return outcome;
         }
         let _testing = tested.testing.lock().await;
-        if let Some(outcome) = tested.known.lock().judge(date, asked) {
+        if let Some(outcome) = tested.known.lock().judge_job(date, named, asked) {
             return outcome;
         }
-        let (called, _) = prober.client.at_any_address(prober.task, |base| prober.test_date(base)).await;
-        tested.known.lock().note(date, called.outcome, Instant::now())
+        let (called, _) =
+            prober.client.at_any_address(prober.task, |base| prober.test_date(base, named)).await;
+        let mut known = tested.known.lock();
+        let is_too_early = known.note(date, called.outcome, Instant::now())?;
+        if !is_too_early {
+            known.keys.clone_from(named);
+        }
+        Ok(is_too_early)
     }
 
     /// Has the Helper tested again before the next job, because it has called a real report too early.
@@ -62,11 +76,18 @@ struct KnownDates {
     /// judges that report afresh when it comes again.
     takes_up_to: Option<Time>,
     passed: Option<(Time, Instant)>,
+    /// The IDs of the keys that the last pass covers.
+    keys: BTreeSet<u8>,
     too_early: Option<(Time, Instant)>,
     failed: Option<(PeerError, Instant)>,
 }
 
 impl KnownDates {
+    /// As [`Self::judge`], but a pass serves only a job that has `named` no other keys.
+    fn judge_job(&self, date: Time, named: &BTreeSet<u8>, asked: Instant) -> Option<Result<bool, PeerError>> {
+        self.judge(date, asked).filter(|outcome| !matches!(outcome, Ok(false)) || named.is_subset(&self.keys))
+    }
+
     /// Whether `date` is too early, if the tests tell a caller that has waited since `asked`.
     fn judge(&self, date: Time, asked: Instant) -> Option<Result<bool, PeerError>> {
         let too_early = self.too_early.filter(|&(_, at)| asked < at + VERDICT_LASTS);

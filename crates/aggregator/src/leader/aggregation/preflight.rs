@@ -4,9 +4,9 @@
 //! Once a job may have reached the Helper it is [in doubt](super::delivery), and can no longer be changed safely.
 //! So whatever a test job can show is found out first.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use dap::{Bucket, Time};
+use dap::Bucket;
 use state::{
     control::TaskSettings,
     lane::{Job, Stretch},
@@ -21,10 +21,13 @@ use super::{
 use crate::{
     core::{alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
-    leader::peer::{
-        client::PeerError,
-        finding::{Agreement, Finding},
-        prober::Prober,
+    leader::{
+        log_reader::Head,
+        peer::{
+            client::PeerError,
+            finding::{Agreement, Finding},
+            prober::Prober,
+        },
     },
     readiness::is_at_reserve,
 };
@@ -105,21 +108,28 @@ impl<'a> Preflight<'a> {
         }
     }
 
-    /// Fails with a `hold` if the Helper would call the latest of `timestamps` [too early](super::dates). A report
-    /// whose ID has expired holds nothing back, or it would wait for ever.
+    /// Fails with a `hold` if the Helper would call the latest of `reports` [too early](super::dates). A report
+    /// whose ID has expired holds nothing back, or it would wait for ever. The test may also record one of their keys as lost.
     pub(super) async fn test_dates(
         &mut self,
-        timestamps: impl Iterator<Item = Time>,
+        reports: &[&Head],
         hold: impl FnOnce(Bucket) -> Hold,
     ) -> Result<(), Failure> {
-        let (Ok(_), Some(latest)) = (&self.tested, timestamps.max()) else { return Ok(()) };
+        let (Ok(_), Some(latest)) = (&self.tested, reports.iter().map(|head| head.time).max()) else {
+            return Ok(());
+        };
         let bucket = self.task.dap().bucket_of(latest);
         let (cache, _) = self.attempt.core.metadata_and_time()?;
         if cache.metadata.watermark >= Some(self.task.settings.remembers_until(bucket)) {
             return Ok(());
         }
         let prober = Prober { now: latest, ..self.attempt.prober(self.task)? };
-        match self.attempt.context.dates.is_too_early(prober).await {
+        let mut named = BTreeSet::new();
+        if let Some(task) = cache.task_by_key(self.task.key).filter(|task| !task.partner.is_splitsum()) {
+            named.extend(reports.iter().map(|head| head.helper_key_id));
+            named.retain(|&id| task.helper_keys.iter().any(|key| key.name.id == id));
+        }
+        match self.attempt.context.dates.is_too_early(prober, &named).await {
             Ok(false) => {}
             Ok(true) => {
                 // No job goes whose reply would show the Helper's clock, so the next test must.

@@ -96,16 +96,21 @@ fn names_unknown_keys(task: &Task) -> bool {
 
 /// Tests other software for each known key that is missing from its `reply` from `hpke_config`, before jobs go to it. Its
 /// rejections are final, so a backlog must not outrun the next poll. It fails if one of them may be lost, and this node's jobs
-/// would not wait for it. Otherwise jobs go on without control.
-pub(super) async fn review_before_jobs(prober: Prober<'_>, reply: &[u8]) -> Result<(), PeerError> {
-    let Prober { client, now, timeout, .. } = prober;
+/// would not wait for it. Otherwise jobs go on without control. A key is tested only if its ID `matters`.
+pub(super) async fn review_before_jobs(
+    prober: Prober<'_>,
+    reply: &[u8],
+    matters: impl Fn(u8) -> bool,
+) -> Result<(), PeerError> {
+    let Prober { client, timeout, .. } = prober;
     if !names_unknown_keys(prober.task.dap()) {
         return Ok(());
     }
     let (core, given) = (&client.core, names_in(reply));
     let task = &*core.task(prober.task.key).await.map_err(PeerError::unavailable)?;
-    let is_missing =
-        |key: &&HelperKey| key.lost_at.is_none() && given.iter().all(|name| name.id != key.name.id);
+    let is_missing = |key: &&HelperKey| {
+        key.lost_at.is_none() && matters(key.name.id) && given.iter().all(|name| name.id != key.name.id)
+    };
     let mut lost = Vec::new();
     for key in task.helper_keys.iter().filter(is_missing) {
         let is_lost =
@@ -120,6 +125,7 @@ pub(super) async fn review_before_jobs(prober: Prober<'_>, reply: &[u8]) -> Resu
     polled.note(&task.dap().hpke_config_resource(), reply, true, (client, task, timeout)).await;
     let advertised = if polled.is_confirmed { &given[..] } else { &[] };
     let is_lost = |key: &HelperKey| key.lost_at.is_some() || lost.contains(&key.name);
+    let now = core.time_bounds().map_err(PeerError::unavailable)?.now;
     let new = lost_keys::revise(&task.helper_keys, advertised, is_lost, now);
     _ = core
         .propose(GroupId::CONTROL, &NoteHelperKeys { task: task.key, old: task.helper_keys.clone(), new })
@@ -187,7 +193,7 @@ impl Review {
         (!is_blocked).then_some(self)
     }
 
-    /// What can be found out of a Helper that does not vouch, unless it gives no keys.
+    /// What can be found out of a Helper that does not vouch, unless it gives no keys and none can be seen to return.
     async fn without_inquiry(
         &self,
         client: &HelperClient,
@@ -207,7 +213,8 @@ impl Review {
             polled = Polled::default();
             polled.note(&resource, reply.body(), true, (client, task, timeout)).await;
         }
-        if polled.keys.is_empty() {
+        let may_return = names_unknown_keys(task.dap()) && self.known.iter().any(|key| key.lost_at.is_some());
+        if polled.keys.is_empty() && !may_return {
             return Ok(None);
         }
         let now = client.core.now().ok_or(TransientError::Starting)?;
@@ -221,10 +228,12 @@ impl Review {
                 || key
                     .lost_at
                     .is_some_and(|lost| now < task.settings.remembers_until(task.dap().bucket_of(lost)));
-            let is_lost = if names_unknown_keys(task.dap()) && has_cause {
-                client.at_any_address(task, |base| prober.lacks_key(base, key.name.id)).await.0.outcome?
-            } else {
+            let is_lost = if !names_unknown_keys(task.dap()) || !has_cause {
                 key.lost_at.is_some()
+            } else if key.lost_at.is_some() {
+                !client.at_any_address(task, |base| prober.has_key_again(base, key.name.id)).await.0.outcome?
+            } else {
+                client.at_any_address(task, |base| prober.lacks_key(base, key.name.id)).await.0.outcome?
             };
             lost.extend(is_lost.then_some(key.name));
         }

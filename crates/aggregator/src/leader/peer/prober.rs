@@ -4,7 +4,7 @@
 //! is [dated](VALID_REPORT_TIME) where no batch can hold it. So is the [last resort](super::own_report), but for its date.
 //! None is stored, so no ledger of the Leader's has them.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -90,7 +90,7 @@ impl Prober<'_> {
             let keys = self.keys_for_tests(base).await?;
             let finding = self.examine_other(base, &keys).await?;
             if finding.status.is_none() && usable_key(&keys).is_ok() {
-                keys::review_before_jobs(self, keys.body()).await?;
+                keys::review_before_jobs(self, keys.body(), |_| true).await?;
             }
             Ok(finding)
         };
@@ -172,18 +172,27 @@ impl Prober<'_> {
         if self.task.helper_ends_at.is_some() {
             return Ok(true);
         }
-        let TaskSettings { task, max_report_age_secs, .. } = &self.task.settings;
-        let mut age = task.time_precision_secs;
-        loop {
-            if (Self { now: self.now.minus(age), ..self }).try_broken_proof(base, key).await?
-                == Err(Reason::VdafVerifyError)
-            {
+        for earlier in self.earlier() {
+            if earlier.try_broken_proof(base, key).await? == Err(Reason::VdafVerifyError) {
                 return Ok(true);
-            } else if age >= *max_report_age_secs {
-                return Ok(false);
             }
-            age = age.saturating_mul(2).min(*max_report_age_secs);
         }
+        Ok(false)
+    }
+
+    /// The same with ever earlier dates, as far back as a report may be old.
+    fn earlier(self) -> Vec<Self> {
+        let TaskSettings { ref task, max_report_age_secs: most, .. } = self.task.settings;
+        let double = |&age: &u64| (age < most).then(|| age.saturating_mul(2).min(most));
+        let ages = std::iter::successors(Some(task.time_precision_secs), double);
+        ages.map(|age| Self { now: self.now.minus(age), ..self }).collect()
+    }
+
+    /// The same, dated before any end that the task is known to have.
+    fn before_end(self) -> Self {
+        let interval_end = self.task.dap().options.task_interval.map(|interval| interval.end);
+        let ends = [self.task.ends_at, self.task.helper_ends_at, interval_end].into_iter().flatten();
+        Self { now: ends.map(|end| end.minus(1)).fold(self.now, Time::min), ..self }
     }
 
     /// The Helper's verdict on a report that is sound but for its proof.
@@ -241,9 +250,11 @@ impl Prober<'_> {
     /// look at its timestamp, so it is made for the Helper's key.
     ///
     /// With other software this precedes each job. So it fails if the Helper would reject the job's reports for a cause that may pass.
-    pub(crate) async fn test_date(self, base: &str) -> CallResult<DateVerdict> {
+    /// Those reports are for the keys with the IDs `named`.
+    pub(crate) async fn test_date(self, base: &str, named: &BTreeSet<u8>) -> CallResult<DateVerdict> {
         let test = async {
-            let key = if self.task.partner.is_splitsum() { None } else { self.key_before_job(base).await? };
+            let key =
+                if self.task.partner.is_splitsum() { None } else { self.key_before_job(base, named).await? };
             let is_judged = key.is_some();
             let job = self.make(key.clone(), 0).await;
             let reply = self.send(base, &job).await.outcome?;
@@ -270,23 +281,38 @@ impl Prober<'_> {
         CallResult { outcome: test.await, may_have_acted: false, connection_failed: false }
     }
 
-    /// The key for the test before a job. If it is new, the Helper may have lost the one that the job's reports are for.
-    async fn key_before_job(self, base: &str) -> Result<Option<HpkeConfig>, PeerError> {
+    /// The key for the test before a job. That test says nothing of retired keys, so those that the job has `named` are
+    /// reviewed first. If the key is new, all are.
+    async fn key_before_job(self, base: &str, named: &BTreeSet<u8>) -> Result<Option<HpkeConfig>, PeerError> {
         let keys = self.keys_for_tests(base).await?;
-        let Ok(key) = usable_key(&keys) else { return Ok(None) };
-        let name = lost_keys::name_of(&key);
-        if self.task.helper_keys.iter().all(|known| known.name != name) {
-            keys::review_before_jobs(self.at_present()?, keys.body()).await?;
+        let key = usable_key(&keys).ok();
+        let name = key.as_ref().map(lost_keys::name_of);
+        let is_new = name.is_some_and(|name| self.task.helper_keys.iter().all(|known| known.name != name));
+        if is_new || named.iter().any(|&id| name.is_none_or(|name| name.id != id)) {
+            keys::review_before_jobs(self, keys.body(), |id| is_new || named.contains(&id)).await?;
         }
-        Ok(Some(key))
+        Ok(key)
     }
 
-    /// Whether a Helper that has dropped a test of this date drops one of the present too, though the task goes on.
+    /// Whether a Helper that has dropped a test of this date drops one of the present too, though the task goes on. After an
+    /// end, whether it drops those of every date before that.
     async fn drops_everything(self, base: &str, key: &Option<HpkeConfig>) -> Result<bool, PeerError> {
-        let present = self.at_present()?;
-        let is_over =
-            self.task.helper_ends_at.is_some() || self.task.dap().options.excludes(present.now).is_some();
-        Ok(!is_over && present.try_broken_proof(base, key).await? == Err(Reason::ReportDropped))
+        let (present, options) = (self.at_present()?, &self.task.dap().options);
+        if self.task.helper_ends_at.is_none() && options.excludes(present.now).is_none() {
+            return Ok(present.try_broken_proof(base, key).await? == Err(Reason::ReportDropped));
+        }
+        let last = present.before_end();
+        if self.before_end().now < self.now || options.excludes(last.now).is_some() {
+            return Ok(false);
+        }
+        for test in [vec![last], last.earlier()].concat() {
+            if options.excludes(test.now).is_none()
+                && test.try_broken_proof(base, key).await? != Err(Reason::ReportDropped)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     fn at_present(self) -> Result<Self, PeerError> {
@@ -295,9 +321,31 @@ impl Prober<'_> {
 
     /// Whether the Helper says that it has no key with this ID. DAP-18 does not tell that from a share that does not decrypt.
     pub(super) async fn lacks_key(self, base: &str, id: u8) -> CallResult<bool> {
-        let verdict = self.try_broken_proof(base, &Some(PrivateKey::generate().config(id))).await;
-        let outcome = verdict.map(|verdict| verdict == Err(Reason::HpkeUnknownConfigId));
+        let outcome = self.before_end().holds_key(base, id).await.map(|holds| holds == Some(false));
         CallResult { outcome, may_have_acted: false, connection_failed: false }
+    }
+
+    /// Whether the Helper shows that a lost key is back. It may look at the date first, so earlier ones are tried too.
+    pub(super) async fn has_key_again(self, base: &str, id: u8) -> CallResult<bool> {
+        let search = async {
+            let last = self.before_end();
+            for test in [vec![last], last.earlier()].concat() {
+                if let Some(holds) = test.holds_key(base, id).await? {
+                    return Ok(holds);
+                }
+            }
+            Ok(false)
+        };
+        CallResult { outcome: search.await, may_have_acted: false, connection_failed: false }
+    }
+
+    /// Whether the Helper tries to decrypt a share under this ID. It is `None` if its verdict is not about the key.
+    async fn holds_key(self, base: &str, id: u8) -> Result<Option<bool>, PeerError> {
+        Ok(match self.try_broken_proof(base, &Some(PrivateKey::generate().config(id))).await? {
+            Err(Reason::HpkeDecryptError) => Some(true),
+            Err(Reason::HpkeUnknownConfigId) => Some(false),
+            _ => None,
+        })
     }
 
     /// Sends a test job that is padded to `bytes`, and succeeds if the Helper answers it.
