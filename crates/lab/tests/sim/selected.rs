@@ -451,3 +451,22 @@ fn a_helper_that_takes_no_new_batch_still_lets_one_fill() {
         }
     });
 }
+
+#[test]
+fn a_job_that_expires_with_its_batch_keeps_no_place() {
+    let adjust = |task: &mut TaskSpec| {
+        of_five(task);
+        short_lived(task);
+    };
+    each_draft_with(adjust, async |sim, task| {
+        count(sim, task, 1).await;
+        let stuck = sim.reports(task, sim.leader.time(), 1);
+        let id = stuck[0].id;
+        sim.wire.script(move |sent| if sent.reports.contains(&id) { Act::Lose } else { Act::Pass });
+        sim.deliver(&stuck).await;
+        let held = || sim.leader.group(GroupId::CONTROL, |group| group.ask(&ReadPlaces(task.key))).held;
+        until("the job has a place", async || !held().is_empty()).await;
+        sim.skip(secs(task.settings.expire_after_secs + 1200)).await;
+        until("its place is given back", async || held().is_empty()).await;
+    });
+}

@@ -389,8 +389,13 @@ impl Founded {
         else {
             return;
         };
+        // A batch that has ended is never measured again.
+        let current = match self.metadata.format.has(Capability::RedatedPlaces) {
+            true => selection.filling(record),
+            false => selection.filling.as_ref(),
+        };
+        let unmeasured = current.map(|it| it.batch).filter(|&current| current != batch);
         let Selection { filling, held, batches, .. } = selection;
-        let unmeasured = filling.as_ref().map(|it| it.batch).filter(|&current| current != batch);
         for (lane, Tally { closed, aggregated, oldest }) in tallies {
             held.retain(|job, places| !closed.contains(job) || Some(places.batch) == unmeasured);
             if let Some(filling) = filling.as_mut().filter(|it| it.batch == batch) {

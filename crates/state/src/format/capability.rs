@@ -110,7 +110,7 @@ capabilities! {
     LastingDoubt: V6,
     /// A Helper limits the sums that selected batches have, and not those that they could have.
     CountedSums: V7,
-    /// A job's places can be dated by the latest report that it keeps, and are in no batch that is due to expire.
+    /// A job's places can be dated by the latest report that it keeps, and none is taken or kept in a batch that has expired.
     RedatedPlaces: V7,
     /// Control says when a task's next batch may begin.
     DueNumbers: V7,

@@ -198,7 +198,7 @@ pub(crate) async fn settle_after_jobs(context: Arc<JobContext>, lane: GroupId) {
             let settle_own = async {
                 let mut places = known.read(core, task).await?;
                 places.held.retain(|_, held| held.lane == lane);
-                settle(core, task, &places).await.map(|_| places.held.is_empty())
+                settle(core, task, &places).await.map(|_| places.held.is_empty() || places.batch.0 == 0)
             };
             if !settle_own.await.unwrap_or(false) {
                 known.note_unsettled(lane, task);
