@@ -1,11 +1,14 @@
-# Open: ended sized task never ends
+# A follower never ended once a sized task's last batch had expired
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** A follower never ends once an ended `batch_size` task's last batch has expired.
+**How it showed.** An ended task's three reports expired before any collector asked. A follower then waited for good.
 
-**Cause.** `obstacle.rs:86`, `control/selection.rs:336`
+**Cause.** Their job's places had never been given back, so reports seemed to be under way.
 
-**Fix.** None has been tried yet.
+**Fix.** Places are [settled when a job ends](bug-junk-expires-a-sized-batch.md), and
+[also once their batch has expired](bug-expired-batch-keeps-its-places.md).
 
-**Test.** `tests/cases/ended-sized-task-never-ends`, expected to fail.
+**Cost.** None beyond those fixes'.
+
+**Test.** `tests/cases/ended-sized-task-never-ends`.

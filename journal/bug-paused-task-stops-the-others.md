@@ -15,6 +15,10 @@ sixteenth of the backlog, it waits 5 s for a checkpoint and copies the backlog o
 **What was turned down, or remains.** [The earlier attempt](copying-a-backlog.md) copied without measuring, and so also
 on a Leader that was simply full.
 
+Measuring was not enough either: `a_full_leader_keeps_its_free_space…` then saw one disk lose 12 MB. So the copy is made
+only if the oldest report's task is paused, or there are several partners. A lone partner's task that is stuck for another
+reason gets none.
+
 **Cost.** One more copy of the backlog in such a standstill.
 
 **Test.** `tests/cases/paused-task-stops-the-others`.
