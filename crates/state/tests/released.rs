@@ -23,6 +23,7 @@ const FORMAT_3: &[u8] = include_bytes!("../../../tests/fixtures/format-3.transcr
 const FORMAT_4: &[u8] = include_bytes!("../../../tests/fixtures/format-4.transcript");
 const FORMAT_5: &[u8] = include_bytes!("../../../tests/fixtures/format-5.transcript");
 const FORMAT_6: &[u8] = include_bytes!("../../../tests/fixtures/format-6.transcript");
+const FORMAT_7: &[u8] = include_bytes!("../../../tests/fixtures/format-7.transcript");
 
 /// The tags of the queries that only nodes at format 1 asked, which no node answers any more.
 const RETIRED_QUERIES: [u8; 2] = [16, 17];
@@ -113,12 +114,19 @@ fn empty_shard() -> Shard<Memory> {
 
 #[test]
 fn every_reply_and_checkpoint_is_the_releases() {
-    replay_all(&[(FORMAT_1, 32), (FORMAT_2, 60), (FORMAT_3, 61), (FORMAT_4, 63), (FORMAT_5, 86)]);
+    replay_all(&[
+        (FORMAT_1, 32),
+        (FORMAT_2, 60),
+        (FORMAT_3, 61),
+        (FORMAT_4, 63),
+        (FORMAT_5, 86),
+        (FORMAT_6, 164),
+    ]);
 }
 
 #[test]
 fn every_reply_and_checkpoint_of_the_latest_format_is_as_recorded() {
-    replay_all(&[(FORMAT_6, 164)]);
+    replay_all(&[(FORMAT_7, 165)]);
 }
 
 fn replay_all(transcripts: &[(&'static [u8], usize)]) {
