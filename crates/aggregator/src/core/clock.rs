@@ -172,6 +172,14 @@ impl ClusterClock {
         self.time_by(Readings::steady)
     }
 
+    /// Cluster time, without a step forward that this node has seen and still doubts. An outage before its start is no such step.
+    pub(crate) fn not_seen_to_step_forward(&self) -> Option<Time> {
+        self.time_by(|it, moment| match it.origin {
+            Some(Reading(time, at)) if (time, at) == (it.believed.0, it.believed.1) => it.last.at(moment),
+            _ => it.steady(moment),
+        })
+    }
+
     /// The times by which uploads are judged. Both give a report the benefit of any doubt.
     pub(crate) fn bounds(&self) -> Option<TimeBounds> {
         let (readings, moment) = (self.readings.load(), Instant::now());

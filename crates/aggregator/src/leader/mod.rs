@@ -26,7 +26,7 @@ use tokio::task::JoinSet;
 
 use self::{
     aggregation::{
-        attempt::JobContext, lane_driver::drive_lane, overtake::overtake_junk, places::settle_after_jobs,
+        attempt::JobContext, lane_driver::drive_lane, places::settle_after_jobs,
         relocate::relocate_stuck_reports, write_off::write_off_missing,
     },
     collection::{batch_driver::BatchContext, census::Censuses, watcher::drive_batches},
@@ -105,7 +105,6 @@ impl Leader {
             GroupKind::Lane => {
                 tasks.spawn(drive_lane(self.jobs.clone(), group));
                 tasks.spawn(settle_after_jobs(self.jobs.clone(), group));
-                tasks.spawn(overtake_junk(self.jobs.clone(), group));
                 tasks.spawn(write_off_missing(self.jobs.core.clone(), group));
                 tasks.spawn(relocate_stuck_reports(self.jobs.clone(), group));
             }

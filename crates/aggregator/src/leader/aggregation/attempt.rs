@@ -102,13 +102,6 @@ impl Attempt {
         self.core.metrics.jobs_finished.inc();
         self.core.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
         let has_verdicts = outcome.aggregated() > 0 || outcome.rejected().next().is_some();
-        if has_verdicts && task.dap().is_leader_selected() {
-            self.context.places.note_verdicts(
-                self.task,
-                outcome.aggregated(),
-                outcome.rejected().count() as u64,
-            );
-        }
         let outcome = state::Stamped { resets: task.closed.resets(), command: outcome };
         if self.context.lanes.finish_job(self.lane, &outcome).await? && has_verdicts {
             self.context.resends.renew(self.lane, self.task);

@@ -35,10 +35,6 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long a job that has found no place rests.
 pub(super) const REST: Duration = Duration::from_secs(1);
-/// After this many jobs in a row with no valid report, junk is taken to clog a task.
-const JUNK_JOBS: u32 = 8;
-/// That ends this long after the last.
-const JUNK_LASTS: Duration = Duration::from_secs(30);
 /// How often the places of jobs that have ended are settled, if nobody has needed them.
 const SETTLE_EVERY: Duration = Duration::from_secs(1);
 
@@ -53,17 +49,6 @@ pub(super) struct KnownPlaces {
     unsettled: Mutex<BTreeSet<(GroupId, TaskKey)>>,
     /// See [`ReadNumberDue`].
     numbers_due: Mutex<BTreeMap<TaskKey, Time>>,
-    junk: Mutex<BTreeMap<TaskKey, Junk>>,
-    /// The last job that was made to [overtake](super::overtake) junk.
-    favoured: Mutex<BTreeMap<(GroupId, TaskKey), JobId>>,
-}
-
-/// A task's latest jobs, if they had no valid report.
-struct Junk {
-    jobs: u32,
-    /// How many reports the last one had, and when it ended.
-    reports: u64,
-    at: Instant,
 }
 
 struct Waiter<'a>(&'a KnownPlaces, TaskKey);
@@ -73,11 +58,9 @@ impl KnownPlaces {
         self.waiting.lock().insert(task).then(|| Waiter(self, task))
     }
 
-    /// The jobs that go before all others: those that hold places, since no other may get any until they end, and the favoured.
+    /// The jobs that go before all others: those that hold places, since no other may get any until they end.
     pub(super) fn foremost(&self) -> BTreeSet<JobId> {
-        let mut jobs = BTreeSet::from_iter(self.favoured.lock().values().copied());
-        jobs.extend(self.holders.lock().values().flatten());
-        jobs
+        self.holders.lock().values().flatten().copied().collect()
     }
 
     /// The tasks whose jobs wait for the clock to pass their skipped numbers, with the time when it does.
@@ -85,25 +68,6 @@ impl KnownPlaces {
         let mut all = self.numbers_due.lock();
         all.retain(|_, due| now < *due);
         all.clone()
-    }
-
-    pub(super) fn favour(&self, lane: GroupId, task: TaskKey, job: JobId) {
-        self.favoured.lock().insert((lane, task), job);
-    }
-
-    /// The tasks whose free places junk keeps taking and giving back, each with about how many those are.
-    pub(super) fn clogged(&self) -> BTreeMap<TaskKey, u64> {
-        let mut junk = self.junk.lock();
-        junk.retain(|_, it| it.at.elapsed() < JUNK_LASTS);
-        junk.iter().filter(|(_, it)| it.jobs >= JUNK_JOBS).map(|(&task, it)| (task, it.reports)).collect()
-    }
-
-    pub(super) fn note_verdicts(&self, task: TaskKey, valid: u64, invalid: u64) {
-        let mut junk = self.junk.lock();
-        let jobs = junk.remove(&task).map_or(0, |it| it.jobs).saturating_add(1);
-        if valid == 0 {
-            junk.insert(task, Junk { jobs, reports: invalid, at: Instant::now() });
-        }
     }
 
     fn note_unsettled(&self, lane: GroupId, task: TaskKey) {
@@ -133,8 +97,7 @@ pub(super) async fn wait(attempt: &Attempt) -> Result<(), Failure> {
     let has_room = |places: &Occupancy| places.free > 0 || places.held.contains_key(&id);
     let mut places = context.places.read(core, task).await?;
     let waiter = context.places.enter(task).filter(|_| !places.held.contains_key(&id));
-    let is_favoured = context.places.favoured.lock().get(&(attempt.lane, task)) == Some(&id);
-    let (waits, began) = (waiter.is_some() || is_favoured, Instant::now());
+    let (waits, began) = (waiter.is_some(), Instant::now());
     while waits && began.elapsed() < PATIENCE {
         let has_changed = settle(core, task, &places).await?;
         if has_room(&places) {
@@ -158,7 +121,7 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
     let buckets = Vec::from_iter(loaded.reports.buckets());
     let first = buckets[loaded.job.members().next().expect("a job has a report") as usize];
     let new_batch = BatchId([random(), random()].as_flattened().try_into().expect("each half has 16 bytes"));
-    let now = core.now().ok_or(TransientError::Starting)?;
+    let now = core.clock.not_seen_to_step_forward().ok_or(TransientError::Starting)?;
     let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch, now };
     let Some(mut places) = core.propose_idempotent(GroupId::CONTROL, &command).await? else {
         if core.can(Capability::DueNumbers) && core.cache().is_some_and(|it| it.metadata.has_gone_back()) {
