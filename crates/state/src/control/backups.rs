@@ -220,6 +220,6 @@ impl Founded {
     }
 }
 
-/// Asks whether backups are in use, and the latest lacks a key, or a [change](super::outdating) to a task or a partner.
+/// Asks whether backups are in use, and the latest lacks a key, or a change to a task or a partner.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct IsBackupOutdated;

@@ -46,7 +46,7 @@ pub struct ListResults {
     pub with_bodies: bool,
 }
 
-/// Asks for the [age](super::ages) that control had when it stored each of these results. A deleted one has the present age.
+/// Asks for the age that control had when it stored each of these results. A deleted one has the present age.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadResultAges(pub Vec<ResultKey>);
 

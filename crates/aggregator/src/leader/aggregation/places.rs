@@ -161,7 +161,8 @@ pub(crate) async fn settle_after_jobs(context: Arc<JobContext>, lane: GroupId) {
             let settle_own = async {
                 let mut places = known.read(core, task).await?;
                 places.held.retain(|_, held| held.lane == lane);
-                settle(core, task, &places).await.map(|_| places.held.is_empty() || places.batch.0 == 0)
+                let are_kept = places.batch.0 == 0 && !core.can(Capability::RedatedPlaces);
+                settle(core, task, &places).await.map(|_| places.held.is_empty() || are_kept)
             };
             if !settle_own.await.unwrap_or(false) {
                 known.note_unsettled(lane, task);
