@@ -145,6 +145,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 
 ## Bugs
 
+- [Open: a majority runs and waits](bug-a-majority-runs-and-waits.md)
 - [A node aborted as it stopped](bug-abort-at-a-stop.md)
 - [Two admin calls at once undid or passed each other](bug-admin-calls-race.md)
 - [A metric missed jobs](bug-aggregated-metric-undercounts.md)
@@ -153,25 +154,27 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`task apply` between the two moves of a task blocked the second](bug-apply-blocks-a-move.md)
 - [`task apply --prune` counted on room that never came](bug-apply-miscounts-room.md)
 - [`task apply --prune` ended tasks and then refused their replacements](bug-apply-prunes-and-then-refuses.md)
-- [Open: arguments run again in the next bucket](bug-arguments-run-again-in-the-next-bucket.md)
+- [Values in arguments counted twice when run again in the next bucket](bug-arguments-run-again-in-the-next-bucket.md)
 - [Expiry could dissolve a batch that the Helper had released](bug-asked-again-is-not-recorded.md)
 - [Asking Janus for a batch that did not match lost its sound buckets too](bug-asking-closes-sound-buckets.md)
-- [Open: audit omits applied changes](bug-audit-omits-applied-changes.md)
-- [Open: backup in a step forward](bug-backup-in-a-step-forward.md)
-- [Open: backup to a dash](bug-backup-to-a-dash.md)
-- [Open: bad sector in history is forgotten](bug-bad-sector-in-history-is-forgotten.md)
+- [`audit` omitted what `task apply` had changed](bug-audit-omits-applied-changes.md)
+- [A backup kept a step of the clocks](bug-backup-in-a-step-forward.md)
+- [`backup -` succeeded, and the pipe got no backup](bug-backup-to-a-dash.md)
+- [A bad sector in history failed a backup, and was then forgotten](bug-bad-sector-in-history-is-forgotten.md)
 - [A sector that could not be read was never repaired](bug-bad-sector-is-never-repaired.md)
+- [Open: blocked upload hides its signal](bug-blocked-upload-hides-its-signal.md)
 - [`collect` took any Leader of a proposed task for splitsum](bug-bound-task-at-another-leader.md)
 - [Behind a limit on size, failures by chance made `upload` send a file four times over](bug-bulk-forgets-a-size-limit.md)
-- [Open: bundle freezes an unused task](bug-bundle-freezes-an-unused-task.md)
+- [A bundle froze a task that had sent nothing](bug-bundle-freezes-an-unused-task.md)
 - [Open: bundler loses the module](bug-bundler-loses-the-module.md)
 - [A caching proxy stored DAP-18 polls](bug-cached-poll-holds-collect.md)
 - [Callers of one `Client` added up their patience](bug-callers-add-up-their-patience.md)
 - [A cancelled job counted after all, and its earlier hour was lost](bug-cancelled-job-counts-after-all.md)
 - [A whole upload was not stored if its client then left](bug-cancelled-upload-is-not-stored.md)
+- [A case's port could go to another case](bug-cases-lose-their-ports.md)
 - [Each census read a task's whole ledger](bug-census-reads-all-history.md)
 - [A foreign Helper's clock could fall back just after a test of dates](bug-clock-falls-after-date-test.md)
-- [Open: closed database stays closed](bug-closed-database-stays-closed.md)
+- [A closed database stayed closed](bug-closed-database-stays-closed.md)
 - [Behind a proxy, `upload` into a closed hour said "run it again" for ever](bug-closed-hour-never-settles.md)
 - [Behind a cache, a closed key failed every upload for a day](bug-closed-key-behind-a-cache.md)
 - [A command died when its standard error was closed](bug-closed-standard-error-ends-a-command.md)
@@ -186,65 +189,75 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Waiting to confirm a share lost it, if the Helper gave it only once](bug-confirming-loses-a-once-given-share.md)
 - [Control's memory grew with every result](bug-control-keeps-every-result.md)
 - [No batch was released while control's leader could not call another triple](bug-control-leader-misses-a-triple.md)
-- [Open: copied outbox counts twice](bug-copied-outbox-counts-twice.md)
+- [Open: a copied outbox counts twice](bug-copied-outbox-counts-twice.md)
 - [One crafted report costs a batch at a foreign Helper](bug-crafted-report-costs-a-bucket.md)
 - [A crash lost the counts of refusals that clients had seen](bug-crash-loses-refusals.md)
-- [Open: ctrl c waits for a name server](bug-ctrl-c-waits-for-a-name-server.md)
-- [Open: cut line counts as whole](bug-cut-line-counts-as-whole.md)
+- [Ctrl-C waited for a name server](bug-ctrl-c-waits-for-a-name-server.md)
+- [A line that was cut short counted as a whole one](bug-cut-line-counts-as-whole.md)
+- [A daemon kept its parent's lock on the queue](bug-daemon-keeps-the-queue-locked.md)
 - [One flipped bit spread to every copy of a shard](bug-damage-spreads-by-snapshot.md)
 - [A damaged replica kept finished reports in the shared log](bug-damaged-replica-pins-the-shared-log.md)
 - [A damaged reply finished a job wrongly](bug-damaged-reply-is-believed.md)
 - [One damaged reply became a result that never decrypts](bug-damaged-share-is-stored.md)
-- [Open: damaged verdict blocks its job](bug-damaged-verdict-blocks-its-job.md)
+- [One flipped bit at the Helper blocked a resent job](bug-damaged-verdict-blocks-its-job.md)
 - [A damaged voter that was due to leave kept control on two voters](bug-damaged-voter-blocks-control.md)
+- [Under DAP-21, the Leader did not see that its Helper had ended a task](bug-dap-21-end-is-not-seen.md)
 - [Open: dap 21 uploads outlive the helpers end](bug-dap-21-uploads-outlive-the-helpers-end.md)
 - [A date without hyphens was read as Unix seconds](bug-date-read-as-seconds.md)
+- [Values with one ID were all called accepted](bug-dated-twins-are-both-accepted.md)
 - [One dead address hid the keys of other software](bug-dead-address-hides-keys.md)
 - [A sealed batch that could not be released took its sound buckets with it](bug-dead-batch-takes-its-buckets.md)
 - [A node with a dead disk was never replaced, and a spare with one was chosen](bug-dead-disk-is-never-replaced.md)
-- [Open: deferring helper forgets the old test](bug-deferring-helper-forgets-the-old-test.md)
+- [An asynchronous Janus never confirmed a task](bug-deferring-helper-forgets-the-old-test.md)
 - [Nothing counted with a DAP-18 Helper that deferred for long](bug-deferring-helper-never-counts.md)
-- [Open: deferring janus below a path](bug-deferring-janus-below-a-path.md)
-- [Open: deleted first tasks keep time in doubt](bug-deleted-first-tasks-keep-time-in-doubt.md)
-- [Open: deleted tasks use up the limit](bug-deleted-tasks-use-up-the-limit.md)
-- [Open: distant end frees the limit](bug-distant-end-frees-the-limit.md)
+- [An asynchronous Janus below a path never confirmed a task](bug-deferring-janus-below-a-path.md)
+- [A Leader doubted the time without end](bug-deleted-first-tasks-keep-time-in-doubt.md)
+- [Deleted tasks used up a partner's limit](bug-deleted-tasks-use-up-the-limit.md)
+- [A distant end freed a partner's limit on tasks](bug-distant-end-frees-the-limit.md)
 - [`member drain` never returned](bug-drain-never-returns.md)
 - [A drain waited for lanes that could never be founded](bug-drain-waits-for-unfounded-lanes.md)
 - [After a lost voter of control was drained, a power cut needed `recover`](bug-drained-voter-then-power-cut.md)
 - [A drill once passed through a stall of counting](bug-drill-misses-a-stall-of-counting.md)
 - [Drills passed through a stall, and with broken proxies](bug-drills-pass-through-a-stall.md)
-- [Open: dropped report expires a sized batch](bug-dropped-report-expires-a-sized-batch.md)
+- [`--drop-reports` spared the tasks of a partner that could not tell](bug-drop-reports-spares-a-silent-partner.md)
+- [A dropped report expired a batch of new ones](bug-dropped-report-expires-a-sized-batch.md)
+- [A Helper that dropped every report was sent the backlog](bug-dropping-helper-only-looks-ended.md)
 - [Duplicates made a rush look calm](bug-duplicates-end-a-hold.md)
+- [Each flush in an outage dated one more value](bug-each-flush-dates-one-more-value.md)
 - [`--each` stopped at an expired bucket](bug-each-stops-at-expired.md)
+- [Open: early lost at releases twice](bug-early-lost-at-releases-twice.md)
 - [A moved Leader with an early start took reports for the earlier server's key](bug-early-start-admits-an-earlier-key.md)
-- [Open: empty disk recalls nobody](bug-empty-disk-recalls-nobody.md)
-- [Open: empty groups get quantiles](bug-empty-groups-get-quantiles.md)
+- [An empty disk beside an excused voter left control down](bug-empty-disk-recalls-nobody.md)
+- [With noise, some empty groups got a median](bug-empty-groups-get-quantiles.md)
 - [Open: empty pod is ready at once](bug-empty-pod-is-ready-at-once.md)
 - [An empty POST stated no length](bug-empty-post-states-no-length.md)
 - [`task end` after the clocks were put back ended the task hours later](bug-end-after-a-step-back.md)
-- [Open: end in a mixed helper drops reports](bug-end-in-a-mixed-helper-drops-reports.md)
+- [An end at a half-upgraded Helper dropped reports](bug-end-in-a-mixed-helper-drops-reports.md)
 - [The Helper's end rejected stored reports that were dated a little ahead](bug-end-rejects-reports-dated-ahead.md)
 - [`task end` succeeded while a lane still took uploads](bug-end-returns-before-lanes-hear.md)
 - [A Leader without control missed its Helper's end](bug-end-unheard-without-control.md)
-- [Open: ended partnership keeps its alarm](bug-ended-partnership-keeps-its-alarm.md)
-- [Open: ended sized task never ends](bug-ended-sized-task-never-ends.md)
-- [Open: ended task cannot keep results](bug-ended-task-cannot-keep-results.md)
+- [A Helper that had ended a task seemed to have its lost key again](bug-ended-helper-seems-to-have-its-key.md)
+- [An ended partnership kept its alarm](bug-ended-partnership-keeps-its-alarm.md)
+- [A follower never ended once a sized task's last batch had expired](bug-ended-sized-task-never-ends.md)
+- [An ended task could not get another `keep_results`](bug-ended-task-cannot-keep-results.md)
 - [An ended task never heard that the Helper's start was lifted](bug-ended-task-misses-lifted-start.md)
 - [Just after `task end`, uploads were refused as `batch_collected`](bug-ended-task-says-collected.md)
 - [Ended and withdrawn tasks acknowledged uploads](bug-ended-task-takes-uploads.md)
 - [A proxy's error page made a stored upload look untaken](bug-error-page-says-retry.md)
 - [An error printed a private key](bug-error-prints-a-private-key.md)
 - [The uploads of evicted connections waited for the ledger, charged to nobody](bug-evicted-uploads-wait-uncharged.md)
+- [A batch that had expired kept its jobs' places](bug-expired-batch-keeps-its-places.md)
 - [New reports went into a batch that had expired](bug-expired-batch-takes-new-reports.md)
 - [Batches that had expired at the Leader filled the Helper's limit](bug-expired-batches-fill-the-helper.md)
 - [A job whose reports had all expired was still sent](bug-expired-job-is-still-sent.md)
 - [Expired reports blocked the repair of an unused task](bug-expired-reports-block-repair.md)
-- [Open: failed disk is never excused](bug-failed-disk-is-never-excused.md)
+- [A node with a failed disk was never excused](bug-failed-disk-is-never-excused.md)
+- [A test job that always fails holds up its task](bug-failed-own-job-holds-the-task.md)
 - [Failures that were not about size made `upload` 12 to 100 times slower](bug-failures-starve-bulk-upload.md)
-- [Open: fast helper releases twice](bug-fast-helper-releases-twice.md)
+- [A Helper whose clocks stepped forward released a bucket early](bug-fast-helper-releases-twice.md)
 - [A splitsum Helper at format 4 could be sent a fence](bug-fence-after-a-refused-test.md)
-- [Open: first backup loses the open bucket](bug-first-backup-loses-the-open-bucket.md)
-- [Open: flush in a signal handler](bug-flush-in-a-signal-handler.md)
+- [A task's first backup lost the open bucket](bug-first-backup-loses-the-open-bucket.md)
+- [A flush in a signal handler aborted Python](bug-flush-in-a-signal-handler.md)
 - [A follower of a quiet task never reached the present](bug-follower-circles-at-the-expiry.md)
 - [A follower on a full pipe ignored SIGTERM](bug-follower-deaf-on-a-full-pipe.md)
 - [A follower exited at an end that was later put off](bug-follower-exits-at-a-passing-end.md)
@@ -253,7 +266,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A follower hung if DELETE was forbidden](bug-follower-hangs-without-delete.md)
 - [A follower that started inside a long batch searched for hours](bug-follower-inside-a-long-batch.md)
 - [A follower judged an expiry by the bucket's age](bug-follower-judges-expiry-by-age.md)
-- [Open: follower keeps its old authority](bug-follower-keeps-its-old-authority.md)
+- [A follower kept its old authority](bug-follower-keeps-its-old-authority.md)
 - [A follower lost a batch that its own search had closed at a Janus Leader](bug-follower-loses-its-probe.md)
 - [A follower never ended after a `task_interval`](bug-follower-outlives-the-task-interval.md)
 - [A follower printed its whole CSV header after half of one](bug-follower-repeats-a-torn-header.md)
@@ -263,8 +276,9 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A follower skipped or merged hours beside a batch that never got a result](bug-follower-trusts-an-unfinished-batch.md)
 - [A follower waited for good on a batch that had expired at the Helper](bug-follower-waits-on-a-dead-batch.md)
 - [A follower waited for ever on the Helper's larger minimum](bug-follower-waits-on-helpers-minimum.md)
+- [Open: forgotten id counts again](bug-forgotten-id-counts-again.md)
 - [Forgotten IDs stayed on disk while they were a small part of a file](bug-forgotten-ids-stay-on-disk.md)
-- [Open: fork during a flush](bug-fork-during-a-flush.md)
+- [A fork during a flush left the outbox busy](bug-fork-during-a-flush.md)
 - [A forked process sharded with its parent's masks](bug-forked-sharders-share-masks.md)
 - [Forked workers drew the same report IDs](bug-forked-workers-share-report-ids.md)
 - [An import during a step forward of the clocks expired the buckets to come](bug-forward-step-misdates-a-start.md)
@@ -276,7 +290,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A node with no room agreed to a format that it could not record](bug-full-node-agrees-to-a-format.md)
 - [A spare with a full disk was given a lost node's place](bug-full-spare-is-chosen.md)
 - [Two reports from the future held a sound hour](bug-future-report-holds-the-hour.md)
-- [Open: gateway error unmasks a relayed client](bug-gateway-error-unmasks-a-relayed-client.md)
+- [One 503 showed the Leader a relayed client's address](bug-gateway-error-unmasks-a-relayed-client.md)
+- [Open: grown copy counts twice](bug-grown-copy-counts-twice.md)
 - [Half a line of a UTF-16 file was uploaded](bug-half-a-line-of-utf-16.md)
 - [A replica that was harmed under an earlier release passed as sound](bug-harm-from-before-the-upgrade.md)
 - [An entry that was held back was logged every 10 ms](bug-held-entry-floods-the-log.md)
@@ -285,6 +300,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Held junk kept valid reports from being counted](bug-held-junk-starves-valid-reports.md)
 - [Open: held tasks hold up the rest](bug-held-tasks-hold-up-the-rest.md)
 - [With `keep_results`, a Helper deleted a share that its Leader never got](bug-helper-deletes-an-unfetched-share.md)
+- [A Helper that started with fast clocks released a bucket early](bug-helper-that-boots-fast-releases-twice.md)
+- [A Helper with no key at all got the backlog rejected](bug-helper-without-any-key-burns-the-backlog.md)
 - [The Leader missed its Helper's end](bug-helpers-end-goes-unheard.md)
 - [Behind a proxy that never passed inquiries, a splitsum Helper was treated as other software](bug-hidden-inquiries-split-counted-job.md)
 - [A withdrawal's hold needed room on the disk](bug-hold-has-no-purpose.md)
@@ -296,83 +313,102 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Importing an edited task said that it had, and changed nothing](bug-import-again-changes-nothing.md)
 - [An imported DAP-18 sum could pass 64 bits](bug-imported-sum-can-overflow.md)
 - [During an upgrade, one lost disk and one lagging node stopped a triple](bug-inherited-replica-waits.md)
+- [An invitation outlived `key rotate-admin`](bug-invitation-outlives-a-rotation.md)
 - [Open: invitation outlives rotation](bug-invitation-outlives-rotation.md)
 - [A job was sent after `task pause` had returned](bug-job-follows-a-pause.md)
 - [`join` took the name of a running member whose disk hung](bug-join-over-a-hung-disk.md)
-- [Open: junk burst stops a sized task](bug-junk-burst-stops-a-sized-task.md)
-- [Open: junk expires a sized batch](bug-junk-expires-a-sized-batch.md)
+- [Open: a burst of junk stops a task with a batch size](bug-junk-burst-stops-a-sized-task.md)
+- [An invalid old report expired a batch of new ones](bug-junk-expires-a-sized-batch.md)
 - [Five junk uploads made a quiet task unhealthy](bug-junk-makes-quiet-task-unhealthy.md)
 - [After `recover control`, a kept lane held up an hour that was collected meanwhile (partly open)](bug-kept-lane-hangs-a-collected-hour.md)
 - [After a stop, keys were dated by the lagging watermark](bug-key-dated-by-the-watermark.md)
 - [Open: keyless pod floods the audit](bug-keyless-pod-floods-the-audit.md)
 - [A killed `collect` left its request](bug-killed-collect-leaves-its-request.md)
 - [A killed follower repeated a batch into a pipe (partly open)](bug-killed-follower-repeats-into-a-pipe.md)
-- [Open: killed upload counts twice](bug-killed-upload-counts-twice.md)
+- [A founding that was killed could not be run again](bug-killed-founding-leaves-a-witness.md)
+- [Open: an upload that is killed as it exits counts twice](bug-killed-upload-counts-twice.md)
+- [One partner's labels broke `status`](bug-labels-break-status.md)
 - [A long `--lag` let full batches expire](bug-lag-outlasts-the-expiry.md)
 - [After an outage, a follower kept showing a lapsed token for ten minutes](bug-lapsed-token-gets-503.md)
 - [A thousand nodes with one connection each took less than in 0.3.0](bug-largest-loads-fall-short.md)
 - [A step of the Leader's clocks that lasted ten minutes released a running bucket](bug-lasting-clock-step-seals-early.md)
 - [A paused node carried out an admin call long after its command had finished](bug-late-admin-call.md)
+- [A late copy of a test job spoils its bucket](bug-late-own-job-spoils-its-bucket.md)
+- [Open: late report after a move back](bug-late-report-after-a-move-back.md)
 - [A paused node revived a request that its collector had withdrawn (partly open)](bug-late-request-outlives-withdrawal.md)
-- [Open: late revoke ends the new token](bug-late-revoke-ends-the-new-token.md)
+- [A late admin call undid a partner's pause](bug-late-resume-undoes-a-partners-pause.md)
+- [A late `token revoke` ended the token that replaced it](bug-late-revoke-ends-the-new-token.md)
 - [After `recover control`, a late token rotation locked its user out](bug-late-rotation-after-recover.md)
 - [A rotation that arrived late replaced the token of a later one](bug-late-rotation-locks-out.md)
 - [Open: leader cannot repair new types](bug-leader-cannot-repair-new-types.md)
 - [The ledger called a bucket collected beside counts from before that](bug-ledger-calls-old-counts-collected.md)
-- [Open: left page keeps the outbox busy](bug-left-page-keeps-the-outbox-busy.md)
+- [A page that Firefox had left kept the outbox busy](bug-left-page-keeps-the-outbox-busy.md)
 - [A leftover `.new` file brought back a revoked token](bug-leftover-file-revives-a-token.md)
 - [A leftover offer outlived its task's withdrawal](bug-leftover-offer-outlives-withdrawal.md)
-- [Open: linked token asks for no backup](bug-linked-token-asks-for-no-backup.md)
+- [`task link` asked for no backup](bug-linked-token-asks-for-no-backup.md)
+- [With `--dir`, a lag could outlast the expiry](bug-local-lag-outlasts-the-expiry.md)
 - [A lone report that the Helper refused held its batch](bug-lone-refused-report-holds-batch.md)
-- [Open: long loan never arrives](bug-long-loan-never-arrives.md)
-- [Open: long result on a slow link](bug-long-result-on-a-slow-link.md)
+- [A long loan of the log never arrived](bug-long-loan-never-arrives.md)
+- [A result that took over 15 s to download never arrived](bug-long-result-on-a-slow-link.md)
 - [A longer `ends_after` was ignored](bug-longer-ends-after-is-ignored.md)
-- [Open: lossless recover stops sized task](bug-lossless-recover-stops-sized-task.md)
-- [Open: lost key burns a later drafts backlog](bug-lost-key-burns-a-later-drafts-backlog.md)
+- [Open: after a `recover` that lost nothing, no batch begins for five minutes](bug-lossless-recover-stops-sized-task.md)
+- [Open: reports wait while every inquiry is lost](bug-lost-inquiries-hold-reports.md)
+- [Under DAP-21, or with Janus 0.9, a lost key got the backlog rejected](bug-lost-key-burns-a-later-drafts-backlog.md)
 - [A lost or old segment brought cut entries back](bug-lost-segment-revives-cut-entries.md)
-- [Open: machine snapshot undoes commits](bug-machine-snapshot-undoes-commits.md)
+- [A snapshot of one machine undid commits](bug-machine-snapshot-undoes-commits.md)
 - [Open: many proposals crawl](bug-many-proposals-crawl.md)
+- [Reports stayed held if a verify key was mended after the task's end](bug-mend-after-the-interval-holds-reports.md)
 - [Open: misleading errors of connections](bug-misleading-errors-of-connections.md)
 - [Deleting the empty `scratch` folder stopped every replica](bug-missing-scratch-stops-replicas.md)
-- [Open: missing snapshot is sent for ever](bug-missing-snapshot-is-sent-for-ever.md)
+- [A snapshot whose folder was missing was retried without end](bug-missing-snapshot-is-sent-for-ever.md)
+- [A witness that had gone from `keys` counted as none](bug-missing-witness-in-keys-counts-as-none.md)
 - [An old copy laid over new files was taken for a failing disk](bug-mixed-log-taken-for-failing-disk.md)
-- [Open: move after old copies is short](bug-move-after-old-copies-is-short.md)
+- [A task that moved after old copies escaped their stop](bug-move-after-old-copies-is-short.md)
+- [After a move back, both Leaders could count reports](bug-move-back-leaves-two-leaders.md)
+- [`task move` passed `--max-tasks`](bug-move-passes-max-tasks.md)
 - [Open: move skips the agreements terms](bug-move-skips-the-agreements-terms.md)
+- [`task move` skipped the agreement's terms](bug-move-skips-the-terms.md)
 - [Open: move spends the reserve](bug-move-spends-the-reserve.md)
-- [Open: moved helper loses cached keys](bug-moved-helper-loses-cached-keys.md)
+- [Open: an upload for a key that is gone is acknowledged during a Helper's move](bug-moved-helper-loses-cached-keys.md)
 - [A node that was moved to another machine and back lost acknowledged reports](bug-moved-node-comes-home.md)
 - [A moved task could not get `keep_results`](bug-moved-task-cannot-keep-results.md)
 - [A task that moved to a new splitsum cluster lost the reports of clients with saved keys](bug-moved-task-loses-cached-keys.md)
-- [Open: moved task loses collect early](bug-moved-task-loses-collect-early.md)
+- [A moved task lost `collect_early`](bug-moved-task-loses-collect-early.md)
 - [Open: nanoseconds count as milliseconds](bug-nanoseconds-count-as-milliseconds.md)
 - [Go's HTTP/2 client lost an upload when a window narrowed](bug-narrowed-window-resets-go.md)
-- [Open: new collector asks for no backup](bug-new-collector-asks-for-no-backup.md)
+- [`partner collectors` asked for no backup](bug-new-collector-asks-for-no-backup.md)
 - [A moved Helper's first key is refused if the old one had its ID](bug-new-helpers-first-key-is-refused.md)
 - [A busy node closed a new proxy whose requests were whole](bug-new-proxy-is-closed.md)
 - [`task import --never-ran-elsewhere` ignored the file's `starts_at`](bug-new-task-ignores-its-start.md)
+- [The advice for a new upload made a retry count twice](bug-new-upload-advice-counts-the-retry-twice.md)
 - [A new watcher sealed a held hour in the middle of a rush](bug-new-watcher-ends-a-hold.md)
-- [Open: newest disks halt control](bug-newest-disks-halt-control.md)
+- [Putting the newest disks back halted control](bug-newest-disks-halt-control.md)
 - [Overlapping runs of `--next` each printed the same batch](bug-next-repeats-a-batch.md)
 - [`--next` skipped a batch that it could not print](bug-next-skips-unprinted-batch.md)
-- [Open: no cancellation after a restore](bug-no-cancellation-after-a-restore.md)
-- [Open: no connection over a long queue](bug-no-connection-over-a-long-queue.md)
+- [After a Leader's restore, a job that had begun could not be cancelled](bug-no-cancellation-after-a-restore.md)
+- [A client could not connect over a round trip of 2 s](bug-no-connection-over-a-long-queue.md)
 - [A cluster had no time after `recover`](bug-no-time-after-recover.md)
 - [One node that the Helper's proxy refused blocked every hour](bug-node-refused-by-proxy-blocks-hours.md)
 - [One node that could not reach the Helper blocked every hour](bug-node-without-helper-blocks-hours.md)
-- [Open: old built in key is forgotten](bug-old-built-in-key-is-forgotten.md)
+- [The Leader forgot a key that clients had built in](bug-old-built-in-key-is-forgotten.md)
 - [A command of 0.4.0 failed at format 5, but had taken effect](bug-old-command-fails-but-acts.md)
-- [Open: old copies reuse a key id](bug-old-copies-reuse-a-key-id.md)
+- [After old copies, a new key took a lost key's ID](bug-old-copies-reuse-a-key-id.md)
 - [An old disk made a node forget whom to trust](bug-old-directory-replaces-newer-pins.md)
 - [Old copies of every disk were served as the present](bug-old-disks-after-a-reboot.md)
 - [The `join` of 0.4.0 succeeded at format 5, and the node was then shut out](bug-old-join-succeeds-and-is-shut-out.md)
-- [Open: old key is taken after a week](bug-old-key-is-taken-after-a-week.md)
+- [After its first week, a Leader acknowledged reports for an earlier server's key](bug-old-key-is-taken-after-a-week.md)
 - [A node restored from an old backup of its keys trusted nobody](bug-old-keys-backup-trusts-nobody.md)
 - [A leader on 0.4.0 sends a damaged snapshot again and again](bug-old-leader-resends-a-damaged-snapshot.md)
 - [A node of 0.4.0 ignored a repair of `collect_early`](bug-old-node-ignores-a-repair-of-collect-early.md)
+- [An old number took a new batch in Python, and after `--all`](bug-old-number-in-python-takes-a-new-batch.md)
 - [An old number took a new batch at a Leader of other software](bug-old-number-takes-a-new-batch.md)
-- [Open: old restore wipes sums in a move](bug-old-restore-wipes-sums-in-a-move.md)
+- [An old restore reset sums after an upgrade](bug-old-restore-wipes-sums-after-an-upgrade.md)
+- [An old restore of an earlier Leader wiped the Helper's sums](bug-old-restore-wipes-sums-in-a-move.md)
+- [A retry after 30 days counted twice](bug-old-unfinished-upload-is-forgotten.md)
 - [A checkpoint loaded the state of the one before](bug-older-state-in-checkpoint.md)
-- [Open: once never ends](bug-once-never-ends.md)
+- [`--once` always failed for a `batch_size` task at other software](bug-once-always-fails-at-a-foreign-sized-task.md)
+- [Open: once misjudges a filling task](bug-once-misjudges-a-filling-task.md)
+- [`collect --all --once` never ended beside a busy `batch_size` task](bug-once-never-ends.md)
 - [One 400 counted as a passed test](bug-one-400-passes-the-test.md)
 - [One bad header failed every upload on a proxy's connection](bug-one-bad-header-fails-a-proxy.md)
 - [One HTTP/2 connection stalled a whole node](bug-one-connection-stalls-a-node.md)
@@ -387,58 +423,73 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: one stalled stream cuts its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
 - [One slow snapshot held up every other](bug-one-thread-verifies-all-snapshots.md)
 - [The other operator can cost acknowledged reports](bug-other-operator-costs-reports.md)
-- [Open: other piped input passes for a retry](bug-other-piped-input-passes-for-a-retry.md)
+- [Other piped input passed for a retry](bug-other-piped-input-passes-for-a-retry.md)
+- [Open: other software costs reports](bug-other-software-costs-reports.md)
+- [After a Leader's outage, new reports went into a batch that had expired at the Helper](bug-outage-fills-an-expired-batch.md)
 - [An outage of the Helper can look like a move (partly open)](bug-outage-looks-like-a-move.md)
-- [Open: outbox after a restore](bug-outbox-after-a-restore.md)
-- [Open: outbox blocked by one value](bug-outbox-blocked-by-one-value.md)
-- [Open: outbox dates during an outage](bug-outbox-dates-during-an-outage.md)
-- [Open: outbox drops a value an hour early](bug-outbox-drops-a-value-an-hour-early.md)
-- [Open: outbox folder is cleared](bug-outbox-folder-is-cleared.md)
-- [Open: outbox on a full disk](bug-outbox-on-a-full-disk.md)
-- [Open: outbox power cut in a record](bug-outbox-power-cut-in-a-record.md)
-- [Open: outbox with a wrong clock](bug-outbox-with-a-wrong-clock.md)
+- [An outbox deleted its queue at a restored Leader](bug-outbox-after-a-restore.md)
+- [One damaged value blocked an outbox](bug-outbox-blocked-by-one-value.md)
+- [An outbox dated its values while the Leader was down](bug-outbox-dates-during-an-outage.md)
+- [An outbox dropped a value that was an hour early](bug-outbox-drops-a-value-an-hour-early.md)
+- [An outbox never recovered from the deletion of its folder](bug-outbox-folder-is-cleared.md)
+- [An outbox sent nothing from a full disk](bug-outbox-on-a-full-disk.md)
+- [An outbox paused for ever after a `task_interval`](bug-outbox-outlives-the-task-interval.md)
+- [A power cut during `record` deleted the value before it](bug-outbox-power-cut-in-a-record.md)
+- [One flush on a wrong clock lost the queue](bug-outbox-with-a-wrong-clock.md)
 - [Disks filled sooner than the outlook of `status` said](bug-outlook-leaves-out-the-log.md)
+- [Open: overload and deadlines give no warning](bug-overload-and-deadlines-give-no-warning.md)
 - [Uploads that fail under overload](bug-overload-resets-browsers.md)
+- [Fixed: overtaken junk fills the disks](bug-overtaken-junk-fills-the-disks.md)
+- [Open: padded batch shows a measurement](bug-padded-batch-shows-a-measurement.md)
 - [A page could not read a full node's 503](bug-page-cannot-read-a-503.md)
 - [Open: page drops partial samples](bug-page-drops-partial-samples.md)
 - [The status page showed what it did not know as fact](bug-page-shows-unknown-as-known.md)
 - [A passed test outlived a wrong repair of the Helper](bug-passed-test-outlives-repair.md)
+- [A paused node took a revoked token](bug-paused-node-takes-a-revoked-token.md)
 - [Open: paused node takes revoked token](bug-paused-node-takes-revoked-token.md)
 - [A paused task's old reports stayed queued](bug-paused-task-keeps-old-reports.md)
-- [Open: paused task stops the others](bug-paused-task-stops-the-others.md)
+- [A paused task stopped other uploads for good](bug-paused-task-stops-the-others.md)
 - [A gateway's error put the Helper's token into logs](bug-peer-error-logs-token.md)
-- [Open: peer rotation readmits old leader](bug-peer-rotation-readmits-old-leader.md)
+- [A routine rotation let an earlier Leader spoil batches](bug-peer-rotation-readmits-old-leader.md)
+- [`restore` called a piped backup damaged](bug-piped-backup-is-called-damaged.md)
+- [Lead: a selected batch seems to keep its places after an expiry](bug-places-held-after-an-expiry.md)
 - [A planned end that passed in an outage took effect late](bug-planned-end-passes-in-an-outage.md)
 - [Open: pod in another zone](bug-pod-in-another-zone.md)
 - [Open: pods cannot be recovered](bug-pods-cannot-be-recovered.md)
 - [Open: pods with public addresses](bug-pods-with-public-addresses.md)
-- [Open: power cut in a move needs recover](bug-power-cut-in-a-move-needs-recover.md)
+- [A power cut in a move waited for an unrelated spare](bug-power-cut-in-a-move-needs-recover.md)
 - [A power cut while groups were founded cost two minutes](bug-power-cut-while-founding.md)
 - [`task propose` made the collector's private key on the Leader](bug-proposal-makes-the-collectors-key.md)
+- [Open: a proposed or imported task can pass the limit on open sums](bug-proposal-skips-the-limit-on-sums.md)
 - [Proposing or accepting a task again with a new token said that it had, and changed nothing](bug-propose-again-changes-nothing.md)
 - [Ordinary proxies were charged until the port was full](bug-proxies-were-overcharged.md)
 - [A proxy in use was closed beside stalled strangers](bug-proxy-is-taken-for-a-hoarder.md)
 - [Behind nginx, `upload` called a counted DAP-09 report `refused`](bug-proxy-s-retry-looks-like-a-refusal.md)
-- [Open: proxy variable is dropped in silence](bug-proxy-variable-is-dropped-in-silence.md)
+- [Ordinary forms of `HTTPS_PROXY` were ignored](bug-proxy-variable-is-dropped-in-silence.md)
 - [`--prune` ended another collector's tasks](bug-prune-ends-another-collectors-tasks.md)
+- [Python counted whatever converted to a number](bug-python-takes-whatever-converts.md)
 - [A quiet proxy's HTTP/2 connection was cut off after 40 s](bug-quiet-proxy-is-cut-off.md)
-- [Open: quiet tasks slow every batch](bug-quiet-tasks-slow-every-batch.md)
+- [Following quiet tasks slowed every batch](bug-quiet-tasks-slow-every-batch.md)
 - [A triple that was down was given to spares, and then waited for strangers](bug-quorumless-triple-is-moved.md)
 - [A range of times was read as a time with an offset](bug-range-read-as-an-offset.md)
-- [Open: reboot after 35 s stops groups](bug-reboot-after-35-s-stops-groups.md)
+- [Open: rare stalls and ceilings](bug-rare-stalls-and-ceilings.md)
+- [A reboot 35 s after a death stopped groups](bug-reboot-after-35-s-stops-groups.md)
+- [Open: a reboot just as the excuse falls due](bug-reboot-as-the-excuse-falls-due.md)
 - [Three waits that only the operator ends](bug-rebooted-voter-waits-for-a-silent-one.md)
-- [Open: rebuilt node never starts again](bug-rebuilt-node-never-starts-again.md)
+- [A node that had rebuilt a replica with a bad inode never started again](bug-rebuilt-node-never-starts-again.md)
+- [The end of a recall could undo a commit](bug-recall-ends-before-a-sync.md)
 - [A recall of excused voters undid commits](bug-recall-undoes-a-commit.md)
 - [`recover` as root left a node that could not start](bug-recover-as-root.md)
 - [`recover` asked too few nodes](bug-recover-asks-too-few-nodes.md)
-- [Open: recover counts excused voters](bug-recover-counts-excused-voters.md)
+- [Open: recover believes short lists](bug-recover-believes-short-lists.md)
+- [`recover` refused groups that were down for good](bug-recover-counts-excused-voters.md)
 - [`recover` on a damaged survivor deleted the sound one](bug-recover-forces-a-damaged-replica.md)
 - [`recover` on control shut out the nodes that had joined since](bug-recover-forgets-joins.md)
 - [`recover` overruled a running node that had joined while this one was down](bug-recover-ignores-a-newcomer.md)
 - [`recover` overruled a survivor that had gone on alone and rebooted](bug-recover-overrules-a-stranded-survivor.md)
-- [Open: recover stalls a sized task](bug-recover-stalls-a-sized-task.md)
-- [Open: recover under load withholds hours](bug-recover-under-load-withholds-hours.md)
-- [Open: recover while catching up](bug-recover-while-catching-up.md)
+- [After `recover`, other software refused a job for good](bug-recover-stalls-a-sized-task.md)
+- [`recover` under load withheld every open hour](bug-recover-under-load-withholds-hours.md)
+- [After `recover` on a node that was catching up, its lanes never freed their logs](bug-recover-while-catching-up.md)
 - [A recovered control used its numbers again](bug-recovered-control-reuses-numbers.md)
 - [A recovery waited for a learner that would never answer](bug-recovery-waits-for-a-removed-learner.md)
 - [A cluster that is founded again loses a new task's reports for its cached key (partly open)](bug-refounded-cluster-loses-cached-keys.md)
@@ -447,66 +498,81 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Some refused uploads were in no metric or alarm](bug-refusals-missing-from-metrics.md)
 - [A test job that a proxy refuses is taken for an answer](bug-refused-test-taken-for-an-answer.md)
 - [Rejected reports filled a Helper's memory](bug-rejected-reports-fill-a-helper.md)
-- [Open: relaunch after old copies is short](bug-relaunch-after-old-copies-is-short.md)
-- [Open: relaunched batch size task stalls](bug-relaunched-batch-size-task-stalls.md)
+- [A task that was launched again after old copies released a short total](bug-relaunch-after-old-copies-is-short.md)
+- [A relaunched `batch_size` task counted nothing](bug-relaunched-batch-size-task-stalls.md)
 - [A relay could make a counted report look unsent](bug-relay-forges-retry.md)
 - [Behind a relay, a counted report was called refused](bug-relay-retry-looks-like-a-refusal.md)
 - [Behind the manual's relay, one silent node failed a third of all uploads](bug-relay-waits-on-a-silent-node.md)
 - [Open: releases shows another partners batch](bug-releases-shows-another-partners-batch.md)
+- [`releases` showed another partner's batch](bug-releases-shows-anothers-batch.md)
 - [Behind nginx, a report that was made again counted twice](bug-remade-report-counts-twice.md)
 - [`member remove` was refused because of the wait that it was to end](bug-removal-refused-for-its-own-wait.md)
 - [A killed `member remove a b` could not be run again](bug-remove-cannot-be-run-again.md)
-- [Open: removed collector gets results](bug-removed-collector-gets-results.md)
-- [Open: removed partner keeps deleted task](bug-removed-partner-keeps-deleted-task.md)
-- [Open: repair allows early release](bug-repair-allows-early-release.md)
+- [A removed collector still got results](bug-removed-collector-gets-results.md)
+- [`partner remove` left deleted tasks at the Helper](bug-removed-partner-keeps-deleted-task.md)
+- [A repair let a bucket be released twice](bug-repair-allows-early-release.md)
 - [The sample for a repair missed most reports](bug-repair-sample-misses-most-reports.md)
 - [A repaired task's public file could not be renewed after a rotation](bug-repaired-file-cannot-be-renewed.md)
 - [A task stays paused after a repair, if every inquiry gets 5xx](bug-repaired-helper-stays-paused.md)
 - [One repeated upload a second stopped a follower](bug-repeats-hold-a-follower.md)
 - [A flood of repeats stalled counting on a slow index](bug-repeats-stall-a-slow-index.md)
 - [A replaced token outlived its overlap](bug-replaced-token-keeps-working.md)
+- [The time of a reply depended on its noise](bug-reply-time-shows-the-noise.md)
+- [Open: report amid junk never overtakes](bug-report-amid-junk-never-overtakes.md)
 - [A WebSocket request through haproxy failed the other uploads on its connection](bug-reset-of-an-unopened-stream.md)
+- [Open: a restarted Helper holds its newest batches for ten minutes](bug-restarted-helper-withholds-ended-hours.md)
 - [A node that starts while it cannot call control's triple held every hour](bug-restarted-node-misses-control.md)
+- [Open: restore again on right clocks stalls](bug-restore-again-on-right-clocks-stalls.md)
+- [A Helper ignored its Leader's restore ahead of a move](bug-restore-ahead-of-a-move-mismatches.md)
 - [Open: restore from a pipe](bug-restore-from-a-pipe.md)
-- [Open: restore on fast clocks closes the leader](bug-restore-on-fast-clocks-closes-the-leader.md)
-- [Open: restore renews keep results](bug-restore-renews-keep-results.md)
-- [Open: restore strands a bucket that was ahead](bug-restore-strands-a-bucket-that-was-ahead.md)
-- [Open: restore then power cut halts](bug-restore-then-power-cut-halts.md)
-- [Open: restore undoes a repair](bug-restore-undoes-a-repair.md)
+- [A restore on fast clocks closed 30 days at the healthy Leader](bug-restore-on-fast-clocks-closes-the-leader.md)
+- [A restore renewed `keep_results`](bug-restore-renews-keep-results.md)
+- [Open: a restore revives a revoked token](bug-restore-revives-a-revoked-token.md)
+- [A restore left open a bucket that could never match](bug-restore-strands-a-bucket-that-was-ahead.md)
+- [A power cut after one disk's restore halted control](bug-restore-then-power-cut-halts.md)
+- [A restore undid a repair](bug-restore-undoes-a-repair.md)
 - [Open: restored first pod never joins](bug-restored-first-pod-never-joins.md)
-- [Open: restored helper keeps deleted task](bug-restored-helper-keeps-deleted-task.md)
-- [Open: restored helper readmits old leader](bug-restored-helper-readmits-old-leader.md)
+- [Open: restored helper costs counted reports](bug-restored-helper-costs-counted-reports.md)
+- [A restored Helper kept an agreement's only deleted task](bug-restored-helper-keeps-deleted-task.md)
+- [A restored Helper let an earlier Leader in again](bug-restored-helper-readmits-old-leader.md)
+- [A result that stalled late hung `collect`](bug-result-that-stalls-late-hangs-collect.md)
 - [A resumed upload never fetched the new key](bug-resume-keeps-a-closed-key.md)
 - [A resumed upload called counted lines refused](bug-resumed-upload-calls-counted-lines-refused.md)
-- [Open: retry after a deployment counts twice](bug-retry-after-a-deployment-counts-twice.md)
-- [Open: retry beside a stopping upload](bug-retry-beside-a-stopping-upload.md)
+- [A retired key was lost unseen](bug-retired-key-is-lost-unseen.md)
+- [A retry under another path counted twice](bug-retry-after-a-deployment-counts-twice.md)
+- [A retry beside a stopping upload counted twice](bug-retry-beside-a-stopping-upload.md)
 - [New tasks took a revoked collector's token](bug-revoked-collector-token-returns.md)
+- [A revoked token outlived the last task that had it](bug-revoked-token-outlives-a-deleted-task.md)
 - [A command that root ran took `admin.toml` from the node's user](bug-root-takes-the-profile.md)
 - [A directory with a roster and no pins did not survive its encoding](bug-roster-read-as-pins.md)
 - [A follower's rotated record got a batch twice](bug-rotated-record-repeats.md)
 - [Rotating again with no overlap did nothing, and said that it had](bug-rotating-again-does-nothing.md)
 - [A shared credential's rotation, cut short twice, left tasks behind](bug-rotation-cut-short-twice.md)
+- [Rotating the record ended the follower](bug-rotation-ends-the-follower.md)
+- [Open: rotation freezes a moves start](bug-rotation-freezes-a-moves-start.md)
 - [`key rotate-collector --credential` locked collectors out](bug-rotation-locks-collectors-out.md)
-- [Open: rotation takes a lost keys id](bug-rotation-takes-a-lost-keys-id.md)
+- [A Helper with many keys stayed on a lost key's ID](bug-rotation-takes-a-lost-keys-id.md)
 - [Open: round at a hung helper](bug-round-at-a-hung-helper.md)
 - [A saturated relay kept one thread](bug-saturated-relay-keeps-one-thread.md)
 - [Open: scaling down fails uploads](bug-scaling-down-fails-uploads.md)
 - [A second `--input` dropped the first](bug-second-input-drops-the-first.md)
 - [Behind a cache, a second refusal brought a closed key back](bug-second-refusal-brings-the-old-key-back.md)
-- [Open: second restore stalls for good](bug-second-restore-stalls-for-good.md)
+- [A second restore of a Leader stalled for good](bug-second-restore-stalls-for-good.md)
 - [An upgrade that was taken back and made again stopped the cluster](bug-second-upgrade-freezes-groups.md)
-- [Open: second voter is not replaced](bug-second-voter-is-not-replaced.md)
+- [Open: control replaces no second lost voter](bug-second-voter-is-not-replaced.md)
 - [A short hour keeps a follower's doubt, so a second spell of 404s skips live hours](bug-short-hour-keeps-a-followers-doubt.md)
 - [Bulk uploads of very short reports took several times their size](bug-short-reports-take-memory.md)
 - [A short upload never said how to resume](bug-short-upload-never-says-how-to-resume.md)
 - [One node with bad links stopped all counting](bug-sick-node-keeps-the-lead.md)
-- [Open: signal fails record](bug-signal-fails-record.md)
+- [A harmless signal failed `record`](bug-signal-fails-record.md)
 - [No spare stepped in while control's lead kept changing](bug-silence-timed-afresh-by-each-leader.md)
-- [Open: six pods found two clusters](bug-six-pods-found-two-clusters.md)
-- [Open: sized task stalls after a refusal](bug-sized-task-stalls-after-a-refusal.md)
-- [Open: sized task stalls after a restart](bug-sized-task-stalls-after-a-restart.md)
+- [Six pods founded two clusters](bug-six-pods-found-two-clusters.md)
+- [A task with a batch size stalled after a refusal](bug-sized-task-stalls-after-a-refusal.md)
+- [A task with a batch size stalled after a restart](bug-sized-task-stalls-after-a-restart.md)
+- [Cases that skip a day could not be set up on a busy machine](bug-skipped-days-need-spare-cores.md)
 - [A call that was under way outlived `key reset-admin`](bug-slow-call-outlives-a-reset.md)
-- [Open: slow client keeps a lost key](bug-slow-client-keeps-a-lost-key.md)
+- [A slow client never replaced a Helper's lost key](bug-slow-client-keeps-a-lost-key.md)
+- [A clock that was three days slow passed the probe](bug-slow-clock-passes-the-probe.md)
 - [Open: slow handshakes beside a refusing address](bug-slow-handshakes-beside-a-refusing-address.md)
 - [A slow Helper or a narrow link made the backlog grow without end](bug-slow-helper-collapses.md)
 - [A slow Helper's keys were never reviewed](bug-slow-helper-hides-its-keys.md)
@@ -514,17 +580,20 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A slow Helper never counted as a witness of the time](bug-slow-helper-never-gives-its-time.md)
 - [A slow Helper that vouches never got its share through](bug-slow-helper-never-vouches-for-its-share.md)
 - [One node's slow `keys_dir` slowed the whole cluster](bug-slow-keys-disk-slows-the-cluster.md)
+- [A slow reply showed the Leader a relayed client's address](bug-slow-reply-unmasks-a-relayed-client.md)
 - [A share that took the Helper over 20 s never came](bug-slow-share-never-comes.md)
 - [Slow uploads were refused beside idle connections](bug-slow-upload-refused-beside-idle-connections.md)
 - [A Helper whose clock was behind kept the Leader's time behind for good](bug-slow-witness-keeps-time-behind.md)
 - [Open: small pool falls behind](bug-small-pool-falls-behind.md)
 - [`upload` did not get past a proxy's limit below 512 KB](bug-small-size-limit-stops-upload.md)
 - [A node refused uploads for a start that had been lifted](bug-stale-node-refuses-lifted-start.md)
-- [Open: stalled job gets a final 408](bug-stalled-job-gets-a-final-408.md)
+- [A job whose body stalled got a status that Janus takes as final](bug-stalled-job-gets-a-final-408.md)
+- [Open: stalled strangers get bulk uploads a 503](bug-stalled-strangers-cause-503s.md)
 - [An overloaded Leader stored uploads only for senders that had left](bug-starved-leader-stops-accepting.md)
 - [`status` was healthy while a restarted node was far behind](bug-status-is-healthy-beside-a-laggard.md)
 - [Open: status page misleads](bug-status-page-misleads.md)
-- [Open: step forward stops rotation](bug-step-forward-stops-rotation.md)
+- [Fixed: step forward expires a filling batch](bug-step-forward-expires-a-filling-batch.md)
+- [A brief step forward of the clocks stopped rotation](bug-step-forward-stops-rotation.md)
 - [A step of the clocks misdated a token's overlap and a task's end](bug-step-misdates-an-overlap.md)
 - [SIGTERM cut off a slow upload](bug-stop-cuts-a-slow-upload.md)
 - [Stopping `collect` destroyed a batch at a Janus Leader](bug-stopped-collect-deletes-a-foreign-result.md)
@@ -535,8 +604,9 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Behind a proxy that strips headers, a mistyped verify key costs reports (partly open)](bug-stripped-headers-hide-a-wrong-key.md)
 - [A follower whose disk hung held a proposal until its deadline](bug-stuck-follower-holds-a-proposal.md)
 - [A proxy's success was taken for the Leader's](bug-success-page-taken-for-dap.md)
-- [Open: task recover hits other tasks](bug-task-recover-hits-other-tasks.md)
-- [Open: taskprov skips the limit on sums](bug-taskprov-skips-the-limit-on-sums.md)
+- [Open: a new Leader's restore drops the earlier Leader's sums](bug-successors-restore-wipes-earlier-buckets.md)
+- [`task recover` of one task dropped the reports of others](bug-task-recover-hits-other-tasks.md)
+- [Launched tasks skipped the limit on open sums](bug-taskprov-skips-the-limit-on-sums.md)
 - [Open: tasks are confirmed slowly](bug-tasks-are-confirmed-slowly.md)
 - [Some tests failed now and then](bug-tests-that-failed-on-a-busy-machine.md)
 - [A follower exited if its token was replaced before its first poll](bug-token-replaced-before-first-poll.md)
@@ -544,31 +614,35 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Two followers on one position wrote each batch twice](bug-two-followers-on-one-position.md)
 - [A superseded machine that still ran deposed its replacement without end](bug-two-incarnations-depose-each-other.md)
 - [Two tasks shared their files and credential](bug-two-names-share-their-files.md)
-- [Open: two states share a version](bug-two-states-share-a-version.md)
+- [Two states of the metadata could share a version](bug-two-states-share-a-version.md)
+- [A Leader could not repair two vector types](bug-two-types-cannot-be-repaired.md)
 - [After a zone's outage, groups kept two voters in one zone](bug-two-voters-stay-in-one-zone.md)
 - [Unfilled batches of other software stopped a task at the Helper](bug-unfilled-batches-stop-the-helper.md)
+- [Open: an upload is taken for a Helper that has moved without its key](bug-unlinked-helper-with-new-keys.md)
 - [A witness whose volume was not mounted was made anew](bug-unmounted-witness-hides-old-disks.md)
-- [Open: unread refusals pass the memory limit](bug-unread-refusals-pass-the-memory-limit.md)
+- [Unread HTTP/2 replies took a node past its memory](bug-unread-refusals-pass-the-memory-limit.md)
 - [An unreadable witness counted as none](bug-unreadable-witness-counts-as-none.md)
-- [Open: unseen damage stops a rebuild](bug-unseen-damage-stops-a-rebuild.md)
+- [Damage that nothing read stopped a group when another disk was replaced](bug-unseen-damage-stops-a-rebuild.md)
 - [A difference that no test showed got every report rejected](bug-unseen-difference-rejects-all.md)
 - [A task that had counted nothing read its whole ledger for each job](bug-unused-task-reads-its-ledger-for-each-job.md)
-- [Open: upgraded helper cannot end a task](bug-upgraded-helper-cannot-end-a-task.md)
+- [Two tests of the upgrade depended on the time](bug-upgrade-tests-raced.md)
+- [An upgraded Helper could not end a task](bug-upgraded-helper-cannot-end-a-task.md)
 - [Uploads were acknowledged for an hour that had just been expired](bug-upload-after-expire-earlier.md)
 - [`upload` got nothing through below about 150 kbit/s](bug-upload-below-150-kbit.md)
 - [`Client::upload` did not compile in `tokio::spawn`](bug-upload-cannot-be-spawned.md)
 - [`upload` never finished on a slow uplink](bug-upload-on-a-slow-uplink.md)
 - [`upload` refused files in /proc and /sys](bug-upload-refuses-kernel-files.md)
 - [A cluster did not serve the path in its own URL](bug-url-with-a-path-is-not-served.md)
-- [Open: usage ignores x wing](bug-usage-ignores-x-wing.md)
-- [Open: usage is zero after a restore](bug-usage-is-zero-after-a-restore.md)
+- [Open: `partner usage` ignores X-Wing's bytes](bug-usage-ignores-x-wing.md)
+- [`partner usage` billed 0 after a restore](bug-usage-is-zero-after-a-restore.md)
 - [The watermark stood still while control's lead kept changing](bug-watermark-waits-for-steady-control.md)
 - [Open: whole http2 upload goes with its client](bug-whole-http2-upload-goes-with-its-client.md)
-- [Open: withdrawn name stays taken](bug-withdrawn-name-stays-taken.md)
+- [Open: whole restore goes unnoticed](bug-whole-restore-goes-unnoticed.md)
+- [A withdrawn name stayed taken](bug-withdrawn-name-stays-taken.md)
 - [One wrong Helper address made the Leader refuse a sound key for a week](bug-wrong-address-condemns-a-key.md)
 - [With the wrong authority, `collect` retried for ever](bug-wrong-authority-retries-for-ever.md)
 - [One wrong clock admitted reports from years ahead](bug-wrong-clock-admits-the-far-future.md)
 - [One wrong clock refused uploads after a long stop](bug-wrong-clock-after-a-stop.md)
 - [One wrong clock refused every token that was in its overlap](bug-wrong-clock-ends-an-overlap.md)
-- [Open: wrong verify key keeps costing](bug-wrong-verify-key-keeps-costing.md)
+- [A wrong verify key at other software went on costing reports](bug-wrong-verify-key-keeps-costing.md)
 - [A time with a zone's name was read as UTC](bug-zone-name-is-ignored.md)
