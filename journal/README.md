@@ -402,6 +402,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A node of 0.4.0 ignored a repair of `collect_early`](bug-old-node-ignores-a-repair-of-collect-early.md)
 - [An old number took a new batch in Python, and after `--all`](bug-old-number-in-python-takes-a-new-batch.md)
 - [An old number took a new batch at a Leader of other software](bug-old-number-takes-a-new-batch.md)
+- [Open: old recover lets a 409 spoil a batch](bug-old-recover-lets-a-409-spoil-a-batch.md)
 - [An old restore reset sums after an upgrade](bug-old-restore-wipes-sums-after-an-upgrade.md)
 - [An old restore of an earlier Leader wiped the Helper's sums](bug-old-restore-wipes-sums-in-a-move.md)
 - [A retry after 30 days counted twice](bug-old-unfinished-upload-is-forgotten.md)
@@ -491,6 +492,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`recover` under load withheld every open hour](bug-recover-under-load-withholds-hours.md)
 - [After `recover` on a node that was catching up, its lanes never freed their logs](bug-recover-while-catching-up.md)
 - [A recovered control used its numbers again](bug-recovered-control-reuses-numbers.md)
+- [Open: recovered control stays held](bug-recovered-control-stays-held.md)
 - [A recovery waited for a learner that would never answer](bug-recovery-waits-for-a-removed-learner.md)
 - [A cluster that is founded again loses a new task's reports for its cached key (partly open)](bug-refounded-cluster-loses-cached-keys.md)
 - [A lane's refusal was sent before it was written](bug-refusal-replied-before-written.md)
@@ -586,6 +588,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A Helper whose clock was behind kept the Leader's time behind for good](bug-slow-witness-keeps-time-behind.md)
 - [Open: small pool falls behind](bug-small-pool-falls-behind.md)
 - [`upload` did not get past a proxy's limit below 512 KB](bug-small-size-limit-stops-upload.md)
+- [Open: snapshot from before the upgrade](bug-snapshot-from-before-the-upgrade.md)
 - [A node refused uploads for a start that had been lifted](bug-stale-node-refuses-lifted-start.md)
 - [A job whose body stalled got a status that Janus takes as final](bug-stalled-job-gets-a-final-408.md)
 - [Open: stalled strangers get bulk uploads a 503](bug-stalled-strangers-cause-503s.md)

@@ -260,6 +260,13 @@ fn a_move_that_began_before_the_upgrade_is_called_off_without_a_loss() {
     assert_case_passes("old-restore-wipes-sums-after-an-upgrade", "released");
 }
 
+#[test]
+#[ignore = "builds the last release, and takes minutes"]
+#[should_panic = "FAIL: "]
+fn a_machines_snapshot_from_before_its_upgrade_undoes_no_commit() {
+    assert_case_passes("snapshot-from-before-the-upgrade", "released");
+}
+
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);
