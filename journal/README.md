@@ -383,6 +383,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The advice for a new upload made a retry count twice](bug-new-upload-advice-counts-the-retry-twice.md)
 - [A new watcher sealed a held hour in the middle of a rush](bug-new-watcher-ends-a-hold.md)
 - [Putting the newest disks back halted control](bug-newest-disks-halt-control.md)
+- [Open: newest disks halt six nodes](bug-newest-disks-halt-six-nodes.md)
 - [Overlapping runs of `--next` each printed the same batch](bug-next-repeats-a-batch.md)
 - [`--next` skipped a batch that it could not print](bug-next-skips-unprinted-batch.md)
 - [After a Leader's restore, a job that had begun could not be cancelled](bug-no-cancellation-after-a-restore.md)

@@ -161,6 +161,7 @@ pub(crate) async fn settle_after_jobs(context: Arc<JobContext>, lane: GroupId) {
             let settle_own = async {
                 let mut places = known.read(core, task).await?;
                 places.held.retain(|_, held| held.lane == lane);
+                // Format 6 keeps the places of an expired batch until another begins.
                 let are_kept = places.batch.0 == 0 && !core.can(Capability::RedatedPlaces);
                 settle(core, task, &places).await.map(|_| places.held.is_empty() || are_kept)
             };
