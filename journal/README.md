@@ -287,6 +287,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One full disk and a power cut stopped two sound nodes](bug-full-disk-stops-recovery.md)
 - [A Leader whose disks are full cannot replace a lost voter of control](bug-full-leader-cannot-replace-a-control-voter.md)
 - [A voter of control could not catch up on a Leader whose backlog had filled the disks](bug-full-leader-strands-a-control-voter.md)
+- [A full Leader's shards spent its reserve each minute](bug-full-leader-writes-each-minute.md)
 - [A node with no room agreed to a format that it could not record](bug-full-node-agrees-to-a-format.md)
 - [A spare with a full disk was given a lost node's place](bug-full-spare-is-chosen.md)
 - [Two reports from the future held a sound hour](bug-future-report-holds-the-hour.md)

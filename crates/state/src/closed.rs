@@ -60,6 +60,12 @@ impl Closed {
         }
     }
 
+    /// Whether nothing but expiry has happened since `earlier`.
+    pub fn has_only_aged_since(&self, earlier: &Self) -> bool {
+        (&self.sealed, &self.collected, self.has_ended())
+            == (&earlier.sealed, &earlier.collected, earlier.has_ended())
+    }
+
     /// Whether `bucket` takes reports.
     pub fn is_open(&self, bucket: Bucket) -> bool {
         self.state(bucket) == BucketState::Open
