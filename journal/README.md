@@ -26,6 +26,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Idle and stalled connections](connections.md)
 - [Copying a stuck backlog fast enough](copying-a-backlog.md)
 - [What a request costs at the door, and what binds it](cost-of-a-request.md)
+- [What the fixes after 0.6.0 cost](cost-of-the-fixes-after-0.6.0.md)
 - [Deleting tasks and results](deleting.md)
 - [The threads that wait for the disk](disk-threads.md)
 - [Which reports drain first](drain-order.md)
@@ -564,6 +565,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A second restore of a Leader stalled for good](bug-second-restore-stalls-for-good.md)
 - [An upgrade that was taken back and made again stopped the cluster](bug-second-upgrade-freezes-groups.md)
 - [Open: control replaces no second lost voter](bug-second-voter-is-not-replaced.md)
+- [Open: a simulated run overfills a batch](bug-seed-overfills-a-batch.md)
 - [A short hour keeps a follower's doubt, so a second spell of 404s skips live hours](bug-short-hour-keeps-a-followers-doubt.md)
 - [Bulk uploads of very short reports took several times their size](bug-short-reports-take-memory.md)
 - [A short upload never said how to resume](bug-short-upload-never-says-how-to-resume.md)

@@ -15,3 +15,5 @@ those lie within one of the standby's appends, so the loan still fits.
 
 **Tests.** The case `long-loan-never-arrives` makes a loan only in some runs. So
 `more_entries_than_fit_in_a_frame_are_borrowed_from_a_full_node`, in `multiraft`'s `hosts`, forces one.
+
+**Still open.** In one of three runs of CI, the hour gave no result after 62 loans, until the full disk had room. The cause is not known, and the case is marked as one that may fail.

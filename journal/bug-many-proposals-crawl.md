@@ -9,3 +9,5 @@ Found by a model tester, on release 0.6.0. The cause comes from reading the code
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/many-proposals-crawl`, expected to fail.
+
+**Still open.** One of the 32 commands failed with no message, in one of three runs of CI. The cause is not known, and the case is marked as one that may fail.

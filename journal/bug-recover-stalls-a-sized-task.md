@@ -15,3 +15,5 @@ could have one batch withheld.
 
 **Test.** `tests/cases/recover-stalls-a-sized-task`, and
 `a_job_whose_id_has_another_body_is_remade_only_after_a_recovery_and_if_a_test_passes`.
+
+**Still open.** In one run of CI, 460 reports stayed pending and no batch filled, though the Helper had answered no 409. The cause is not known, and the case is marked as one that may fail.
