@@ -300,6 +300,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Withdrawing one task stranded another's reports](bug-held-entry-wedges-a-queue.md)
 - [A Helper's clock that held back every job raised no alarm of its own](bug-held-jobs-hide-the-helpers-clock.md)
 - [Held junk kept valid reports from being counted](bug-held-junk-starves-valid-reports.md)
+- [Open: held task stops the others](bug-held-task-stops-the-others.md)
 - [Open: held tasks hold up the rest](bug-held-tasks-hold-up-the-rest.md)
 - [With `keep_results`, a Helper deleted a share that its Leader never got](bug-helper-deletes-an-unfetched-share.md)
 - [A Helper that started with fast clocks released a bucket early](bug-helper-that-boots-fast-releases-twice.md)
@@ -324,6 +325,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Five junk uploads made a quiet task unhealthy](bug-junk-makes-quiet-task-unhealthy.md)
 - [After `recover control`, a kept lane held up an hour that was collected meanwhile (partly open)](bug-kept-lane-hangs-a-collected-hour.md)
 - [After a stop, keys were dated by the lagging watermark](bug-key-dated-by-the-watermark.md)
+- [Open: key from an outage is lost unseen](bug-key-from-an-outage-is-lost-unseen.md)
 - [Open: keyless pod floods the audit](bug-keyless-pod-floods-the-audit.md)
 - [A killed `collect` left its request](bug-killed-collect-leaves-its-request.md)
 - [A killed follower repeated a batch into a pipe (partly open)](bug-killed-follower-repeats-into-a-pipe.md)
@@ -599,6 +601,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An overloaded Leader stored uploads only for senders that had left](bug-starved-leader-stops-accepting.md)
 - [`status` was healthy while a restarted node was far behind](bug-status-is-healthy-beside-a-laggard.md)
 - [Open: status page misleads](bug-status-page-misleads.md)
+- [Open: step after an outage expires a batch](bug-step-after-an-outage-expires-a-batch.md)
 - [Fixed: step forward expires a filling batch](bug-step-forward-expires-a-filling-batch.md)
 - [A brief step forward of the clocks stopped rotation](bug-step-forward-stops-rotation.md)
 - [A step of the clocks misdated a token's overlap and a task's end](bug-step-misdates-an-overlap.md)

@@ -1,0 +1,23 @@
+# Open: held task stops the others
+
+Found by a model tester, who tried to break a fix. Its report:
+
+Kind: hang. Another trigger for REP8, which is claimed fixed. By reading, 0960c3c2 reopened it. Found by break-last on 99799afa.
+
+Promise: UP9, and the changelog's fix of "A paused task stopped other uploads".
+
+Seen: two tasks have one Helper. One's link is down, and its reports take 30 to 49 of 80 MB of room. The other task has nothing
+
+pending, yet takes no upload in the 40 s watched after all load has ended. `task pause` on the held task ends that in about 10 s.
+
+Cause: `may_hold_up_others` (crates/aggregator/src/leader/aggregation/relocate.rs:106) frees dead log only with several partners
+
+or an operator's pause. By reading, a task that differs, waits for a lost key, or is a second partner's ended task is left out too.
+
+A fix to try: skip the copying only while all of the partner's live tasks are in an outage.
+
+Repeated: 2 of 2 with syncs of 2 s, and 2 of 2 with --lag=0 (no slowed sync, on a busy machine). --control passes (1 run).
+
+**Fix.** None has been tried yet.
+
+**Test.** `tests/cases/held-task-stops-the-others`, expected to fail.
