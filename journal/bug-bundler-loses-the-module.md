@@ -1,12 +1,14 @@
-# Open: bundler loses the module
+# The npm package did not open under Vite's development server
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** A site uses the browser package with Vite, as its README suggests. The outbox must open under Vite
-7's development server. The control uses Vite's build for production.
+**Cause.** That server bundles each dependency into a folder of its own, and leaves the `.wasm` file behind.
 
-**Cause.** `python/lib.rs:38`, `browser/ts/index.ts:63`
+**Fix.** The package's `development` export holds the WebAssembly as base64. Builds for production, and pages without a
+bundler, load the same files as before.
 
-**Fix.** None has been tried yet.
+**Not chosen.** Always embedding it would make every visitor download a third more.
 
-**Test.** `tests/cases/bundler-loses-the-module`, expected to fail.
+**Cost.** The packed package has a second copy of the module.
+
+**Test.** `tests/cases/bundler-loses-the-module`.
