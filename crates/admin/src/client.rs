@@ -98,6 +98,13 @@ impl std::fmt::Display for Overtaken {
     }
 }
 
+/// A call's place among the others that change the cluster.
+struct Turn {
+    revision: AdminRevision,
+    /// When it began, or another call last came first. The cluster worked then, so an outage is counted from there.
+    told_at: Instant,
+}
+
 /// Why one attempt failed.
 enum AttemptError {
     /// The call has to name this revision.
@@ -172,12 +179,12 @@ impl Admin {
     async fn call_past<C: Call>(&self, call: &C, is_stale: fn(&C::Reply) -> bool) -> Result<C::Reply> {
         let started = Instant::now();
         let mut later = None;
-        let mut revision = AdminRevision::default();
+        let mut turn = Turn { revision: AdminRevision::default(), told_at: started };
         loop {
             let mut unreachable = Vec::new();
             let urls = &self.profile.urls;
             for (at, url) in urls.iter().enumerate().cycle().skip(self.first.load(Relaxed)).take(urls.len()) {
-                match self.attempt_in_turn(url, call, &mut revision, started).await {
+                match self.attempt_in_turn(url, call, &mut turn, started).await {
                     Ok(reply) if is_stale(&reply) => later = Some(NO_CONTROL.into()),
                     Ok(reply) => {
                         self.first.store(at, Relaxed);
@@ -191,7 +198,7 @@ impl Admin {
             }
             // A node that was only just started gets a moment, but a cluster that is down is reported quickly.
             let limit = if later.is_some() { self.patience } else { self.patience / 6 };
-            if started.elapsed() >= limit {
+            if turn.told_at.elapsed() >= limit {
                 return Err(anyhow!(
                     later.unwrap_or_else(|| format!("no node answers: {}", unreachable.join("; ")))
                 ));
@@ -205,19 +212,23 @@ impl Admin {
         &self,
         url: &str,
         call: &C,
-        revision: &mut AdminRevision,
+        turn: &mut Turn,
         started: Instant,
     ) -> Result<C::Reply, AttemptError> {
         let (mut gap, mut refusals) = (RETRY_GAP, 0);
         // What gets ahead of a reset may be a thief.
         let patience = self.patience * if C::NAME == ResetAdmin::NAME { 1 } else { TURN_PATIENCES };
         loop {
-            *revision = match self.attempt(url, call, Some(*revision), ATTEMPT_TIMEOUT).await {
+            turn.revision = match self.attempt(url, call, Some(turn.revision), ATTEMPT_TIMEOUT).await {
                 Err(AttemptError::Outdated(latest)) if refusals == 0 || started.elapsed() < patience => {
                     latest
                 }
                 outcome => return outcome,
             };
+            // A first refusal may only follow this call's own failed attempt.
+            if refusals > 0 {
+                turn.told_at = Instant::now();
+            }
             refusals += 1;
             if refusals % TRIES_AT_ONCE == 0 {
                 tokio::time::sleep(gap.mul_f64(rand::random())).await;
