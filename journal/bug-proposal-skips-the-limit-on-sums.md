@@ -1,15 +1,18 @@
-# Open: a proposed or imported task can pass the limit on open sums
+# Partly open: a proposed or imported task could pass the limit on open sums
 
 **Found by.** A model that read the journal.
 
-**How it showed.** `task propose` takes a histogram of 10,000 entries in buckets of a minute. By arithmetic, uploads to
+**How it showed.** `task propose` took a histogram of 10,000 entries in buckets of a minute. By arithmetic, uploads to
 each open bucket would give a lane 1.6 GB of sums.
 
-**Cause.** Sums are kept in memory, and such tasks are checked only above 10,000 entries.
+**Cause.** Sums are kept in memory, and such tasks were checked only above 10,000 entries.
 
-**Why it stays open.** No fix was built. Refusing them, as launches now are, would also refuse the tasks of most drills,
-the demo and several cases: a histogram of 32 in buckets of 4 s is over the limit. Each would need a shorter
-`max_report_age`. Refusing uploads to further buckets once the sums are large would let a stranger shut out honest late
-reports. Sums on disk would end the bug, but need a second store.
+**Fix.** Before it proposes a task that is new, or repaired to more open buckets, a node checks it above 64 entries.
 
-**Test.** `tests/cases/proposal-skips-the-limit-on-sums`, expected to fail.
+**Cost.** Such a task needs a shorter `max_report_age`. Three tasks of a drill and one of a test got one.
+
+**Still open.** Up to 64 entries, in buckets of under 20 s at the default age. Refusing those would refuse the tasks of
+the demo, of most drills and of about fifty cases, and so users' own scenarios. Refusing uploads to further buckets would
+let a stranger shut out honest late reports. Sums on disk would end the bug, but need a second store.
+
+**Test.** `tests/cases/proposal-skips-the-limit-on-sums`. With `--seconds` it is expected to fail.

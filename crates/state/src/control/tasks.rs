@@ -180,6 +180,15 @@ impl TaskSettings {
         if is_long { Self::check_launched_sums(task, max_report_age_secs) } else { Ok(()) }
     }
 
+    /// [`Self::check_launched_sums`] for a task that an operator is about to add. Control must replay what earlier releases
+    /// took, so it applies only [`Self::check_open_sums`].
+    pub fn check_new_sums(&self) -> Result<(), &'static str> {
+        /// Such a sum has at most a kilobyte, so by default only buckets of under 20 s reach the limit. Trials use those.
+        const SHORT_LENGTH: u32 = 64;
+        let is_short = self.task.vdaf.vector().is_none_or(|(length, _)| length <= SHORT_LENGTH);
+        if is_short { Ok(()) } else { Self::check_launched_sums(&self.task, self.max_report_age_secs) }
+    }
+
     /// Refuses vectors in too many buckets at once. Anybody can upload to each open bucket, and each group then keeps a sum
     /// for it in memory. `task` must have passed its own checks.
     pub fn check_launched_sums(task: &Task, max_report_age_secs: u64) -> Result<(), &'static str> {
