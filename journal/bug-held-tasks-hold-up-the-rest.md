@@ -1,11 +1,14 @@
-# Open: held tasks hold up the rest
+# One held partner delayed the other tasks of `collect --all`
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** One held partner delays the other tasks of `--all`.
+**Cause.** A Leader holds each fruitless poll for a second, and the command has 64 places, in one queue. So each poll of a
+sound task waited 16 s behind 1,000 held ones.
 
-**Cause.** `all/worker.rs:249`
+**Fix.** At most 32 of the polls may be held. The others say `Prefer: wait=0`, and the Leader answers them at once.
 
-**Fix.** None has been tried yet.
+**Not chosen.** Priority for tasks that advance: no task has advanced at the start, so the first rounds would be as slow.
 
-**Test.** `tests/cases/held-tasks-hold-up-the-rest`, expected to fail.
+**Cost.** In a crowd, a batch can need one more poll. A Leader of 0.6.0, or a proxy that drops the header, holds as before.
+
+**Test.** `tests/cases/held-tasks-hold-up-the-rest`.

@@ -64,6 +64,7 @@ pub struct Collector {
     trust: Arc<Trust>,
     /// The job of each number that [`Self::collect_batch`] has had.
     had: Arc<Mutex<HashMap<u64, CollectionJob>>>,
+    wants_long_polls: bool,
 }
 
 /// What a collector has seen of the Leader.
@@ -261,6 +262,7 @@ impl Collector {
             authorization,
             trust: Arc::default(),
             had: Arc::default(),
+            wants_long_polls: true,
         })
     }
 
@@ -341,6 +343,11 @@ impl Collector {
                 tokio::time::sleep(backoff.left()).await;
             }
         }
+    }
+
+    /// A collector whose polls a splitsum Leader answers at once, where it would hold them for up to a second.
+    pub fn without_long_polls(self) -> Self {
+        Self { wants_long_polls: false, ..self }
     }
 
     /// Makes the job if the Leader does not have it yet, and asks for its state.
@@ -669,6 +676,7 @@ impl Collector {
         body: Bytes,
         stage: &mut Option<Stage>,
     ) -> Result<Response<Bytes>, Failure> {
+        let head = if self.wants_long_polls { head } else { transport::long_poll::decline(head) };
         let Trust { is_proven, failures, .. } = &*self.trust;
         let inspect = |headers: &_| {
             is_proven.store(true, Relaxed);

@@ -27,6 +27,8 @@ use crate::{
 
 /// How many polls are under way at one Leader, and so how many connections it gets.
 const POLLS_AT_ONCE: usize = 64;
+/// How many of them the Leader may hold. The rest are answered at once, so that no poll queues behind tasks that are held up.
+const LONG_POLLS_AT_ONCE: usize = POLLS_AT_ONCE / 2;
 /// The pause between two polls of a request. It grows by half each time, so that thousands of quiet tasks make few polls.
 const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(60)];
 /// A short batch waits at least a tenth of a bucket between polls, or this long if that is less.
@@ -50,13 +52,19 @@ pub(super) struct Shared {
 pub(super) struct Leader {
     aggregator: Aggregator,
     polls: Semaphore,
+    long_polls: Semaphore,
     /// Since when every poll has failed.
     failing_since: Mutex<Option<Time>>,
 }
 
 impl Leader {
     pub(super) fn new(aggregator: Aggregator) -> Self {
-        Self { aggregator, polls: Semaphore::new(POLLS_AT_ONCE), failing_since: Mutex::default() }
+        Self {
+            aggregator,
+            polls: Semaphore::new(POLLS_AT_ONCE),
+            long_polls: Semaphore::new(LONG_POLLS_AT_ONCE),
+            failing_since: Mutex::default(),
+        }
     }
 
     fn failing_since(&self) -> std::sync::MutexGuard<'_, Option<Time>> {
@@ -282,7 +290,8 @@ impl Worker {
         // Thousands of polls that each time out would hold the run for hours.
         let is_down = leader.failing_since().is_some_and(|since| self.is_long(since, client::now()));
         anyhow::ensure!(self.shared.horizon.is_none() || !is_down, "its Leader is failing");
-        let collector = self.collector()?;
+        let (collector, long_poll) = (self.collector()?, leader.long_polls.try_acquire());
+        let collector = if long_poll.is_ok() { collector } else { collector.without_long_polls() };
         SeenResults::guard_follower(&self.shared.folder, collector.task(), self.follower.job())?;
         let outcome = Box::pin(collector.poll(self.follower.job())).await;
         let answer = Answer::of(outcome, self.follower.job());

@@ -232,7 +232,13 @@ impl DapEndpoint {
                 Box::pin(self.create_collection_job(leader(), job, is_attended, request)).await
             }
             Action::Poll(job) => {
-                let state = Box::pin(leader().collection_jobs.poll(task, job)).await.map_err(refusal)?;
+                let state = Box::pin(leader().collection_jobs.poll(
+                    task,
+                    job,
+                    transport::long_poll::is_wanted(headers),
+                ))
+                .await
+                .map_err(refusal)?;
                 Ok(collection::answer(task, state))
             }
             Action::Abandon(job) => {
@@ -289,7 +295,7 @@ impl DapEndpoint {
         is_attended: bool,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
-        let task = request.task;
+        let (task, may_hold) = (request.task, transport::long_poll::is_wanted(request.headers));
         let refusal = |error| Refusal::of(task.dap().draft, error);
         let (body, _memory) = self
             .read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized(task.owner_key))
@@ -298,7 +304,8 @@ impl DapEndpoint {
             let state = leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
             return Ok(state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state)));
         }
-        let (id, state) = leader.collection_jobs.create(task, &body, is_attended).await.map_err(refusal)?;
+        let (id, state) =
+            leader.collection_jobs.create(task, &body, is_attended, may_hold).await.map_err(refusal)?;
         let reply = collection::answer(task, state);
         let Some(id) = id else { return Ok(reply) };
         Ok(located(reply, task.dap(), Role::Leader, format!("collection_jobs/{id}")))
