@@ -1,4 +1,4 @@
-# Open: once misjudges a filling task
+# `--once` misjudged a filling task
 
 Found by a model tester, who tried to break a fix. Its report:
 
@@ -10,6 +10,8 @@ Kind: promise (FL9, pipeline.md). Two ways, both with a splitsum Leader and a `b
 
 Repeated: 2 of 2 each. Both controls pass.
 
-**Fix.** The first is fixed: a run ends well only on a batch, and never in a wait. The second is open, since the Leader does not say whether a filling batch is growing.
+**Fix.** The first is fixed: a run ends well only on a batch, and never in a wait. For the second, the Leader holds the request for up to 2 s, until the reports from before it have ended, and calls the batch short if it is still not full.
 
-**Test.** `tests/cases/once-misjudges-a-filling-task`, expected to fail.
+**Cost.** A batch that fills during that hold is given up to 2 s later. A Leader whose reports always wait longer, or one of 0.6.0, still gives exit code 1.
+
+**Test.** `tests/cases/once-misjudges-a-filling-task`.

@@ -3,11 +3,14 @@
 //! A key is given a batch only once that is full. Until then its request is refused and leaves no trace, so a collector that
 //! gives up waiting takes no batch away from the next.
 
+use std::time::Duration;
+
 use dap::{BatchNumber, Bucket, Interval, JobId, Obstacle, Problem, ProblemType, selected::Query};
 use state::{
     GroupId,
     control::{AssignBatch, BatchError, FindBatch, FindSuccessor, ReadPlaces},
 };
+use tokio::time::timeout;
 use transport::Stage;
 
 use super::{
@@ -20,6 +23,9 @@ use crate::{
     leader::aggregation::places::settle,
 };
 
+/// Under steady uploads some report is always pending. A request is held for up to this long, until those before it have ended.
+const PENDING_HOLD: Duration = Duration::from_secs(2);
+
 /// The buckets of the batch that the request in `body` has or now gets, or else why there is none. `job` is the ID that the
 /// collector has chosen, if it has.
 pub(super) async fn assign(
@@ -28,6 +34,7 @@ pub(super) async fn assign(
     task: &KnownTask,
     job: Option<JobId>,
     body: &[u8],
+    may_hold: bool,
 ) -> Result<Result<Interval, CollectionState>, RequestError> {
     let query = match (Query::decode(task.dap(), body)?, job) {
         (Query::Next(_), Some(job)) => Query::Next(job.0.into()),
@@ -54,7 +61,19 @@ pub(super) async fn assign(
         if settle_all(core, task).await? && is_drained {
             lack = CollectionState::NoFullBatch { stage: Stage::Short, has_ended: is_over };
         }
-        if core.read(GroupId::CONTROL, &find).await?.is_none() {
+        let mut found = core.read(GroupId::CONTROL, &find).await?;
+        let outlast = async {
+            census.check_complete(core).await?;
+            census.outlast_pending(core, task.key, dated).await
+        };
+        if found.is_none() && may_hold && census.fill(dated).pending > 0 {
+            if let Ok(Ok(())) = timeout(PENDING_HOLD, outlast).await {
+                settle_all(core, task).await?;
+                lack = CollectionState::NoFullBatch { stage: Stage::Short, has_ended: false };
+            }
+            found = core.read(GroupId::CONTROL, &find).await?;
+        }
+        if found.is_none() {
             return Ok(Err(lack));
         }
     }

@@ -301,7 +301,8 @@ impl DapEndpoint {
             .read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized(task.owner_key))
             .await?;
         if let Some(id) = id {
-            let state = leader.collection_jobs.create_named(task, id, &body).await.map_err(refusal)?;
+            let state =
+                leader.collection_jobs.create_named(task, id, &body, may_hold).await.map_err(refusal)?;
             return Ok(state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state)));
         }
         let (id, state) =
