@@ -57,12 +57,21 @@ impl Generations {
         self.leader.is_some_and(|named| handshake.restores.is_news(named))
     }
 
-    /// Whether a Helper knows the same, given its task's `handshake`, its own ID, and when it was last restored.
-    pub(crate) fn fit(self, handshake: &Handshake, cluster: [u8; 8], restored_at: Option<dap::Time>) -> bool {
+    /// Whether a Helper knows the same, given its task's `handshake`, the job's `sender`, its own ID, and when it was last restored.
+    pub(crate) fn fit(
+        self,
+        handshake: &Handshake,
+        sender: Option<LeaderId>,
+        cluster: [u8; 8],
+        restored_at: Option<dap::Time>,
+    ) -> bool {
         let leads =
             |it: &Generation| handshake.successor.is_none_or(|successor| successor.id.0 == it.cluster);
         let helper = self.helper.filter(|it| it.cluster == cluster);
-        self.leader.filter(leads) == handshake.restores.partners.filter(leads)
+        // An earlier Leader knows nothing of its successor's restores, and its sums outlast them.
+        let is_earlier = handshake.successor.is_some_and(|it| Some(it.id) != sender);
+        let named = self.leader.filter(leads);
+        (named == handshake.restores.partners.filter(leads) || is_earlier && named.is_none())
             && match handshake.restores.own {
                 Some(own) => helper == Some(own),
                 // No bucket is open of which the Leader has earlier sums.
@@ -79,11 +88,10 @@ pub(crate) fn awaited_successor(core: &Core, handshake: &Handshake) -> Option<Le
         .then_some(successor.id)
 }
 
-/// Fails while a partner's restore is dated in the future. To hear of it would close the buckets until then for good, and a second
-/// restore on right clocks would pass for an earlier one. Jobs wait meanwhile.
+/// Fails while a partner's restore is dated in the future, by however little. To hear of it would close the buckets until then for
+/// good, and a second restore on right clocks would pass for an earlier one. Jobs wait meanwhile.
 pub(crate) fn check_date(core: &Core, restored_at: dap::Time) -> Result<(), TransientError> {
-    let latest = core.time_bounds()?.trusted.plus(TaskSettings::MAX_LEAD_SECS);
-    (restored_at <= latest).then_some(()).ok_or(TransientError::Busy(
+    (restored_at <= core.time_bounds()?.now).then_some(()).ok_or(TransientError::Busy(
         "a restore from a backup is dated in the future: if its clocks were ahead, restore that cluster again on right ones",
     ))
 }
@@ -109,7 +117,12 @@ mod tests {
     fn takes(leader: Handshake, helper: Handshake) -> bool {
         let media_type = format!("job;{DIGEST_PARAMETER}00{}", Generations::parameter(&leader));
         let headers = HeaderMap::from_iter([(CONTENT_TYPE, media_type.parse().unwrap())]);
-        Generations::named_in(&headers).unwrap().fit(&helper, [2; 8], helper.restores.own.map(|it| it.since))
+        Generations::named_in(&headers).unwrap().fit(
+            &helper,
+            Some(LeaderId([1; 8])),
+            [2; 8],
+            helper.restores.own.map(|it| it.since),
+        )
     }
 
     #[test]
@@ -127,5 +140,14 @@ mod tests {
         assert!(takes(handshake(None, generation(3, 1)), handshake(None, None)));
         let successor = Some(Successor { id: LeaderId([1; 8]), from: Time(5) });
         assert!(takes(handshake(None, None), Handshake { successor, ..handshake(None, generation(3, 1)) }));
+    }
+
+    #[test]
+    fn a_successors_restore_stops_its_lost_clusters_jobs_and_not_an_earlier_leaders() {
+        for (restored, is_taken) in [(1, false), (3, true)] {
+            let successor = Some(Successor { id: LeaderId([restored; 8]), from: Time(5) });
+            let helper = Handshake { successor, ..handshake(None, generation(restored, 9)) };
+            assert_eq!(takes(handshake(None, None), helper), is_taken);
+        }
     }
 }

@@ -47,7 +47,7 @@ pub(crate) struct Status {
     pub time: Option<Time>,
     /// The end in its description is a request, which the Leader has yet to answer.
     pub asks_for_end: bool,
-    /// It knows this Leader as the task's [successor](state::control::Successor).
+    /// The task has a [successor](state::control::Successor), so this Leader's jobs must name it.
     pub names_leader: bool,
     /// Its generation, if it has been restored from a backup.
     pub generation: Option<Generation>,
@@ -57,6 +57,29 @@ pub(crate) struct Status {
     pub is_after_blank: bool,
     /// The buckets that it may have forgotten along with the task.
     pub forgotten: Option<Interval>,
+}
+
+/// A time that follows the parameters in a description, as one more `name=value`. Release 0.6.0 passes over a name that it does
+/// not know, whereas it could not read a message with another field.
+#[derive(Clone, Copy)]
+pub(crate) struct Remark(&'static str);
+
+impl Remark {
+    /// From a Leader: it has ended the task for good, at this time.
+    pub(crate) const ENDED_AT: Self = Self("ended_at");
+    /// From a Helper: the start of a Leader that has come back, which still names an earlier one.
+    pub(crate) const RESUMES_AT: Self = Self("resumes_at");
+
+    /// Adds the remark to a `description`, if there is a `time`.
+    pub(crate) fn add(self, description: &mut Vec<u8>, time: Option<Time>) {
+        description.extend(time.iter().flat_map(|Time(secs)| format!(", {}={secs}", self.0).into_bytes()));
+    }
+
+    pub(crate) fn read(self, description: &[u8]) -> Option<Time> {
+        let mut pairs =
+            str::from_utf8(description).ok()?.split(',').filter_map(|it| it.trim().split_once('='));
+        pairs.find(|&(name, _)| name == self.0)?.1.parse().ok().map(Time)
+    }
 }
 
 /// The ID by which Helpers know this cluster.

@@ -12,7 +12,10 @@ use dap::{
 };
 use http::{HeaderMap, HeaderValue, header::DATE};
 use serde::{Deserialize, Serialize};
-use state::control::{ClusterMetadata, LeaderId, Phase, TaskRecord, TaskSettings};
+use state::{
+    TaskKey,
+    control::{ClusterMetadata, LeaderId, Phase, TaskSettings},
+};
 
 /// On a request, marks a test job. On the reply, holds the Helper's [description](describe) of the task.
 pub const TEST_HEADER: &str = "splitsum-test";
@@ -128,10 +131,10 @@ pub fn describe(settings: &TaskSettings) -> HeaderValue {
 }
 
 /// The headers of the Helper's reply to a test job: its description of the task, and the task's start and end.
-pub fn reply_headers(task: &TaskRecord) -> HeaderMap {
+pub fn reply_headers(metadata: &ClusterMetadata, key: TaskKey, leader: Option<LeaderId>) -> HeaderMap {
     let mut headers = HeaderMap::new();
-    headers.insert(TEST_HEADER, describe(&task.settings));
-    for (name, time) in [START_HEADER, END_HEADER].into_iter().zip(span(task, None)) {
+    headers.insert(TEST_HEADER, describe(&metadata.tasks[&key].settings));
+    for (name, time) in [START_HEADER, END_HEADER].into_iter().zip(span(metadata, key, leader)) {
         if let Some(Time(secs)) = time {
             headers.insert(name, secs.into());
         }
@@ -142,15 +145,17 @@ pub fn reply_headers(task: &TaskRecord) -> HeaderMap {
 /// What those headers say, as the answer to an [inquiry](crate::vouching::Inquiry::Task). No proxy can strip part of it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Description {
-    parameters: Vec<u8>,
+    /// Its [description](describe), and any remarks.
+    pub(crate) parameters: Vec<u8>,
     /// When the task starts at the Helper, and when it ends there.
     pub span: [Option<Time>; 2],
 }
 
 impl Description {
     /// The task as it is for this `leader`, if that has named itself.
-    pub(crate) fn of(task: &TaskRecord, leader: Option<LeaderId>) -> Self {
-        Self { parameters: describe(&task.settings).as_bytes().into(), span: span(task, leader) }
+    pub(crate) fn of(metadata: &ClusterMetadata, key: TaskKey, leader: Option<LeaderId>) -> Self {
+        let parameters = describe(&metadata.tasks[&key].settings).as_bytes().into();
+        Self { parameters, span: span(metadata, key, leader) }
     }
 
     /// Compares the Helper's parameters with `settings`.
@@ -160,15 +165,17 @@ impl Description {
 }
 
 /// The first timestamp of which this `leader` is to take uploads, and the first of which it is not.
-fn span(task: &TaskRecord, leader: Option<LeaderId>) -> [Option<Time>; 2] {
+fn span(metadata: &ClusterMetadata, key: TaskKey, leader: Option<LeaderId>) -> [Option<Time>; 2] {
+    let task = &metadata.tasks[&key];
     let withdrawn = (task.standing.phase == Phase::Withdrawn).then_some(Time(0));
-    let ends = [withdrawn, task.ends_at, task.handshake.asked_end, task.handshake.end_for(leader)];
+    let ends = [withdrawn, task.ends_at, task.handshake.asked_end, metadata.end_for(key, leader)];
     [task.starts_at, ends.into_iter().flatten().min()]
 }
 
 /// The span for the task's present Leader, without the buckets that are lost. That Leader must hear of any change to it.
-fn digested_span(task: &TaskRecord) -> [Option<Time>; 2] {
-    let [start, end] = span(task, task.handshake.successor.map(|it| it.id));
+fn digested_span(metadata: &ClusterMetadata, key: TaskKey) -> [Option<Time>; 2] {
+    let task = &metadata.tasks[&key];
+    let [start, end] = span(metadata, key, task.handshake.successor.map(|it| it.id));
     [start.max(task.handshake.restores.lost.map(|lost| task.settings.task.start_of(lost.end))), end]
 }
 
@@ -179,7 +186,7 @@ pub(crate) fn has_same_spans(one: &ClusterMetadata, other: &ClusterMetadata) -> 
             .tasks
             .get(&key)
             .filter(|task| metadata.partners[&task.partner].agreement.is_none())
-            .map_or([None; 2], digested_span)
+            .map_or([None; 2], |_| digested_span(metadata, key))
     };
     one.format == other.format
         && one.tasks.differences(&other.tasks).all(|key| span_in(one, key) == span_in(other, key))
@@ -188,7 +195,7 @@ pub(crate) fn has_same_spans(one: &ClusterMetadata, other: &ClusterMetadata) -> 
 /// A value that changes with the start or end of any task that has no agreement, and when the cluster is upgraded.
 /// Anybody can read it, so it is keyed, and shows no more.
 pub fn digest_spans(metadata: &ClusterMetadata) -> HeaderValue {
-    let spans = metadata.tasks.without_agreement().map(|(key, task)| (key, digested_span(task)));
+    let spans = metadata.tasks.without_agreement().map(|(key, _)| (key, digested_span(metadata, key)));
     let spans = Vec::from_iter(spans.filter(|(_, span)| *span != [None; 2]));
     digest(SPANS_HEADER, &(&metadata.identity.secret, metadata.format, spans))
         .try_into()

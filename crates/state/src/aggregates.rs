@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{As, Same};
 
 use crate::{
-    BucketState, Capability, Closed, Format, TaskKey,
+    BucketState, Capability, Closed, Format, PartialResets, TaskKey,
     archive::Kind,
     format::{StoredLayout, broken_invariant},
     message::requests,
@@ -52,6 +52,7 @@ requests! {
 
 requests! {
     since V7;
+    Command CloseInPart => ();
     Query CountSelectedSums => u64;
 }
 
@@ -157,6 +158,16 @@ pub struct Close {
     pub tasks: Vec<(TaskKey, Closed)>,
     /// Control's watermark. It is given only when `tasks` leaves nothing out that is new to the group.
     pub watermark: Option<Time>,
+}
+
+/// A [`Close`] for a Helper's shard, some of whose tasks have had a reset that spares their earlier buckets.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CloseInPart(pub Close, pub BTreeMap<TaskKey, PartialResets>);
+
+impl From<Close> for CloseInPart {
+    fn from(close: Close) -> Self {
+        Self(close, BTreeMap::new())
+    }
 }
 
 /// Asks how far a group has followed control, so that the next [`Close`] need carry only what is new.
@@ -393,7 +404,8 @@ impl Aggregates {
         Arc::make_mut(of_task.accounts.entry(bucket).or_default())
     }
 
-    pub(crate) fn close(&mut self, command: Close) {
+    pub(crate) fn close(&mut self, command: impl Into<CloseInPart>) {
+        let CloseInPart(command, partial) = command.into();
         self.watermark = self.watermark.max(command.watermark);
         let watermark = self.watermark.unwrap_or_default();
         self.past.advance(watermark);
@@ -406,10 +418,11 @@ impl Aggregates {
                 continue;
             }
             let of_task = Arc::make_mut(of_task);
-            let is_reset = closed.resets() > of_task.closed.resets();
+            let made = of_task.closed.resets();
+            let is_reset = |bucket| PartialResets::last_to_reach(partial.get(&task), &closed, bucket) > made;
             for (&bucket, account) in of_task.accounts.range_mut(of_task.closed.expired_before()..) {
                 match closed.state(bucket) {
-                    BucketState::Open | BucketState::Sealed if is_reset => {
+                    BucketState::Open | BucketState::Sealed if is_reset(bucket) => {
                         let counts = &mut Arc::make_mut(account).counts;
                         counts.expired += std::mem::take(&mut counts.aggregated);
                     }

@@ -1,5 +1,7 @@
 //! Which of a task's buckets take no more reports. Control decides, and lanes and shards hold copies.
 
+use std::collections::BTreeMap;
+
 use dap::{Bucket, Interval};
 use serde::{Deserialize, Serialize};
 
@@ -167,10 +169,21 @@ impl Closed {
     }
 }
 
+/// The first bucket that some of a task's [resets](Closed::resets) reach, by their numbers. Any other reaches every bucket.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PartialResets(pub(crate) BTreeMap<u8, Bucket>);
+
+impl PartialResets {
+    /// The number of the last reset in `closed` that has reached `bucket`, or zero.
+    pub fn last_to_reach(known: Option<&Self>, closed: &Closed, bucket: Bucket) -> u8 {
+        let reaches =
+            |reset: &u8| known.and_then(|it| it.0.get(reset)).is_none_or(|&from| from <= bucket.dated());
+        (1..=closed.resets()).rfind(reaches).unwrap_or(0)
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use super::*;
     use crate::format::{append, decode};
 

@@ -22,7 +22,7 @@ mod stamped;
 mod tags;
 pub mod usage;
 
-pub use closed::{BucketState, Closed};
+pub use closed::{BucketState, Closed, PartialResets};
 pub use format::{Capability, Format, load, save};
 pub use id::{GroupId, GroupKind, NodeId, TaskKey};
 pub use message::{Command, Commands, Machine, Queries, Query, Request, Several, Step, Switch};

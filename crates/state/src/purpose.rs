@@ -2,7 +2,7 @@
 
 use crate::{
     Commands, Request, Several, Switch,
-    aggregates::Close,
+    aggregates::{Close, CloseInPart},
     control::{NumberBatch, TakePlaces},
     lane::{
         CreateJob, CutJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SplitJob,
@@ -60,7 +60,7 @@ impl Purpose {
         } else if Close::is(command) {
             let only_tells_the_time = Close::decode(command).is_ok_and(|close| close.tasks.is_empty());
             Some(if only_tells_the_time { Self::Intake } else { Self::Decision })
-        } else if is_switch || HoldUploads::is(command) {
+        } else if is_switch || is_any(&[HoldUploads::is, CloseInPart::is]) {
             Some(Self::Decision)
         } else {
             None

@@ -173,6 +173,8 @@ pub(crate) enum Tag {
     AcceptRestoreOf = 193,
     TakeOverByToken = 194,
     ReadResultAges = 195,
+    ResumeTask = 196,
+    CloseInPart = 197,
     FixTask = 200,
     NoteTest = 201,
     PauseTask = 202,

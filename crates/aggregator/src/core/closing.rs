@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use dap::Time;
 use parking_lot::Mutex;
-use state::{Closed, GroupId, TaskKey, aggregates::Close};
+use state::{
+    Closed, GroupId, TaskKey,
+    aggregates::{Close, CloseInPart},
+};
 use tokio::time::Instant;
 
 use super::Core;
@@ -65,7 +68,14 @@ impl Core {
             let some;
             (some, tasks) = tasks.split_at(tasks.len().min(TASKS_PER_ENTRY));
             let close = Close { tasks: some.to_vec(), watermark: watermark.filter(|_| tasks.is_empty()) };
-            self.propose_idempotent(group, &close).await?;
+            // The cache is no older than the one that the tasks are from.
+            let cache = self.cache().ok_or(TransientError::Starting)?;
+            let partial =
+                |&(task, _): &(TaskKey, _)| Some((task, cache.metadata.partial_resets(task)?.clone()));
+            match BTreeMap::from_iter(some.iter().filter_map(partial)) {
+                none if none.is_empty() => self.propose_idempotent(group, &close).await?,
+                partial => self.propose_idempotent(group, &CloseInPart(close, partial)).await?,
+            }
             if tasks.is_empty() {
                 return Ok(());
             }

@@ -51,7 +51,9 @@ impl Helper {
             task.partner_key == partner && task.verifier.fingerprint() == job.fingerprint
         };
         let task = cache.task(&job.task).filter(is_meant).ok_or(JobAnswer::Refused)?;
-        self.check_named_generations(task, Some(job.generations)).await.map_err(|_| JobAnswer::Later)?;
+        self.check_named_generations(task, Some(job.generations), job.successor, None)
+            .await
+            .map_err(|_| JobAnswer::Later)?;
         self.task_for(task, job.successor, None).await.map_err(|_| JobAnswer::Later)
     }
 }

@@ -58,7 +58,11 @@ fn tombstone_of(job: JobKey) -> JobKey {
 
 impl Gate<'_> {
     fn keys(&self) -> [u128; 4] {
-        self.cache.hasher.for_jobs(&self.task.closed).gate(self.task.key, self.name.id, &self.name.digest.0)
+        self.cache.job_hasher(self.task, self.name.latest).gate(
+            self.task.key,
+            self.name.id,
+            &self.name.digest.0,
+        )
     }
 
     fn bucket(&self) -> Bucket {

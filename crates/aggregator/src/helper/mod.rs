@@ -85,24 +85,29 @@ impl Helper {
         release_share(&self.core, task, body, named_key).await
     }
 
-    /// Fails unless a request about a job names the generations that `task` has here.
+    /// Fails unless a request about a job, from this `leader` and with this `token`, names the generations that `task` has here.
     pub async fn check_generations(
         &self,
         task: &KnownTask,
         headers: &http::HeaderMap,
+        leader: Option<LeaderId>,
+        token: Option<TokenHash>,
     ) -> Result<(), TransientError> {
-        self.check_named_generations(task, Generations::named_in(headers)).await
+        self.check_named_generations(task, Generations::named_in(headers), leader, token).await
     }
 
     async fn check_named_generations(
         &self,
         task: &KnownTask,
         named: Option<Generations>,
+        leader: Option<LeaderId>,
+        token: Option<TokenHash>,
     ) -> Result<(), TransientError> {
         let cache = self.core.cache_with(|cache| cache.is_ready).await?;
         let awaits_move = crate::generations::awaited_successor(&self.core, &task.handshake).is_some();
+        let sender = cache.metadata.leader_behind(task.key, leader, token);
         let fits = |named: Generations| {
-            named.fit(&task.handshake, task.leader_id.0, cache.metadata.restored_at())
+            named.fit(&task.handshake, sender, task.leader_id.0, cache.metadata.restored_at())
                 && !(awaits_move && named.are_news(&task.handshake))
         };
         if !cache.metadata.is_restore_undated()
@@ -117,27 +122,26 @@ impl Helper {
         ))
     }
 
-    /// The task as it is for the `leader` that has sent a job. For all but its successor, it has ended at that one's start,
-    /// unless the job has come with a `token` that is newer than the move.
+    /// The task as it is for the `leader` that has sent a job with this `token`: without the buckets that another Leader has.
     pub async fn task_for(
         &self,
         task: &Arc<KnownTask>,
         leader: Option<LeaderId>,
         token: Option<TokenHash>,
     ) -> Result<Arc<KnownTask>, TransientError> {
-        let outranks =
-            |cache: &MetadataCache| token.is_some_and(|it| cache.metadata.outranks_successor(task.key, it));
-        if task.handshake.end_for(leader).is_none() || self.core.cache().is_some_and(|cache| outranks(&cache))
-        {
-            return Ok(task.clone());
-        }
-        // That Leader may have just taken the task over.
-        let cache = self.core.refresh().await?;
-        let end =
-            status::record_of(&cache, task.key)?.handshake.end_for(leader).filter(|_| !outranks(&cache));
-        let mut task = KnownTask::clone(task);
-        task.ends_at = task.ends_at.into_iter().chain(end).min();
-        Ok(task.into())
+        let bounds = |cache: &MetadataCache| {
+            let sender = cache.metadata.leader_behind(task.key, leader, token);
+            let end = cache.metadata.end_for(task.key, sender);
+            (end, cache.metadata.absence(task.key).filter(|it| end.is_none() && !it.is_empty()))
+        };
+        let (end, absence) = match bounds(&*self.core.cache().ok_or(TransientError::Starting)?) {
+            (None, None) => return Ok(task.clone()),
+            // That Leader may have just taken the task over.
+            (Some(_), _) => bounds(&*self.core.refresh().await?),
+            known => known,
+        };
+        let ends_at = task.ends_at.into_iter().chain(end).min();
+        Ok(KnownTask { ends_at, absence: absence.unwrap_or_default(), ..KnownTask::clone(task) }.into())
     }
 
     /// The body of the reply to the [`Inquiry`] in `body`, which has this `digest`.
@@ -161,7 +165,9 @@ impl Helper {
                 // A Leader of 0.5.0 sends none.
                 None => {
                     let cache = self.core.refresh().await?;
-                    seal(settings, name, &Description::of(status::record_of(&cache, task.key)?, None))
+                    status::record_of(&cache, task.key)?;
+                    let leader = cache.metadata.leader_behind(task.key, None, token);
+                    seal(settings, name, &Description::of(&cache.metadata, task.key, leader))
                 }
             },
             Inquiry::Share(request) => {

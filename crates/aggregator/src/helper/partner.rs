@@ -128,9 +128,10 @@ impl Partners {
         leader: LeaderId,
         ids: &[TaskId],
     ) -> Result<(), TransientError> {
-        let tasks = &self.core.refresh().await?.metadata.tasks;
+        let metadata = &self.core.refresh().await?.metadata;
+        let tasks = &metadata.tasks;
         let is_own =
-            |key: &_| tasks[key].partner == partner && tasks[key].handshake.end_for(Some(leader)).is_none();
+            |key: &_| tasks[key].partner == partner && metadata.end_for(*key, Some(leader)).is_none();
         let own = Vec::from_iter(ids.iter().filter_map(|id| tasks.key_of(id)).filter(is_own));
         if own.is_empty() {
             return Ok(());
@@ -151,10 +152,11 @@ impl Partners {
         if try_join_all(Vec::from_iter(asked)).await?.contains(&true) {
             cache = core.refresh().await?;
         }
-        let tasks =
-            Vec::from_iter(ask.tasks.iter().map(|(id, ask)| {
-                Some(status::describe(core, &cache.metadata.tasks[&own(&cache, id)?], ask))
-            }));
+        let tasks = Vec::from_iter(
+            ask.tasks
+                .iter()
+                .map(|(id, ask)| Some(status::describe(core, &cache.metadata, own(&cache, id)?, ask))),
+        );
         let (cursor, changed) = changed_since(&cache.metadata, partner, ask.since);
         let keys = keys::answer(core, &cache, &ask.keys, Default::default()).await?;
         let hearing = Hearing::begin(core, partner).await?;

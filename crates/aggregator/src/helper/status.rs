@@ -4,8 +4,9 @@ use dap::Time;
 use state::{
     Capability, GroupId, TaskKey,
     control::{
-        AgreeToEnd, DeclareSoftware, EndTask, FixTask, Generation, Handshake, HearGeneration, HearOfPast,
-        NoteSuccessor, Software, Successor, TakeOverByToken, TaskRecord, Testimony, TokenHash,
+        AgreeToEnd, ClusterMetadata, DeclareSoftware, EndTask, FixTask, Generation, Handshake,
+        HearGeneration, HearOfPast, NoteSuccessor, Software, Successor, TakeOverByToken, TaskRecord,
+        Testimony, TokenHash,
     },
 };
 
@@ -14,7 +15,7 @@ use crate::{
     error::TransientError,
     generations,
     restores::Hearing,
-    status::{Status, StatusAsk},
+    status::{Remark, Status, StatusAsk},
     test_job::{self, Description, Harm},
 };
 
@@ -68,20 +69,25 @@ pub(super) async fn answer(
     ask: StatusAsk,
 ) -> Result<(Description, Status, Option<Testimony>), TransientError> {
     let mut cache = core.refresh().await?;
-    let is_shut_out = record_of(&cache, task)?.handshake.end_for(Some(ask.leader)).is_some();
-    if let Some(token) = token.filter(|&token| is_shut_out && cache.metadata.outranks_successor(task, token))
-    {
+    // A Leader that has ended the task needs the token only for its last batches.
+    let has_ended = Remark::ENDED_AT.read(&ask.parameters).is_some();
+    if let Some(token) = token.filter(|&token| !has_ended && cache.metadata.lets_take_over(task, token)) {
         let dap = &record_of(&cache, task)?.settings.task;
-        let from = dap.start_of(dap.bucket_of(core.time_bounds()?.now).next());
-        let successor = Successor { id: ask.leader, from };
-        core.propose_idempotent(GroupId::CONTROL, &TakeOverByToken { task, token, successor }).await?;
+        let next_edge = dap.start_of(dap.bucket_of(core.time_bounds()?.now).next());
+        let command =
+            TakeOverByToken { task, token, leader: ask.leader, old_start: ask.leads_from, next_edge };
+        // A new Leader takes over by its start, if it has one and the same task. It then only spends the token.
+        let has_own_start = ask.is_new && ask.leads_from.is_some();
+        if !has_own_start || cache.metadata.end_for(task, Some(ask.leader)).is_none() {
+            core.propose_idempotent(GroupId::CONTROL, &command).await?;
+        }
         cache = core.refresh().await?;
     }
     if heed(core, &cache, task, &ask).await? {
         cache = core.refresh().await?;
     }
     let record = record_of(&cache, task)?;
-    let (description, status) = describe(core, record, &ask);
+    let (description, status) = describe(core, &cache.metadata, task, &ask);
     let hearing = Hearing::begin(core, record.partner).await?;
     let testimony = hearing.testimony();
     let _turn = core.partners_in_control.take(record.owner()).await;
@@ -90,14 +96,26 @@ pub(super) async fn answer(
 }
 
 /// What the Helper says of a task, to the Leader that asks.
-pub(super) fn describe(core: &Core, record: &TaskRecord, ask: &StatusAsk) -> (Description, Status) {
+pub(super) fn describe(
+    core: &Core,
+    metadata: &ClusterMetadata,
+    task: TaskKey,
+    ask: &StatusAsk,
+) -> (Description, Status) {
+    let record = &metadata.tasks[&task];
     let Handshake { successor, asked_end, is_end_agreed, restores, .. } = record.handshake;
-    let description = Description::of(record, Some(ask.leader));
+    let mut description = Description::of(metadata, task, Some(ask.leader));
+    let own_start = successor.filter(|it| it.id == ask.leader).map(|it| it.from);
+    let resumes_at = own_start.filter(|&start| {
+        start > ask.leads_from.unwrap_or_default() && metadata.is_overtaken(task, ask.leader, ask.leads_from)
+    });
+    Remark::RESUMES_AT.add(&mut description.parameters, resumes_at);
     let lead_secs = core.now().zip(ask.time).map(|(own, leaders)| own.minus(leaders.0).0);
     let status = Status {
         time: core.time_for_job(ask.time),
         asks_for_end: asked_end.is_some() && asked_end == description.span[1] && !is_end_agreed,
-        names_leader: successor.is_some_and(|it| it.id == ask.leader),
+        names_leader: own_start.is_some()
+            || successor.is_some() && metadata.format.has(Capability::LossesByTask),
         generation: restores.own,
         lost_before: restores.lost.map(|lost| lost.end),
         is_after_blank: ask
@@ -129,6 +147,15 @@ pub(super) async fn heed(
     let record = record_of(cache, task)?;
     let comparison = test_job::compare_description(&record.settings, &ask.parameters);
     let is_same_task = comparison.is_some_and(|it| it.harm() == Harm::None);
+    // A Leader that has come back, or has been restored, may name a start from before a later move.
+    let current;
+    let ask = if cache.metadata.is_overtaken(task, ask.leader, ask.leads_from) {
+        let leads_from = record.handshake.successor.map(|it| it.from);
+        current = StatusAsk { leads_from, is_new: false, ..ask.clone() };
+        &current
+    } else {
+        ask
+    };
     let Consequences { freezes, successor, ends_at, generation } =
         Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
     let generation = match generations::awaited_successor(core, &record.handshake) {
@@ -153,10 +180,10 @@ pub(super) async fn heed(
         let declare = DeclareSoftware { partner: record.partner, software: Software::Splitsum };
         _ = core.propose_idempotent(GroupId::CONTROL, &declare).await?;
     }
-    // A Leader that has come back by a token still names the start that it had before it left.
-    let may_succeed = ask.is_new || !cache.metadata.ranks_leaders_by_token(task);
-    let succeeds = is_raised && may_succeed && successor != record.handshake.successor;
-    if succeeds {
+    let succeeds = is_raised && successor != record.handshake.successor;
+    // A restored successor names its backup's start. Its sums are reset by the one under which it had counted.
+    let succeeds_last = record.handshake.successor.is_some_and(|it| it.id == ask.leader);
+    if succeeds && !succeeds_last {
         core.propose_idempotent(GroupId::CONTROL, &NoteSuccessor(task, successor)).await?;
     }
     if let Some(at) = ends_at {
@@ -170,6 +197,9 @@ pub(super) async fn heed(
     if let Some(generation) = generation.filter(|it| is_raised && is_needed(it)) {
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before: None })
             .await?;
+    }
+    if succeeds && succeeds_last {
+        core.propose_idempotent(GroupId::CONTROL, &NoteSuccessor(task, successor)).await?;
     }
     // A Leader that has forgotten nothing takes no upload before its first confirmation.
     let past = record.handshake.restores.past;

@@ -1,4 +1,4 @@
-//! What the two operators have told each other of a task: that it may begin, who leads it, and that it is to end.
+//! What the two operators have told each other of a task: that it may begin, and that it is to end.
 //!
 //! A rejection by the Helper is final. So the Leader takes no upload until the Helper has confirmed the task, and the Helper
 //! rejects no report as too late until the Leader has agreed to the end.
@@ -6,30 +6,22 @@
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Bearer, ClusterMetadata, Declined, EndTask, Founded, Phase, TaskRecord, TokenHash};
-use crate::{Capability, TaskKey, message::requests};
+use super::{Declined, EndTask, Founded, Phase, Successor, TaskRecord};
+use crate::{TaskKey, message::requests};
 
 requests! {
     since V6;
     Command ConfirmTasks => ();
     Command NoteDifference => ();
     Command NoteNamed => ();
-    Command NoteSuccessor => ();
     Command AskForEnd => Result<(), Declined>;
     Command AgreeToEnd => ();
 }
 
-requests! {
-    since V7;
-    Command TakeOverByToken => ();
-}
-
 handlers! {
-    take_over_by_token,
     confirm_tasks,
     note_difference,
     note_named,
-    note_successor,
     ask_for_end,
     agree_to_end,
 }
@@ -41,7 +33,7 @@ pub struct Handshake {
     pub awaits_helper: bool,
     /// On the Leader, a test has shown a difference, and none has passed since.
     pub helper_differs: bool,
-    /// On the Leader, the Helper knows it as the task's [`Successor`], so its jobs must name it.
+    /// On the Leader, the Helper knows that the task has a [`Successor`], so each Leader's jobs must name it.
     pub is_named: bool,
     /// On the Helper, the Leader that has taken the task over from another.
     pub successor: Option<Successor>,
@@ -53,44 +45,11 @@ pub struct Handshake {
     pub restores: super::TaskRestores,
 }
 
-impl Handshake {
-    /// When the task has ended for this `leader`, because another has taken it over.
-    pub fn end_for(&self, leader: Option<LeaderId>) -> Option<Time> {
-        self.successor.filter(|it| Some(it.id) != leader).map(|it| it.from)
-    }
-}
-
 impl TaskRecord {
     /// Whether the Helper takes its Leader's word for the task's end: once it has asked for one, and always under an agreement.
     pub fn awaits_end(&self) -> bool {
         (self.handshake.asked_end.is_some() || self.partner.has_agreement()) && !self.handshake.is_end_agreed
     }
-}
-
-impl ClusterMetadata {
-    /// Whether tokens tell a task's Leaders apart, which is from a rotation until the older tokens lapse.
-    pub fn ranks_leaders_by_token(&self, task: TaskKey) -> bool {
-        self.added.shared_tokens.contains_key(&task)
-    }
-
-    /// Whether one of a task's tokens is newer than its [`Successor`]. Whoever was given that token leads the task.
-    pub fn outranks_successor(&self, task: TaskKey, token: TokenHash) -> bool {
-        self.added.shared_tokens.get(&task).is_some_and(|shared| !shared.contains(&token))
-            && self.tokens(Bearer::Task(task)).contains(&token)
-    }
-}
-
-/// Tells a Leader's cluster from any other that has the same task and token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LeaderId(pub [u8; 8]);
-
-/// A Leader that a task has moved to. If an earlier one's reports counted in its buckets, their sums would never match.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Successor {
-    /// Which Leader it is.
-    pub id: LeaderId,
-    /// Its start. From then on, the task has ended for every other Leader.
-    pub from: Time,
 }
 
 /// Lets a Leader's tasks take uploads. Each comes with the [`super::Standing::repairs`] of the settings that the Helper has
@@ -105,22 +64,6 @@ pub struct NoteDifference(pub TaskKey, pub bool);
 /// Sets [`Handshake::is_named`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NoteNamed(pub TaskKey, pub bool);
-
-/// Sets [`Handshake::successor`].
-#[derive(Debug, Serialize, Deserialize)]
-pub struct NoteSuccessor(pub TaskKey, pub Option<Successor>);
-
-/// Makes a Leader the task's [`Successor`], if it has shown a token that [outranks](ClusterMetadata::outranks_successor) the
-/// present one.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct TakeOverByToken {
-    /// The task.
-    pub task: TaskKey,
-    /// The token. Its jobs need not name their Leader, so none that is under way is rejected.
-    pub token: TokenHash,
-    /// The Leader, and from when the task has ended for all others.
-    pub successor: Successor,
-}
 
 /// Has a Helper ask its Leader to end a task. An end is only ever brought forward.
 #[derive(Debug, Serialize, Deserialize)]
@@ -165,41 +108,6 @@ impl Founded {
 
     fn note_named(&mut self, NoteNamed(task, is_named): NoteNamed) {
         self.change_handshake(task, |it| it.is_named = is_named);
-    }
-
-    fn note_successor(&mut self, NoteSuccessor(task, successor): NoteSuccessor) {
-        let known = self.metadata.tasks.get(&task).and_then(|record| record.handshake.successor);
-        if known.map(|it| it.id) != successor.map(|it| it.id) {
-            self.metadata.added.shared_tokens.remove(&task);
-        }
-        self.change_handshake(task, |it| it.successor = successor);
-    }
-
-    fn take_over_by_token(&mut self, TakeOverByToken { task, token, successor }: TakeOverByToken) {
-        if self.metadata.outranks_successor(task, token) {
-            let tokens = self.metadata.tokens(Bearer::Task(task));
-            let older = tokens.iter().copied().take_while(|&it| it != token).collect();
-            self.change_metadata().added.shared_tokens.insert(task, older);
-            self.change_handshake(task, |it| it.successor = Some(successor));
-        }
-    }
-
-    /// A task has a new token. An earlier Leader has the `older` ones, so it stays shut out until those have lapsed.
-    pub(super) fn outrank_successor(&mut self, task: TaskKey, older: &[TokenHash]) {
-        if !self.metadata.format.has(Capability::LossesByTask) {
-            self.change_handshake(task, |it| it.successor = None);
-        } else if self.metadata.tasks.get(&task).is_some_and(|record| record.handshake.successor.is_some()) {
-            self.change_metadata().added.shared_tokens.entry(task).or_insert_with(|| older.into());
-        }
-    }
-
-    /// Forgets each successor whose token no earlier Leader has any longer.
-    pub(super) fn forget_sole_leaders(&mut self) {
-        for (task, shared) in self.metadata.added.shared_tokens.clone() {
-            if !self.metadata.tokens(Bearer::Task(task)).iter().any(|token| shared.contains(token)) {
-                self.note_successor(NoteSuccessor(task, None));
-            }
-        }
     }
 
     fn ask_for_end(&mut self, AskForEnd(EndTask { task, at }): AskForEnd) -> Result<(), Declined> {

@@ -48,6 +48,7 @@ mod second_copies;
 mod selection;
 mod standing;
 mod start;
+mod succession;
 mod sweep;
 mod table;
 mod task_table;
@@ -67,6 +68,7 @@ use serde_with::As;
 
 pub(crate) use self::batches::Batches;
 pub(crate) use self::restores::ExposedCopy;
+pub(crate) use self::succession::Succession;
 pub use self::{
     ages::KeepResults,
     agreements::{
@@ -90,10 +92,7 @@ pub use self::{
     grants::{ChangeGrants, Grant},
     groups::PutTaskIn,
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
-    handshake::{
-        AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, LeaderId, NoteDifference, NoteNamed, NoteSuccessor,
-        Successor, TakeOverByToken,
-    },
+    handshake::{AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, NoteDifference, NoteNamed},
     helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
     keys::{
         CloseKey, HoldKey, ImportKey, ImportXWingKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt,
@@ -126,6 +125,7 @@ pub use self::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
     },
     start::{ImportTask, Start, StartTask},
+    succession::{LeaderId, NoteSuccessor, ResumeTask, Successor, TakeOverByToken},
     table::{Changes, Checksum, Followed, Indexes, Table},
     task_table::{TaskIndexes, Tasks},
     tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
@@ -183,6 +183,7 @@ const HANDLERS: &[Handler] = &[
     selection::HANDLER,
     standing::HANDLER,
     start::HANDLER,
+    succession::HANDLER,
     tasks::HANDLER,
     tokens::HANDLER,
     tries::HANDLER,

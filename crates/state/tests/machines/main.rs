@@ -14,4 +14,5 @@ mod open_sums;
 mod race;
 mod restoring;
 mod start;
+mod succession;
 mod tokens;

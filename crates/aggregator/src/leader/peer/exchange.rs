@@ -5,7 +5,8 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         Handshake, HearGeneration, HearOfLoss, HearOfPast, LeaderId, NoteDifference, NoteHelperEnd,
-        NoteHelperVouches, NoteNamed, NoteTest, Phase, Standing, StartTask, TaskRecord, TaskSettings,
+        NoteHelperVouches, NoteNamed, NoteTest, Phase, ResumeTask, Standing, StartTask, TaskRecord,
+        TaskSettings,
     },
     format,
 };
@@ -20,7 +21,7 @@ use crate::{
     error::TransientError,
     generations,
     restores::{self, Hearing},
-    status::{Status, StatusAsk},
+    status::{Remark, Status, StatusAsk},
     test_job::{self, Description},
     v5,
     vouching::Inquiry,
@@ -108,36 +109,40 @@ pub(super) struct Held<'a> {
     handshake: Handshake,
     starts_at: Option<Time>,
     helper_ends_at: Option<Time>,
-    has_ended: bool,
+    ended_at: Option<Time>,
 }
 
 impl<'a> From<&'a KnownTask> for Held<'a> {
     fn from(task: &'a KnownTask) -> Self {
         let &KnownTask { ref settings, standing, handshake, starts_at, helper_ends_at, .. } = task;
-        Self { settings, standing, handshake, starts_at, helper_ends_at, has_ended: task.closed.has_ended() }
+        let ended_at = task.closed.has_ended().then(|| task.ends_at.unwrap_or_default());
+        Self { settings, standing, handshake, starts_at, helper_ends_at, ended_at }
     }
 }
 
 impl<'a> From<&'a TaskRecord> for Held<'a> {
     fn from(task: &'a TaskRecord) -> Self {
         let &TaskRecord { ref settings, standing, handshake, starts_at, helper_ends_at, .. } = task;
-        Self { settings, standing, handshake, starts_at, helper_ends_at, has_ended: task.closed.has_ended() }
+        let ended_at = task.closed.has_ended().then(|| task.ends_at.unwrap_or_default());
+        Self { settings, standing, handshake, starts_at, helper_ends_at, ended_at }
     }
 }
 
 /// What the Leader says of a task. It has no testimony yet.
 pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: News) -> StatusAsk {
+    let mut parameters = test_job::describe(task.settings).as_bytes().into();
+    Remark::ENDED_AT.add(&mut parameters, task.ended_at);
     StatusAsk {
         testimony: None,
         generation: task.handshake.restores.own,
         blank: task.handshake.restores.past.forgotten.map(|(blank, _)| blank),
         leader,
         time: core.now(),
-        parameters: test_job::describe(task.settings).as_bytes().into(),
+        parameters,
         leads_from: task
             .starts_at
-            .filter(|&start| start != StartTask::NEVER_RAN_ELSEWHERE && !task.has_ended),
-        is_new: task.handshake.awaits_helper && !task.has_ended,
+            .filter(|&start| start != StartTask::NEVER_RAN_ELSEWHERE && task.ended_at.is_none()),
+        is_new: task.handshake.awaits_helper && task.ended_at.is_none(),
         freezes: news == News::FirstJob || task.standing.phase == Phase::Fixed,
         no_reports_from: if let News::NoReportsFrom(time) = news { Some(time) } else { None },
     }
@@ -157,6 +162,7 @@ pub(super) fn finding_of(
         helper_time: status.time,
         span: Some(description.span),
         status: Some(status),
+        resumes_at: Remark::RESUMES_AT.read(&description.parameters),
         ..Finding::of(Agreement::of(description.compare(settings).ok_or_else(unreadable)?))
     })
 }
@@ -184,7 +190,13 @@ pub(super) async fn record(
     held: Held<'_>,
     finding: &Finding,
 ) -> Result<(), TransientError> {
-    let Held { settings, standing, handshake, helper_ends_at, .. } = held;
+    let Held { settings, standing, handshake, starts_at, helper_ends_at, .. } = held;
+    // This comes before the end is lifted, or uploads would be taken for another Leader's buckets.
+    if let Some(at) =
+        finding.resumes_at.filter(|&at| Some(at) > starts_at && core.can(Capability::LossesByTask))
+    {
+        core.propose_idempotent(GroupId::CONTROL, &ResumeTask { task, old_start: starts_at, at }).await?;
+    }
     if finding.span.is_some() && finding.helper_end() != helper_ends_at {
         core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: finding.helper_end() }).await?;
     }

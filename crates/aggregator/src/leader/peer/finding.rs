@@ -46,13 +46,15 @@ pub struct Finding {
     pub span: Option<[Option<Time>; 2]>,
     /// What else it has said, if it has proved to be splitsum.
     pub(crate) status: Option<Status>,
+    /// The start that it has given to this Leader, which has come back to the task.
+    pub(crate) resumes_at: Option<Time>,
     /// What each well-formed report adds to a job's request. It is zero if no test job was made.
     pub report_bytes: usize,
 }
 
 impl Finding {
     pub(super) fn of(agreement: Agreement) -> Self {
-        Self { agreement, helper_time: None, span: None, status: None, report_bytes: 0 }
+        Self { agreement, helper_time: None, span: None, status: None, resumes_at: None, report_bytes: 0 }
     }
 
     /// When the task starts at the Helper, if it has said.

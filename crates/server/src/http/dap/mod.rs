@@ -338,12 +338,13 @@ impl DapEndpoint {
             let mut reply = created(AggregationJobs::answer_test(task, &body.bytes).map_err(refusal)?);
             let cache = self.node.cache_with(|_| !v5::relies_on_test_headers(headers)).await?;
             let key = find_task(&cache, task.dap().draft, task.dap().id)?.key;
-            reply.headers_mut().extend(test_job::reply_headers(&cache.metadata.tasks[&key]));
+            let leader = cache.metadata.leader_behind(key, None, agreed_token(headers));
+            reply.headers_mut().extend(test_job::reply_headers(&cache.metadata, key, leader));
             return Ok(self.with_receipt(task, digest, self.with_cluster_time(reply, leader_time)));
         }
-        helper.check_generations(task, headers).await?;
-        let leader_id = token(headers).and_then(split_token).map(|(_, id)| id);
-        let task = &helper.task_for(task, leader_id, agreed_token(headers)).await?;
+        let (leader, token) = (named_leader(headers), agreed_token(headers));
+        helper.check_generations(task, headers, leader, token).await?;
+        let task = &helper.task_for(task, leader, token).await?;
         let response = helper.aggregation_jobs.initialize(task, id, body).await.map_err(refusal)?;
         let mut reply = self.with_cluster_time(created(response.body), leader_time);
         if let Some(time) = response.not_started_before {
@@ -475,7 +476,12 @@ impl DapEndpoint {
     }
 }
 
-/// A Leader's token, without the name that a successor adds.
+/// The name that a moved task's Leader adds to its token.
+fn named_leader(headers: &HeaderMap) -> Option<state::control::LeaderId> {
+    token(headers).and_then(split_token).map(|(_, id)| id)
+}
+
+/// A Leader's token, without that name.
 fn agreed_token(headers: &HeaderMap) -> Option<TokenHash> {
     token(headers).map(|shown| token_hash(split_token(shown).map_or(shown, |(agreed, _)| agreed)))
 }
@@ -488,7 +494,7 @@ async fn inquiry_reply(
     digest: Digest,
 ) -> Result<Reply, Refusal> {
     if let Some(Inquiry::Job(..)) = Inquiry::decode(body) {
-        helper.check_generations(task, headers).await?;
+        helper.check_generations(task, headers, named_leader(headers), agreed_token(headers)).await?;
     }
     let draft = task.dap().draft;
     let answer = helper

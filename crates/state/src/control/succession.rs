@@ -1,0 +1,256 @@
+//! Which Leader has which of a task's buckets, as its Helper sees it.
+//!
+//! If two Leaders' reports counted in one bucket, neither's sum would match the Helper's. So each Leader that takes a task over
+//! is its [`Successor`] from a start, at which the task ends for the one before. A Leader becomes that in one of two ways:
+//!
+//! - It has just imported the task, and names its start.
+//! - It is the first to show a token that is newer than the last move. The Helper then gives it a start.
+
+use std::ops::Range;
+
+use dap::Time;
+use serde::{Deserialize, Serialize};
+
+use super::{Bearer, ClusterMetadata, Founded, TokenHash};
+use crate::{Capability, TaskKey, message::requests};
+
+/// How many of a task's earlier successors are remembered.
+const EARLIER_KEPT: usize = 8;
+
+requests! {
+    since V6;
+    Command NoteSuccessor => ();
+}
+
+requests! {
+    since V7;
+    Command TakeOverByToken => ();
+    Command ResumeTask => ();
+}
+
+handlers! {
+    note_successor,
+    take_over_by_token,
+    resume_task,
+}
+
+/// Tells a Leader's cluster from any other that has the same task and token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderId(pub [u8; 8]);
+
+/// A Leader that a task has moved to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Successor {
+    /// Which Leader it is.
+    pub id: LeaderId,
+    /// Its start. From then on, the task has ended for every other Leader.
+    pub from: Time,
+}
+
+/// What a Helper knows of a moved task's Leaders, besides the present [successor](super::Handshake::successor).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Succession {
+    /// The successors before that one, the oldest first.
+    earlier: Vec<Successor>,
+    /// The tokens that earlier Leaders have too, if the task has since got a newer one.
+    shared_tokens: Option<Vec<TokenHash>>,
+    /// The newest of the others that the successor has shown. No other Leader can take over with it.
+    spent_token: Option<TokenHash>,
+    comeback: Option<Comeback>,
+}
+
+/// How a successor stood when it took the task over by a token.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Comeback {
+    /// When the task had ended for it.
+    left_at: Time,
+    /// The start that it had.
+    old_start: Option<Time>,
+}
+
+/// Takes in the start that a Leader has named. `None` calls the last move off.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteSuccessor(pub TaskKey, pub Option<Successor>);
+
+/// Makes a Leader the task's [`Successor`], if its token [allows that](ClusterMetadata::lets_take_over).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeOverByToken {
+    /// The task.
+    pub task: TaskKey,
+    /// The token that the Leader has shown.
+    pub token: TokenHash,
+    /// The Leader.
+    pub leader: LeaderId,
+    /// The start that it has named.
+    pub old_start: Option<Time>,
+    /// When the next bucket begins.
+    pub next_edge: Time,
+}
+
+/// Gives a Leader the start from which its Helper has let it come back. It keeps the reports that it has from before it left.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ResumeTask {
+    /// The task.
+    pub task: TaskKey,
+    /// Its start when the Helper was asked. Nothing changes if it has another by now.
+    pub old_start: Option<Time>,
+    /// The new start.
+    pub at: Time,
+}
+
+impl ClusterMetadata {
+    fn successor(&self, task: TaskKey) -> Option<Successor> {
+        self.tasks.get(&task)?.handshake.successor
+    }
+
+    /// All of a task's successors, the present one last.
+    fn successors(&self, task: TaskKey) -> impl DoubleEndedIterator<Item = Successor> {
+        let earlier = self.added.successions.get(&task).into_iter().flat_map(|it| &it.earlier);
+        earlier.copied().chain(self.successor(task))
+    }
+
+    /// When the task has ended for this `leader`, because another has taken it over.
+    pub fn end_for(&self, task: TaskKey, leader: Option<LeaderId>) -> Option<Time> {
+        self.successors(task).rev().take_while(|it| Some(it.id) != leader).map(|it| it.from).min()
+    }
+
+    /// When this `leader` last took the task over.
+    pub(super) fn start_for(&self, task: TaskKey, leader: LeaderId) -> Option<Time> {
+        self.successors(task).rfind(|it| it.id == leader).map(|it| it.from)
+    }
+
+    /// The Leader that a request is from. One that has not `named` itself, such as other software, passes for the successor if
+    /// its token is newer than the move.
+    pub fn leader_behind(
+        &self,
+        task: TaskKey,
+        named: Option<LeaderId>,
+        token: Option<TokenHash>,
+    ) -> Option<LeaderId> {
+        let has_newer_token = || self.newer_tokens(task).any(|it| Some(it) == token);
+        named.or_else(|| self.successor(task).filter(|_| has_newer_token()).map(|it| it.id))
+    }
+
+    /// The task's tokens that are newer than its last move, the newest first.
+    fn newer_tokens(&self, task: TaskKey) -> impl Iterator<Item = TokenHash> {
+        let shared = self.added.successions.get(&task).and_then(|it| it.shared_tokens.as_ref());
+        let tokens = self.tokens(Bearer::Task(task)).iter().rev().copied();
+        tokens.filter(move |token| shared.is_some_and(|shared| !shared.contains(token)))
+    }
+
+    /// Whether `token` is newer than the task's last move, and than any token that its successor has shown.
+    pub fn lets_take_over(&self, task: TaskKey, token: TokenHash) -> bool {
+        let spent = self.added.successions.get(&task).and_then(|it| it.spent_token);
+        self.newer_tokens(task).take_while(|&it| Some(it) != spent).any(|it| it == token)
+    }
+
+    /// The time in which others led the task, if its successor has come back by a token.
+    pub fn absence(&self, task: TaskKey) -> Option<Range<Time>> {
+        Some(self.added.successions.get(&task)?.comeback?.left_at..self.successor(task)?.from)
+    }
+
+    /// Whether the `start` that a `leader` names is one that a later move has overtaken.
+    pub fn is_overtaken(&self, task: TaskKey, leader: LeaderId, start: Option<Time>) -> bool {
+        let Some(Succession { earlier, comeback, .. }) = self.added.successions.get(&task) else {
+            return false;
+        };
+        match self.end_for(task, Some(leader)) {
+            None => comeback.is_some_and(|it| it.old_start == start),
+            Some(_) => start.is_some_and(|from| earlier.contains(&Successor { id: leader, from })),
+        }
+    }
+}
+
+impl Founded {
+    fn note_successor(&mut self, NoteSuccessor(task, successor): NoteSuccessor) {
+        let known = self.metadata.successor(task);
+        if known.map(|it| it.id) == successor.map(|it| it.id)
+            || !self.metadata.format.has(Capability::LossesByTask)
+        {
+            return self.change_handshake(task, |it| it.successor = successor);
+        }
+        // Other software may lead by a token that no Leader has shown. The task must not end for it at an older start.
+        let may_have_moved_on =
+            self.metadata.newer_tokens(task).any(|token| self.metadata.lets_take_over(task, token));
+        let mut all = Vec::from_iter(self.metadata.successors(task).filter(|_| !may_have_moved_on));
+        match successor {
+            Some(successor) => all.push(successor),
+            None => _ = all.pop(),
+        }
+        self.set_successors(task, all, Succession::default());
+    }
+
+    fn take_over_by_token(&mut self, command: TakeOverByToken) {
+        let TakeOverByToken { task, token, leader, old_start, next_edge } = command;
+        if !self.metadata.lets_take_over(task, token) {
+            return;
+        }
+        let Some(left_at) = self.metadata.end_for(task, Some(leader)) else {
+            self.change_metadata().added.successions.entry(task).or_default().spent_token = Some(token);
+            return;
+        };
+        let own_start = old_start.unwrap_or_default();
+        // Each move that has yet to begin is called off.
+        let mut all = Vec::from_iter(self.metadata.successors(task).filter(|it| it.from < next_edge));
+        match all.last() {
+            None => all.push(Successor { id: leader, from: own_start }),
+            Some(last) if last.id == leader => {}
+            Some(_) => all.push(Successor { id: leader, from: own_start.max(next_edge) }),
+        }
+        let tokens = self.metadata.tokens(Bearer::Task(task));
+        let rest = Succession {
+            earlier: Vec::new(),
+            shared_tokens: Some(tokens.iter().copied().take_while(|&it| it != token).collect()),
+            spent_token: Some(token),
+            comeback: Some(Comeback { left_at, old_start }),
+        };
+        self.set_successors(task, all, rest);
+    }
+
+    /// Stores `all` of a task's successors, with the `rest` of its succession.
+    fn set_successors(&mut self, task: TaskKey, mut all: Vec<Successor>, rest: Succession) {
+        let present = all.pop();
+        self.change_handshake(task, |it| it.successor = present);
+        if all.len() > EARLIER_KEPT {
+            // The first one's start still ends the task for the Leader that is forgotten.
+            all.remove(1);
+        }
+        let successions = &mut self.change_metadata().added.successions;
+        match (Succession { earlier: all, ..rest }) {
+            empty if empty == Succession::default() => successions.remove(&task),
+            succession => successions.insert(task, succession),
+        };
+    }
+
+    fn resume_task(&mut self, ResumeTask { task, old_start, at }: ResumeTask) {
+        if self.metadata.tasks.get(&task).is_some_and(|it| it.starts_at == old_start) && old_start < Some(at)
+        {
+            self.change_task(task).starts_at = Some(at);
+            self.skip_numbers(task, at);
+        }
+    }
+
+    /// A task has a new token. Earlier Leaders have the `older` ones, and stay shut out.
+    pub(super) fn outrank_successor(&mut self, task: TaskKey, older: &[TokenHash]) {
+        if !self.metadata.format.has(Capability::LossesByTask) {
+            self.change_handshake(task, |it| it.successor = None);
+        } else if self.metadata.successor(task).is_some() {
+            let succession = self.change_metadata().added.successions.entry(task).or_default();
+            succession.shared_tokens.get_or_insert_with(|| older.into());
+        }
+    }
+
+    /// No request under an agreement takes a task over by its token. So there a move is forgotten once no earlier Leader has one.
+    pub(super) fn forget_sole_leaders(&mut self) {
+        let metadata = &self.metadata;
+        let is_sole = |task, shared: &Vec<_>| {
+            metadata.tasks.get(&task).is_none_or(|record| record.partner.has_agreement())
+                && !metadata.tokens(Bearer::Task(task)).iter().any(|token| shared.contains(token))
+        };
+        let all = metadata.added.successions.iter();
+        let sole = all.filter(|(task, it)| it.shared_tokens.as_ref().is_some_and(|it| is_sole(**task, it)));
+        for task in Vec::from_iter(sole.map(|(&task, _)| task)) {
+            self.set_successors(task, Vec::new(), Succession::default());
+        }
+    }
+}
