@@ -1,11 +1,13 @@
-# Open: restored helper costs counted reports
+# Open: a Helper's restore drops the healthy Leader's counted reports
 
-Listed by a model, from the limits of release 0.6.0.
-
-**What remains.** A Helper's restore drops the healthy Leader's counted reports. A restore or `--drop-reports` costs a `batch_size` task every uncollected batch, and a day. Each `--accept-risk` can lose a bucket or count twice. A valid lone report is given up after eight refusals.
-
-**Outlook.** The last is a guess. The rest need faults beyond the brief's, but see how much can be spared.
-
-**Fix.** None has been tried since that release.
-
-**Test.** `tests/cases/restored-helper-costs-counted-reports`, expected to fail, shows the first of these.
+- **Found by** a model, from the limits of release 0.6.0.
+- **How it shows.** An ended hour with 100 counted reports gives no total once the Helper has been restored.
+- **Why it stays open.** The restored Helper cannot know whether the lost one released that hour. If it counted the reports
+  again on its Leader's word, a lying Leader could leave one out, and the difference would be a measurement. The running
+  bucket has no such risk, but the Leader frees each report once it has counted, so it has nothing to send again.
+- **Not tried.** Sums in the backup. They could be released only for buckets that were sealed by then, since the lost
+  cluster may have added one report and released that. So they would not save this hour either.
+- **Also open, with no attempt.** A restore or `--drop-reports` costs a `batch_size` task every uncollected batch, and a
+  day. Each `--accept-risk` can lose a bucket or count twice. A valid lone report is given up after eight refusals.
+- **Fixed beside it.** [Uploads for buckets that a Helper has dropped](bug-leader-takes-uploads-for-dropped-buckets.md).
+- **Test.** `tests/cases/restored-helper-costs-counted-reports`, expected to fail.

@@ -170,7 +170,7 @@ impl Closed {
 }
 
 /// The first bucket that some of a task's [resets](Closed::resets) reach, by their numbers. Any other reaches every bucket.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PartialResets(pub(crate) BTreeMap<u8, Bucket>);
 
 impl PartialResets {

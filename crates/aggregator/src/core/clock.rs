@@ -230,6 +230,14 @@ impl ClusterClock {
         self.time_by(Readings::proven)
     }
 
+    /// [Steady](Self::steady) time, but no further beyond `time` than this node has run.
+    pub(crate) fn counted_from(&self, time: Time) -> Option<Time> {
+        self.time_by(|readings, moment| {
+            let began = readings.origin.map_or(moment, |origin| origin.1);
+            Reading(Duration::from_secs(time.0), began).at(moment).min(readings.steady(moment))
+        })
+    }
+
     /// Whether only two clocks gave the last reading, and disagreed. Cluster time may then be far behind.
     pub(crate) fn is_disputed(&self) -> bool {
         self.readings.load().as_deref().is_some_and(|readings| readings.disputed.is_some())

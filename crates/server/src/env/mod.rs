@@ -4,6 +4,7 @@
 mod control;
 pub(crate) mod groups;
 mod history;
+mod kept_time;
 mod machines;
 pub(crate) mod peer;
 pub(crate) mod platform;

@@ -153,7 +153,6 @@ impl Founded {
         self.added.own_reports.remove(&task);
         self.last_pause_orders.remove(&task);
         self.metadata.added.successions.remove(&task);
-        self.metadata.added.partial_resets.remove(&task);
         self.added.generations.remove(&task);
         self.holds
             .extract_if((task, dap::Bucket(0))..=(task, dap::Bucket(u64::MAX)), |_, _| true)

@@ -21,7 +21,7 @@ use super::{
     Blank, ClusterMetadata, Control, Declined, Finished, Founded, LeaderId, Past, Phase, TaskRecord,
     TaskSettings,
 };
-use crate::{Capability, PartialResets, TaskKey, format::damaged, message::requests};
+use crate::{Capability, TaskKey, format::damaged, message::requests};
 
 /// How far ahead of the true time an accepted timestamp can have been, which is while a cluster's clocks disagree.
 const MOST_AHEAD_SECS: u64 = 86_400 + TaskSettings::MAX_LEAD_SECS;
@@ -171,11 +171,6 @@ impl ClusterMetadata {
     /// Whether the cluster has been restored, and does not know yet which buckets are lost.
     pub fn is_restore_undated(&self) -> bool {
         self.losses.restored.is_some_and(|it| it.at.is_none())
-    }
-
-    /// Those of a task's resets that have spared some buckets.
-    pub fn partial_resets(&self, task: TaskKey) -> Option<&PartialResets> {
-        self.added.partial_resets.get(&task)
     }
 
     /// When the cluster was last restored.
@@ -402,17 +397,6 @@ impl Founded {
             self.change_task(task).handshake.restores.partners = generation;
             self.spare_earlier_leaders(task, LeaderId(heard.cluster));
             lost_before.into_iter().for_each(|edge| self.lose_before(task, edge));
-        }
-    }
-
-    /// Keeps the reset that has just been made from the buckets before the `restored` Leader's start. Their sums are another's.
-    fn spare_earlier_leaders(&mut self, task: TaskKey, restored: LeaderId) {
-        let TaskRecord { settings, closed, .. } = &self.metadata.tasks[&task];
-        let first = self.metadata.start_for(task, restored).map(|start| settings.task.bucket_of(start));
-        if let Some(first) = first.filter(|&first| first > closed.expired_before())
-            && self.metadata.format.has(Capability::LossesByTask)
-        {
-            self.metadata.added.partial_resets.entry(task).or_default().0.insert(closed.resets(), first);
         }
     }
 

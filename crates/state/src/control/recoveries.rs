@@ -7,11 +7,11 @@
 
 use std::collections::BTreeMap;
 
-use dap::{Bucket, Time};
+use dap::{Bucket, Role, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Founded, Loss};
-use crate::{GroupId, TaskKey, message::requests};
+use crate::{Capability, GroupId, TaskKey, message::requests};
 
 requests! {
     since V6;
@@ -56,6 +56,15 @@ impl Founded {
     fn hear_of_loss(&mut self, HearOfLoss(task, edge): HearOfLoss) {
         if self.metadata.tasks.contains_key(&task) {
             self.lose_before(task, edge);
+        }
+    }
+
+    /// Closes the buckets whose reports the operator has given up. A Helper calls them lost, so that its Leader is told.
+    pub(super) fn drop_before(&mut self, task: TaskKey, edge: Bucket) {
+        if self.metadata.identity.role == Role::Helper && self.metadata.format.has(Capability::LossesByTask) {
+            self.lose_before(task, edge);
+        } else {
+            self.expire_buckets(task, edge);
         }
     }
 

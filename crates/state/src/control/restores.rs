@@ -206,7 +206,7 @@ impl Founded {
         let time = noticed_at.filter(|_| expires)?;
         match &self.metadata.tasks[&task].settings.task {
             dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
-            dap => self.expire_buckets(task, dap.bucket_of(time.plus(TaskSettings::MAX_LEAD_SECS)).next()),
+            dap => self.drop_before(task, dap.bucket_of(time.plus(TaskSettings::MAX_LEAD_SECS)).next()),
         }
         let exposed = self.added.exposed_copies.get(&self.metadata.tasks[&task].partner);
         exposed.copied().filter(|copy| copy.noticed_at == time)

@@ -11,8 +11,8 @@ use std::ops::Range;
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
-use super::{Bearer, ClusterMetadata, Founded, TokenHash};
-use crate::{Capability, TaskKey, message::requests};
+use super::{Bearer, ClusterMetadata, Founded, TaskRecord, TokenHash};
+use crate::{Capability, PartialResets, TaskKey, message::requests};
 
 /// How many of a task's earlier successors are remembered.
 const EARLIER_KEPT: usize = 8;
@@ -57,6 +57,8 @@ pub(crate) struct Succession {
     /// The newest of the others that the successor has shown. No other Leader can take over with it.
     spent_token: Option<TokenHash>,
     comeback: Option<Comeback>,
+    /// The resets that have spared an earlier Leader's sums.
+    resets: PartialResets,
 }
 
 /// How a successor stood when it took the task over by a token.
@@ -115,7 +117,7 @@ impl ClusterMetadata {
     }
 
     /// When this `leader` last took the task over.
-    pub(super) fn start_for(&self, task: TaskKey, leader: LeaderId) -> Option<Time> {
+    fn start_for(&self, task: TaskKey, leader: LeaderId) -> Option<Time> {
         self.successors(task).rfind(|it| it.id == leader).map(|it| it.from)
     }
 
@@ -147,6 +149,11 @@ impl ClusterMetadata {
     /// The time in which others led the task, if its successor has come back by a token.
     pub fn absence(&self, task: TaskKey) -> Option<Range<Time>> {
         Some(self.added.successions.get(&task)?.comeback?.left_at..self.successor(task)?.from)
+    }
+
+    /// Those of a task's resets that have spared some buckets.
+    pub fn partial_resets(&self, task: TaskKey) -> Option<&PartialResets> {
+        Some(&self.added.successions.get(&task)?.resets).filter(|it| !it.0.is_empty())
     }
 
     /// Whether the `start` that a `leader` names is one that a later move has overtaken.
@@ -199,10 +206,10 @@ impl Founded {
         }
         let tokens = self.metadata.tokens(Bearer::Task(task));
         let rest = Succession {
-            earlier: Vec::new(),
             shared_tokens: Some(tokens.iter().copied().take_while(|&it| it != token).collect()),
             spent_token: Some(token),
             comeback: Some(Comeback { left_at, old_start }),
+            ..Succession::default()
         };
         self.set_successors(task, all, rest);
     }
@@ -216,10 +223,22 @@ impl Founded {
             all.remove(1);
         }
         let successions = &mut self.change_metadata().added.successions;
-        match (Succession { earlier: all, ..rest }) {
-            empty if empty == Succession::default() => successions.remove(&task),
+        let resets = successions.remove(&task).unwrap_or_default().resets;
+        match (Succession { earlier: all, resets, ..rest }) {
+            empty if empty == Succession::default() => None,
             succession => successions.insert(task, succession),
         };
+    }
+
+    /// Keeps the reset that has just been made from the buckets before the `restored` Leader's start. Their sums are another's.
+    pub(super) fn spare_earlier_leaders(&mut self, task: TaskKey, restored: LeaderId) {
+        let TaskRecord { settings, closed, .. } = &self.metadata.tasks[&task];
+        let first = self.metadata.start_for(task, restored).map(|start| settings.task.bucket_of(start));
+        if let Some(first) = first.filter(|&first| first > closed.expired_before())
+            && self.metadata.format.has(Capability::LossesByTask)
+        {
+            self.metadata.added.successions.entry(task).or_default().resets.0.insert(closed.resets(), first);
+        }
     }
 
     fn resume_task(&mut self, ResumeTask { task, old_start, at }: ResumeTask) {

@@ -17,10 +17,8 @@ pub(crate) struct AddedToMetadata {
     pub settled_anew: std::collections::BTreeSet<TaskKey>,
     /// The nodes that each moving group has been placed on since it was last settled, where that is known.
     pub moves: BTreeMap<crate::GroupId, std::collections::BTreeSet<crate::NodeId>>,
-    /// The Leaders of each task that has moved more than once, or has got a new token since it moved.
+    /// What a Helper knows of its moved tasks' Leaders, where their records do not say it all.
     pub successions: BTreeMap<TaskKey, crate::control::Succession>,
-    /// The resets of each moved task that have spared an earlier Leader's sums.
-    pub partial_resets: BTreeMap<TaskKey, crate::PartialResets>,
 }
 
 /// Follows control's state.

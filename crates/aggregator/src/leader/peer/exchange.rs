@@ -167,8 +167,18 @@ pub(super) fn finding_of(
     })
 }
 
-/// The first bucket after those whose sums the Helper has lost: by a restore or, once it has been sent reports, with the whole task.
-fn end_of_loss(status: Status, standing: Standing) -> Option<dap::Bucket> {
+/// The first bucket after those whose sums the Helper has lost: by a restore, by its operator's choice or, once it has been sent
+/// selected batches, with the whole task.
+fn end_of_loss(
+    core: &Core,
+    status: Status,
+    Held { settings, standing, .. }: Held<'_>,
+) -> Option<dap::Bucket> {
+    if !settings.task.is_leader_selected() {
+        // A later edge may be from wrong clocks, and another restore may yet open its buckets.
+        let latest = core.now()?.plus(2 * TaskSettings::MAX_LEAD_SECS);
+        return status.lost_before.filter(|&edge| edge <= settings.task.bucket_of(latest).next());
+    }
     let forgotten = status.forgotten.filter(|_| standing.phase == Phase::Fixed);
     status.lost_before.max(forgotten.map(|buckets| buckets.end))
 }
@@ -205,8 +215,7 @@ pub(super) async fn record(
     {
         generations::check_date(core, heard.since)?;
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before }).await?;
-    } else if let Some(edge) = finding.status.and_then(|status| end_of_loss(status, standing))
-        && settings.task.is_leader_selected()
+    } else if let Some(edge) = finding.status.and_then(|status| end_of_loss(core, status, held))
         && core.task(task).await?.closed.end_of_expired(dap::Bucket(edge.0.saturating_sub(1))).is_none()
     {
         check_edge(core, settings, edge)?;
