@@ -6,6 +6,7 @@
 - **Cause.** `backup_outdated` went by a list of changes that was kept by hand.
 - **Fix.** At format 7 control compares each changed task and partner before and after every command
   (`control/outdating.rs`), so no list of commands can fall behind. A task's successor is among what it compares.
-- **Not taken.** Letting a Leader claim the task again. An earlier one could say the same.
-- **Cost.** A backup from before the move still forgets it.
-- **Test.** `tests/cases/restored-helper-readmits-old-leader`.
+- **Fix, for a backup from before the move.** A Leader that led the task until the restore takes it again, if its start is
+  the latest. An earlier Leader that says the same has an earlier start.
+- **Cost.** With such a backup, the earlier Leader is let in until the new one has spoken.
+- **Test.** `tests/cases/restored-helper-readmits-old-leader`, also with `--stale`.

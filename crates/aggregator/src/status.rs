@@ -24,7 +24,7 @@ pub(crate) struct StatusAsk {
     pub time: Option<Time>,
     /// Its own [description](crate::test_job::describe) of the task.
     pub parameters: Vec<u8>,
-    /// Its start, if the task may have had another Leader before that, and it has not ended the task.
+    /// Its start, unless it has ended the task. That of a task which never ran elsewhere comes only once it is in use.
     pub leads_from: Option<Time>,
     /// It awaits the Helper's confirmation, so it takes the place of any earlier Leader.
     pub is_new: bool,
@@ -47,7 +47,7 @@ pub(crate) struct Status {
     pub time: Option<Time>,
     /// The end in its description is a request, which the Leader has yet to answer.
     pub asks_for_end: bool,
-    /// The task has a [successor](state::control::Successor), so this Leader's jobs must name it.
+    /// The task has [moved](state::control::Successor), and this Leader's jobs would pass for another's unless they name it.
     pub names_leader: bool,
     /// Its generation, if it has been restored from a backup.
     pub generation: Option<Generation>,
@@ -67,6 +67,8 @@ pub(crate) struct Remark(&'static str);
 impl Remark {
     /// From a Leader: it has ended the task for good, at this time.
     pub(crate) const ENDED_AT: Self = Self("ended_at");
+    /// From a Leader for which the task has no end at the Helper: the Helper's last restore that it knows of, or else zero.
+    pub(crate) const LEADS_UNDER: Self = Self("leads_under");
     /// From a Helper: the start of a Leader that has come back, which still names an earlier one.
     pub(crate) const RESUMES_AT: Self = Self("resumes_at");
 

@@ -87,7 +87,7 @@ pub(super) async fn answer(
         cache = core.refresh().await?;
     }
     let record = record_of(&cache, task)?;
-    let (description, status) = describe(core, &cache.metadata, task, &ask);
+    let (description, status) = describe(core, &cache.metadata, task, token, &ask);
     let hearing = Hearing::begin(core, record.partner).await?;
     let testimony = hearing.testimony();
     let _turn = core.partners_in_control.take(record.owner()).await;
@@ -100,6 +100,7 @@ pub(super) fn describe(
     core: &Core,
     metadata: &ClusterMetadata,
     task: TaskKey,
+    token: Option<TokenHash>,
     ask: &StatusAsk,
 ) -> (Description, Status) {
     let record = &metadata.tasks[&task];
@@ -114,8 +115,8 @@ pub(super) fn describe(
     let status = Status {
         time: core.time_for_job(ask.time),
         asks_for_end: asked_end.is_some() && asked_end == description.span[1] && !is_end_agreed,
-        names_leader: own_start.is_some()
-            || successor.is_some() && metadata.format.has(Capability::LossesByTask),
+        names_leader: metadata.end_for(task, Some(ask.leader))
+            != metadata.end_for(task, metadata.leader_behind(task, None, token)),
         generation: restores.own,
         lost_before: restores.lost.map(|lost| lost.end),
         is_after_blank: ask
@@ -133,6 +134,14 @@ pub(super) fn record_of(cache: &MetadataCache, task: TaskKey) -> Result<&TaskRec
 
 const JUST_REPAIRED: TransientError = TransientError::Busy("the task has just been repaired");
 
+/// Whether the Leader led the task until this Helper's restore, from a later start than the backup knows of. None of its jobs is
+/// taken before it has heard of that restore, and so of the need to name itself.
+fn has_forgotten_move(handshake: &Handshake, ask: &StatusAsk) -> bool {
+    let restored_at = handshake.restores.own.map(|it| it.since);
+    Remark::LEADS_UNDER.read(&ask.parameters).is_some_and(|known| Some(known) < restored_at)
+        && ask.leads_from > Some(handshake.successor.map(|it| it.from).unwrap_or_default())
+}
+
 /// Tells control the [`Consequences`], and returns whether they change the answer.
 pub(super) async fn heed(
     core: &Core,
@@ -149,15 +158,18 @@ pub(super) async fn heed(
     let is_same_task = comparison.is_some_and(|it| it.harm() == Harm::None);
     // A Leader that has come back, or has been restored, may name a start from before a later move.
     let current;
-    let ask = if cache.metadata.is_overtaken(task, ask.leader, ask.leads_from) {
+    let heeded = if cache.metadata.is_overtaken(task, ask.leader, ask.leads_from) {
         let leads_from = record.handshake.successor.map(|it| it.from);
         current = StatusAsk { leads_from, is_new: false, ..ask.clone() };
+        &current
+    } else if has_forgotten_move(&record.handshake, ask) {
+        current = StatusAsk { is_new: true, ..ask.clone() };
         &current
     } else {
         ask
     };
     let Consequences { freezes, successor, ends_at, generation } =
-        Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
+        Consequences::of(heeded, record.handshake, record.awaits_end(), is_same_task);
     let generation = match generations::awaited_successor(core, &record.handshake) {
         Some(successor) if successor != ask.leader && !ask.is_new => {
             ask.generation.filter(|&heard| record.handshake.restores.is_news(heard)).map(Some)

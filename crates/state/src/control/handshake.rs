@@ -33,7 +33,7 @@ pub struct Handshake {
     pub awaits_helper: bool,
     /// On the Leader, a test has shown a difference, and none has passed since.
     pub helper_differs: bool,
-    /// On the Leader, the Helper knows that the task has a [`Successor`], so each Leader's jobs must name it.
+    /// On the Leader, its jobs must name it, so that the Helper can tell a [`Successor`] from an earlier Leader.
     pub is_named: bool,
     /// On the Helper, the Leader that has taken the task over from another.
     pub successor: Option<Successor>,

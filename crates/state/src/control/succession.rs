@@ -6,7 +6,7 @@
 //! - It has just imported the task, and names its start.
 //! - It is the first to show a token that is newer than the last move. The Helper then gives it a start.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use dap::Time;
 use serde::{Deserialize, Serialize};
@@ -54,8 +54,8 @@ pub(crate) struct Succession {
     earlier: Vec<Successor>,
     /// The tokens that earlier Leaders have too, if the task has since got a newer one.
     shared_tokens: Option<Vec<TokenHash>>,
-    /// The newest of the others that the successor has shown. No other Leader can take over with it.
-    spent_token: Option<TokenHash>,
+    /// Each token that was newer than a move, with the Leader that first showed it. No other can take over with it.
+    spent_tokens: BTreeMap<TokenHash, LeaderId>,
     comeback: Option<Comeback>,
     /// The resets that have spared an earlier Leader's sums.
     resets: PartialResets,
@@ -67,7 +67,7 @@ struct Comeback {
     /// When the task had ended for it.
     left_at: Time,
     /// The start that it had.
-    old_start: Option<Time>,
+    old_start: Time,
 }
 
 /// Takes in the start that a Leader has named. `None` calls the last move off.
@@ -121,8 +121,8 @@ impl ClusterMetadata {
         self.successors(task).rfind(|it| it.id == leader).map(|it| it.from)
     }
 
-    /// The Leader that a request is from. One that has not `named` itself, such as other software, passes for the successor if
-    /// its token is newer than the move.
+    /// The Leader that a request is from. One that has not `named` itself is known by a token that came after a move. Other
+    /// software never spends such a token, and passes for the successor.
     pub fn leader_behind(
         &self,
         task: TaskKey,
@@ -130,7 +130,8 @@ impl ClusterMetadata {
         token: Option<TokenHash>,
     ) -> Option<LeaderId> {
         let has_newer_token = || self.newer_tokens(task).any(|it| Some(it) == token);
-        named.or_else(|| self.successor(task).filter(|_| has_newer_token()).map(|it| it.id))
+        let spender = || self.added.successions.get(&task)?.spent_tokens.get(&token?).copied();
+        named.or_else(spender).or_else(|| self.successor(task).filter(|_| has_newer_token()).map(|it| it.id))
     }
 
     /// The task's tokens that are newer than its last move, the newest first.
@@ -142,8 +143,8 @@ impl ClusterMetadata {
 
     /// Whether `token` is newer than the task's last move, and than any token that its successor has shown.
     pub fn lets_take_over(&self, task: TaskKey, token: TokenHash) -> bool {
-        let spent = self.added.successions.get(&task).and_then(|it| it.spent_token);
-        self.newer_tokens(task).take_while(|&it| Some(it) != spent).any(|it| it == token)
+        let Some(Succession { spent_tokens, .. }) = self.added.successions.get(&task) else { return false };
+        self.newer_tokens(task).take_while(|it| !spent_tokens.contains_key(it)).any(|it| it == token)
     }
 
     /// The time in which others led the task, if its successor has come back by a token.
@@ -162,7 +163,7 @@ impl ClusterMetadata {
             return false;
         };
         match self.end_for(task, Some(leader)) {
-            None => comeback.is_some_and(|it| it.old_start == start),
+            None => comeback.is_some_and(|it| it.old_start == start.unwrap_or_default()),
             Some(_) => start.is_some_and(|from| earlier.contains(&Successor { id: leader, from })),
         }
     }
@@ -184,7 +185,7 @@ impl Founded {
             Some(successor) => all.push(successor),
             None => _ = all.pop(),
         }
-        self.set_successors(task, all, Succession::default());
+        self.set_successors(task, all, None, None);
     }
 
     fn take_over_by_token(&mut self, command: TakeOverByToken) {
@@ -192,10 +193,11 @@ impl Founded {
         if !self.metadata.lets_take_over(task, token) {
             return;
         }
-        let Some(left_at) = self.metadata.end_for(task, Some(leader)) else {
-            self.change_metadata().added.successions.entry(task).or_default().spent_token = Some(token);
-            return;
-        };
+        let tokens = self.metadata.tokens(Bearer::Task(task)).to_vec();
+        let spent = &mut self.change_metadata().added.successions.entry(task).or_default().spent_tokens;
+        spent.retain(|token, _| tokens.contains(token));
+        spent.insert(token, leader);
+        let Some(left_at) = self.metadata.end_for(task, Some(leader)) else { return };
         let own_start = old_start.unwrap_or_default();
         // Each move that has yet to begin is called off.
         let mut all = Vec::from_iter(self.metadata.successors(task).filter(|it| it.from < next_edge));
@@ -204,18 +206,18 @@ impl Founded {
             Some(last) if last.id == leader => {}
             Some(_) => all.push(Successor { id: leader, from: own_start.max(next_edge) }),
         }
-        let tokens = self.metadata.tokens(Bearer::Task(task));
-        let rest = Succession {
-            shared_tokens: Some(tokens.iter().copied().take_while(|&it| it != token).collect()),
-            spent_token: Some(token),
-            comeback: Some(Comeback { left_at, old_start }),
-            ..Succession::default()
-        };
-        self.set_successors(task, all, rest);
+        let shared_tokens = tokens.into_iter().take_while(|&it| it != token).collect();
+        self.set_successors(task, all, Some(shared_tokens), Some(Comeback { left_at, old_start: own_start }));
     }
 
-    /// Stores `all` of a task's successors, with the `rest` of its succession.
-    fn set_successors(&mut self, task: TaskKey, mut all: Vec<Successor>, rest: Succession) {
+    /// Stores `all` of a task's successors, and what goes with the last.
+    fn set_successors(
+        &mut self,
+        task: TaskKey,
+        mut all: Vec<Successor>,
+        shared_tokens: Option<Vec<TokenHash>>,
+        comeback: Option<Comeback>,
+    ) {
         let present = all.pop();
         self.change_handshake(task, |it| it.successor = present);
         if all.len() > EARLIER_KEPT {
@@ -223,11 +225,11 @@ impl Founded {
             all.remove(1);
         }
         let successions = &mut self.change_metadata().added.successions;
-        let resets = successions.remove(&task).unwrap_or_default().resets;
-        match (Succession { earlier: all, resets, ..rest }) {
-            empty if empty == Succession::default() => None,
-            succession => successions.insert(task, succession),
-        };
+        let rest = successions.remove(&task).unwrap_or_default();
+        let succession = Succession { earlier: all, shared_tokens, comeback, ..rest };
+        if succession != Succession::default() {
+            successions.insert(task, succession);
+        }
     }
 
     /// Keeps the reset that has just been made from the buckets before the `restored` Leader's start. Their sums are another's.
@@ -269,7 +271,7 @@ impl Founded {
         let all = metadata.added.successions.iter();
         let sole = all.filter(|(task, it)| it.shared_tokens.as_ref().is_some_and(|it| is_sole(**task, it)));
         for task in Vec::from_iter(sole.map(|(&task, _)| task)) {
-            self.set_successors(task, Vec::new(), Succession::default());
+            self.set_successors(task, Vec::new(), None, None);
         }
     }
 }

@@ -87,6 +87,7 @@ fn of_two_leaders_with_the_new_token_the_first_to_show_it_leads() {
         let newer = rotate(&mut control, 3, 86_400);
         show(&mut control, late, newer, 6);
         assert_eq!(metadata(&control).end_for(TASK, Some(early)), Some(hour(6)));
+        assert_eq!(metadata(&control).leader_behind(TASK, None, Some(token)), Some(early));
     }
 }
 

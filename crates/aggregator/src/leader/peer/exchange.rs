@@ -132,6 +132,12 @@ impl<'a> From<&'a TaskRecord> for Held<'a> {
 pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: News) -> StatusAsk {
     let mut parameters = test_job::describe(task.settings).as_bytes().into();
     Remark::ENDED_AT.add(&mut parameters, task.ended_at);
+    let known_restore = task.handshake.restores.partners.map(|it| it.since).unwrap_or_default();
+    Remark::LEADS_UNDER.add(&mut parameters, task.helper_ends_at.is_none().then_some(known_restore));
+    let is_new = task.handshake.awaits_helper && task.ended_at.is_none();
+    let freezes = news == News::FirstJob || task.standing.phase == Phase::Fixed;
+    // A successor that has sent reports, and names no start, is taken to have ended the task.
+    let is_told = |start| start != StartTask::NEVER_RAN_ELSEWHERE || freezes && !is_new;
     StatusAsk {
         testimony: None,
         generation: task.handshake.restores.own,
@@ -139,11 +145,9 @@ pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: Ne
         leader,
         time: core.now(),
         parameters,
-        leads_from: task
-            .starts_at
-            .filter(|&start| start != StartTask::NEVER_RAN_ELSEWHERE && task.ended_at.is_none()),
-        is_new: task.handshake.awaits_helper && task.ended_at.is_none(),
-        freezes: news == News::FirstJob || task.standing.phase == Phase::Fixed,
+        leads_from: task.starts_at.filter(|&start| is_told(start) && task.ended_at.is_none()),
+        is_new,
+        freezes,
         no_reports_from: if let News::NoReportsFrom(time) = news { Some(time) } else { None },
     }
 }
@@ -201,7 +205,12 @@ pub(super) async fn record(
     finding: &Finding,
 ) -> Result<(), TransientError> {
     let Held { settings, standing, handshake, starts_at, helper_ends_at, .. } = held;
-    // This comes before the end is lifted, or uploads would be taken for another Leader's buckets.
+    // The name and the start come first, since a lifted end lets uploads in, and a restore that is heard lets jobs go on.
+    if let Some(status) = finding.status.filter(|status| status.names_leader != handshake.is_named)
+        && core.format().has(Capability::Partners)
+    {
+        core.propose_idempotent(GroupId::CONTROL, &NoteNamed(task, status.names_leader)).await?;
+    }
     if let Some(at) =
         finding.resumes_at.filter(|&at| Some(at) > starts_at && core.can(Capability::LossesByTask))
     {
@@ -233,9 +242,6 @@ pub(super) async fn record(
         }
         if let Some(differs) = differs.filter(|&differs| differs != handshake.helper_differs) {
             core.propose_idempotent(GroupId::CONTROL, &NoteDifference(task, differs)).await?;
-        }
-        if let Some(status) = finding.status.filter(|status| status.names_leader != handshake.is_named) {
-            core.propose_idempotent(GroupId::CONTROL, &NoteNamed(task, status.names_leader)).await?;
         }
     }
     // What the Helper has not said under its MAC stays as it is known.
