@@ -6,16 +6,17 @@ use std::{
 };
 
 use dap::Time;
-use rustix::time::{ClockId, clock_gettime};
+use nix::time::ClockId;
 
-/// A file in `mark_dir`, with the ID of this boot, and a time by which its monotonic clock had not begun to count.
+/// A file in `mark_dir`, with the ID of this boot, and a time that had passed when its monotonic clock was zero.
 pub(super) struct KeptTime {
     file: PathBuf,
     boot_id: String,
 }
 
+/// The clock behind `Instant`, read through the C library as that is.
 fn monotonic_secs() -> u64 {
-    clock_gettime(ClockId::Monotonic).tv_sec as u64
+    ClockId::CLOCK_MONOTONIC.now().expect("Linux has this clock").tv_sec() as u64
 }
 
 impl KeptTime {

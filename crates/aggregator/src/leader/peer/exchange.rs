@@ -4,9 +4,9 @@ use dap::Time;
 use state::{
     Capability, GroupId, TaskKey,
     control::{
-        Handshake, HearGeneration, HearOfLoss, HearOfPast, LeaderId, NoteDifference, NoteHelperEnd,
-        NoteHelperVouches, NoteNamed, NoteTest, Phase, ResumeTask, Standing, StartTask, TaskRecord,
-        TaskSettings,
+        ClusterMetadata, Handshake, HearGeneration, HearOfLoss, HearOfPast, LeaderId, NoteDifference,
+        NoteHelperEnd, NoteHelperVouches, NoteNamed, NoteTest, Phase, ResumeTask, Standing, StartTask,
+        TaskRecord, TaskSettings,
     },
     format,
 };
@@ -57,6 +57,14 @@ impl Prober<'_> {
     pub(super) async fn exchange_at(self, base: &str, news: News) -> Result<Finding, PeerError> {
         let settings = &self.task.settings;
         let core = &self.client.core;
+        // A backup's start must come with the news of its restore, or the Helper would reset its sums by that start.
+        let knows_generation = |metadata: &ClusterMetadata| {
+            let own = metadata.tasks.get(&self.task.key).and_then(|it| it.handshake.restores.own);
+            !metadata.is_restore_undated() && own == self.task.handshake.restores.own
+        };
+        if core.cache().is_some_and(|cache| !knows_generation(&cache.metadata)) {
+            return Err(PeerError::unavailable("this cluster has only just been restored"));
+        }
         // A node that cannot reach control still learns what the Helper says of the task.
         let hearing = Hearing::begin(core, self.task.partner_key).await.ok();
         let testimony = hearing.as_ref().and_then(Hearing::testimony);
