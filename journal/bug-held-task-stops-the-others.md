@@ -1,4 +1,4 @@
-# Open: held task stops the others
+# A task whose link was down stopped the others
 
 Found by a model tester, who tried to break a fix. Its report:
 
@@ -18,6 +18,10 @@ A fix to try: skip the copying only while all of the partner's live tasks are in
 
 Repeated: 2 of 2 with syncs of 2 s, and 2 of 2 with --lag=0 (no slowed sync, on a busy machine). --control passes (1 run).
 
-**Fix.** None has been tried yet.
+**Fix.** At the reserve, and with enough dead log to free, the lane's leader asks for the Helper's keys over the other live tasks' links. If
+one answers, and the Helper's clock has no alarm, this is no outage, and the backlog is copied. That does not depend on why the task is stuck.
 
-**Test.** `tests/cases/held-task-stops-the-others`, expected to fail.
+**Cost.** One small request for each link each 2 s in such a standstill. A Helper that gives its keys and fails all jobs now costs a copy of the
+backlog, as it already did with several partners.
+
+**Test.** `tests/cases/held-task-stops-the-others`. `a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_drain` pins the outage.
