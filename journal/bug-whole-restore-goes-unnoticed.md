@@ -1,4 +1,4 @@
-# Open: whole restore goes unnoticed
+# A restore of every disk and witness went unnoticed
 
 Listed by a model, from the limits of release 0.6.0.
 
@@ -6,6 +6,23 @@ Listed by a model, from the limits of release 0.6.0.
 
 **Outlook.** Have the partner record control's position before each release. Take a beat that is too old as doubt. With both operators restored, no memory is left.
 
-**Fix.** None has been tried since that release.
+A model tester also recorded that a Leader on old copies acknowledged uploads for its first 15 s.
 
-**Test.** None is expected to fail yet.
+**Fixed: 32 elections.** A timeline has only its last 32 epochs, and an earlier beat accused nobody: 100 of 150 reports were released, with no
+alarm. From format 7, control keeps the earlier epochs too, and judges such a beat itself. The partner cannot judge it, so it keeps the beat
+beside the latest until the cluster has given it up. The messages are unchanged. Ordinary elections still raise no doubt. A partner of 0.6.0, or
+one whose task is moving, repeats the beat only once.
+
+**Fixed: the first uploads.** Nothing made them wait for the first exchange: 9 of 30 were acknowledged. Each Leader node now asks every splitsum
+partner as it starts. Its uploads wait for that, and it is not ready, for up to 3 s.
+
+**Cost.** About 12 bytes of control's state for each election, for good. One exchange with each partner at each start of a Leader node, which
+takes 3 s if one of them hangs.
+
+**Still open: no partner has heard of anything later.** If the Helper is down from before the copy until the restore, every disk of both operators
+is just as after a power cut, and that must heal. Only refusing uploads during each outage would close this, which another promise forbids. The same
+holds for uploads after the last beat that no job had yet carried. Three former voters are one more old copy: by reading, a partner exposes it
+like any other, and nobody else can.
+
+**Tests.** `whole-restore-goes-unnoticed` passes with `--uploads` and `--elections`, and is expected to fail with `--unheard`. See also
+`no_number_of_elections_hides_a_copy_though_replies_are_lost`.

@@ -15,8 +15,8 @@ use state::{
     BucketState, Capability, GroupId,
     aggregates::Sums,
     control::{
-        BeginEpoch, HearTestimony, NoteRecoveries, PartnerKey, ReadTimeline, Recollection, Table, TaskRecord,
-        Testimony, Timeline,
+        BeginEpoch, EarlyEpochs, HearTestimony, NoteRecoveries, PartnerKey, ReadTimeline, Recollection,
+        Table, TaskRecord, Testimony, Timeline,
     },
 };
 
@@ -67,16 +67,19 @@ impl Hearing {
         if let Some(((timeline, before), testimony)) = known.zip(heard.filter(Testimony::is_well_formed)) {
             let partners = core.cache().map_or(0, |cache| cache.metadata.partners.len());
             let mut after = before.clone();
-            after.hear(&timeline, &testimony, (1 + partners / NOTES_PER_BEAT) as u32);
+            // Only control has the early epochs, so it alone can tell whether one of them was lost.
+            let early = core.can(Capability::EarlyEpochs).then(EarlyEpochs::default);
+            after.hear(&timeline, early.as_ref(), &testimony, (1 + partners / NOTES_PER_BEAT) as u32);
+            let may_show_loss = after.shows_loss() || testimony.reaches_before(&timeline);
             if after != before {
                 testimony.restored_at().map(|at| generations::check_date(core, at)).transpose()?;
-                if after.shows_loss() {
+                if may_show_loss {
                     era::check(core).await?;
                 }
                 let hear = HearTestimony { partner, testimony, now: core.time_bounds()?.trusted };
                 core.propose_idempotent(GroupId::CONTROL, &hear).await?;
             }
-            if after.shows_loss() {
+            if may_show_loss {
                 core.refresh().await?;
             }
         }

@@ -69,6 +69,7 @@ impl Leader {
     pub(crate) fn new(core: &Arc<Core>) -> Self {
         let throttles = Arc::new(Throttles::default());
         let helper = Arc::new(HelperClient::new(core));
+        core.spawn(peer::greeting::greet_helpers(helper.clone()));
         core.spawn(witness::ask_while_in_doubt(helper.clone()));
         core.spawn(crate::v5::lone_watch::watch_without_control(helper.clone()));
         let censuses = Arc::new(Censuses::new(core));

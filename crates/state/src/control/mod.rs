@@ -129,7 +129,7 @@ pub use self::{
     table::{Changes, Checksum, Followed, Indexes, Table},
     task_table::{TaskIndexes, Tasks},
     tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
-    timeline::{Recollection, Testimony, Timeline},
+    timeline::{EarlyEpochs, Recollection, Testimony, Timeline},
     tokens::{AsAdmin, Bearer, RotateToken, RotateTokenUnlessOvertaken},
     tries::{NoteTry, Try, UnlessRetried},
 };

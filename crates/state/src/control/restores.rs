@@ -120,13 +120,15 @@ impl Founded {
     }
 
     fn begin_epoch(&mut self, BeginEpoch { cluster, id }: BeginEpoch) {
-        self.timelines.own.begin_epoch(cluster, id);
+        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&mut self.added.early_epochs);
+        self.timelines.own.begin_epoch(cluster, id, early);
     }
 
     fn hear_testimony(&mut self, HearTestimony { partner, testimony, now }: HearTestimony) {
         let Some(known) = self.metadata.partners.get(&partner).map(|it| it.showed_restore_at) else { return };
         let (own, mut recollection) = self.timeline(ReadTimeline(partner));
-        recollection.hear(&own, &testimony, 1);
+        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&self.added.early_epochs);
+        recollection.hear(&own, early, &testimony, 1);
         if recollection.shows_loss() && known.is_none() {
             self.change_metadata().partners.get_mut(&partner).expect("it was just found").showed_restore_at =
                 Some(now);

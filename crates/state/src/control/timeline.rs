@@ -7,10 +7,15 @@
 //! catch up with it either, since it goes on in a new epoch.
 //!
 //! The other operator keeps such a beat until the cluster has given it up, so a reply that is lost loses no evidence.
+//!
+//! Only the latest epochs are sent. A beat from before them is judged by the cluster alone, against its [`EarlyEpochs`]. So the
+//! other operator keeps that too, beside the latest, until the cluster gives it up.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-/// How many epochs a timeline keeps. A beat from before them accuses nobody.
+/// How many epochs a timeline keeps.
 const EPOCHS_KEPT: usize = 32;
 /// How many of one partner's clusters are remembered. While a task moves, it has two.
 const CLUSTERS_KEPT: usize = 2;
@@ -46,6 +51,10 @@ pub struct Timeline {
     epochs: Vec<Epoch>,
 }
 
+/// The epochs that a [`Timeline`] has dropped since format 7, by their places. A beat from before them accuses nobody.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EarlyEpochs(BTreeMap<u64, Epoch>);
+
 /// What a cluster remembers of its dealings with one partner.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Recollection {
@@ -53,7 +62,7 @@ pub struct Recollection {
     theirs: Vec<Beat>,
     /// A beat of this cluster that the partner remembers, and this cluster does not.
     lost: Option<Beat>,
-    /// The last such beat that the operator has given up.
+    /// The last such beat that the operator has given up, or the last early one that was found to be sound.
     given_up: Option<Beat>,
 }
 
@@ -65,12 +74,19 @@ pub struct Testimony {
     given_up: Option<Beat>,
 }
 
+impl Epoch {
+    fn lacks(&self, beat: &Beat) -> bool {
+        self.id != beat.epoch.id || self.beats < beat.epoch.beats
+    }
+}
+
 impl Timeline {
-    pub(super) fn begin_epoch(&mut self, cluster: [u8; 8], id: [u8; 8]) {
+    pub(super) fn begin_epoch(&mut self, cluster: [u8; 8], id: [u8; 8], early: Option<&mut EarlyEpochs>) {
         self.cluster = cluster;
         self.epochs.push(Epoch { id, beats: 0 });
         if self.epochs.len() > EPOCHS_KEPT {
-            self.epochs.remove(0);
+            let oldest = self.epochs.remove(0);
+            early.map(|early| early.0.insert(self.dropped, oldest));
             self.dropped += 1;
         }
     }
@@ -90,11 +106,18 @@ impl Timeline {
         Some(Beat { cluster: self.cluster, era: self.era, place, epoch })
     }
 
+    fn has_dropped(&self, beat: &Beat) -> bool {
+        beat.cluster == self.cluster && beat.place < self.dropped
+    }
+
+    fn has_lost_early(&self, early: &EarlyEpochs, beat: &Beat) -> bool {
+        self.has_dropped(beat)
+            && beat.era >= self.era
+            && early.0.get(&beat.place).is_some_and(|own| own.lacks(beat))
+    }
+
     fn has_lost(&self, beat: &Beat) -> bool {
-        let lacks = |at: u64| {
-            let own = self.epochs.get(at as usize);
-            own.is_none_or(|own| own.id != beat.epoch.id || own.beats < beat.epoch.beats)
-        };
+        let lacks = |at: u64| self.epochs.get(at as usize).is_none_or(|own| own.lacks(beat));
         beat.cluster == self.cluster
             && beat.era >= self.era
             && beat.place.checked_sub(self.dropped).is_some_and(lacks)
@@ -105,6 +128,11 @@ impl Testimony {
     /// When the cluster that gives it was last restored from a backup.
     pub fn restored_at(&self) -> Option<dap::Time> {
         self.timeline.era.0
+    }
+
+    /// Whether it remembers a beat that `own` is too short to judge.
+    pub fn reaches_before(&self, own: &Timeline) -> bool {
+        self.remembers.iter().any(|beat| own.has_dropped(beat))
     }
 
     /// Whether it is no longer than any cluster's can be. A partner does not get to choose the size of an entry in control.
@@ -119,10 +147,19 @@ impl Recollection {
         Testimony { timeline: timeline.clone(), remembers: self.theirs.clone(), given_up: self.given_up }
     }
 
-    /// Takes in what the partner has said. Fewer than `least_beats` more of one epoch are not worth noting.
-    pub fn hear(&mut self, own: &Timeline, heard: &Testimony, least_beats: u32) {
-        let lost = heard.remembers.iter().find(|&beat| own.has_lost(beat) && Some(*beat) != self.given_up);
+    /// Takes in what the partner has said. Fewer than `least_beats` more of one epoch are not worth noting. There are no
+    /// `early` epochs before format 7.
+    pub fn hear(&mut self, own: &Timeline, early: Option<&EarlyEpochs>, heard: &Testimony, least_beats: u32) {
+        let is_lost = |beat| own.has_lost(beat) || early.is_some_and(|early| own.has_lost_early(early, beat));
+        let lost = heard.remembers.iter().find(|&beat| is_lost(beat) && Some(*beat) != self.given_up);
         self.lost = lost.copied().or(self.lost);
+        if early.is_some() {
+            let is_free =
+                self.lost.is_none() && self.given_up.is_none_or(|beat| !heard.remembers.contains(&beat));
+            let sound = heard.remembers.iter().find(|&beat| is_free && own.has_dropped(beat));
+            self.given_up = sound.copied().or(self.given_up);
+            self.theirs.retain(|beat| !heard.timeline.has_dropped(beat) || heard.given_up != Some(*beat));
+        }
         let Some(latest) = heard.timeline.latest() else { return };
         let Some(known) = self.theirs.iter_mut().find(|known| known.cluster == latest.cluster) else {
             self.theirs.insert(0, latest);
@@ -135,7 +172,10 @@ impl Recollection {
                 || latest.epoch.beats >= known.epoch.beats.saturating_add(least_beats)
         };
         if moves_on {
-            *known = latest;
+            let last = std::mem::replace(known, latest);
+            if early.is_some() && heard.timeline.has_dropped(&last) && self.theirs.len() < CLUSTERS_KEPT {
+                self.theirs.push(last);
+            }
         }
     }
 
@@ -154,21 +194,21 @@ mod tests {
     use super::*;
 
     #[derive(Clone, Default)]
-    struct Side(Timeline, Recollection);
+    struct Side(Timeline, Recollection, EarlyEpochs);
 
     impl Side {
         fn new(cluster: u8) -> Self {
             let mut side = Self::default();
-            side.0.begin_epoch([cluster; 8], [0; 8]);
+            side.0.begin_epoch([cluster; 8], [0; 8], None);
             side
         }
 
         fn elects(&mut self, epoch: u8) {
-            self.0.begin_epoch(self.0.cluster, [epoch; 8]);
+            self.0.begin_epoch(self.0.cluster, [epoch; 8], Some(&mut self.2));
         }
 
         fn tells(&self, other: &mut Self) {
-            other.1.hear(&other.0, &self.1.testimony(&self.0), 1);
+            other.1.hear(&other.0, Some(&other.2), &self.1.testimony(&self.0), 1);
         }
 
         /// Returns whether this side then knows of a loss.
@@ -218,6 +258,23 @@ mod tests {
         assert!(!first.asks(&mut partner));
         assert_eq!(partner.1.theirs, [first.0.latest().unwrap()]);
         assert!(copy.asks(&mut partner));
+    }
+
+    #[test]
+    fn no_number_of_elections_hides_a_copy_though_replies_are_lost() {
+        let elect_often = |side: &mut Side| (2..100).for_each(|epoch| side.elects(epoch));
+        let (mut own, mut partner) = restored(|_| {});
+        elect_often(&mut own);
+        assert!(!own.asks(&mut partner) && !own.asks(&mut partner));
+        let mut copy = own.clone();
+        own.0.beat();
+        assert!(!own.asks(&mut partner));
+        elect_often(&mut copy);
+        (0..3).for_each(|_| copy.tells(&mut partner));
+        assert!(copy.asks(&mut partner));
+        copy.1.give_up_loss();
+        assert!(!copy.asks(&mut partner));
+        assert_eq!(partner.1.theirs, [copy.0.latest().unwrap()]);
     }
 
     #[test]

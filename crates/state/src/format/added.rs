@@ -30,6 +30,8 @@ pub struct AddedToControl {
     pub(crate) replaced_tokens: std::collections::BTreeSet<crate::control::TokenHash>,
     /// The version of the metadata that a backup must have reached.
     pub backups_outdated_at: u64,
+    /// The epochs that the timeline no longer has.
+    pub(crate) early_epochs: crate::control::EarlyEpochs,
     /// The latest old copy that each partner has exposed, once the cluster has gone on from it.
     pub(crate) exposed_copies: BTreeMap<crate::control::PartnerKey, crate::control::ExposedCopy>,
     /// The latest restore of each cluster for which a task's sums were reset, before the one in the task's record.

@@ -98,6 +98,8 @@ capabilities! {
     DatedInvitations: V6,
     /// Control keeps a timeline, and remembers its partners'.
     Timelines: V6,
+    /// Control keeps every epoch, so that no number of elections hides such a restore.
+    EarlyEpochs: V7,
     /// Control can be backed up and restored, and dates each of its eras.
     Backups: V6,
     /// Control remembers old copies, lets each task go on from one alone, and tells a moved task's Leaders apart.

@@ -19,6 +19,7 @@ mod deferrals;
 pub(crate) mod detour;
 mod exchange;
 pub(crate) mod finding;
+pub(crate) mod greeting;
 mod keys;
 pub(crate) mod launch;
 mod own_report;

@@ -282,12 +282,22 @@ impl Uploads {
             let mut reasons = upload.reports.iter().filter_map(|report| Some(report.fate.err()?.0));
             Ok((reasons.any(|reason| may_be_lifted(task, reason)), (upload, cache.clone())))
         };
-        let cache = self.core.cache().ok_or(TransientError::Starting)?;
+        let cache = self.cache_once_greeted().await?;
         Ok(match check_by(cache)? {
             // Boxed, because this is rare and every request's future would carry it.
             (true, _) => check_by(Box::pin(self.core.refresh()).await?)?.1,
             (false, checked) => checked,
         })
+    }
+
+    /// The metadata, once the Helpers have had [their say](crate::leader::peer::greeting).
+    async fn cache_once_greeted(&self) -> Result<Arc<MetadataCache>, TransientError> {
+        let cache = self.core.cache().ok_or(TransientError::Starting)?;
+        if cache.has_greeted.initialized() {
+            return Ok(cache);
+        }
+        Box::pin(cache.has_greeted.wait()).await;
+        self.core.cache().ok_or(TransientError::Starting)
     }
 
     /// [`CheckedUpload::try_keys`] for one upload.
@@ -397,7 +407,7 @@ impl Uploads {
     /// that has ended for good has no objection. It counts nothing, and does not ask the lanes.
     pub async fn objection_to(&self, task: TaskKey, date: Time) -> Result<Option<Reason>, TransientError> {
         self.core.catch_up_with(std::iter::once(date)).await?;
-        let cache = self.core.cache().ok_or(TransientError::Starting)?;
+        let cache = self.cache_once_greeted().await?;
         let task = cache.task_by_key(task).ok_or(TransientError::Starting)?;
         let bounds = self.core.time_bounds()?;
         check_task(&cache, task)?;
@@ -426,6 +436,9 @@ impl Uploads {
 
     /// Whether some lane near this node would take an entry now.
     pub(crate) async fn readiness(&self, cache: &MetadataCache) -> Readiness {
+        if !cache.has_greeted.initialized() {
+            return Readiness::Unready;
+        }
         // Under overload a probe can be slow, though uploads still succeed.
         if !self.is_storing() {
             match lane_with_room(&self.core, cache).await {
@@ -461,6 +474,7 @@ fn check<'a>(
 /// Fails if the task takes no uploads for now.
 #[inline]
 fn check_task(cache: &MetadataCache, task: &KnownTask) -> Result<(), TransientError> {
+    cache.has_greeted.get().ok_or(TransientError::Starting)?;
     crate::restores::check(task)?;
     crate::limits::disk_share::check(cache, task.key)
 }
