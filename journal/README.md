@@ -183,7 +183,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`collect` did not ask early for an imported task at an older Leader](bug-collect-early-is-never-asked.md)
 - [`collect` ended if its request was cancelled before its first poll](bug-collect-ends-if-cancelled-at-once.md)
 - [`collect --last 2h --to T` closed other hours](bug-collect-ignores-to.md)
-- [Open: collected sums keep the reserve](bug-collected-sums-keep-the-reserve.md)
+- [A Leader stayed full after its sums were collected](bug-collected-sums-keep-the-reserve.md)
 - [A collection that gave up left its request](bug-collection-leaves-its-request.md)
 - [A collector can pad a short batch, and read it](bug-collector-pads-a-short-batch.md)
 - [Commands went by the cache of a node that was cut off](bug-commands-believe-a-cut-node.md)
@@ -300,7 +300,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Withdrawing one task stranded another's reports](bug-held-entry-wedges-a-queue.md)
 - [A Helper's clock that held back every job raised no alarm of its own](bug-held-jobs-hide-the-helpers-clock.md)
 - [Held junk kept valid reports from being counted](bug-held-junk-starves-valid-reports.md)
-- [Open: held task stops the others](bug-held-task-stops-the-others.md)
+- [A task whose link was down stopped the others](bug-held-task-stops-the-others.md)
 - [Open: held tasks hold up the rest](bug-held-tasks-hold-up-the-rest.md)
 - [With `keep_results`, a Helper deleted a share that its Leader never got](bug-helper-deletes-an-unfetched-share.md)
 - [A Helper that started with fast clocks released a bucket early](bug-helper-that-boots-fast-releases-twice.md)
@@ -372,7 +372,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`task move` passed `--max-tasks`](bug-move-passes-max-tasks.md)
 - [Open: move skips the agreements terms](bug-move-skips-the-agreements-terms.md)
 - [`task move` skipped the agreement's terms](bug-move-skips-the-terms.md)
-- [Open: move spends the reserve](bug-move-spends-the-reserve.md)
+- [A move filled the receiver's disk](bug-move-spends-the-reserve.md)
 - [Open: an upload for a key that is gone is acknowledged during a Helper's move](bug-moved-helper-loses-cached-keys.md)
 - [A node that was moved to another machine and back lost acknowledged reports](bug-moved-node-comes-home.md)
 - [A moved task could not get `keep_results`](bug-moved-task-cannot-keep-results.md)
@@ -387,7 +387,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The advice for a new upload made a retry count twice](bug-new-upload-advice-counts-the-retry-twice.md)
 - [A new watcher sealed a held hour in the middle of a rush](bug-new-watcher-ends-a-hold.md)
 - [Putting the newest disks back halted control](bug-newest-disks-halt-control.md)
-- [Open: newest disks halt six nodes](bug-newest-disks-halt-six-nodes.md)
+- [With six nodes, following `status` halted control](bug-newest-disks-halt-six-nodes.md)
 - [Overlapping runs of `--next` each printed the same batch](bug-next-repeats-a-batch.md)
 - [`--next` skipped a batch that it could not print](bug-next-skips-unprinted-batch.md)
 - [After a Leader's restore, a job that had begun could not be cancelled](bug-no-cancellation-after-a-restore.md)
@@ -497,7 +497,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`recover` under load withheld every open hour](bug-recover-under-load-withholds-hours.md)
 - [After `recover` on a node that was catching up, its lanes never freed their logs](bug-recover-while-catching-up.md)
 - [A recovered control used its numbers again](bug-recovered-control-reuses-numbers.md)
-- [Open: recovered control stays held](bug-recovered-control-stays-held.md)
+- [Control stayed held after `recover control`](bug-recovered-control-stays-held.md)
 - [A recovery waited for a learner that would never answer](bug-recovery-waits-for-a-removed-learner.md)
 - [A cluster that is founded again loses a new task's reports for its cached key (partly open)](bug-refounded-cluster-loses-cached-keys.md)
 - [A lane's refusal was sent before it was written](bug-refusal-replied-before-written.md)
@@ -594,7 +594,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A Helper whose clock was behind kept the Leader's time behind for good](bug-slow-witness-keeps-time-behind.md)
 - [Open: small pool falls behind](bug-small-pool-falls-behind.md)
 - [`upload` did not get past a proxy's limit below 512 KB](bug-small-size-limit-stops-upload.md)
-- [Open: snapshot from before the upgrade](bug-snapshot-from-before-the-upgrade.md)
+- [A snapshot from before the upgrade undid commits](bug-snapshot-from-before-the-upgrade.md)
 - [A node refused uploads for a start that had been lifted](bug-stale-node-refuses-lifted-start.md)
 - [A job whose body stalled got a status that Janus takes as final](bug-stalled-job-gets-a-final-408.md)
 - [Open: stalled strangers get bulk uploads a 503](bug-stalled-strangers-cause-503s.md)
@@ -647,7 +647,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`partner usage` billed 0 after a restore](bug-usage-is-zero-after-a-restore.md)
 - [The watermark stood still while control's lead kept changing](bug-watermark-waits-for-steady-control.md)
 - [Open: whole http2 upload goes with its client](bug-whole-http2-upload-goes-with-its-client.md)
-- [Open: whole restore goes unnoticed](bug-whole-restore-goes-unnoticed.md)
+- [A restore of every disk and witness went unnoticed](bug-whole-restore-goes-unnoticed.md)
 - [A withdrawn name stayed taken](bug-withdrawn-name-stays-taken.md)
 - [One wrong Helper address made the Leader refuse a sound key for a week](bug-wrong-address-condemns-a-key.md)
 - [With the wrong authority, `collect` retried for ever](bug-wrong-authority-retries-for-ever.md)

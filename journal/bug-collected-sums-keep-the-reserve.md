@@ -1,4 +1,4 @@
-# Open: collected sums keep the reserve
+# A Leader stayed full after its sums were collected
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -10,6 +10,10 @@ the defaults. It needs root.
 **Cause.** `background.rs:65` uses an old checkpoint's size. Placement and learners ignore room
 (`replica/requests.rs:187`).
 
-**Fix.** None has been tried yet.
+The first of those is this bug's. A state of over 16 MB was saved again only after as much log, or a day, and a full Leader writes no log.
 
-**Test.** `tests/cases/collected-sums-keep-the-reserve`, expected to fail.
+**Fix.** A disk that is short of room saves such a state at the usual interval, if any entry has been applied since.
+
+**Cost.** Within 384 MB of the reserve, a large state that changes is written each 30 s.
+
+**Test.** `tests/cases/collected-sums-keep-the-reserve`. An upload was taken 13 s after the collection.

@@ -16,4 +16,13 @@ those lie within one of the standby's appends, so the loan still fits.
 **Tests.** The case `long-loan-never-arrives` makes a loan only in some runs. So
 `more_entries_than_fit_in_a_frame_are_borrowed_from_a_full_node`, in `multiraft`'s `hosts`, forces one.
 
-**Still open.** In one of three runs of CI, the hour gave no result after 62 loans, until the full disk had room. The cause is not known, and the case is marked as one that may fail.
+**Two more causes.** The case still failed on a busy machine, where its uploads take over 30 s.
+
+- By then the groups had excused the node that was down. Only a quorum of the others can take it back, and the full one can write nothing. A voter
+  that is too full to begin its recovery now says so, and counts as empty for the recall. It asks the others before it takes part again, which ends
+  the recall, as for a disk that turns up. The model was not extended to this.
+- By then the full node had also deleted the start of its log, and a loan held only entries. A borrower now fetches the lender's snapshot first.
+
+A voter that fills up to the last byte while it runs keeps its mark, so an excused one still waits for it. `status` names the disk, and room ends that.
+The tests are the case with `--excused`, `an_excused_voter_is_recalled_for_one_that_is_too_full_to_recover` and
+`a_snapshot_is_borrowed_from_a_full_node_that_has_deleted_the_entries`.

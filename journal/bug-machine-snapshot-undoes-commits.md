@@ -1,6 +1,6 @@
 # A snapshot of one machine undid commits
 
-**Found by** a model tester, on release 0.6.0. It is fixed unless no running partner has heard from the machine since the snapshot.
+**Found by** a model tester, on release 0.6.0. It is fixed unless the machine's uptime runs on, and no running partner has heard from it since the snapshot.
 
 **How it showed.** Two nodes committed uploads while the third was down. One was put back from a snapshot, marks and all, and elected a
 leader with the third. The hour gave 100 of 150 acknowledged reports, with no alarm.
@@ -13,16 +13,21 @@ start of the process, so it should also catch a snapshot that is resumed. No tes
 
 | Also weighed, by reasoning | Why not |
 |---|---|
-| Tying a mark to its inode | It passes the case, which copies files, but a real snapshot keeps inodes. |
+| Only tying a mark to its inode | It passes the case, which copies files, but a real snapshot keeps inodes. |
 | Recovering at every start | A resumed snapshot has no start. And any restart within 30 s of another node's death would stop its groups. |
 | The virtual machine's generation ID | A node cannot count on having one. |
-| Comparing the two machines' times since boot | It would narrow what is left, where the hypervisor puts that clock back. It is untried. |
 
-**Still open.** Let the third node be out of touch from before the snapshot, or within about a second after it, until the restore, and let
-the other be down then. The two that run hold just what they would if the first two had stopped at the moment of the snapshot, and must
-serve in that run. Only a clock or the hypervisor could tell the runs apart. A partner of release 0.6.0 keeps no counts.
+**Second fix, for a partner that was down at the snapshot.** A count carries the machine's raw monotonic clock, and the partner adds the time
+since it heard it. A machine that is over a second short of that, and a thousandth, recovers. The file of counts also names its own inode and
+time of birth, so marks that are put back as files are void. A sole voter ignores the clock, since it could not recover.
 
-**Cost.** One more round trip on a new connection for entries or snapshots, and one small write to `mark_dir` each beat.
+**Still open.** Let the third node be out of touch from before the snapshot until the restore, let the other be down then, and let the hypervisor
+keep the uptime running. The two that run hold just what they would if the first two had stopped at the moment of the snapshot. To wait in that
+run would mean that no returning node ever makes a majority. Nor is there a clock to compare at a partner of 0.6.0.
 
-**Tests.** The case `machine-snapshot-undoes-commits`, and `rollback::` in `multiraft`'s `hosts`. With `--unseen` the case is expected to
-fail, as is the second of those tests.
+**Cost.** One more round trip on a new connection for entries or snapshots, and one small write to `mark_dir` each beat. A virtual machine whose
+clock stands still for over a second recovers as after a reboot, so its groups wait if another node died in the last 30 s.
+
+**Tests.** The case `machine-snapshot-undoes-commits`, and `rollback::` in `multiraft`'s `hosts`. Both now put the marks back in place where they
+test the counts, since copies would pass for another reason. `--clock` puts the uptime back with a time namespace. No hypervisor was tried. With
+`--unseen --in-place` the case is expected to fail, as is the last of those tests.

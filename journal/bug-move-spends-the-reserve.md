@@ -1,4 +1,4 @@
-# Open: move spends the reserve
+# A move filled the receiver's disk
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -10,6 +10,11 @@ exact total. The move may be refused, or wait. It needs root.
 **Cause.** `background.rs:65` uses an old checkpoint's size. Placement and learners ignore room
 (`replica/requests.rs:187`).
 
-**Fix.** None has been tried yet.
+The second of those is this bug's.
 
-**Test.** `tests/cases/move-spends-the-reserve`, expected to fail.
+**Fix.** A learner refuses entries with bodies once half of its disk's reserve is spent. The move waits, and ends once the backlog has drained.
+Stopping at the reserve itself would never let a lost disk be rebuilt beside equal ones that are down to theirs.
+
+**Cost.** Placement still ignores room, so the receivers take no uploads while such a move waits. A lost voter's replacement waits likewise.
+
+**Test.** `tests/cases/move-spends-the-reserve`. The receivers kept 47 MB free, where they had 5.

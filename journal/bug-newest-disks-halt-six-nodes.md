@@ -1,4 +1,4 @@
-# Open: newest disks halt six nodes
+# With six nodes, following `status` halted control
 
 Found by a model tester, who tried to break a fix. Its report:
 
@@ -16,6 +16,13 @@ serve. With all six newest disks back, as `status` advises (it names only l4-l6)
 
 The script reports that as MISSED.
 
-**Fix.** None has been tried yet.
+**Fix.** The advice was wrong, and the halt was right. l1 to l3 had lost nothing and had gone on, with uploads too, so their "newest" disks
+were old copies by then. `status` now says to leave the disk of any node whose groups serve. That heals the cluster and loses nothing.
 
-**Test.** `tests/cases/newest-disks-halt-six-nodes`, expected to fail.
+**Turned down, by reasoning.** A hold of the whole cluster. l1 to l3 cannot know of it while l4 to l6 are still off, unless control waits for
+every node after each power cut. It would also take control down for one halted lane, so that a group which lost nothing must be forced.
+
+**Cost.** None. An operator who replaces every disk all the same still gets the halt.
+
+**Test.** `tests/cases/newest-disks-halt-six-nodes`. It was changed: it replaced all six disks, and now spares those that `status` tells it to.
+It also fails now, and no longer misses, if `status` has no word of old disks after 8 s. It used to ask at the very moment of the start.

@@ -1,4 +1,4 @@
-# Open: recovered control stays held
+# Control stayed held after `recover control`
 
 Found by a model tester, who tried to break a fix. Its report:
 
@@ -12,6 +12,9 @@ halted, use `splitsum recover`), and never names the lane. `recover --all` ends 
 
 **Repeated:** The control passes, and so does 0.6.0 with the trigger.
 
-**Fix.** None has been tried yet.
+**Fix.** A sole voter is exempt from the hold. The hold keeps the newest disks usable, and to force a group gives those up. `status` then
+answers, and names the groups that have halted.
 
-**Test.** `tests/cases/recovered-control-stays-held`, expected to fail.
+**Cost.** Control's new learners stay held until those groups are recovered too.
+
+**Test.** `tests/cases/recovered-control-stays-held`.

@@ -1,4 +1,4 @@
-# Open: snapshot from before the upgrade
+# A snapshot from before the upgrade undid commits
 
 Found by a model tester, who tried to break a fix. Its report:
 
@@ -18,6 +18,13 @@ any other series. There was no reboot, so incarnations do not help.
 
 **Repeated:** the first node died in 5 of 5; the last script, which reads the ledger, ran once. Control (snapshot after the upgrade) passes, 1 of 1. Needs SPLITSUM_RELEASED.
 
-**Fix.** None has been tried yet.
+**Fix.** A node that finds marks without counts takes a series that follows from the boot's ID. The upgraded node and its restored snapshot
+thus have the same series, and the partner's higher count exposes the second. Counts are now stored before the first mark, also by `recover`,
+so only 0.6.0 leaves marks without them.
 
-**Test.** `tests/cases/snapshot-from-before-the-upgrade`, expected to fail.
+**Turned down.** Giving up such marks would make each upgrade a recovery, and strand a sole voter. Deriving every series from the boot would
+accuse a pod whose marks were cleared without a reboot.
+
+**Cost.** None.
+
+**Test.** `tests/cases/snapshot-from-before-the-upgrade`.

@@ -262,7 +262,6 @@ fn a_move_that_began_before_the_upgrade_is_called_off_without_a_loss() {
 
 #[test]
 #[ignore = "builds the last release, and takes minutes"]
-#[should_panic = "FAIL: "]
 fn a_machines_snapshot_from_before_its_upgrade_undoes_no_commit() {
     assert_case_passes("snapshot-from-before-the-upgrade", "released");
 }

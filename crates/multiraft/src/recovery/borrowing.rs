@@ -2,6 +2,7 @@
 //!
 //! Only a leader sends entries, and to lead a replica must store a vote. So if the furthest log is on a disk with no room, the
 //! others would wait for it for good. Instead they fetch its end, before their Raft starts, and one of them then leads.
+//! One that is behind the start of that log first fetches the snapshot that it starts from.
 //!
 //! Every log is the start of some leader's. One that ends later than the borrower's therefore holds every entry of the borrower's
 //! that can have been committed, and the borrower ends up with a log that it could have been sent. It acknowledges nothing.
@@ -18,7 +19,7 @@ use crate::log::Store;
 use crate::message::{Append, Refusal, Request, decode_reply};
 use crate::net::{ConnectionClass, Packet};
 use crate::raft::{LogEntry, LogId, term_of};
-use crate::replica::{Context, Replica};
+use crate::replica::{Context, Replica, snapshot};
 
 /// Roughly the most that one loan holds.
 const LOAN_BYTES: usize = 2 << 20;
@@ -27,9 +28,11 @@ const LOAN_ENTRIES: u64 = 256;
 /// How long a lender has to read and send that.
 const LOAN_TICKS: u32 = 50;
 
-/// Consecutive entries of a further log, which continue an entry of this replica's.
+/// Consecutive entries of a further log.
 struct Loan {
     previous: Option<LogId>,
+    /// `previous`, if this replica lacks that entry. The lender's log starts there.
+    snapshot: Option<LogId>,
     entries: Vec<LogEntry>,
 }
 
@@ -43,9 +46,16 @@ pub(super) async fn borrow(
     for &lender in lenders {
         let mut after = replica.log.position().last;
         while replica.log.position().last < target
-            && let Some(Loan { mut previous, mut entries }) = ask(context, replica, lender, after).await
+            && let Some(Loan { mut previous, snapshot, mut entries }) =
+                ask(context, replica, lender, after).await
         {
-            after = entries.last().map(|entry| entry.log_id);
+            if let Some(last) = snapshot {
+                tracing::info!(group = %replica.group, %lender, "taking a snapshot from a member that cannot stand");
+                if !Box::pin(snapshot::borrow(context, replica, lender, last)).await? {
+                    break;
+                }
+            }
+            after = entries.last().map(|entry| entry.log_id).or(previous);
             let ids = Vec::from_iter(entries.iter().map(|entry| entry.log_id));
             let count_held =
                 move |store: &mut Store| Ok(ids.into_iter().take_while(|&id| store.holds(id)).count());
@@ -91,7 +101,13 @@ async fn ask(context: &Context, replica: &Replica, lender: NodeId, after: Option
     let AppendEntriesRequest { prev_log_id: previous, entries, .. } = append.join(reply.blobs).ok()?;
     let continues = replica.log.write(move |store| Ok(reaches(store, previous))).await.ok()?;
     let is_further = Some(end) > replica.log.position().last && term_of(&end) <= replica.term();
-    (continues && is_further && context.disk.space.takes_bodies()).then_some(Loan { previous, entries })
+    let snapshot = previous.filter(|_| !continues && previous > committed);
+    let is_of_use = snapshot.is_some() || continues && !entries.is_empty();
+    (is_of_use && is_further && context.disk.space.takes_bodies()).then_some(Loan {
+        previous,
+        snapshot,
+        entries,
+    })
 }
 
 /// The lender's side. It gives the entries that follow `after` or, if its log lacks that one, those that follow the later of
@@ -113,9 +129,9 @@ pub(crate) async fn lend(
     let first = previous.next_index();
     let mut entries = replica.log.read(first..first + LOAN_ENTRIES, LOAN_BYTES).await.unwrap_or_default();
     replica.log.add_finishers(&mut entries).await.map_err(|_| Refusal::Unavailable)?;
+    let has_news = !entries.is_empty() || previous != after;
     let is_unchanged = replica.log.position().last == before.last;
-    let (Some(vote), Some(end), true) = (before.vote, before.last, is_unchanged && !entries.is_empty())
-    else {
+    let (Some(vote), Some(end), true) = (before.vote, before.last, is_unchanged && has_news) else {
         return Err(Refusal::Unavailable);
     };
     let (append, blobs) =

@@ -208,6 +208,7 @@ mod tests {
             committed: CommittedMembers { at: None, members: Vec::new() },
             loss: None,
             hold: None,
+            cannot_recover: false,
         }
     }
 

@@ -3,7 +3,8 @@
 //! Only the replicas that have written since the copy are behind their marks or the witness. If no other disk has what they lack,
 //! the operator must put the newest disks back. But if the other groups had gone on meanwhile, even by an election, those disks
 //! would be old copies in their turn. So no replica on the node starts Raft, and no recovery of another group takes its answer,
-//! until each replica that is behind has seen its committed entries in some member's log.
+//! until each replica that is behind has seen its committed entries in some member's log. Only a replica that the operator has
+//! forced goes on, since that gives the newest disks up.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +13,7 @@ use futures::future::join_all;
 use super::survey::Survey;
 use crate::api::GroupId;
 use crate::message::Hold;
-use crate::replica::{Context, SlotState};
+use crate::replica::{Context, Replica, SlotState};
 
 /// How long each member has to answer.
 const ANSWER_TICKS: u32 = 30;
@@ -63,10 +64,13 @@ pub(crate) fn hold(context: &Context, group: GroupId) -> Option<Hold> {
     let Some(behind) = context.behind.borrow().clone() else { return Some(Hold::InDoubt) };
     let has_halted = |&other: &GroupId| context.replicas.get(other).is_ok_and(|it| it.is_out_of_reach());
     let hold = if behind.iter().any(has_halted) { Hold::OldDisks } else { Hold::InDoubt };
-    (!behind.is_empty() && !behind.contains(&group)).then_some(hold)
+    let is_forced = context.replicas.get(group).is_ok_and(|it| it.is_sole_voter());
+    (!behind.is_empty() && !behind.contains(&group) && !is_forced).then_some(hold)
 }
 
-/// Returns once this node's replicas may start Raft.
-pub(crate) async fn wait_for_release(context: &Context) {
-    _ = context.behind.subscribe().wait_for(|behind| behind.as_ref().is_some_and(BTreeSet::is_empty)).await;
+/// Returns once the replica may start Raft.
+pub(crate) async fn wait_for_release(context: &Context, replica: &Replica) {
+    let is_forced = replica.is_sole_voter();
+    let releases = |behind: &BTreeSet<_>| is_forced || behind.is_empty();
+    _ = context.behind.subscribe().wait_for(|behind| behind.as_ref().is_some_and(releases)).await;
 }

@@ -13,6 +13,9 @@
 //! price: if too many of them are down by then, the group waits for them. It does not wait for one that is empty. A replica
 //! that hears this from too many *recalls* the absent ones, and a recovery then needs their answers too.
 //!
+//! A voter whose disk is too full for it to begin its recovery counts as empty too. Like one whose files turn up again, it asks the
+//! others before it takes part, which ends their recall.
+//!
 //! The absent ones hear of no new incarnation, so they would elect a replica whose disk is an old copy. So a replica recalls
 //! them only if every present voter has just answered, and neither a log nor an empty one's witness goes beyond its own log.
 //!
@@ -28,7 +31,7 @@ use parking_lot::Mutex;
 use super::liveness::ALIVE_TICKS;
 use super::{Context, Replica};
 use crate::log::Log;
-use crate::message::Refusal;
+use crate::message::{RecoveryStatus, Refusal};
 use crate::raft::{Presence, ReplicaId, is_quorum, presence};
 use crate::recovery;
 
@@ -105,6 +108,11 @@ impl Replica {
         is_absent(&self.log, self.id)
     }
 
+    /// Whether its log calls another voter absent.
+    pub(crate) fn has_absent_partner(&self) -> bool {
+        self.log.membership().voter_ids().any(|id| id != self.id && is_absent(&self.log, id))
+    }
+
     /// Syncs whatever it may have sent to a recalled voter, before it answers one that has its files after all. Those two could
     /// otherwise commit an entry that this replica then loses in a crash, and a recovery would not ask the recalled one.
     pub(crate) async fn sync_after_recall(&self) -> Result<(), Refusal> {
@@ -121,12 +129,16 @@ pub(super) fn is_absent(log: &Log, member: ReplicaId) -> bool {
     log.with_membership(|membership| presence(membership, member) != Presence::Present) == Some(true)
 }
 
+fn is_as_good_as_empty(answer: Option<&RecoveryStatus>) -> bool {
+    answer.is_none_or(|status| status.cannot_recover)
+}
+
 /// If some voters are absent, asks all whether they are empty. Returns whether a recalled one cannot stand, and would refuse its
 /// vote since its log is further on. This replica must then recover, in order to [borrow](crate::recovery::borrowing) from it.
 /// It also must if a witness goes beyond its log. As in a recovery, a node that was removed from the cluster counts as empty.
 pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
     let voters = Vec::from_iter(replica.log.membership().voter_ids().filter(|&id| id != replica.id));
-    if !voters.iter().any(|&id| is_absent(&replica.log, id)) {
+    if !replica.has_absent_partner() {
         return false;
     }
     let removed = &BTreeSet::from_iter(voters.iter().map(|id| id.node)) & &context.directory.get().removed;
@@ -138,7 +150,7 @@ pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
         let answer = recovery::ask(context, replica.group, id.node, &removed);
         let (_, status) = tokio::time::timeout(ANSWER_TICKS * context.timing.tick, answer).await.ok()??;
         let status = status.filter(|status| status.id == id);
-        if status.is_some() {
+        if !is_as_good_as_empty(status.as_ref()) {
             replica.recall.hear_from(id);
         }
         Some((id, status))
@@ -146,15 +158,17 @@ pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
     let answers = BTreeMap::from_iter(join_all(voters.iter().copied().map(&ask)).await.into_iter().flatten());
     let last = replica.log.position().last;
     let witnessed = voters.iter().filter_map(|id| replica.witnessed.lock().get(id).copied()).max();
-    let is_no_further = |id| answers.get(id).is_some_and(|it| it.as_ref().is_none_or(|it| it.last <= last));
+    let reach = |it: &RecoveryStatus| it.last.max(it.loss.and_then(|loss| loss.committed));
+    let is_no_further = |id| answers.get(id).is_some_and(|it| it.as_ref().is_none_or(|it| reach(it) <= last));
     if witnessed > last {
         return !replica.recovery_status().recovering;
     }
     if voters.iter().all(|id| is_absent(&replica.log, *id) || is_no_further(id)) {
         for (&id, status) in &answers {
-            replica.recall.has_begun.fetch_or(status.is_none(), SeqCst);
+            let is_out = is_as_good_as_empty(status.as_ref());
+            replica.recall.has_begun.fetch_or(is_out, SeqCst);
             // The entry is gone if the voter has been heard from meanwhile.
-            replica.recall.asked.lock().entry(id).and_modify(|is_empty| *is_empty = status.is_none());
+            replica.recall.asked.lock().entry(id).and_modify(|is_empty| *is_empty = is_out);
         }
     }
     answers.into_values().flatten().any(|other| {

@@ -15,7 +15,7 @@ use crate::api::{Entry, NO_ROOM, Need, NodeId};
 use crate::disk::files;
 use crate::message::{RaftMessage, Refusal, reply};
 use crate::net::Packet;
-use crate::raft::{ReplicaId, Types, Vote, is_quorum};
+use crate::raft::{ReplicaId, Types, Vote, is_quorum, is_voter};
 
 /// The least that a proposal counts for against the limit on unanswered bytes, so that their number is
 /// bounded too.
@@ -186,8 +186,14 @@ impl Replica {
         })
     }
 
-    /// Hands another replica's message to Raft, unless a recovery, a live leader or the disk rules that out.
-    pub(crate) async fn receive(&self, message: RaftMessage, blobs: Vec<Bytes>) -> Result<Packet, Refusal> {
+    /// Hands another replica's message to Raft, unless a recovery, a live leader or the disk rules that out. The reserve has room for
+    /// a learner only if its group `is_source` of the directory.
+    pub(crate) async fn receive(
+        &self,
+        message: RaftMessage,
+        blobs: Vec<Bytes>,
+        is_source: bool,
+    ) -> Result<Packet, Refusal> {
         let sender = |vote: &Vote| vote.leader_id.voted_for.node;
         match message {
             RaftMessage::Append(append) => {
@@ -195,7 +201,12 @@ impl Replica {
                 let disk = &self.applier.resources.disk;
                 let has_entries = !blobs.is_empty();
                 let has_bodies = blobs.iter().skip(1).step_by(2).any(|body| !body.is_empty());
-                if (has_entries && !disk.works()) || (has_bodies && !disk.space.takes_bodies()) {
+                let takes_bodies = || {
+                    disk.space.fills_learners()
+                        || disk.space.takes_bodies()
+                            && (is_source || is_voter(self.log.membership().membership(), self.id))
+                };
+                if (has_entries && !disk.works()) || (has_bodies && !takes_bodies()) {
                     return Err(Refusal::Unavailable);
                 }
                 let result = raft.append_entries(append.join(blobs)?).await.map_err(stopped)?;

@@ -2,6 +2,8 @@
 //!
 //! A machine reads its files only as it needs them, so damage can lie in one unseen. Each end therefore verifies them
 //! whole. A sender that finds damage is rebuilt. A receiver that finds it refuses the snapshot, and stays as it was.
+//!
+//! A leader pushes a snapshot. A replica that [borrows](crate::recovery::borrowing) a log pulls one, before its Raft starts.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -14,21 +16,23 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use openraft::raft::SnapshotResponse;
 
-use super::Replica;
 use super::applier::{Raft, Resources, Snapshot};
 use super::client::Client;
 use super::comparison::Trust;
-use crate::api::GroupId;
+use super::{Context, Replica};
+use crate::api::{GroupId, NodeId};
 use crate::checkpoint::{Checkpoint, CompleteCheckpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, files};
-use crate::message::{RaftMessage, Refusal, SnapshotStep, next_blob, reply, to_blob};
+use crate::message::{RaftMessage, Refusal, Request, SnapshotStep, decode_reply, next_blob, reply, to_blob};
 use crate::net::{ConnectionClass, Packet};
-use crate::raft::{Types, Vote};
+use crate::raft::{LogId, Types, Vote};
 
 /// The most data in one message.
 const CHUNK_BYTES: usize = 1 << 20;
 /// The most chunks that may be unanswered at a time.
 const CHUNK_WINDOW: usize = 8;
+/// The most data in one answer to a borrower. Each chunk of the state costs the lender a reading of all of it.
+const LENT_BYTES: u64 = 16 << 20;
 
 /// Sends a checkpoint, and has the follower install it.
 pub(crate) async fn send(
@@ -160,6 +164,97 @@ pub(crate) async fn receive(
     };
     *slot = Some(next.map_err(failed)?);
     Ok(reply(Ok(())))
+}
+
+/// Answers [`Request::LendSnapshot`].
+pub(crate) async fn lend(
+    replica: &Replica,
+    last: LogId,
+    file: Option<usize>,
+    offset: u64,
+) -> Result<Packet, Refusal> {
+    let checkpoint =
+        replica.applier.progress.lock().checkpoints.iter().find(|it| it.manifest.last == last).cloned();
+    let checkpoint =
+        checkpoint.filter(|it| replica.is_trusted() && !it.is_inherited).ok_or(Refusal::Unavailable)?;
+    let (disk, manifest) = (&replica.applier.resources.disk, checkpoint.manifest.clone());
+    let owner = disk.clone();
+    let read = move || {
+        let chunk_of = |length: u64| offset.min(length)..offset.saturating_add(LENT_BYTES).min(length);
+        let Some(position) = file else {
+            let state = checkpoint.load(&owner)?;
+            let chunk = chunk_of(state.len() as u64);
+            return Ok(state.slice(chunk.start as usize..chunk.end as usize));
+        };
+        let (name, length) =
+            checkpoint.manifest.files.get(position).ok_or_else(|| io::Error::other("no such file"))?;
+        let mut chunk = vec![0; chunk_of(*length).count()];
+        File::open(checkpoint.files_dir().join(name))?.read_exact_at(&mut chunk, offset)?;
+        Ok(chunk.into())
+    };
+    let chunk = disk.reads.run(read).await.map_err(|error| Refusal::Failed(error.to_string()))?;
+    Ok(Packet::new(&Ok::<_, Refusal>(manifest), vec![chunk]))
+}
+
+/// Fetches and installs the snapshot that ends at `last`, which this replica's log lacks. Returns whether it has. Raft must not run.
+pub(crate) async fn borrow(
+    context: &Context,
+    replica: &Replica,
+    lender: NodeId,
+    last: LogId,
+) -> io::Result<bool> {
+    let received = match fetch(context, replica, lender, last).await {
+        Ok(received) => received,
+        Err(error) => {
+            tracing::warn!(group = %replica.group, %lender, %error, "cannot borrow a snapshot");
+            return Ok(false);
+        }
+    };
+    let position = replica.log.position();
+    if position.last.is_some_and(|own| own.index >= last.index) {
+        // Another entry was committed in that place.
+        let before = replica.log.read(last.index.saturating_sub(1)..last.index, 0).await?.pop();
+        replica.log.truncate_after(before.map(|entry| entry.log_id).or(position.purged)).await?;
+    }
+    replica.applier.install(received).await.map(|()| true)
+}
+
+async fn fetch(
+    context: &Context,
+    replica: &Replica,
+    lender: NodeId,
+    last: LogId,
+) -> io::Result<CompleteCheckpoint> {
+    let Resources { disk, group, verifier, .. } = &replica.applier.resources;
+    let group = *group;
+    let ask = async |file, offset| {
+        let request = Packet::new(&Request::LendSnapshot { group, last, file, offset }, Vec::new());
+        let reply = context.net.call(lender, ConnectionClass::Snapshots, request).await?;
+        Ok::<(Manifest, _), Refusal>((decode_reply(&reply)?, next_blob(&mut reply.blobs.into_iter())?))
+    };
+    let mut state = Vec::new();
+    let manifest = loop {
+        let (manifest, chunk) = ask(None, state.len() as u64).await.map_err(io::Error::other)?;
+        state.extend_from_slice(&chunk);
+        if (chunk.len() as u64) < LENT_BYTES {
+            break manifest;
+        }
+    };
+    let (owner, listed, state) = (disk.clone(), manifest.files.clone(), Bytes::from(state));
+    let mut incoming = disk.background.run(move || Incoming::new(&owner, 0, manifest, false)).await?;
+    for (position, (_, length)) in listed.into_iter().enumerate() {
+        for offset in (0..length).step_by(LENT_BYTES as usize) {
+            let ((_, chunk), owner) =
+                (ask(Some(position), offset).await.map_err(io::Error::other)?, disk.clone());
+            incoming = disk
+                .background
+                .run(move || incoming.append(&owner, position, &chunk).map(|()| incoming))
+                .await?;
+        }
+    }
+    verifier.verify(state.clone(), incoming.staged.files_dir()).await?;
+    let owner = disk.clone();
+    disk.background.run(move || incoming.complete(&owner, group, state)).await
 }
 
 /// Refuses files that would use the space that is kept for checkpoints. A snapshot without files always

@@ -477,3 +477,42 @@ fn more_entries_than_fit_in_a_frame_are_borrowed_from_a_full_node() {
     (1..=3).for_each(|node| rig.start(node));
     assert_eq!(rig.read(2).matches("small").count(), 3000);
 }
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn an_excused_voter_is_recalled_for_one_that_is_too_full_to_recover() {
+    let (mut rig, small) =
+        rig_with_a_small_disk(Timing { excuse_after: Some(Duration::from_secs(1)), ..timing() });
+    rig.kill(3);
+    until("it is excused", || (1..=2).all(|node| rig.status(node).is_some_and(|it| !it.excused.is_empty())));
+    rig.propose(1, "missed");
+    (1..=2).for_each(|node| rig.kill(node));
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    let ballast = fill(&small);
+    (1..=3).for_each(|node| rig.start(node));
+    rig.propose(2, "during");
+    fs::remove_file(ballast).unwrap();
+    (1..=3).for_each(|node| rig.await_state(node, "missed during"));
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn a_snapshot_is_borrowed_from_a_full_node_that_has_deleted_the_entries() {
+    let (mut rig, small) =
+        rig_with_a_small_disk(Timing { checkpoint_interval: Duration::from_millis(300), ..timing() });
+    rig.kill(2);
+    rig.stop(3);
+    rig.back_up(3);
+    rig.start(3);
+    let index = rig.propose(1, "deleted");
+    until("the entry is deleted", || rig.entry(1, index).is_err());
+    [1, 3].into_iter().for_each(|node| rig.kill(node));
+    rig.restore(3);
+    (1..=3).for_each(|node| rig.clear_marks(node));
+    fill(&small);
+    (1..=3).for_each(|node| rig.start(node));
+    rig.propose(2, "during");
+    rig.stop(3);
+    rig.start(3);
+    (2..=3).for_each(|node| rig.await_state(node, "deleted during"));
+}
