@@ -167,7 +167,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`collect` took any Leader of a proposed task for splitsum](bug-bound-task-at-another-leader.md)
 - [Behind a limit on size, failures by chance made `upload` send a file four times over](bug-bulk-forgets-a-size-limit.md)
 - [A bundle froze a task that had sent nothing](bug-bundle-freezes-an-unused-task.md)
-- [Open: bundler loses the module](bug-bundler-loses-the-module.md)
+- [The npm package did not open under Vite's development server](bug-bundler-loses-the-module.md)
 - [A caching proxy stored DAP-18 polls](bug-cached-poll-holds-collect.md)
 - [Callers of one `Client` added up their patience](bug-callers-add-up-their-patience.md)
 - [A cancelled job counted after all, and its earlier hour was lost](bug-cancelled-job-counts-after-all.md)
@@ -301,7 +301,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A Helper's clock that held back every job raised no alarm of its own](bug-held-jobs-hide-the-helpers-clock.md)
 - [Held junk kept valid reports from being counted](bug-held-junk-starves-valid-reports.md)
 - [A task whose link was down stopped the others](bug-held-task-stops-the-others.md)
-- [Open: held tasks hold up the rest](bug-held-tasks-hold-up-the-rest.md)
+- [One held partner delayed the other tasks of `collect --all`](bug-held-tasks-hold-up-the-rest.md)
 - [With `keep_results`, a Helper deleted a share that its Leader never got](bug-helper-deletes-an-unfetched-share.md)
 - [A Helper that started with fast clocks released a bucket early](bug-helper-that-boots-fast-releases-twice.md)
 - [A Helper with no key at all got the backlog rejected](bug-helper-without-any-key-burns-the-backlog.md)
@@ -360,7 +360,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Under DAP-21, or with Janus 0.9, a lost key got the backlog rejected](bug-lost-key-burns-a-later-drafts-backlog.md)
 - [A lost or old segment brought cut entries back](bug-lost-segment-revives-cut-entries.md)
 - [A snapshot of one machine undid commits](bug-machine-snapshot-undoes-commits.md)
-- [Open: many proposals crawl](bug-many-proposals-crawl.md)
+- [Many commands at once crawled](bug-many-proposals-crawl.md)
 - [Reports stayed held if a verify key was mended after the task's end](bug-mend-after-the-interval-holds-reports.md)
 - [Open: misleading errors of connections](bug-misleading-errors-of-connections.md)
 - [Deleting the empty `scratch` folder stopped every replica](bug-missing-scratch-stops-replicas.md)
@@ -413,7 +413,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A retry after 30 days counted twice](bug-old-unfinished-upload-is-forgotten.md)
 - [A checkpoint loaded the state of the one before](bug-older-state-in-checkpoint.md)
 - [`--once` always failed for a `batch_size` task at other software](bug-once-always-fails-at-a-foreign-sized-task.md)
-- [Open: once misjudges a filling task](bug-once-misjudges-a-filling-task.md)
+- [`--once` misjudged a filling task](bug-once-misjudges-a-filling-task.md)
 - [`collect --all --once` never ended beside a busy `batch_size` task](bug-once-never-ends.md)
 - [One 400 counted as a passed test](bug-one-400-passes-the-test.md)
 - [One bad header failed every upload on a proxy's connection](bug-one-bad-header-fails-a-proxy.md)
@@ -466,7 +466,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A power cut in a move waited for an unrelated spare](bug-power-cut-in-a-move-needs-recover.md)
 - [A power cut while groups were founded cost two minutes](bug-power-cut-while-founding.md)
 - [`task propose` made the collector's private key on the Leader](bug-proposal-makes-the-collectors-key.md)
-- [Open: a proposed or imported task can pass the limit on open sums](bug-proposal-skips-the-limit-on-sums.md)
+- [Partly open: a proposed or imported task could pass the limit on open sums](bug-proposal-skips-the-limit-on-sums.md)
 - [Proposing or accepting a task again with a new token said that it had, and changed nothing](bug-propose-again-changes-nothing.md)
 - [Ordinary proxies were charged until the port was full](bug-proxies-were-overcharged.md)
 - [A proxy in use was closed beside stalled strangers](bug-proxy-is-taken-for-a-hoarder.md)
@@ -487,7 +487,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A recall of excused voters undid commits](bug-recall-undoes-a-commit.md)
 - [`recover` as root left a node that could not start](bug-recover-as-root.md)
 - [`recover` asked too few nodes](bug-recover-asks-too-few-nodes.md)
-- [Open: recover believes short lists](bug-recover-believes-short-lists.md)
+- [`recover` believed lists that left nodes out](bug-recover-believes-short-lists.md)
 - [`recover` refused groups that were down for good](bug-recover-counts-excused-voters.md)
 - [`recover` on a damaged survivor deleted the sound one](bug-recover-forces-a-damaged-replica.md)
 - [`recover` on control shut out the nodes that had joined since](bug-recover-forgets-joins.md)
@@ -645,6 +645,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A cluster did not serve the path in its own URL](bug-url-with-a-path-is-not-served.md)
 - [Open: `partner usage` ignores X-Wing's bytes](bug-usage-ignores-x-wing.md)
 - [`partner usage` billed 0 after a restore](bug-usage-is-zero-after-a-restore.md)
+- [Waiting for its turn used up a command's patience](bug-waiting-uses-up-a-commands-patience.md)
 - [The watermark stood still while control's lead kept changing](bug-watermark-waits-for-steady-control.md)
 - [Open: whole http2 upload goes with its client](bug-whole-http2-upload-goes-with-its-client.md)
 - [A restore of every disk and witness went unnoticed](bug-whole-restore-goes-unnoticed.md)

@@ -6,6 +6,10 @@ Listed by a model, from the limits of release 0.6.0.
 
 **Outlook.** These are from the journal and the guides.
 
-**Fix.** None has been tried since that release.
+**A full disk prevents excusing.** Dropping that condition was turned down, by reasoning. Taking a voter back needs a write on both others. If the full one runs
+out of its last bytes meanwhile, the group would stay down after the third's return, with no reboot at all. A fix needs such a voter to give up its mark, so that it
+[counts as empty](bug-long-loan-never-arrives.md), without stopping the compaction that frees its disk.
 
-**Test.** None is expected to fail yet.
+**The rest.** No fix has been tried, and none has a test.
+
+**Test.** `a_voter_can_reboot_beside_a_full_one_while_the_third_is_down` is expected to fail.

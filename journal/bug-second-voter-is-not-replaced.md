@@ -13,3 +13,6 @@ left, and elect a second leader. [The model](recovery-model.md#controls-own-repl
 the operator knows that A is gone. `status` asks for `member remove` from the first loss on, and the case's `--control` shows that this works.
 
 **Test.** The case `second-voter-is-not-replaced`, expected to fail.
+
+**Looked at again, by reasoning only.** A splitsum partner would expose the fork, but only after it has elected a leader, and other software never. The counts against snapshots
+do not outlast the reboots. Adding the spare as a fourth voter keeps B a member, but a majority of four is three, which the third loss breaks as well.

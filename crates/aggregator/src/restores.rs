@@ -174,8 +174,8 @@ pub(crate) async fn watch(core: Arc<Core>) {
             )
         } else if let Some(names) = names_of(restored.map(|(_, record)| record)) {
             Some(format!(
-                "the other operator remembers more of this cluster than it does, so its disks are old copies. Put the \
-                 newest back, or see `splitsum task recover --help`. These tasks are stopped: {names}"
+                "the other operator remembers more of this cluster than it does, so its disks are old copies, or `recover` \
+                 has left out nodes. Put the newest disks back, start those nodes, or see `splitsum task recover --help`. These tasks are stopped: {names}"
             ))
         } else {
             all_well = partners.clone();

@@ -54,6 +54,8 @@ const ANSWER_TICKS: u32 = 2;
 const IDLE_TICKS: u32 = 20;
 /// A follower that lacks more than this many entries is busy catching up.
 const FAR_BEHIND: u64 = 50;
+/// An excuse begins early by one part in this many. Noticing the silence, the next look and two commits all take time.
+const EXCUSE_EARLY_PARTS: u32 = 6;
 
 /// What the task remembers from one step to the next.
 struct Reconciler<'a> {
@@ -154,6 +156,7 @@ impl Reconciler<'_> {
         let is_fit = |id: &ReplicaId| group.follower(*id).map_or(disk.healthy(), |one| one.fit_acks > 0);
         let patience = timing
             .excuse_after
+            .map(|limit| limit - limit / EXCUSE_EARLY_PARTS)
             .filter(|_| net.required_format() >= absence::FORMAT && is_quorum(membership, is_fit));
         let changed = membership.nodes().filter_map(|(&member, info)| {
             let patience = patience.filter(|_| !health.lock().answers_only_others(member.node));

@@ -137,3 +137,14 @@ fn two_of_five_lose_their_disks_while_two_others_are_down() {
     rig.await_voters(&[1, 2, 3, 4, 5]);
     assert!(history.explains(&rig.read(1)));
 }
+
+/// A known issue: the rebooted disk may be an old copy, which has forgotten a commit that only the dead node holds.
+#[test]
+#[should_panic = "the group waits"]
+fn a_voter_can_reboot_just_after_another_has_died() {
+    let mut rig = Rig::grown(3, timing());
+    [3, 2].into_iter().for_each(|node| rig.kill(node));
+    rig.clear_marks(2);
+    rig.start(2);
+    rig.try_read(1, 2 * A_WHILE).expect("the group waits");
+}

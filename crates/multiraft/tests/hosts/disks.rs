@@ -516,3 +516,25 @@ fn a_snapshot_is_borrowed_from_a_full_node_that_has_deleted_the_entries() {
     rig.start(3);
     (2..=3).for_each(|node| rig.await_state(node, "deleted during"));
 }
+
+/// A known issue: a group excuses nobody while it has a full voter, which might be unable to take that one back.
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+#[should_panic = "the group waits"]
+fn a_voter_can_reboot_beside_a_full_one_while_the_third_is_down() {
+    let (mut rig, small) =
+        rig_with_a_small_disk(Timing { excuse_after: Some(Duration::from_secs(1)), ..timing() });
+    rig.stop(1);
+    let ballast = fs::File::options().write(true).open(fill(&small)).unwrap();
+    ballast.set_len(ballast.metadata().unwrap().len() - (12 << 20)).unwrap();
+    rig.start(1);
+    rig.kill(3);
+    let began = std::time::Instant::now();
+    while began.elapsed() < Duration::from_secs(3) {
+        rig.read(2);
+    }
+    rig.kill(2);
+    rig.clear_marks(2);
+    rig.start(2);
+    rig.try_read(2, 4 * A_WHILE).expect("the group waits");
+}

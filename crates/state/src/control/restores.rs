@@ -115,12 +115,19 @@ pub struct ReadTimeline(pub PartnerKey);
 impl Founded {
     pub(super) fn timeline(&self, ReadTimeline(partner): ReadTimeline) -> (Timeline, Recollection) {
         let mut own = self.timelines.own.clone();
+        if self.metadata.format.has(Capability::EarlyEpochs) {
+            own.note_lanes(self.metadata.placement.lanes().count());
+        }
         own.era = (self.metadata.restored_at(), self.metadata.era());
         (own, self.timelines.partners.get(&partner).cloned().unwrap_or_default())
     }
 
     fn begin_epoch(&mut self, BeginEpoch { cluster, id }: BeginEpoch) {
         let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&mut self.added.early_epochs);
+        if early.is_some() {
+            // Partners may have been told as much of the epoch that ends.
+            self.timelines.own.note_lanes(self.metadata.placement.lanes().count());
+        }
         self.timelines.own.begin_epoch(cluster, id, early);
     }
 

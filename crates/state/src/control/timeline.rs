@@ -10,6 +10,9 @@
 //!
 //! Only the latest epochs are sent. A beat from before them is judged by the cluster alone, against its [`EarlyEpochs`]. So the
 //! other operator keeps that too, beside the latest, until the cluster gives it up.
+//!
+//! The operator who recovers control knows that it may lose beats. But a beat also says how many lanes there were, and no lane is
+//! ever removed. A control that has fewer was recovered without the nodes of some, and its totals would lack their reports.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +22,8 @@ use serde::{Deserialize, Serialize};
 const EPOCHS_KEPT: usize = 32;
 /// How many of one partner's clusters are remembered. While a task moves, it has two.
 const CLUSTERS_KEPT: usize = 2;
+/// From format 7, each lane adds this many beats to an epoch, which is two years' worth. So release 0.6.0 remembers them too.
+const BEATS_PER_LANE: u32 = 1 << 20;
 
 /// When the cluster was last restored from a backup, and control's [era](super::ClusterMetadata::era). The operator who began a
 /// later one knows what that may have lost.
@@ -75,6 +80,10 @@ pub struct Testimony {
 }
 
 impl Epoch {
+    fn lanes(&self) -> u32 {
+        self.beats / BEATS_PER_LANE
+    }
+
     fn lacks(&self, beat: &Beat) -> bool {
         self.id != beat.epoch.id || self.beats < beat.epoch.beats
     }
@@ -93,6 +102,14 @@ impl Timeline {
 
     pub(super) fn beat(&mut self) {
         self.epochs.last_mut().into_iter().for_each(|epoch| epoch.beats += 1);
+    }
+
+    /// Notes in the latest epoch how many lanes serve.
+    pub(super) fn note_lanes(&mut self, lanes: usize) {
+        let lanes = lanes.min((u32::MAX / BEATS_PER_LANE - 1) as usize) as u32;
+        if let Some(epoch) = self.epochs.last_mut() {
+            epoch.beats += lanes.saturating_sub(epoch.lanes()) * BEATS_PER_LANE;
+        }
     }
 
     /// How many epochs there have been.
@@ -114,6 +131,12 @@ impl Timeline {
         self.has_dropped(beat)
             && beat.era >= self.era
             && early.0.get(&beat.place).is_some_and(|own| own.lacks(beat))
+    }
+
+    fn has_lost_lanes(&self, beat: &Beat) -> bool {
+        (beat.cluster, beat.era.0) == (self.cluster, self.era.0)
+            && beat.era < self.era
+            && self.epochs.last().is_some_and(|own| own.lanes() < beat.epoch.lanes())
     }
 
     fn has_lost(&self, beat: &Beat) -> bool {
@@ -150,7 +173,10 @@ impl Recollection {
     /// Takes in what the partner has said. Fewer than `least_beats` more of one epoch are not worth noting. There are no
     /// `early` epochs before format 7.
     pub fn hear(&mut self, own: &Timeline, early: Option<&EarlyEpochs>, heard: &Testimony, least_beats: u32) {
-        let is_lost = |beat| own.has_lost(beat) || early.is_some_and(|early| own.has_lost_early(early, beat));
+        let is_lost = |beat| {
+            own.has_lost(beat)
+                || early.is_some_and(|early| own.has_lost_early(early, beat) || own.has_lost_lanes(beat))
+        };
         let lost = heard.remembers.iter().find(|&beat| is_lost(beat) && Some(*beat) != self.given_up);
         self.lost = lost.copied().or(self.lost);
         if early.is_some() {
@@ -165,12 +191,13 @@ impl Recollection {
             self.theirs.insert(0, latest);
             return self.theirs.truncate(CLUSTERS_KEPT);
         };
-        let moves_on = if heard.timeline.has_lost(known) {
-            heard.given_up == Some(*known)
-        } else {
-            (latest.era, latest.epoch.id) != (known.era, known.epoch.id)
-                || latest.epoch.beats >= known.epoch.beats.saturating_add(least_beats)
-        };
+        let moves_on =
+            if heard.timeline.has_lost(known) || early.is_some() && heard.timeline.has_lost_lanes(known) {
+                heard.given_up == Some(*known)
+            } else {
+                (latest.era, latest.epoch.id) != (known.era, known.epoch.id)
+                    || latest.epoch.beats >= known.epoch.beats.saturating_add(least_beats)
+            };
         if moves_on {
             let last = std::mem::replace(known, latest);
             if early.is_some() && heard.timeline.has_dropped(&last) && self.theirs.len() < CLUSTERS_KEPT {
@@ -275,6 +302,20 @@ mod tests {
         copy.1.give_up_loss();
         assert!(!copy.asks(&mut partner));
         assert_eq!(partner.1.theirs, [copy.0.latest().unwrap()]);
+    }
+
+    #[test]
+    fn a_recovery_is_a_loss_if_it_leaves_out_lanes() {
+        for lanes in [3, 6] {
+            let (mut recovered, mut partner) = restored(|it| it.0.note_lanes(6));
+            recovered.0.era.1 = 1;
+            recovered.elects(1);
+            recovered.0.note_lanes(lanes);
+            recovered.tells(&mut partner);
+            assert_eq!(recovered.asks(&mut partner), lanes < 6);
+            recovered.1.give_up_loss();
+            assert!(!recovered.asks(&mut partner));
+        }
     }
 
     #[test]

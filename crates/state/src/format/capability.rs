@@ -98,7 +98,7 @@ capabilities! {
     DatedInvitations: V6,
     /// Control keeps a timeline, and remembers its partners'.
     Timelines: V6,
-    /// Control keeps every epoch, so that no number of elections hides such a restore.
+    /// Control keeps every epoch, so that no number of elections hides such a restore, and tells partners how many lanes it has.
     EarlyEpochs: V7,
     /// Control can be backed up and restored, and dates each of its eras.
     Backups: V6,
