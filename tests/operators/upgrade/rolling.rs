@@ -226,6 +226,12 @@ fn a_node_that_was_presumed_lost_keeps_its_replicas_beside_the_last_release() {
 
 #[test]
 #[ignore = "builds the last release, and takes a minute"]
+fn the_last_releases_backups_positions_and_unfinished_uploads_carry_on() {
+    assert_case_passes("files-of-the-last-release", "released");
+}
+
+#[test]
+#[ignore = "builds the last release, and takes minutes"]
 fn a_leader_hears_the_end_of_a_helper_of_the_last_release() {
     assert_case_passes("end-unheard-without-control", "released");
 }
