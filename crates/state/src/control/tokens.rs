@@ -116,7 +116,7 @@ impl Founded {
         let bearer = self.metadata.bearer_behind(named);
         let nodes_judge = self.metadata.format.has(Capability::TokenLapses);
         let tokens = self.tokens_of(bearer).ok_or_else(|| Declined("there is no such task".into()))?;
-        let is_known = tokens.contains(&token);
+        let (is_known, is_repeat) = (tokens.contains(&token), tokens.last() == Some(&token));
         if is_known && !nodes_judge {
             return Ok(());
         }
@@ -130,6 +130,9 @@ impl Founded {
         tokens.push(token);
         if let (Bearer::Task(task), false) = (named, is_known) {
             self.outrank_successor(task, &older);
+        }
+        let goes_back = !is_repeat && self.metadata.format.has(Capability::ReplacedTokens);
+        if let (Bearer::Task(task), true) = (named, !is_known || goes_back) {
             self.replace_collector_token(task, &older, token);
         }
         let until = now.plus(overlap_secs);
