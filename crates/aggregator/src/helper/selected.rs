@@ -23,7 +23,8 @@ const TOO_MANY: TransientError =
 /// The number of the batch that a job names, if it has one yet.
 ///
 /// This fails while the shard `home` keeps as many of the task's sums as it may. Collecting a batch, or its expiry, ends that.
-/// A batch that has begun gets half as much room again, since it must fill before it can be collected.
+/// A batch that has begun gets more room, since it must fill before it can be collected. That may take until it expires, with
+/// a sum for each bucket on the way.
 pub(super) async fn admit(
     core: &Core,
     task: &KnownTask,
@@ -32,7 +33,9 @@ pub(super) async fn admit(
 ) -> Result<Option<BatchNumber>, TransientError> {
     let number = core.read(GroupId::CONTROL, &FindBatch(task.key, Query::Again(id))).await?;
     let most = task.settings.most_selected_sums();
-    let most = most.saturating_add(number.map_or(0, |_| most / 2));
+    let buckets = task.settings.expire_after_secs.div_ceil(task.dap().time_precision_secs);
+    let slowest = buckets.min(task.dap().options.batch_size.unwrap_or(1));
+    let most = most.saturating_add(number.map_or(0, |_| slowest.max(most / 2)));
     let is_full =
         core.can(Capability::CountedSums) && core.read(home, &CountSelectedSums(task.key)).await? >= most;
     if is_full { Err(TOO_MANY) } else { Ok(number) }
