@@ -12,6 +12,9 @@ use crate::SealedReport;
 /// The type of the problem, with status 500, by which Janus says that it will never finish a collection job.
 pub(crate) const JOB_ABANDONED: &str =
     "https://docs.divviup.org/references/janus-errors#collection-job-abandoned";
+/// The type of the problem by which Janus 0.9 refuses to make a job, as for an interval that has expired.
+pub(crate) const JOB_REJECTED: &str =
+    "https://docs.divviup.org/references/janus-errors#collection-job-request-rejected";
 /// How the cause of an unknown outcome begins if no later try can settle it.
 const NO_LONGER_TAKEN: &str = "no longer taken, but ";
 /// How it begins if the report can still be sent under a new key.
@@ -100,6 +103,11 @@ impl Error {
             Self::Refused(problem) => problem.is(ProblemType::ReportTooEarly),
             other => matches!(other, Self::Rejected(Reason::ReportTooEarly)),
         }
+    }
+
+    /// Whether Janus will make no job for the interval, as when that has expired.
+    pub fn is_rejected_job(&self) -> bool {
+        matches!(self, Self::Refused(problem) if problem.uri == JOB_REJECTED)
     }
 
     /// Whether the Leader has given up a collection job. A new job for the same interval may succeed.

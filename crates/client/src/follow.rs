@@ -19,7 +19,10 @@ use std::time::Duration;
 use dap::{Bucket, Interval, Obstacle, Problem, ProblemType, Task, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, CollectionJob, Error, Progress, Stage, error::JOB_ABANDONED};
+use crate::{
+    Batch, CollectionJob, Error, Progress, Stage,
+    error::{JOB_ABANDONED, JOB_REJECTED},
+};
 
 /// No bucket is joined to one that expires within this time, or within half of the Leader's expiry if that is less.
 const EXPIRY_MARGIN_SECS: u64 = 86_400;
@@ -163,7 +166,7 @@ impl Answer {
 fn is_about_batch(problem: &Problem) -> bool {
     use ProblemType::{BatchInvalid, BatchMismatch, BatchOverlap, InvalidBatchSize};
     [BatchInvalid, BatchMismatch, BatchOverlap, InvalidBatchSize].into_iter().any(|kind| problem.is(kind))
-        || problem.uri == JOB_ABANDONED
+        || [JOB_ABANDONED, JOB_REJECTED].contains(&&*problem.uri)
         || problem.status == http::StatusCode::GONE
 }
 

@@ -44,14 +44,15 @@ pub(super) async fn run(
         let (mut narrator, mut backoff) = (Narrator::new(task, query), Backoff::new(Duration::MAX));
         // A blocked follower may go round the same few requests, which is said only once.
         let mut is_blocked = false;
-        let entry = loop {
+        let (entry, job) = loop {
             file.save(follower.position())?;
             leader.is_under_way |= client::now() < follower.due_at();
             wait_until(follower.due_at()).await;
             let asked = output::name(task, follower.query());
             let answer = leader.poll(follower).await.with_context(|| format!("no result for {asked}"))?;
+            let job = follower.job().clone();
             match follower.hear(answer, client::now()) {
-                Step::Record(entry) => break entry,
+                Step::Record(entry) => break (entry, job),
                 Step::Reshaped(_) if is_blocked => {}
                 Step::Reshaped(reason) => {
                     say!("{asked} {reason}");
@@ -74,7 +75,7 @@ pub(super) async fn run(
             }
         };
         if let Ok(batch) = &entry.result {
-            seen.check(task, entry.interval, batch)?;
+            seen.show(task, &job, batch, || Ok(()))?;
         }
         file.record(entry, follower.position())?;
     }

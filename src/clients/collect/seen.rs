@@ -117,7 +117,7 @@ impl SeenResults {
     }
 
     /// Remembers the result for `query`, and fails if any of its buckets has had another.
-    pub(super) fn check(&self, task: &Task, query: Interval, batch: &Batch) -> Result<()> {
+    fn check(&self, task: &Task, query: Interval, batch: &Batch) -> Result<()> {
         let Some(path) = &self.0 else { return Ok(()) };
         let (start, end) = edges(task, query);
         let hash = blake3::hash(&serde_json::to_vec(&(batch.count, &batch.totals))?).to_hex();
