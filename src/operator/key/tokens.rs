@@ -152,7 +152,8 @@ async fn rotate_credential(
         }
         let mut sharing = Vec::new();
         for CollectorKey { token_sha256: token, .. } in earlier.into_iter().chain([key]) {
-            let found = admin.call(&api::FindToken { token }).await;
+            // A restored cluster has an older token than any of these, which the others share with `task`.
+            let found = admin.call(&api::FindToken { token, or_that_of: Some(task.task.id) }).await;
             sharing.extend(found.context("cannot tell which other tasks use this credential")?);
         }
         others.retain(|other| sharing.contains(&other.task.id));

@@ -232,6 +232,12 @@ fn the_last_releases_backups_positions_and_unfinished_uploads_carry_on() {
 
 #[test]
 #[ignore = "builds the last release, and takes minutes"]
+fn a_prune_that_needs_room_at_the_last_release_says_to_finish_the_upgrade() {
+    assert_case_passes("prune-finds-no-room-before-the-upgrade", "released");
+}
+
+#[test]
+#[ignore = "builds the last release, and takes minutes"]
 fn a_leader_hears_the_end_of_a_helper_of_the_last_release() {
     assert_case_passes("end-unheard-without-control", "released");
 }

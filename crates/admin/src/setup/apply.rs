@@ -147,6 +147,9 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
             }
             Verdict::New(_) => match room.take() {
                 Ok(()) => report.launched.push(name),
+                Err(_) if dropped.iter().any(|it| it.collector.is_none()) => bail!(
+                    "a node of 0.6.0 does not say how much room --prune would make: finish the upgrade, or end those tasks first"
+                ),
                 Err(cause) => _ = report.refused.insert(name, cause.0),
             },
         }
