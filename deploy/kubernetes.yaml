@@ -41,7 +41,7 @@ spec:
   serviceName: splitsum-nodes
   # No node is ready alone, so none may wait for another to be.
   podManagementPolicy: Parallel
-  # In an update, this gives each node time to catch up before the next stops.
+  # In an update, the next node stops only once this one has held its copies for a while.
   minReadySeconds: 30
   selector:
     matchLabels: { app.kubernetes.io/name: splitsum }
@@ -84,7 +84,9 @@ spec:
             - --name=$(POD)
             - --host=$(POD).splitsum-nodes
             - --zone=$(ZONE)
-            - --metrics-listen=0.0.0.0:8445
+            # Pods join through this port, whether or not their addresses are private.
+            - --admin-listen=:8444
+            - --metrics-listen=:8445
           env:
             - name: POD
               valueFrom: { fieldRef: { fieldPath: metadata.name } }

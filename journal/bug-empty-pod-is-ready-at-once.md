@@ -1,14 +1,19 @@
-# Open: empty pod is ready at once
+# An empty pod was ready before it held its copies
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** A Leader of three pods holds a backlog, and its network carries 100 Mbit/s. The operator replaces the
-volumes of one pod after another, as docs/guides/kubernetes.md says: each has joined again, and has been ready for a
-while, before the next goes. The cluster must go on, and count every acknowledged report. It needs root, for a network
-namespace.
+**How it showed.** A Leader of three pods held a backlog on a slow network. One pod's volumes were replaced, and once it
+was ready the next one's. A lane was left with one copy, and stopped.
 
-**Cause.** `server/metrics.rs:49`
+**Cause.** `/readyz` said only whether the node could pass an upload to some lane. A platform also takes it as leave to
+stop the next pod.
 
-**Fix.** None has been tried yet.
+**Fix.** `server/src/probe.rs`: after a start, `/readyz` fails until each replica that belongs on the node has been in
+service. It does not count a replica that falls behind later, a group that is only moving there, or groups that have
+been down for 10 s. Any of those could take every node out of the balancer while other lanes work. `status` and
+`splitsum_ready` are as before.
 
-**Test.** `tests/cases/empty-pod-is-ready-at-once`, expected to fail.
+**Cost.** A rebuilt node gets no clients from a balancer until it has its data. A node that starts while one of its
+groups is down gets none for 10 to 15 s.
+
+**Test.** `tests/cases/empty-pod-is-ready-at-once`.

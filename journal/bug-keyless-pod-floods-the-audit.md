@@ -1,13 +1,14 @@
-# Open: keyless pod floods the audit
+# A pod that could not join flooded the audit log
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** A pod loses its `keys` volume alone. docs/guides/kubernetes.md says to "let it join again". It must
-do so, or else exit with a refusal or wait quietly. It must not fill the audit log in the administrator's name, since
-that pushes out the real entries.
+**How it showed.** A pod lost only its `keys` volume. It never joined, and added an entry to the administrator's audit
+log each second.
 
-**Cause.** `control/members.rs:225,320`, `setup/init.rs:139`
+**Cause.** Each try made a new invitation, whatever had made the last one fail.
 
-**Fix.** None has been tried yet.
+**Fix.** A node keeps its invitation until the cluster calls it unknown, and each further one lasts twice as long, up to
+about a day. The refusal names both ways out. The pod does not delete the data by itself, since the keys may only be
+mounted wrongly.
 
-**Test.** `tests/cases/keyless-pod-floods-the-audit`, expected to fail.
+**Test.** `tests/cases/keyless-pod-floods-the-audit`, which now also follows that advice.

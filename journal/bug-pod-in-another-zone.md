@@ -1,13 +1,13 @@
-# Open: pod in another zone
+# A replaced pod never joined from another zone
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** One of the manifest's three pods loses both volumes, and comes up in another zone, as when its zone
-is lost. The operator runs `member remove` for the old node, as docs/guides/kubernetes.md says, and tries `member drain`
-too. The pod must join.
+**How it showed.** One of three pods lost its volumes and came up in another zone. Its join was refused for its name,
+and the old node could be neither drained nor removed.
 
-**Cause.** `control/members.rs:225,320`, `setup/init.rs:139`
+**Cause.** A node took a member's place only if every field was equal.
 
-**Fix.** None has been tried yet.
+**Fix.** From format 7, the name and address decide, and the other fields are updated. The check that the old machine
+has stopped, and `recover`'s list of members, use the same rule.
 
-**Test.** `tests/cases/pod-in-another-zone`, expected to fail.
+**Test.** `tests/cases/pod-in-another-zone`.

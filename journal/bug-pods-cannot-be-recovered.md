@@ -1,11 +1,20 @@
-# Open: pods cannot be recovered
+# `recover` could not succeed under the manifest
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** `recover` cannot succeed under the manifest.
+**How it showed.** Two of three pods lost their volumes. `recover` needs the node stopped, and the node is its
+container's first process. Run in another pod, it left a node that said that its mark was gone.
 
-**Cause.** The next pod has no marks.
+**Cause.** A sole voter depends on its mark, and each pod has a new `/dev/shm`.
 
-**Fix.** None has been tried yet.
+**Fix.** `recover` runs in the node's own container. A node that `start` runs listens on a socket in `mark_dir`, stops
+when `recover --accept-risk` connects, and executes itself again when that ends (`server/src/pause.rs`).
 
-**Test.** `tests/cases/pods-cannot-be-recovered`, expected to fail.
+**Also weighed.** A one-time voucher on the `keys` volume would have passed the first case unchanged. But a snapshot of
+both volumes, taken between `recover` and the start, would then run as a sole voter whenever it was put back, with a
+second history. So `recover` in another pod still does not work, and must be repeated in the node's own.
+
+**Cost.** A needless `recover --accept-risk` in a pod restarts that node, with the usual notice.
+
+**Test.** `tests/cases/pods-cannot-be-recovered` was rewritten for that procedure. It allows one run where it allowed
+three, and demands that the process survives. `--after-another-pod` begins with the first case's steps.

@@ -1,13 +1,13 @@
-# Open: pods with public addresses
+# Pods with public addresses never founded a cluster
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** The container of deploy/kubernetes.yaml must found a cluster on a pod network whose addresses are not
-private, as global IPv6 ones or GKE's 198.18.0.0/15 and 240.0.0.0/4 are not. It uses the kubelet of the case
-`stateful-set`, in namespaces of its own.
+**How it showed.** On a pod network in 198.18.0.0/15, all three pods waited.
 
-**Cause.** `control/members.rs:225,320`, `setup/init.rs:139`
+**Cause.** With a public host the admin port is on loopback by default, and the manifest did not open it. Its metrics
+port was on IPv4 alone, too.
 
-**Fix.** None has been tried yet.
+**Fix.** The manifest gives `--admin-listen=:8444` and `--metrics-listen=:8445`. A port alone means every address of the
+host's family. The default is unchanged, so that no machine exposes the port unasked.
 
-**Test.** `tests/cases/pods-with-public-addresses`, expected to fail.
+**Test.** `tests/cases/pods-with-public-addresses`. No test has pods on IPv6.

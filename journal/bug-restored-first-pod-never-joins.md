@@ -1,12 +1,13 @@
-# Open: restored first pod never joins
+# A restored cluster's first pod could never join again
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+Found by a model tester, on release 0.6.0.
 
-**How it showed.** A cluster of pods is restored from a backup, word for word as docs/guides/kubernetes.md says. Later
-its first pod's two volumes are deleted. That pod must join again, since the other two run.
+**How it showed.** After a restore, the first pod lost its volumes and waited for ever, though the other two ran.
 
-**Cause.** `control/members.rs:225,320`, `setup/init.rs:139`
+**Cause.** The `admin.toml` that `restore` wrote for the Secret named only that pod.
 
-**Fix.** None has been tried yet.
+**Fix.** If the node has the admin address of one of the backup's members, the profile also names enough of the others.
+After a restore at new addresses nothing can know them, so the manual has the operator run `member list`, which adds
+them.
 
-**Test.** `tests/cases/restored-first-pod-never-joins`, expected to fail.
+**Test.** `tests/cases/restored-first-pod-never-joins`.

@@ -15,7 +15,7 @@ use crate::print;
 /// Leave every other node running: a group is left alone if it is up, or if another node holds more of it.
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// The configuration of the node that survives. It must be stopped
+    /// The configuration of the node that survives. It must be stopped, unless `splitsum start` runs it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// The groups, as `splitsum status` names them: control, lane-1, shard-8
@@ -44,6 +44,7 @@ pub(super) fn parse_group(word: &str) -> Result<GroupId> {
 pub(crate) async fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     check_user(&config)?;
+    let paused = if args.accept_risk { server::pause(&config).await? } else { None };
     let groups = if args.all { stored_groups(&config)? } else { args.groups };
     eprintln!("Whatever these groups committed that {} lacks will be lost:", config.name);
     for group in &groups {
@@ -114,7 +115,9 @@ pub(crate) async fn run(args: Args) -> Result<()> {
             print::text(format!("{group} gives up what node {node} came back with"))?;
         }
     }
-    if objections.len() < asked.len() {
+    if paused.is_some() {
+        print::text(format!("{} now starts again by itself.", config.name))?;
+    } else if objections.len() < asked.len() {
         print::text(format!("Now start the node:\n  splitsum node --config {}", args.config.display()))?;
     }
     let left = Vec::from_iter(objections.iter().map(|(group, &objection)| match objection {

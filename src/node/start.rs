@@ -1,11 +1,12 @@
 //! `splitsum prepare` and `splitsum start`: one command line for every node at every start, as on Kubernetes.
 
-use std::path::PathBuf;
+use std::{os::unix::process::CommandExt, path::PathBuf, process::Command};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use server::{Ending, config::Config};
 
-use super::{ClusterArgs, NodeArgs, ServeArgs, serve};
-use crate::print;
+use super::{ClusterArgs, NodeArgs};
+use crate::{print, signals};
 
 /// Make the secrets with which `splitsum start` founds a cluster. It needs no node.
 #[derive(clap::Args)]
@@ -50,5 +51,12 @@ pub(crate) async fn start(StartArgs { secrets, node }: StartArgs) -> Result<()> 
         server::config::await_own_name(&node.host).await?;
         server::setup::set_up(&node.dir, &secrets, &node.plan()?).await?;
     }
-    serve(ServeArgs { config }).await
+    let config = Config::load(&config)?;
+    signals::take_over(&signals::ENDING);
+    if server::run_pausable(config).await? == Ending::Signalled {
+        return Ok(());
+    }
+    // The container must not end, and nothing that the node had in memory may outlast `recover`.
+    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    Err(error).context("cannot start the node again")
 }

@@ -114,6 +114,11 @@ async fn named(admin: &Admin, names: &[String]) -> Result<Vec<api::MemberInfo>> 
 async fn remove(admin: &Admin, members: &[api::MemberInfo]) -> Result<()> {
     let mut left = VecDeque::from_iter(members);
     while let Some(info) = left.pop_front() {
+        if is_leaving_balancer(admin, info).await? {
+            left.push_back(info);
+            sleep(POLL).await;
+            continue;
+        }
         let Err(error) = admin.call(&api::RemoveMember { id: info.id }).await else { continue };
         let is_early = [STILL_PLACED, STILL_MOVING].iter().any(|why| error.to_string().contains(why));
         let is_leaving = |now: &api::MemberInfo| matches!(now.duty, api::Duty::Draining | api::Duty::Drained);
@@ -124,6 +129,24 @@ async fn remove(admin: &Admin, members: &[api::MemberInfo]) -> Result<()> {
         sleep(POLL).await;
     }
     Ok(())
+}
+
+/// Whether a member's removal should wait for its load balancer, since a removed node fails its uploads at once. Only a node
+/// that is drained leaves the balancer, so this drains a spare.
+async fn is_leaving_balancer(admin: &Admin, info: &api::MemberInfo) -> Result<bool> {
+    let health = admin.call_node(&info.member.admin_url, &api::ReadHealth {}).await;
+    if !health.is_ok_and(|health| health.node == info.id && health.in_balancer) {
+        return Ok(false);
+    }
+    let (now, _) = look_up(admin, std::slice::from_ref(&info.member.name)).await?;
+    Ok(match now.first().map(|now| now.duty) {
+        Some(api::Duty::Draining | api::Duty::Drained) => true,
+        // If that is declined, so is the removal.
+        Some(api::Duty::Spare) => {
+            admin.call(&api::DrainMembers { ids: vec![info.id], undo: false }).await.is_ok()
+        }
+        Some(api::Duty::Placed) | None => false,
+    })
 }
 
 /// A drained member that control waits for before it moves another vote.

@@ -293,6 +293,9 @@ pub struct Health {
     pub version: String,
     /// Whether it can take uploads or jobs.
     pub ready: bool,
+    /// Whether it has passed `/readyz` within its `stop_notice_secs`, so that a load balancer may still use it.
+    #[serde(default)]
+    pub in_balancer: bool,
     /// False while its disk is full, failing or hung.
     pub disk_healthy: bool,
     /// Its `mark_dir`, while that has no room for new marks.

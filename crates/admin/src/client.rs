@@ -80,7 +80,7 @@ pub struct Admin {
 
 /// The cluster's words for a token that it does not hold.
 #[derive(Debug)]
-struct NotAdmitted(String);
+pub struct NotAdmitted(String);
 
 impl std::fmt::Display for NotAdmitted {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {

@@ -33,6 +33,8 @@ pub(super) struct StopSignals {
     interrupt: Signal,
     /// Whether SIGTERM has come, and no signal since.
     is_patient: bool,
+    /// Whether either signal has come.
+    pub has_come: bool,
 }
 
 impl StopSignals {
@@ -44,15 +46,21 @@ impl StopSignals {
             terminate: signal(SignalKind::terminate())?,
             interrupt: signal(SignalKind::interrupt())?,
             is_patient: false,
+            has_come: false,
         })
     }
 
     /// Returns when the node should close its port: at SIGINT, or when the notice that SIGTERM starts has ended or
     /// is cut short by another signal. During the notice the node serves as usual, but says that it is not ready.
-    pub(crate) async fn wait(&mut self, node: &Node, servers: &Servers) {
+    /// A request for a `pause` starts the notice too.
+    pub(crate) async fn wait(&mut self, node: &Node, servers: &Servers, pause: impl Future<Output = ()>) {
         tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => return,
+            _ = self.terminate.recv() => self.has_come = true,
+            _ = self.interrupt.recv() => {
+                self.has_come = true;
+                return;
+            }
+            () = pause => {}
         }
         let seconds = node.settings.stop_notice_secs;
         tracing::info!(seconds, "telling the load balancer that this node is going");
@@ -88,6 +96,7 @@ impl StopSignals {
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
         }
+        self.has_come = true;
     }
 }
 

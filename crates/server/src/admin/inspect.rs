@@ -144,8 +144,9 @@ impl Session<'_> {
         Ok(api::Health {
             node: self.node.id,
             version: env!("CARGO_PKG_VERSION").into(),
-            ready: crate::metrics::readiness(self.node, &self.endpoint.host).await
+            ready: crate::probe::readiness(self.node, &self.endpoint.host).await
                 == aggregator::Readiness::Ready,
+            in_balancer: self.endpoint.probe.may_be_in_balancer(),
             disk_healthy: self.endpoint.host.healthy(),
             full_mark_dir: self.endpoint.host.full_mark_dir().map(|dir| dir.display().to_string()),
             room_bytes: Some(self.endpoint.host.room_bytes()),

@@ -65,7 +65,8 @@ impl Session<'_> {
         let name = member.name.clone();
         let key = request.pin();
         // A new key would shut out the machine that has the old one.
-        if let Some((&id, _)) = metadata.members.iter().find(|(_, other)| **other == member)
+        if let Some((&id, _)) =
+            metadata.members.iter().find(|(_, other)| other.is_replaced_by(&member, metadata.format))
             && metadata.pins.get(&id).is_some_and(|pinned| *pinned != key)
             && self.runs(id).await
         {

@@ -64,6 +64,7 @@ const LANES_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct AdminEndpoint {
     node: Arc<Node>,
     host: multiraft::Host,
+    probe: Arc<crate::probe::Probe>,
     /// The hash of this node's [reset token](Config::reset_token).
     reset_token: TokenHash,
     keys_share_data_device: bool,
@@ -100,6 +101,7 @@ impl AdminEndpoint {
     pub(crate) fn start(
         node: Arc<Node>,
         host: multiraft::Host,
+        probe: Arc<crate::probe::Probe>,
         config: &Config,
         crashed_before: Option<dap::Time>,
     ) -> anyhow::Result<Self> {
@@ -110,6 +112,7 @@ impl AdminEndpoint {
         Ok(Self {
             node,
             host,
+            probe,
             reset_token,
             keys_share_data_device,
             crashed_before,

@@ -205,10 +205,8 @@ impl Config {
         Ok(())
     }
 
-    /// The configuration of the node's Raft host. This reads its keys, and creates its folders for marks and the witness.
-    pub fn cluster(&self) -> Result<multiraft::Config> {
-        let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
-        self.check_durable()?;
+    /// The folder for marks, which this creates.
+    pub(crate) fn made_mark_dir(&self) -> Result<PathBuf> {
         let storage_key = self.storage_key()?;
         let mark_dir = self.mark_dir.clone().unwrap_or_else(|| default_mark_dir(&storage_key));
         files::create_private_dir(&mark_dir).context("mark_dir")?;
@@ -216,13 +214,21 @@ impl Config {
             // Any user can list /dev/shm, and make this name first after a reboot.
             files::check_private_dir(&mark_dir)?;
         }
+        Ok(mark_dir)
+    }
+
+    /// The configuration of the node's Raft host. This reads its keys, and creates its folders for marks and the witness.
+    pub fn cluster(&self) -> Result<multiraft::Config> {
+        let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
+        self.check_durable()?;
+        let storage_key = self.storage_key()?;
         Ok(multiraft::Config {
             node: multiraft::NodeId(self.id),
             listen: self.listen.cluster,
             address: self.address.clone(),
             seeds: self.seeds.clone(),
             data_dir: self.data_dir.clone(),
-            mark_dir,
+            mark_dir: self.made_mark_dir()?,
             witness_file: self.witness_file(&storage_key)?,
             earlier_witness_file: self.witness_dir.is_some().then(|| self.keys_dir.join(WITNESS)),
             storage_key,

@@ -87,7 +87,14 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
     found_anew(
         dir,
         plan,
-        Origin { identity, copies: cluster.copies, authority, format: Format::LATEST, token: new_token() },
+        Origin {
+            identity,
+            copies: cluster.copies,
+            authority,
+            format: Format::LATEST,
+            token: new_token(),
+            others: Vec::new(),
+        },
     )
     .await
 }
@@ -106,13 +113,15 @@ pub(super) struct Origin {
     pub format: Format,
     /// The admin token.
     pub token: Secret,
+    /// The admin addresses at which other nodes are expected, for the profile.
+    pub others: Vec<String>,
 }
 
 /// Founds a cluster, whose control then takes the commands that are `next`.
 pub(super) async fn found<C: FirstCommand>(
     dir: &Path,
     plan: &NodePlan,
-    Origin { identity, copies, authority, format, token }: Origin,
+    Origin { identity, copies, authority, format, token, others }: Origin,
     next: impl Iterator<Item = Result<C>>,
 ) -> Result<Founded> {
     let (dir, url) = (std::path::absolute(dir)?, identity.url.clone());
@@ -136,7 +145,8 @@ pub(super) async fn found<C: FirstCommand>(
     };
     found_control(&config, &command, format, copies, next).await.context("cannot found the cluster")?;
     files::write(&ca, &ca_pem, Access::Public)?;
-    Profile { urls: vec![plan.member.admin_url.clone()], token, ca: ca_pem }.write(&profile)?;
+    let urls = [plan.member.admin_url.clone()].into_iter().chain(others).collect();
+    Profile { urls, token, ca: ca_pem }.write(&profile)?;
     Ok(Founded { url, copies, ca, profile, config: node.write_config()? })
 }
 

@@ -32,7 +32,15 @@ pub async fn restore(
         );
         ensure!(lost_at.0 <= UNIX_EPOCH.elapsed()?.as_secs(), "--lost-at: that time has not come yet");
     }
+    // A cluster that is restored in its old place gets its other nodes back there too. This one needs them to join again.
+    let (own, others): (Vec<_>, Vec<_>) = metadata
+        .members
+        .values()
+        .map(|member| member.admin_url.clone())
+        .partition(|url| *url == plan.member.admin_url);
+    let expected = if own.is_empty() { 0 } else { metadata.copies.count() - 1 };
     let origin = Origin {
+        others: others.into_iter().take(expected).collect(),
         identity: metadata.identity,
         copies: metadata.copies,
         authority: metadata.authority,

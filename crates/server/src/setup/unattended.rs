@@ -10,10 +10,10 @@ use std::{
 };
 
 use admin::{
-    Admin, Profile,
+    Admin, NotAdmitted, Profile,
     api::TaskFilter,
     files::{self, Access, LockedDir},
-    setup::{invite, new_token},
+    setup::{Invitation, invite, new_token},
 };
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::hmac;
@@ -44,8 +44,30 @@ const RETRY_GAP: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// How long each try waits for a cluster that answers but cannot serve yet.
 const ADMIN_PATIENCE: Duration = Duration::from_secs(6);
-/// A node uses its own invitation at once.
+/// A node can usually use its own invitation at once.
 const INVITATION_LASTS: Duration = Duration::from_secs(300);
+/// Each further one lasts twice as long, up to about a day.
+const MAX_DOUBLINGS: u32 = 8;
+
+/// A node's invitation of itself. Each is an entry in the audit log, so a node that keeps being refused makes few.
+#[derive(Default)]
+struct OwnInvitation {
+    last: Option<Invitation>,
+    made: u32,
+}
+
+impl OwnInvitation {
+    async fn get(&mut self, admin: &Admin) -> Result<Invitation> {
+        // If the cluster has gone since, it may have to be founded.
+        if let Some(last) = &self.last {
+            admin.describe(TaskFilter::none()).await?;
+            return Ok(Invitation(Profile { token: last.0.token.clone(), ..admin.profile().clone() }));
+        }
+        let new = invite(admin, INVITATION_LASTS * (1 << self.made.min(MAX_DOUBLINGS))).await?;
+        self.made += 1;
+        Ok(Invitation(self.last.insert(new).0.clone()))
+    }
+}
 
 /// What the first founder founds the cluster with. It draws the cluster's secret and keys itself.
 #[derive(Serialize, Deserialize)]
@@ -89,9 +111,9 @@ pub async fn set_up(dir: &Path, secrets: &Path, plan: &NodePlan) -> Result<PathB
     let key = key_of(&profile()?);
     let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
     let keep_trying = async {
-        let mut last_cause = String::new();
+        let (mut last_cause, mut own) = (String::new(), OwnInvitation::default());
         while !config.try_exists()? {
-            if let Err(error) = try_once(dir, profile()?, read_founding(secrets)?, plan).await {
+            if let Err(error) = try_once(dir, profile()?, read_founding(secrets)?, plan, &mut own).await {
                 let cause = format!("{error:#}");
                 if std::mem::replace(&mut last_cause, cause.clone()) != cause {
                     tracing::warn!(cause, "waiting to join the cluster");
@@ -113,7 +135,13 @@ fn read_founding(secrets: &Path) -> Result<Option<Founding>> {
     path.exists().then(|| files::read_toml(&path)).transpose()
 }
 
-async fn try_once(dir: &Path, profile: Profile, founding: Option<Founding>, plan: &NodePlan) -> Result<()> {
+async fn try_once(
+    dir: &Path,
+    profile: Profile,
+    founding: Option<Founding>,
+    plan: &NodePlan,
+    own: &mut OwnInvitation,
+) -> Result<()> {
     let admin = Admin::new(profile)?.with_patience(ADMIN_PATIENCE);
     if let Some(Founding { cluster, .. }) = &founding {
         let mut founders = admin.profile().urls.iter().take(cluster.copies.count());
@@ -123,8 +151,12 @@ async fn try_once(dir: &Path, profile: Profile, founding: Option<Founding>, plan
             "the founders have yet to form the cluster"
         );
     }
-    let error = match invite(&admin, INVITATION_LASTS).await {
-        Ok(invitation) => return join(dir, &invitation, plan).await.map(drop),
+    let error = match own.get(&admin).await {
+        Ok(invitation) => {
+            let outcome = join(dir, &invitation, plan).await;
+            own.last.take_if(|_| outcome.as_ref().is_err_and(|error| error.is::<NotAdmitted>()));
+            return outcome.map(drop);
+        }
         Err(error) => error,
     };
     let profile = admin.profile();
@@ -143,6 +175,7 @@ async fn try_once(dir: &Path, profile: Profile, founding: Option<Founding>, plan
             authority,
             format: state::Format::LATEST,
             token: profile.token.clone(),
+            others: others.to_vec(),
         };
         found_anew(dir, plan, origin).await?;
         tracing::info!("founded the cluster, since no founder had a node");

@@ -56,7 +56,9 @@ impl Resource {
     fn refusal(self, folder: &Path, found: &Path) -> String {
         let [folder, found] = [folder, found].map(Path::display);
         match self {
-            Self::Data => format!("{folder} is not empty, and a new node cannot read another's data"),
+            Self::Data => format!(
+                "{folder} is not empty, and a new node cannot read another's data: put back the keys that belong to it, or empty it if they are lost"
+            ),
             Self::Keys => format!("{found} exists already: give each node a keys folder of its own"),
             Self::Profile => format!("{found} exists, so a cluster was already founded here"),
         }

@@ -6,7 +6,7 @@ use dap::{Secret, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMetadata, Declined, Founded, Group, Stage, TokenHash};
-use crate::{Format, GroupId, NodeId, Request, message::requests};
+use crate::{Capability, Format, GroupId, NodeId, Request, message::requests};
 
 /// Why a [`Remove`] is declined while groups are changing their voters. Waiting is enough.
 pub const STILL_MOVING: &str = "some groups are still moving, and may need it";
@@ -79,6 +79,14 @@ pub struct Member {
     pub admin_url: String,
 }
 
+impl Member {
+    /// Whether a node that joins as `new` takes this member's place. It may have come up in another zone.
+    pub fn is_replaced_by(&self, new: &Self, format: Format) -> bool {
+        self == new
+            || format.has(Capability::MovedMembers) && self.name == new.name && self.address == new.address
+    }
+}
+
 /// Lets nodes join with a token, until a time.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Invite {
@@ -110,7 +118,7 @@ pub struct IsInvited {
     pub now: Time,
 }
 
-/// Adds a node. Asking again for the very same member gives the same ID.
+/// Adds a node. One that [replaces](Member::is_replaced_by) a member gets its ID.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Join {
     /// The token of an [`Invite`].
@@ -262,7 +270,7 @@ impl Founded {
         for (id, (member, key)) in roster.members {
             let known = &self.metadata;
             let has_joined_again = running.contains(&id)
-                && known.members.get(&id) == Some(&member)
+                && known.members.get(&id).is_some_and(|old| old.is_replaced_by(&member, known.format))
                 && known.pins.get(&id) != Some(&key);
             if id > known.last_node || has_joined_again {
                 let metadata = self.change_metadata();
@@ -317,6 +325,10 @@ impl Founded {
         let clashes = |other: &Member| other.name == member.name || other.address == member.address;
         match self.metadata.members.iter().find(|(_, other)| clashes(other)) {
             Some((&id, other)) if *other == member => Ok(id),
+            Some((&id, other)) if other.is_replaced_by(&member, self.metadata.format) => {
+                self.change_metadata().members.insert(id, member);
+                Ok(id)
+            }
             Some((_, other)) => Err(Declined(format!("{:?} already has that name or address", other.name))),
             None => {
                 let id = NodeId(self.metadata.last_node.0 + 1);

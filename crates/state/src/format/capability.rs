@@ -64,6 +64,8 @@ capabilities! {
     VectorRepairs: V7,
     /// Control remembers which nodes a moving group may be on.
     KnownMoves: V7,
+    /// A member may join again from another zone.
+    MovedMembers: V7,
     /// A revocation can name one limited token, and spare a later one of the same name.
     ExactRevocations: V7,
     /// An admin's call must be made again if it could undo a partner's.
