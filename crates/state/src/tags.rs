@@ -23,6 +23,7 @@ pub(crate) enum Tag {
     WriteOff = 22,
     ReadPending = 23,
     ReadNumberDue = 24,
+    ReadOldestBuckets = 25,
     NoteRecoveries = 26,
     HearOfLoss = 27,
     BareClaims = 30,

@@ -13,6 +13,7 @@
 
 pub(crate) mod aggregation;
 pub(crate) mod collection;
+mod deadlines;
 mod log_reader;
 pub(crate) mod peer;
 pub(crate) mod sample;
@@ -104,6 +105,7 @@ impl Leader {
                 tasks.spawn(peer::watch::watch_helpers(self.jobs.helper.clone()));
             }
             GroupKind::Lane => {
+                tasks.spawn(deadlines::warn_of_deadlines(self.jobs.core.clone(), group));
                 tasks.spawn(drive_lane(self.jobs.clone(), group));
                 tasks.spawn(settle_after_jobs(self.jobs.clone(), group));
                 tasks.spawn(write_off_missing(self.jobs.core.clone(), group));

@@ -146,6 +146,50 @@ fn a_helper_that_refuses_every_job_confirms_no_task() {
 }
 
 #[test]
+fn many_tasks_without_an_agreement_are_confirmed_together() {
+    const TASKS: u32 = 100;
+    scenario(Setup::new([]), async |sim| {
+        *sim.wire.link_fails.lock() = Some("refused");
+        for key in (1..=TASKS).map(TaskKey) {
+            let task =
+                Arc::new(TaskInfo::new(&sim.env, key, &TaskSpec::new(Draft::V18), &sim.leader, &sim.helper));
+            sim.history.record.lock().tasks.push(task.clone());
+            put(&sim.helper, task.settings.clone(), Software::Splitsum, Put::Add).await;
+            put(&sim.leader, task.leader_settings(&sim.helper), Software::Splitsum, Put::Add).await;
+        }
+        let waiting = || sim.leader.metadata().tasks.values().filter(|it| it.handshake.awaits_helper).count();
+        assert_eq!(waiting(), TASKS as usize);
+        *sim.wire.link_fails.lock() = None;
+        until("all are confirmed", async || waiting() == 0).await;
+        let entries = sim.leader.committed::<state::control::ConfirmTasks>().len();
+        assert!(entries <= 10, "they waited for {entries} commits, one after another");
+    });
+}
+
+#[test]
+fn an_outage_that_nears_the_reports_age_limit_raises_an_alarm_while_they_can_still_count() {
+    each_draft_with(
+        |spec| spec.max_age_secs = 3600,
+        async |sim, task| {
+            *sim.wire.link_fails.lock() = Some("refused");
+            sim.store(task, sim.leader.time(), 3).await;
+            sleep(secs(40 * 60)).await;
+            assert!(!sim.leader.has_alarm(AlarmKind::ReportsHeld));
+            sleep(secs(10 * 60)).await;
+            let alarms = Vec::from_iter(sim.leader.nodes().into_iter().flat_map(|node| node.alarms()));
+            let warns = |it: &aggregator::Alarm| {
+                it.kind == AlarmKind::ReportsHeld && it.detail.contains("dropped in 24h1")
+            };
+            assert!(alarms.iter().any(warns), "{alarms:?}");
+            *sim.wire.link_fails.lock() = None;
+            sim.drain(task).await;
+            assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 3);
+            until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+        },
+    );
+}
+
+#[test]
 fn an_idle_leader_notices_that_its_helper_has_lost_its_majority() {
     each_draft(async |sim, _| {
         [NodeId(1), NodeId(2)].into_iter().for_each(|id| sim.helper.crash(id));

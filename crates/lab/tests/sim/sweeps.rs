@@ -99,9 +99,7 @@ fn an_outage_makes_no_jobs_and_raises_an_alarm_until_it_is_over() {
     });
 }
 
-/// A known issue: the whole backlog is listed every few seconds, though none of it can be sent.
 #[test]
-#[should_panic(expected = "the backlog is listed again and again")]
 fn a_backlog_is_left_alone_while_the_helper_is_away() {
     among(0, async |sim, tasks| {
         *sim.wire.link_fails.lock() = Some("refused");
@@ -111,6 +109,14 @@ fn a_backlog_is_left_alone_while_the_helper_is_away() {
         sleep(secs(120)).await;
         let late = sim.leader.read_with::<ReadSpan>() - early;
         assert!(late <= early, "the backlog is listed again and again: {early} bytes, then {late}");
+        *sim.wire.link_fails.lock() = None;
+        sleep(secs(15)).await;
+        assert_eq!(
+            sim.counts(&sim.leader, &tasks[TASKS - 1]).await.aggregated,
+            2,
+            "it goes soon after the outage"
+        );
+        assert_counts(sim, tasks, 2).await;
     });
 }
 

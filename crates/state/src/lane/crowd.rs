@@ -2,9 +2,12 @@
 //!
 //! Its driver names the few tasks that it attends to, and now and then lists the others for one span of the log.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use dap::{JobId, Time};
+use dap::{Bucket, JobId, Time};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +67,13 @@ pub struct ReadAwaited {
     pub now: Time,
 }
 
+/// Asks for each task's earliest bucket, among the runs and jobs that have waited for a while.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadOldestBuckets {
+    /// Those that began to wait later are left out.
+    pub waiting_since: Time,
+}
+
 /// Asks how many runs are queued. Each takes memory.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CountRuns;
@@ -81,6 +91,23 @@ impl Lane {
     pub(super) fn runs_by_task(&self) -> Vec<(TaskKey, u64)> {
         let count = |queues: &TaskQueues| queues.values().map(|queue| queue.runs.len() as u64).sum();
         self.pending.tasks().iter().map(|(&task, queues)| (task, count(queues))).collect()
+    }
+
+    pub(super) fn oldest_buckets(
+        &self,
+        ReadOldestBuckets { waiting_since }: ReadOldestBuckets,
+    ) -> BTreeMap<TaskKey, Bucket> {
+        let queued = self.pending.tasks().iter().flat_map(|(&task, queues)| {
+            queues.values().flat_map(Queue::stretches).map(move |stretch| (task, stretch))
+        });
+        let in_jobs =
+            self.pending.jobs().values().flat_map(|job| job.stretches.iter().map(|it| (job.task, it)));
+        let mut oldest = BTreeMap::new();
+        for (task, stretch) in queued.chain(in_jobs).filter(|(_, it)| it.waiting_since() <= waiting_since) {
+            let bucket = oldest.entry(task).or_insert(stretch.buckets.start);
+            *bucket = stretch.buckets.start.min(*bucket);
+        }
+        oldest
     }
 
     pub(super) fn extent(&self, ReadExtent(from): ReadExtent) -> Extent {

@@ -29,7 +29,10 @@ use serde_with::As;
 
 pub(crate) use self::pending::PendingReports;
 pub use self::{
-    crowd::{CountRuns, CountRunsByTask, Extent, ReadAwaited, ReadExtent, ReadSpan, ReadWorkOf, SpanPage},
+    crowd::{
+        CountRuns, CountRunsByTask, Extent, ReadAwaited, ReadExtent, ReadOldestBuckets, ReadSpan, ReadWorkOf,
+        SpanPage,
+    },
     job::Job,
     queue::{BLOCK_BYTES, Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
@@ -96,6 +99,7 @@ requests! {
     Query ReadExtent => Extent;
     Query ReadSpan => SpanPage;
     Query ReadAwaited => Vec<TaskKey>;
+    Query ReadOldestBuckets => BTreeMap<TaskKey, dap::Bucket>;
     Query CountRuns => u64;
     Query CountRunsByTask => Vec<(TaskKey, u64)>;
 }
@@ -320,6 +324,7 @@ impl Machine for Lane {
             ReadExtent::TAG => message.answer(|query| self.extent(query)),
             ReadSpan::TAG => message.answer(|query| self.span(query)),
             ReadAwaited::TAG => message.answer(|query| self.awaited(query)),
+            ReadOldestBuckets::TAG => message.answer(|query| self.oldest_buckets(query)),
             CountRuns::TAG => message.answer(|CountRuns| self.pending.queued().runs),
             CountRunsByTask::TAG => message.answer(|CountRunsByTask| self.runs_by_task()),
             ReadWaiting::TAG => message.answer(|ReadWaiting(task)| self.waiting(task)),

@@ -44,14 +44,16 @@ use self::{
 pub(super) use self::{packing::may_bundle, timing::wait_for_company};
 use super::attempt::JobContext;
 use crate::{
-    error::TransientError, failure_watch::FailureWatch, limits::job_memory::Holder,
-    settings::FULL_RATE_POLLERS,
+    core::metadata::MetadataCache, error::TransientError, failure_watch::FailureWatch,
+    limits::job_memory::Holder, settings::FULL_RATE_POLLERS,
 };
 
 /// How often the end of the log is looked at.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// How often what has been left behind is.
 const LOOK_BACK_EVERY: Duration = Duration::from_secs(3);
+/// How often that includes the tasks of partners that are away, for the sake of reports that have expired meanwhile.
+const LOOK_AT_ALL_EVERY: Duration = Duration::from_secs(300);
 /// How often control is asked what collectors wait for, while reports wait for company.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// Up to this many tasks that collectors wait for are attended. For more, the next sweep begins at once.
@@ -136,7 +138,8 @@ impl Sweeper {
                 }
                 if is_due || end.is_some() {
                     timing.begin_sweep(Instant::now());
-                    let listed_to = self.sweep(front..end.unwrap_or(u64::MAX), &mut shipments).await?;
+                    let listed_to =
+                        self.sweep(front..end.unwrap_or(u64::MAX), &BTreeSet::new(), &mut shipments).await?;
                     self.front.store(end.unwrap_or(listed_to.max(first + 1)), Relaxed);
                 }
                 Ok::<_, TransientError>(end.is_some())
@@ -151,7 +154,7 @@ impl Sweeper {
     async fn go_over_rest(self: &Arc<Self>) {
         let core = &self.context.core;
         let mut watch = FailureWatch::new(core, format!("sweep the backlog of {}", self.lane));
-        let mut shipments = JoinSet::new();
+        let (mut shipments, mut looked_at_all) = (JoinSet::new(), Instant::now());
         loop {
             // By the end of the wait, most of what has just been shipped is done.
             let (mut from, limit) = (0, self.front.load(Relaxed));
@@ -169,12 +172,21 @@ impl Sweeper {
                 .for_each(|it| _ = it.is_open(&mut shipments));
             reap(&mut shipments);
             let round = async {
+                let mut away = BTreeSet::new();
+                if looked_at_all.elapsed() >= LOOK_AT_ALL_EVERY {
+                    looked_at_all = Instant::now();
+                } else if let Some(cache) = core.cache() {
+                    away = self.waiting_for_partners(&cache);
+                    if away.len() == cache.metadata.tasks.len() {
+                        return Ok(());
+                    }
+                }
                 while self.wait().is_some()
                     && let Some(first) = core.read_stale(self.lane, &ReadExtent(from)).await?.first
                     && first < limit
                 {
                     from = self.end_of_span(first).map_or(limit, |end| end.min(limit));
-                    self.sweep(first..from, &mut shipments).await?;
+                    self.sweep(first..from, &away, &mut shipments).await?;
                     core.rest(LOOK_EVERY).await;
                     reap(&mut shipments);
                 }
@@ -182,6 +194,17 @@ impl Sweeper {
             };
             watch.note(round.await);
         }
+    }
+
+    /// The tasks with which nothing is wrong, except that their partner's line is failing.
+    fn waiting_for_partners(&self, cache: &MetadataCache) -> BTreeSet<TaskKey> {
+        let away =
+            Vec::from_iter(self.lines.lock().values().filter(|it| it.is_failing()).map(|it| it.partner));
+        let tasks = away.into_iter().flat_map(|partner| cache.metadata.tasks.of_partner(partner));
+        tasks
+            .map(|(key, _)| key)
+            .filter(|&key| cache.task_by_key(key).is_some_and(|it| may_bundle(it)))
+            .collect()
     }
 
     /// Where a span ends that begins at `first`, unless the log ends sooner.
@@ -211,13 +234,15 @@ impl Sweeper {
         are_many
     }
 
-    /// Ships as much of `span` as the partners take. Returns an index before which every run has been listed.
+    /// Ships as much of `span` as the partners take, but for the tasks that are `left`. Returns an index before which every
+    /// other run has been listed.
     async fn sweep(
         self: &Arc<Self>,
         span: Range<u64>,
+        left: &BTreeSet<TaskKey>,
         shipments: &mut JoinSet<()>,
     ) -> Result<u64, TransientError> {
-        let (mut loads, listed_to) = self.list(span).await?;
+        let (mut loads, listed_to) = self.list(span, left).await?;
         while let gathered = self.gather(&mut loads, shipments).await
             && !gathered.is_empty()
         {
@@ -231,10 +256,10 @@ impl Sweeper {
         Ok(listed_to)
     }
 
-    async fn list(&self, span: Range<u64>) -> Result<(Loads, u64), TransientError> {
+    async fn list(&self, span: Range<u64>, left: &BTreeSet<TaskKey>) -> Result<(Loads, u64), TransientError> {
         let (cache, now) = self.context.core.metadata_and_time()?;
         let (mut loads, mut listed_to) = (Loads::default(), span.start);
-        let mut query = ReadSpan { span, now, except: self.attended(), from: None };
+        let mut query = ReadSpan { span, now, except: &self.attended() | left, from: None };
         loop {
             let mut page = self.context.core.read_stale(self.lane, &query).await?;
             if query.from.is_none() {
@@ -242,6 +267,7 @@ impl Sweeper {
                 listed_to = runs.map(|it| it.run.last + 1).fold(listed_to, u64::max);
             }
             query.from = page.next;
+            query.except = page.next.map(|next| query.except.split_off(&next)).unwrap_or_default();
             {
                 let under_way = self.under_way.lock();
                 page.jobs.retain(|(_, job)| !under_way.contains(&(job.task, job.first())));

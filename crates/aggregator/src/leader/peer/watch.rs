@@ -200,6 +200,7 @@ impl Watcher {
             self.ask_due(&cache, &tasks);
             self.take_answers().await;
             self.review_keys(&tasks).await;
+            self.confirm(&tasks).await;
             for task in tasks {
                 self.act(task, is_live(&cache, task)).await;
             }
@@ -254,18 +255,27 @@ impl Watcher {
         }
     }
 
-    /// Does what the last answer calls for. If control cannot be told, the next round tries again.
+    /// Confirms, in one entry, every new task that the Helper agrees to. If that fails, the next round tries again.
+    async fn confirm(&self, tasks: &[&Arc<KnownTask>]) {
+        // Until its keys have been reviewed, a task would take uploads for one that the Helper has lost.
+        let is_sound = |it: &Watched| it.dealings.agrees() && it.reviewed.is_some();
+        let agreed = tasks
+            .iter()
+            .filter(|it| it.handshake.awaits_helper && self.tasks.get(&it.key).is_some_and(is_sound));
+        let command = ConfirmTasks(agreed.map(|task| (task.key, task.standing.repairs)).collect());
+        if !command.0.is_empty() {
+            _ = self.client.core.propose(GroupId::CONTROL, &command).await;
+            _ = self.client.core.refresh().await;
+        }
+    }
+
+    /// Does what else the last answer calls for. If control cannot be told, the next round tries again.
     async fn act(&mut self, task: &KnownTask, is_live: bool) {
         let core = &self.client.core;
-        let Some(Watched { dealings, reviewed, trouble, alarm, .. }) = self.tasks.get_mut(&task.key) else {
+        let Some(Watched { dealings, trouble, alarm, .. }) = self.tasks.get_mut(&task.key) else {
             return;
         };
         let awaits_helper = task.handshake.awaits_helper;
-        // Until its keys have been reviewed, the task would take uploads for one that the Helper has lost.
-        if awaits_helper && dealings.agrees() && reviewed.is_some() {
-            _ = core.propose(GroupId::CONTROL, &ConfirmTasks(vec![(task.key, task.standing.repairs)])).await;
-            _ = core.refresh().await;
-        }
         if let Some(bounds) = core.time_bounds().ok().filter(|bounds| dealings.must_end(bounds.earliest)) {
             _ = core.propose(GroupId::CONTROL, &EndTaskNow(EndTask { task: task.key, at: bounds.now })).await;
             _ = core.refresh().await;
