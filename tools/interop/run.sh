@@ -25,12 +25,14 @@ on_new_clusters() (
 
 shift
 # The status test comes last on its clusters, since it stops nodes. Firefox gets clusters with the stock tasks.
-names=${*:-divviup monitoring browser status outage firefox}
+names=${*:-divviup monitoring browser status outage figures firefox}
 others=${names//firefox/}
 others=${others//outage/}
+others=${others//figures/}
 others=${others//package/}
 if [[ $others == *[a-z]* ]]; then on_new_clusters "$others" --tasks tasks.toml; fi
 if [[ $names == *outage* ]]; then on_new_clusters outage --many-tasks 1000; fi
+if [[ $names == *figures* ]]; then on_new_clusters figures --tasks tasks.toml; fi
 if [[ $names == *firefox* ]]; then on_new_clusters firefox; fi
 # tools/package/browser.sh asks for this one, once it has installed the package in $SITE.
 if [[ $names == *package* ]]; then

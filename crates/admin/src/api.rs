@@ -334,7 +334,7 @@ pub struct LaneBacklog {
 pub struct ReadRecent {}
 
 /// A node's traffic during one step of time, as averages per second.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sample {
     /// When the step ended.
     pub time: Time,
@@ -354,6 +354,9 @@ pub struct Sample {
     /// How many lanes the cluster had. A sum that covers fewer is not the whole backlog.
     #[serde(default)]
     pub lanes: u32,
+    /// The reports that waited in each lane of which the node had a replica in service, whoever led it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub by_lane: Vec<(GroupId, u64)>,
     /// How many nodes' samples were added up to this one.
     #[serde(default = "one_node")]
     pub nodes: u32,
@@ -377,6 +380,16 @@ impl Sample {
         self.nodes += other.nodes;
         self.lanes_counted += other.lanes_counted;
         self.lanes = self.lanes.max(other.lanes);
+        self.by_lane.extend(&other.by_lane);
+    }
+
+    /// Ends the adding. If some lane's leader has given no sample, the other replicas' counts stand in.
+    pub fn completed(mut self) -> Self {
+        let by_lane = std::collections::BTreeMap::from_iter(std::mem::take(&mut self.by_lane));
+        if self.lanes_counted < self.lanes && by_lane.len() >= self.lanes as usize {
+            (self.pending, self.lanes_counted) = (by_lane.values().sum(), self.lanes);
+        }
+        self
     }
 }
 

@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use aggregator::AlarmKind;
 use anyhow::Result;
 use indicatif::HumanDuration;
 use serde::Serialize;
@@ -21,6 +22,15 @@ const BEHIND_SECS: u64 = 10;
 /// The time between the two readings of the backlog.
 const WATCH: Duration = Duration::from_secs(2);
 
+/// The alarms during which some reports do not move at all.
+const HOLDS_REPORTS: [AlarmKind; 5] = [
+    AlarmKind::TaskPaused,
+    AlarmKind::ReportsHeld,
+    AlarmKind::JobRefused,
+    AlarmKind::HelperUnavailable,
+    AlarmKind::LogIncomplete,
+];
+
 /// The most that a log is taken to need for a byte of reports. Entries of the smallest reports need up to 1.4, and a log
 /// that is larger than this still holds finished ones.
 const MAX_LOG_OVERHEAD: f64 = 1.5;
@@ -32,7 +42,8 @@ const ROOM_PER_LOG_BYTE: f64 = 1.05;
 pub struct Forecast {
     /// Negative while the backlog shrinks.
     growth_bytes_per_sec: f64,
-    /// When the slowest lane that is behind will have caught up. Absent unless they all shrink.
+    /// When the slowest lane that is behind will have caught up. Absent unless they all shrink, as does the whole, and
+    /// no report is stuck.
     ends_in_secs: Option<u64>,
     /// Absent if the backlog grows on no node.
     first_full: Option<Full>,
@@ -102,7 +113,12 @@ impl Forecast {
             let logs = stored.map(|group| (group.info.id, log_bytes(group.info.id)));
             Some((info.member.name.clone(), health.room_bytes?, logs.collect()))
         });
-        Some(Self::new(&trends.collect(), disks))
+        let mut forecast = Self::new(&trends.collect(), disks);
+        // Other reports come and go beside those that are stuck, which can look like progress.
+        forecast
+            .ends_in_secs
+            .take_if(|_| status.alarms.iter().any(|alarm| HOLDS_REPORTS.contains(&alarm.kind)));
+        Some(forecast)
     }
 
     fn new(trends: &BTreeMap<GroupId, Trend>, disks: impl Iterator<Item = Disk>) -> Self {
@@ -118,9 +134,11 @@ impl Forecast {
             let growth: f64 = growths.sum();
             (growth > 0.0).then(|| Full { in_secs: (room_bytes as f64 / growth) as u64, node })
         });
+        let growth_bytes_per_sec = trends.values().map(|lane| lane.growth_bytes_per_sec).sum();
+        let last_end = ends.into_iter().try_fold(0, |latest, end| Some(end?.max(latest)));
         Self {
-            growth_bytes_per_sec: trends.values().map(|lane| lane.growth_bytes_per_sec).sum(),
-            ends_in_secs: ends.into_iter().try_fold(0, |latest, end| Some(end?.max(latest))),
+            growth_bytes_per_sec,
+            ends_in_secs: last_end.filter(|_| growth_bytes_per_sec < 0.0),
             first_full: fulls.min(),
         }
     }
@@ -174,6 +192,13 @@ mod tests {
     fn a_backlog_ends_with_its_slowest_lane() {
         assert_eq!(forecast([-10.0, -2.0, -5.0]), "shrinking by 17.0 MB/s; gone in about 5 minutes");
         assert_eq!(forecast([-10.0, 0.0, -5.0]), "shrinking by 15.0 MB/s; no end in sight");
+    }
+
+    #[test]
+    fn a_growing_backlog_has_no_end_though_its_oldest_lane_shrinks() {
+        let trend = |growth_bytes_per_sec, is_behind| Trend { bytes: 1000, growth_bytes_per_sec, is_behind };
+        let trends = [(GroupId(0), trend(-1000.0, true)), (GroupId(1), trend(5000.0, false))];
+        assert_eq!(Forecast::new(&trends.into(), std::iter::empty()).ends_in_secs, None);
     }
 
     #[test]

@@ -18,6 +18,10 @@ use crate::{
 /// How many nodes are asked at a time. Each reads control to check the token, so this bounds the load on it.
 pub const NODES_AT_ONCE: usize = 64;
 
+/// What to do about groups of whose nodes too few answer, with the safe way first.
+const LOST_MAJORITY: &str = "a majority is out of reach: start the nodes that do not answer, or mend the network. \
+    That loses nothing. Only if they are gone for good, see `splitsum recover --help`";
+
 /// The state of a whole cluster, and what is wrong with it.
 #[derive(Serialize, Deserialize)]
 pub struct Status {
@@ -173,9 +177,13 @@ impl Status {
         ] {
             problems.extend((cluster.formed && !names.is_empty()).then(|| format!("{problem}: {names}")));
         }
-        let alarms = ClusterAlarm::gather(
+        if cluster.formed && groups.iter().any(|group| group.lacks_majority(&nodes)) {
+            problems.push(LOST_MAJORITY.into());
+        }
+        let mut alarms = ClusterAlarm::gather(
             nodes.iter().filter_map(|node| Some((&*node.info.member.name, &*node.health.as_ref()?.alarms))),
         );
+        alarms.iter_mut().for_each(|alarm| alarm.name_a_task(&cluster.tasks));
         problems.extend(alarms.iter().map(ToString::to_string));
         let notes = note_on_keys(&nodes).into_iter().chain(note_on_format(cluster.format, &nodes)).collect();
         Self {
@@ -326,6 +334,12 @@ impl NodeStatus {
 }
 
 impl GroupStatus {
+    fn lacks_majority(&self, nodes: &[NodeStatus]) -> bool {
+        let answering =
+            nodes.iter().filter(|node| node.health.is_some() && self.info.nodes.contains(&node.info.id));
+        self.leader.is_none() && answering.count() <= self.info.nodes.len() / 2
+    }
+
     fn new(info: api::GroupInfo, nodes: &[NodeStatus]) -> Self {
         let replicas = nodes.iter().filter_map(|node| {
             let replica =

@@ -11,7 +11,7 @@ export interface Operator {
   url: string;
   ca: string;
   profile: string;
-  nodes: { name: string; metrics_url: string; pid: number; config: string; log: string }[];
+  nodes: { name: string; metrics_url: string; pid: number; config: string; log: string; mark_dir: string }[];
 }
 
 interface Local {

@@ -1,7 +1,7 @@
 // A Leader with 1,000 tasks, as its operator sees it through a node's restart and the Helper's outage.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, rmSync } from "node:fs";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { eventually, local, localDir, splitsum, splitsumAside } from "./local.js";
@@ -27,6 +27,13 @@ const peak = (page: Page) =>
 test("tasks are searched and paused ones shown, and a refresh keeps the focus and the choice", async () => {
   await shows(page, "#found", /^1,000 tasks found/);
   assert.equal(await page.locator("#tasks button").count(), 24);
+  for (const [text, found] of [
+    ["metrics/metric-77", /^1[01] tasks/],
+    ["Metrics/", /^1,000 tasks/],
+  ] as const) {
+    await page.getByLabel("Search tasks").fill(text);
+    await shows(page, "#found", found);
+  }
   await choose(page, "METRIC-777");
   await shows(page, "#task-name", /^metrics\/metric-777$/);
   splitsum("task", "pause", "metric-777", ...profile);
@@ -55,6 +62,9 @@ test("a Helper's outage is one alarm on the page, in status, in the metrics and 
     const notices = await page.locator("#problems article").allInnerTexts();
     assert.equal(notices.length, 1, String(notices));
   });
+  const advised = await page.locator("#problems code", { hasText: "task check" }).innerText();
+  const check = await splitsumAside(...advised.split(" ").slice(1), ...profile).catch((failure) => failure);
+  assert.match(check.stdout, /address/, `${advised} tests the Helper: ${check.stderr}`);
   await page.locator("#problems .detail").selectText();
   const selected = await page.evaluate(() => String(getSelection()));
   // The next refresh takes this notice away, which moves the alarm up.
@@ -87,7 +97,7 @@ test("a Helper's outage is one alarm on the page, in status, in the metrics and 
   await photograph(page, "outage-phone");
 });
 
-test("a restarted node leaves a gap in the charts, and lowers nothing that was drawn", async () => {
+test("a rebooted node leaves a gap in the charts, and lowers nothing that was drawn", async () => {
   const second = await open(local.leader);
   await signIn(second.page, token);
   await second.page.locator("#nodes").getByRole("link", { name: "leader-2" }).click();
@@ -102,6 +112,7 @@ test("a restarted node leaves a gap in the charts, and lowers nothing that was d
   process.kill(node.pid, "SIGKILL");
   await shows(second.page, "#problems", /leader-2 gives no status.*leader-1, leader-3.*the node is down/s);
   await photograph(second.page, "node-down");
+  rmSync(node.mark_dir, { recursive: true });
   splitsum("local", "up", "--dir", localDir);
   await shows(second.page, "#verdict", /Healthy|Needs attention/);
   await refreshed();

@@ -111,6 +111,8 @@ test("the pages say when the Helper's nodes stop, and name the task in the alarm
   await photograph(helper.page, "helper");
   process.kill(second);
   await shows(helper.page, "#problems", /no leader is known: control/);
+  await shows(helper.page, "#problems", /majority is out of reach: start the nodes.*splitsum recover/);
+  await photograph(helper.page, "lost-majority");
   // The last node still gives clients its key.
   splitsum("upload", "--dir", localDir, MARKUP, "3");
   process.kill(first);

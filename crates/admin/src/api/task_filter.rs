@@ -44,7 +44,7 @@ pub struct TaskFilter {
     pub words: Option<Vec<String>>,
     /// A new task with this name, and perhaps this ID, could clash with it.
     pub near: Option<(String, Option<TaskId>)>,
-    /// Its name contains this, in any case.
+    /// Its name contains this, in any case. If this has a slash, `PARTNER/NAME` may.
     pub containing: Option<String>,
     /// Its partner has this name.
     pub partner: Option<String>,
@@ -123,11 +123,15 @@ impl TaskFilter {
         move |task, partner, collector, state| {
             let fits =
                 |word: &String| matches!(task_name::find(word, [task], |it| (*it, partner)), Ok(Some(_)));
+            let contains = |part: &String| match partner.filter(|_| part.contains('/')) {
+                Some(partner) => task_name::folded(&format!("{partner}/{}", task.name)).contains(part),
+                None => task_name::folded(&task.name).contains(part),
+            };
             self.state.is_none_or(|wanted| wanted == state)
                 && self.partner.as_deref().is_none_or(|wanted| Some(wanted) == partner)
                 && self.collector.as_ref().is_none_or(|wanted| Some(wanted) == collector)
                 && self.words.as_ref().is_none_or(|words| words.iter().any(fits))
-                && part.as_ref().is_none_or(|part| task_name::folded(&task.name).contains(part))
+                && part.as_ref().is_none_or(contains)
                 && is_near
                     .as_ref()
                     .is_none_or(|(clashes, id)| *id == Some(task.id) || clashes(&task.name, partner))

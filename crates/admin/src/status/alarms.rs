@@ -8,6 +8,8 @@ use std::{
 use aggregator::{Alarm, AlarmKind};
 use serde::{Deserialize, Serialize};
 
+use crate::api::TaskInfo;
+
 /// One cause of trouble, however many nodes and tasks it touches.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClusterAlarm {
@@ -60,6 +62,20 @@ impl ClusterAlarm {
             task_count: alarms().map(|alarm| alarm.task_count).fold(tasks.len(), usize::max),
             tasks: tasks.into_iter().take(Alarm::MOST_NAMED).cloned().collect(),
         })
+    }
+
+    /// Puts a task that it concerns in place of `TASK` in the advice, so that the command runs as it is written.
+    pub(super) fn name_a_task(&mut self, known: &[TaskInfo]) {
+        let is_of_peer = |it: &&TaskInfo| {
+            self.tasks.is_empty() && it.task.helper_url.split('/').nth(2) == self.peer.as_deref()
+        };
+        // Another operator may have chosen the name, and a shell will read it.
+        let is_plain =
+            |name: &&String| name.chars().all(|it| it.is_ascii_alphanumeric() || "-_./".contains(it));
+        let named = self.tasks.iter().find(is_plain).cloned();
+        if let Some(task) = named.or_else(|| Some(known.iter().find(is_of_peer)?.task.id.to_string())) {
+            self.advice = self.advice.replace("TASK", &task);
+        }
     }
 
     /// Its nodes, kind and tasks.

@@ -107,8 +107,9 @@ impl AdminEndpoint {
     ) -> anyhow::Result<Self> {
         let reset_token = token_hash(config.reset_token()?.expose());
         let keys_share_data_device = config.keys_share_data_device()?;
-        let samples = Arc::default();
-        node.spawn(traffic::keep_sampling(node.clone(), Arc::clone(&samples)));
+        let copy = config.made_mark_dir()?.join("traffic.json");
+        let samples = Arc::new(traffic::restore(&copy));
+        node.spawn(traffic::keep_sampling(node.clone(), host.clone(), samples.clone(), copy.into()));
         Ok(Self {
             node,
             host,

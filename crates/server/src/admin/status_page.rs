@@ -1,6 +1,6 @@
 //! The status page. Its files hold nothing about the cluster: its script asks for that with the admin token.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use admin::{
     Admin, Profile, api,
@@ -79,8 +79,24 @@ impl Session<'_> {
         }
         // Some nodes may not have taken the newest sample yet.
         let now = cluster.time.unwrap_or_default();
-        let recent = sums.into_values().filter(|sample| sample.time.plus(2) <= now).collect();
-        let status = Status::new(cluster, nodes, backlog?);
+        let recent = sums
+            .into_values()
+            .filter(|sample| sample.time.plus(2) <= now)
+            .map(api::Sample::completed)
+            .collect();
+        // An alarm about a whole Helper names no task, and its advice needs one.
+        let alarms = nodes.iter().flat_map(|node| &node.health).flat_map(|health| &health.alarms);
+        for peer in
+            BTreeSet::from_iter(alarms.filter(|it| it.task.is_none()).filter_map(|it| it.peer.clone()))
+        {
+            let mut all = self.cache.metadata.tasks.iter();
+            let first = all.find(|(_, it)| it.settings.task.helper_url.split('/').nth(2) == Some(&peer));
+            if let Some(from) = first.map(|(key, _)| key.0) {
+                let tasks = api::TaskFilter { from, ..api::TaskFilter::first(1) };
+                cluster.tasks.extend(self.describe(api::DescribeWith { tasks }).await?.tasks);
+            }
+        }
+        let status = Status { tasks: Vec::new(), ..Status::new(cluster, nodes, backlog?) };
         let outlook = earlier.and_then(|(before, at)| {
             Some(Forecast::between(&before, &status.backlog, read_at.checked_sub(at)?, &status)?.to_string())
         });
@@ -88,6 +104,6 @@ impl Session<'_> {
     }
 
     pub(super) async fn recent(&self, _: api::ReadRecent) -> Outcome<Vec<api::Sample>> {
-        Ok(self.endpoint.samples.lock().iter().copied().collect())
+        Ok(self.endpoint.samples.lock().iter().cloned().collect())
     }
 }

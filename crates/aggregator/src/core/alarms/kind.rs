@@ -93,12 +93,12 @@ impl AlarmKind {
         match self {
             Self::HelperUnavailable => (
                 "The Helper does not answer, or is busy",
-                "Run `splitsum task check`, and tell the Helper's operator. Uploads wait on disk, so \
+                "Run `splitsum task check TASK`, and tell the Helper's operator. Uploads wait on disk, so \
                  watch the free space",
             ),
             Self::JobRefused => (
                 "The Helper refuses a job, which is kept and sent again",
-                "Follow the detail, or run `splitsum task check`, which finds a changed token or a missing task",
+                "Follow the detail, or run `splitsum task check TASK`, which finds a changed token or a missing task",
             ),
             Self::HelperDisagrees => (
                 "The Helper has counted other reports, so a batch is withheld",
@@ -129,7 +129,7 @@ impl AlarmKind {
                 "Look for a full disk or a group without a leader. Otherwise add nodes",
             ),
             Self::UploadsRefused => {
-                ("Many uploads are refused for good", "See the counts by reason in `splitsum ledger`")
+                ("Many uploads are refused for good", "See the counts by reason in `splitsum ledger TASK`")
             }
             Self::ReportsRejected => {
                 ("Most reports fail verification", "Check the clients' parameters and keys")
@@ -143,11 +143,11 @@ impl AlarmKind {
             ),
             Self::TaskUnconfirmed => (
                 "A task awaits the Helper, so it takes no uploads",
-                "Have the Helper accept it, or run `splitsum task check`",
+                "Have the Helper accept it, or run `splitsum task check TASK`",
             ),
             Self::TaskPaused => (
                 "A task is paused, so its reports wait",
-                "Repair the side that differs or, if an operator paused it, run `splitsum task resume`",
+                "Repair the side that differs or, if an operator paused it, run `splitsum task resume TASK`",
             ),
             Self::TaskDiffers => {
                 ("The Helper holds a working task with other parameters", "Move its clients to a new task")
@@ -165,9 +165,10 @@ impl AlarmKind {
                 "The cluster came back from an old copy or a recovery, so tasks have stopped",
                 "Follow the manual's guide to recovery",
             ),
-            Self::TaskWithoutStart => {
-                ("A task could release another server's buckets again", "Run `splitsum task start`")
-            }
+            Self::TaskWithoutStart => (
+                "A task could release another server's buckets again",
+                "Run `splitsum task start TASK --at TIME`",
+            ),
             Self::BackupOutdated => ("The latest backup lacks a task, a key or a token", "Make a backup"),
         }
     }

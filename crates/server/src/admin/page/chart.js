@@ -75,14 +75,16 @@ export function lines(width, samples, names) {
     return steps.join("");
   };
   for (const name of names) {
-    if (whole.length < samples.length)
-      root.append(svg("path", { class: `${name} partial`, d: path(samples, name) }));
+    // That the others counted nothing does not show that nothing happened.
+    const known = samples.filter((sample) => sample.isWhole || sample[name]);
+    if (whole.length < known.length)
+      root.append(svg("path", { class: `${name} partial`, d: path(known, name) }));
     root.append(svg("path", { class: `${name} whole`, d: path(whole, name) }));
   }
   const note = html(
     "p",
     "note",
-    "Shaded: a gap in some node's figures, as after a restart. Dots show what the others counted.",
+    "Shaded: a gap in some node's figures, as after a reboot. Dots show only what the others counted.",
   );
   return [...withLegend(root, names), ...(gaps.length ? [note] : [])];
 }

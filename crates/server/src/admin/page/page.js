@@ -50,11 +50,14 @@ function notice(heading, facts) {
   return html("article", "", html("h2", "bad", heading), html("dl", "", ...rows));
 }
 
+/** Shows what is between backticks as code. @param {string} text */
+const withCode = (text) => text.split("`").map((part, at) => (at % 2 ? html("code", "", part) : part));
+
 /** @param {Alarm} alarm */
 function alarmNotice({ kind, meaning, advice, detail, peer, nodes, tasks, task_count: total }) {
   const more = total > tasks.length ? ` and at least ${count(total - tasks.length)} more` : "";
   const article = notice(meaning, [
-    ["What to do", advice.split("`").map((part, at) => (at % 2 ? html("code", "", part) : part))],
+    ["What to do", withCode(advice)],
     ["Helper", [peer ?? ""]],
     ["Tasks", [tasks.join(", ") + more]],
     ["Detail", [detail], "detail"],
@@ -73,7 +76,9 @@ function showVerdict(verdict, notices) {
 
 /** @param {Status} status */
 function showProblems({ healthy, problems, alarms }) {
-  const others = problems.slice(0, problems.length - alarms.length).map((text) => html("li", "", text));
+  const others = problems
+    .slice(0, problems.length - alarms.length)
+    .map((text) => html("li", "", ...withCode(text)));
   const list = html(
     "article",
     "",
@@ -103,12 +108,12 @@ function showOverview({ status, recent: fresh, outlook, answered_by: own }) {
     ...lines(width, recent, leads ? ["stored", "aggregated", "rejected"] : ["aggregated", "rejected"]),
   );
   show("strain-title", leads ? "Backlog, in reports" : "Requests answered with 503, a second");
-  // A lane that had no leader, or whose leader does not answer, has a backlog that nobody knows.
-  const strain = recent.map((sample) => ({
-    ...sample,
-    pending: sample.lanes > 0 && sample.lanes_counted >= sample.lanes ? sample.pending : null,
-  }));
-  show("strain", ...lines(width, strain, [leads ? "pending" : "deferred"]));
+  // A lane that had no leader, or of whose nodes none answers, has a backlog that nobody knows.
+  const backlog = recent.map((sample) => {
+    const isWhole = sample.lanes > 0 && sample.lanes_counted >= sample.lanes;
+    return { ...sample, isWhole, pending: isWhole ? sample.pending : null };
+  });
+  show("strain", ...(leads ? lines(width, backlog, ["pending"]) : lines(width, recent, ["deferred"])));
   show("nodes", nodeTable(status));
   const notes = [describeGroups(status), ...status.notes.map((note) => `Note: ${note}`)];
   if (outlook) notes.unshift(`Outlook: the backlog is ${outlook}.`);
@@ -126,7 +131,9 @@ function describeGroups({ groups }) {
 function figures({ status, recent }) {
   const rate = (/** @type {"stored" | "aggregated" | "deferred"} */ name) => {
     const last = recent.at(-1);
-    return last ? count(last[name]) : "-";
+    if (!last) return "-";
+    if (last.nodes >= status.nodes.length) return count(last[name]);
+    return last[name] ? `≥ ${count(last[name])}` : "unknown";
   };
   const common = [
     ["Nodes ready", `${status.nodes.filter((node) => node.ready).length} of ${status.nodes.length}`],

@@ -11,6 +11,9 @@ const LEDGER_ROWS = 500;
 
 /** The ID of the task on show. A late answer about another is dropped. */
 let shown = "";
+/** How many of its newest buckets are listed. */
+let listed = LEDGER_ROWS;
+let showAgain = () => {};
 
 /** A task's name as commands take it. @param {Task} task */
 export const title = ({ partner, name }) => (partner ? `${partner}/${name}` : name);
@@ -18,6 +21,8 @@ export const title = ({ partner, name }) => (partner ? `${partner}/${name}` : na
 /** @param {Task | undefined} task @param {Status} status */
 export function showTask(task, status) {
   if (task?.id !== shown) for (const id of ["peer", "ledger"]) show(id, html("p", "note", "Asking…"));
+  if (task?.id !== shown) listed = LEDGER_ROWS;
+  showAgain = () => showTask(task, status);
   [shown, find("task").hidden] = [task?.id ?? "", !task];
   if (!task) return;
   show("task-name", title(task));
@@ -70,7 +75,8 @@ function gapInRefusals({ name, error, holds_refusals: holds, crashed_before: cra
 
 /** @param {Task} task @param {Status} status */
 async function ledger(task, status) {
-  const rows = (await call("ledger", { task: task.id })).slice(-LEDGER_ROWS).reverse();
+  const all = await call("ledger", { task: task.id });
+  const rows = all.slice(-listed).reverse();
   if (!rows.length) return [html("p", "note", "No reports yet.")];
   const rejected = (/** @type {LedgerRow} */ row) => sum(Object.values(row.rejected));
   const reasons = (/** @type {Record<string, number>} */ counts) =>
@@ -81,6 +87,7 @@ async function ledger(task, status) {
   return [
     ...(gaps.length ? [html("p", "note", `Refusals may be undercounted: ${gaps.join("; ")}.`)] : []),
     ...bars(find("ledger").clientWidth, totals, [...parts], task.time_precision_secs),
+    ...(rows.length < all.length ? [offerOlder(rows.length, all.length)] : []),
     table(rows, [
       ["Start (UTC)", (row) => utc(row.start), "key"],
       ["State", (row) => row.state],
@@ -96,3 +103,15 @@ async function ledger(task, status) {
     ]),
   ];
 }
+
+/** @param {number} some @param {number} all */
+function offerOlder(some, all) {
+  const text = `These are the newest ${count(some)} of ${count(all)} buckets. `;
+  return html("p", "note", text, html("button", "", "Show older ones"));
+}
+
+find("ledger").addEventListener("click", ({ target }) => {
+  if (!(target instanceof HTMLButtonElement)) return;
+  listed *= 2;
+  showAgain();
+});
