@@ -9,4 +9,9 @@ the restored cluster is the same as if there had been none. It could only distru
 would work until each collector and each Leader had been given a new one. `backup_outdated` asks for a backup after each
 rotation.
 
+**Designed, and not built.** A Leader could leave a keyed hash of each task's newest token with a splitsum Helper, and after a
+restore revoke its own if the Helper's differs. Collectors would have to get 503 until the Helper had answered, though the
+backup's results are promised without it. And a revocation must not wait for the Helper, so one during an outage would still be
+undone. So would the Helper's own, and any with other software.
+
 **Test.** `tests/cases/restore-revives-a-revoked-token`, expected to fail.

@@ -6,7 +6,7 @@
 
 use dap::{HpkeConfig, Reason, Time};
 use serde::{Deserialize, Serialize};
-use state::control::{HelperKey, KeyName};
+use state::control::{HelperKey, KeyName, TaskSettings};
 
 /// How many keys are taken from one answer, so that it cannot push the others out.
 const MOST_ADVERTISED: usize = 8;
@@ -33,6 +33,11 @@ pub(crate) fn is_unread(reason: Reason) -> bool {
 pub fn name_of(config: &HpkeConfig) -> KeyName {
     let digest = *blake3::hash(&config.public_key).as_bytes().first_chunk().expect("a hash has 32 bytes");
     KeyName { id: config.id, digest }
+}
+
+/// The bearer token with which a task's Leader may ask which keys are lost, and do nothing else.
+pub fn token_to_ask(settings: &TaskSettings) -> String {
+    hex::encode(blake3::derive_key("splitsum token for lost keys, format 1", settings.verify_key.expose()))
 }
 
 /// Those of the keys that a Leader has `seen`, the oldest first, that a Helper which `holds` these has lost.

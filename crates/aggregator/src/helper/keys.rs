@@ -15,6 +15,18 @@ use crate::{
 /// reach this number, since idle keys close once over 100 are retired.
 const MAX_KEYS_FOR_LEADERS: usize = 160;
 
+fn name(key: &Key) -> Result<KeyName, TransientError> {
+    let private = PrivateKey::new(key.kind, &key.secret).map_err(TransientError::local)?;
+    Ok(lost_keys::name_of(&private.config(key.id)))
+}
+
+/// The first part of an [`answer`], which changes nothing.
+pub(super) fn lost(cache: &MetadataCache, seen: &[KeyName]) -> Result<Vec<KeyName>, TransientError> {
+    let seen = &seen[..seen.len().min(HelperKey::MOST)];
+    let asked = cache.metadata.keys.iter().filter(|key| seen.iter().any(|name| name.id == key.id));
+    Ok(lost_keys::lost(seen, &asked.map(name).collect::<Result<Vec<_>, _>>()?))
+}
+
 /// Says which of the keys that a Leader has `seen` this cluster has lost. If it advertises a key under one of their IDs, it
 /// begins a rotation. The Leader asks again until that is over. The `cache` must be fresh, or it would call a new key lost.
 pub(super) async fn answer(
@@ -24,13 +36,9 @@ pub(super) async fn answer(
     AllOwnKeys(all_own): AllOwnKeys,
 ) -> Result<Answer, TransientError> {
     let seen = &seen[..seen.len().min(HelperKey::MOST)];
-    let name = |key: &Key| {
-        let private = PrivateKey::new(key.kind, &key.secret).map_err(TransientError::local)?;
-        Ok(lost_keys::name_of(&private.config(key.id)))
-    };
     let keys = &cache.metadata.keys;
     let asked = keys.iter().filter(|key| seen.iter().any(|name| name.id == key.id));
-    let lost = lost_keys::lost(seen, &asked.clone().map(name).collect::<Result<Vec<_>, TransientError>>()?);
+    let lost = lost(cache, seen)?;
     let (ids, newest) = (Vec::from_iter(lost.iter().map(|name| name.id)), cache.metadata.newest_key());
     let clashes = keys.iter().any(|key| key.state == KeyState::Advertised && ids.contains(&key.id));
     if newest.state == KeyState::Advertised && clashes && keys.len() < MAX_KEYS_FOR_LEADERS {

@@ -187,6 +187,22 @@ impl Helper {
         })
     }
 
+    /// The body of the reply to an [`Inquiry::Keys`] that has come with only the [token for that](crate::lost_keys::token_to_ask).
+    pub async fn name_lost_keys(
+        &self,
+        task: &KnownTask,
+        body: &[u8],
+        digest: Digest,
+    ) -> Result<Vec<u8>, RequestError> {
+        let Some(Inquiry::Keys(seen)) =
+            Inquiry::decode(body).filter(|_| Inquiry::is_genuine(&task.settings, body))
+        else {
+            return Err(Problem::plain(400, UNSOUND_INQUIRY).into());
+        };
+        let name = (digest, dap::job::decode_request(task.dap(), body)?[0].share.metadata.id);
+        Ok(seal(&task.settings, name, &keys::lost(&*self.core.refresh().await?, &seen)?))
+    }
+
     pub(crate) fn rounds(&self) -> &Rounds {
         self.aggregation_jobs.claims.rounds()
     }

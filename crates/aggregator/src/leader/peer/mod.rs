@@ -6,7 +6,7 @@
 //! judges the answers, [`contact`] and [`body_limit`] remember them for this node's jobs, and [`remedy`] says who must mend
 //! a difference. [`own_report`] finds a wrong verify key at other software.
 //! On control's leader, [`watch`] confirms and ends tasks as [`dealings`] decides, and has [`keys`] find those that the Helper
-//! has lost.
+//! has lost. While the link is down, [`public_url`] does that.
 //! For a Helper with an agreement, [`partner_watch`] does all that in one exchange, by an [`agenda`], and [`launch`] offers it tasks.
 
 mod addresses;
@@ -25,6 +25,7 @@ pub(crate) mod launch;
 mod own_report;
 mod partner_watch;
 pub(crate) mod prober;
+mod public_url;
 mod remedy;
 pub(crate) mod watch;
 mod ways;

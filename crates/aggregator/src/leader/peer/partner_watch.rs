@@ -20,6 +20,7 @@ use super::{
     dealings::ALARM_AFTER,
     exchange::{self, News},
     keys,
+    public_url::PublicUrl,
     watch::{POLL_EVERY, TIMEOUT, closing_time},
 };
 use crate::{
@@ -69,6 +70,7 @@ impl PartnerWatcher {
 
     pub(super) async fn run(mut self) {
         let core = self.client.core.clone();
+        let mut public_url = PublicUrl::default();
         while let Some(cache) = core.cache() {
             self.follow(&cache);
             let mut outcome = match self.tell_deletions(&cache.metadata, self.told_deletion).await {
@@ -82,6 +84,8 @@ impl PartnerWatcher {
             _ = self.end_ripe_tasks(&cache.metadata).await;
             let (since, failures) = self.outage.unwrap_or((Instant::now(), 0));
             self.outage = outcome.is_err().then_some((since, failures + 1));
+            let any_task = cache.metadata.tasks.of_partner(self.partner).map(|(key, _)| key).take(1);
+            public_url.ask_while(self.outage.is_some(), &core, any_task);
             let goes_on = matches!(outcome, Ok(true)) && !self.agenda.is_idle();
             if since.elapsed() < ALARM_AFTER {
                 outcome = Ok(false);

@@ -33,6 +33,7 @@ use super::{
     keys::{Polled, Review},
     partner_watch::PartnerWatcher,
     prober::Prober,
+    public_url::PublicUrl,
 };
 use crate::{
     core::{
@@ -180,6 +181,7 @@ async fn ask(
 impl Watcher {
     async fn run(mut self) {
         let (mut next_poll, mut next_confirmation) = (Instant::now(), Instant::now());
+        let mut public_url = PublicUrl::default();
         loop {
             let Some(cache) = self.client.core.cache() else { return };
             let tasks = Vec::from_iter(watched_tasks(&cache).filter(|task| route_of(task) == self.route));
@@ -197,6 +199,7 @@ impl Watcher {
                 }
                 self.poll(task, tasks.iter().any(|task| is_live(&cache, task)), confirms_keys).await;
             }
+            public_url.ask_while(self.outage.is_some(), &self.client.core, tasks.iter().map(|task| task.key));
             self.ask_due(&cache, &tasks);
             self.take_answers().await;
             self.review_keys(&tasks).await;

@@ -222,7 +222,13 @@ impl Wire {
         if *self.cut_off.lock() == Some(from) && !is_spared {
             return std::future::pending().await;
         }
-        assert_ne!(request.uri().host(), Some("helper"), "the Leader uses the addresses that it was given");
+        if request.uri().host() == Some("helper") {
+            let asks_for_keys = matches!(Inquiry::decode(request.body()), Some(Inquiry::Keys(_)));
+            assert!(asks_for_keys, "the Leader uses the addresses that it was given");
+            let token = request.headers()[http::header::AUTHORIZATION].as_bytes();
+            assert!(!token.ends_with(super::LEADER_TOKEN.as_ref()), "its token goes to no other");
+            return Err(Error::Connect("only clients reach this URL".into()));
+        }
         if let Some(cause) = *self.link_fails.lock() {
             return Err(Error::Connect(cause.into()));
         }

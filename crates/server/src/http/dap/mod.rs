@@ -20,6 +20,7 @@ use aggregator::{
     KnownTask, MetadataCache, Node, RequestError,
     helper::{AggregationJobs, Helper, JobBody, JobReader},
     leader::{Leader, Uploads},
+    lost_keys::token_to_ask,
     status::split_token,
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash, v5,
@@ -213,7 +214,9 @@ impl DapEndpoint {
             let detail = format!("this is a {}, which has no such resource", cache.role());
             return Err(Problem::plain(404, detail).into());
         }
-        if !is_allowed(&cache, task)? {
+        let asks_for_keys = matches!(action, Action::Inquire)
+            && token(headers).map(token_hash) == Some(token_hash(token_to_ask(&task.settings).as_bytes()));
+        if !asks_for_keys && !is_allowed(&cache, task)? {
             let problem =
                 Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
             return Err(problem.with_status(401).into());
@@ -253,6 +256,7 @@ impl DapEndpoint {
             Action::Share => {
                 Box::pin(self.aggregate_share(helper(), route.named_key.as_deref(), request)).await
             }
+            Action::Inquire if asks_for_keys => Box::pin(self.name_lost_keys(helper(), request)).await,
             Action::Inquire => Box::pin(self.answer_inquiry(helper(), request)).await,
             Action::Discard(Some(job)) => {
                 Box::pin(helper().aggregation_jobs.delete_job(task, job)).await?;
@@ -358,6 +362,19 @@ impl DapEndpoint {
                 located(reply, task.dap(), Role::Helper, format!("aggregation_jobs/{}?step=0", response.id))
             }
         })
+    }
+
+    async fn name_lost_keys<B: Content>(
+        &self,
+        helper: &Helper,
+        request: TaskRequest<'_, B>,
+    ) -> Result<Reply, Refusal> {
+        let (task, draft) = (request.task, request.task.dap().draft);
+        let (body, digest, _memory) =
+            self.read_from_leader(request, Media::JobRequest, SMALL_BODY_BYTES).await?;
+        let answer =
+            helper.name_lost_keys(task, &body, digest).await.map_err(|error| Refusal::of(draft, error))?;
+        Ok(message(StatusCode::OK, draft, Media::JobResponse, answer))
     }
 
     async fn aggregate_share<B: Content>(
