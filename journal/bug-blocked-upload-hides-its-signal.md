@@ -1,17 +1,15 @@
-# Open: blocked upload hides its signal
+# A blocked upload hid its signal
 
-Found by a model tester, who tried to break a fix. Its report:
+**Found by.** A model tester, who tried to break the fix of `retry-beside-a-stopping-upload`.
 
-Kind: wrong. `retry-beside-a-stopping-upload` by another way. Tester break-restore, commit 6e94bcb1.
+**How it showed.** A piped `upload --json` whose output was unread got SIGTERM. The retry, 2 s later, exited with 0 as a
+new upload, and 3,000 lines counted as 6,000.
 
-Promise: clients.md: "An upload that gets a signal always fails, and its retry is refused until it has gone."
+**Cause.** The signal was saved by the upload's loop, which was blocked in a write.
 
-A piped `upload --json` whose output is unread gets SIGTERM. The retry, 2 s later, exits with 0 as a new upload: 3,000 lines count 6,000.
+**Fix.** The signal's handler itself appends a byte to the state's file, and the field for it is gone. So it no longer
+matters what the upload is doing.
 
-Cause: only the `select!` loop saves `is_stopping` (src/clients/upload/stream.rs:81), and it is blocked in the write in `Tally::record`.
+**Cost.** None was seen.
 
-Repeated 2 of 2. The control passes.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/blocked-upload-hides-its-signal`, expected to fail.
+**Test.** `tests/cases/blocked-upload-hides-its-signal`.

@@ -1,17 +1,16 @@
-# Open: grown copy counts twice
+# A retry from a grown copy counted twice
 
-Found by a model tester, who tried to break a fix. Its report:
+**Found by.** A model tester, who tried to break the fix of `retry-after-a-deployment-counts-twice`.
 
-Kind: wrong. `retry-after-a-deployment-counts-twice --copied` by another way. Tester break-restore, commit 6e94bcb1.
+**How it showed.** A failed `upload`'s file was copied, and one line was appended. The same command exited with 0, and
+151 lines counted as 301.
 
-Promise: clients.md: the same command counts every line once, and input that "has grown since a failure" sends nothing.
+**Cause.** Another file's unfinished upload was looked at only if its digest was equal.
 
-The next release has a copy of the file, and one line is appended. The same command exits with 0: 151 lines count 301.
+**Fix.** It is compared like the file's own. If this input begins with its lines, the command sends nothing, and names
+both ways on.
 
-Cause: `Unfinished::begin` (src/clients/upload/unfinished.rs:223) skips another file's state unless the digests are equal, and `judge_other_file` leaves `More`.
+**Cost.** A file is refused while another that it begins with is unfinished. Its start is read once more for each of the
+task's unfinished files. A copy whose first lines have changed still passes for other input.
 
-Repeated 2 of 2. The control passes.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/grown-copy-counts-twice`, expected to fail.
+**Test.** `tests/cases/grown-copy-counts-twice`.

@@ -15,6 +15,6 @@ has had a signal keeps its state and fails, even if every line was accepted.
 **Cost.** Such an upload must be run again, which sends nothing.
 
 **What is left.** A caller that kills only a shell, and leaves `upload` running with no signal, still starts a second
-upload. So does a retry that begins before the first run has handled its signal.
+upload.
 
 **Test.** `tests/cases/retry-beside-a-stopping-upload`, also with `--finished`.

@@ -48,10 +48,10 @@ pub(super) async fn upload(
     let mut stop = None;
     let mut is_interrupted = false;
     // The flag also catches a signal that comes after this loop.
-    let is_told_to_stop = tally.is_told_to_stop.clone();
+    let (is_told_to_stop, signal_file) = (tally.is_told_to_stop.clone(), tally.upload.signal_file()?);
     let next_signal = || {
         interruptible(async {
-            signals::raise_on_ending(&is_told_to_stop)?;
+            signals::note_ending(&is_told_to_stop, &signal_file)?;
             pending::<Result<()>>().await
         })
     };
@@ -78,7 +78,7 @@ pub(super) async fn upload(
                 if std::mem::replace(&mut is_interrupted, true) {
                     break;
                 }
-                tally.note_stop();
+                tally.say("waiting for the uploads under way; a second signal gives them up");
                 stop = Some(cause.to_string());
                 signal.set(next_signal());
             }

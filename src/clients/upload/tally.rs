@@ -24,7 +24,7 @@ const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// Takes each line's outcome, in the order of the lines.
 pub(super) struct Tally<'a> {
     selected: &'a Lines,
-    upload: Unfinished,
+    pub upload: Unfinished,
     saved_at: Instant,
     /// Whether this run or an earlier one may have stored any line.
     may_be_stored: bool,
@@ -83,13 +83,6 @@ impl<'a> Tally<'a> {
         if self.saved_at.elapsed() >= SAVE_EVERY {
             self.save();
         }
-    }
-
-    /// Lets a retry know that this run is on its way out.
-    pub(super) fn note_stop(&mut self) {
-        self.upload.state.is_stopping = true;
-        self.save();
-        self.say("waiting for the uploads under way; a second signal gives them up");
     }
 
     fn save(&mut self) {

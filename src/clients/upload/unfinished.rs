@@ -1,7 +1,8 @@
 //! The state of uploads that have not succeeded, by which the same command resumes one instead of counting its lines twice.
 //!
 //! Each upload has a file, named for its task and [`Supply`], from before its first request until it has succeeded. The upload
-//! holds that file's lock while it runs, and appends its [`State`] as it goes. The last whole line counts.
+//! holds that file's lock while it runs, and appends its [`State`] as it goes. The last whole line counts. A signal's
+//! handler appends a byte, so that a retry can see the signal even while the upload is blocked.
 //! A file can come to have another path, so an upload from one also looks at the states of the task's other files.
 //!
 //! The file must be gone just if the exit status is 0, since that alone tells a retry from a new upload of the same lines.
@@ -35,6 +36,9 @@ use crate::{
     signals,
 };
 
+/// The line in a state's file that sets a run apart from the earlier ones, and their signals.
+const RESUMED: &str = "resumed";
+
 /// What is saved of an upload.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct State {
@@ -53,9 +57,6 @@ pub(super) struct State {
     pub is_settled: bool,
     /// The machine's boot ID, if every line was accepted and the command was about to exit.
     pub ended_in_boot: Option<String>,
-    /// Whether its run has been told to stop. Its caller may then retry before that run has gone.
-    #[serde(default)]
-    pub is_stopping: bool,
     /// The path of its file, in quotes and with no symbolic link in it.
     #[serde(default)]
     real_path: Option<String>,
@@ -72,7 +73,6 @@ impl State {
             accepted: None,
             is_settled: false,
             ended_in_boot: None,
-            is_stopping: false,
             real_path: None,
         }
     }
@@ -128,10 +128,10 @@ fn judge(supply: &Supply, measurements: Measurements, timing: Timing, is_settled
 }
 
 /// The same for an upload from a file that has, or may have, no tie to this one but its lines. It may have been copied or
-/// renamed since.
+/// renamed since, and have grown.
 fn judge_other_file(measurements: Measurements, verdict: Verdict) -> Verdict {
     match (measurements, verdict) {
-        (Measurements::Same, Verdict::Resume) => Verdict::Ask,
+        (Measurements::Same, Verdict::Resume) | (Measurements::More, Verdict::Ask) => Verdict::Ask,
         _ => Verdict::Leave,
     }
 }
@@ -210,7 +210,8 @@ impl Unfinished {
         let mut closest: Option<(_, Verdict, Self)> = None;
         for path in paths {
             let Some((file, is_running)) = open_state(&path)? else { continue };
-            let Some(state) = last_state(&file, &path)? else {
+            let text = io::read_to_string(&file).with_context(|| format!("cannot read {}", path.display()))?;
+            let Some(state) = last_state(&text, &path)? else {
                 fs::remove_file(path)?;
                 continue;
             };
@@ -220,16 +221,13 @@ impl Unfinished {
             let has_same_supply = named
                 || has_own_name(&path)
                 || (state.real_path.is_some() && state.real_path == new.real_path);
-            if !has_same_supply && state.digest != new.digest {
-                continue;
-            }
             let earlier = Self { path, file, state, is_resumed: true };
             let (measurements, mut verdict) = earlier.compare(task, input, &new);
             if !has_same_supply {
                 verdict = judge_other_file(measurements, verdict);
             }
             match verdict {
-                Verdict::Resume | Verdict::Ask if is_running && earlier.state.is_stopping => {
+                Verdict::Resume | Verdict::Ask if is_running && has_had_signal(&text) => {
                     bail!(
                         "an upload of these lines is still stopping: run this one again when that has ended"
                     )
@@ -283,7 +281,8 @@ impl Unfinished {
 
     fn resume(mut self) -> Result<Self> {
         say!("resuming the unfinished upload for {}", print::time(self.state.origin.at));
-        (self.state.is_settled, self.state.is_stopping, self.state.ended_in_boot) = (false, false, None);
+        (self.state.is_settled, self.state.ended_in_boot) = (false, None);
+        write!(self.file, "\n{RESUMED}\n").with_context(|| format!("cannot write {}", self.path.display()))?;
         self.save().map(|()| self)
     }
 
@@ -306,9 +305,13 @@ impl Unfinished {
 
     /// Like [`Self::doubt`], but the other file's upload may yet be retried, so its state must stay.
     fn doubt_about_other_file(&self, new: &State) -> String {
+        let which = match self.state.digest.count {
+            count if count < new.digest.count => format!("the first {count} of these"),
+            _ => "the same".into(),
+        };
         let options = |origin: Origin| format!("`--at {} --lines {}@{origin}`", origin.at.0, new.selected);
         format!(
-            "an upload of the same measurements from {} has not finished, and this one may be its retry or a new one\n\
+            "an upload of {which} measurements from {} has not finished, and this one may be its retry or a new one\n\
              if it is the retry, add {}\nif it is new, finish that one first, or add {}",
             self.state.real_path.as_deref().unwrap_or("another file"),
             options(self.state.origin),
@@ -357,6 +360,11 @@ impl Unfinished {
         saved.with_context(|| format!("cannot write {}", self.path.display()))
     }
 
+    /// The file in which signals are to be noted.
+    pub(super) fn signal_file(&self) -> io::Result<File> {
+        self.file.try_clone()
+    }
+
     pub(super) fn how_to_forget(&self) -> String {
         format!("to give it up, and have every line sent as new, delete {}", self.path.display())
     }
@@ -398,9 +406,13 @@ pub(super) enum Ending {
     Stopped,
 }
 
+/// Whether the last run in a state's file has been told to stop. Its caller may then retry before that run has gone.
+fn has_had_signal(text: &str) -> bool {
+    text.lines().rev().take_while(|&line| line != RESUMED).any(|line| line.starts_with(|first| first != '{'))
+}
+
 /// It is `None` if the upload died before it had saved a whole line, and so before it had sent anything.
-fn last_state(file: &File, path: &Path) -> Result<Option<State>> {
-    let text = io::read_to_string(file).with_context(|| format!("cannot read {}", path.display()))?;
+fn last_state(text: &str, path: &Path) -> Result<Option<State>> {
     let state = text.lines().rev().find_map(|line| serde_json::from_str(line).ok());
     ensure!(
         state.is_some() || !text.trim_start().contains('\n'),
