@@ -1,14 +1,13 @@
-# Open: one stalled stream cuts its neighbours
+# One stalled stream cut its neighbours
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model tester, on release 0.6.0.
 
-**How it showed.** Node's own HTTP/2 client stands for a quiet relay. One of its uploads stalls, and gets 408 after 30
-s. On the same connection, one sound upload a second is sent for 70 s, each in two halves that are a second apart. Each
-must get 200, or be refused in a way that says it was not handled. The node must not drop the connection under it
-without GOAWAY. Needs `node`.
+**How it showed.** Nine seconds after one HTTP/2 upload got 408, its connection was closed under a sound one.
 
-**Cause.** `http/workers/client.rs:125`, `connection/exchange.rs:223`
+**Cause.** The refused stream stayed open for 60 s, but a connection that awaits anything for 35 s counts as stalled.
 
-**Fix.** None has been tried yet.
+**Fix.** A stream that has its reply is reset once its 30 s are over.
 
-**Test.** `tests/cases/one-stalled-stream-cuts-its-neighbours`, expected to fail.
+**Cost.** None was seen.
+
+**Test.** `tests/cases/one-stalled-stream-cuts-its-neighbours`, and `a_body_that_never_ends_fails_no_other_request`.

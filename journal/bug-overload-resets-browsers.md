@@ -13,7 +13,9 @@ was promised is lost.
 
 **Test.** `tests/cases/overload-resets-browsers`, which may fail.
 
-## Stalled strangers keep bulk uploads out (open)
+## Stalled strangers keep bulk uploads out
+
+This was [partly fixed later](bug-strangers-starve-bulk-uploads.md).
 
 **How it shows.** With `requests_memory_mb = 8`, 200 strangers that each announce 4 MB, send a quarter and stall make other bulk
 uploads wait for 10 s, and some get 503. With the default, 400 made them wait 4 s, and 1,500 got one refused.

@@ -1,12 +1,18 @@
-# Open: round at a hung helper
+# A hung Helper used up a Leader's files
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model tester, on release 0.6.0.
 
-**How it showed.** A round of collections at a hung Helper uses up a Leader's files. Jobs may too: in one run, 640 tasks
-held 4,800 connections after a Helper's pause.
+**How it showed.** With 4,000 batches due at a hung Helper, a node with 4,096 files ran out of them.
 
-**Cause.** `batch_driver.rs:47`, `http/pool.rs:51`. Limit connections by partner.
+**Cause.** Requests were limited only by task, and each holds a connection. With a name, each held one to every address.
 
-**Fix.** None has been tried yet.
+**Fix.** All of a node's requests to Helpers take a place in `server/env/places.rs`. There are a quarter as many as the
+files that its ports leave. An address gets one only while it has fewer than are free, so hung ones leave room for
+others. A request that finds none in half of its time fails unsent. Unused connections, and a name's parallel tries, are
+bounded too.
 
-**Test.** `tests/cases/round-at-a-hung-helper`, expected to fail.
+**Cost.** With 4,096 files, a node has at most 256 requests at one address. If a Helper leaves that many unanswered, its
+other tasks' requests wait too. The speed of a round was not measured.
+
+**Test.** `tests/cases/round-at-a-hung-helper`, and
+`many_requests_do_not_each_hold_a_connection_to_every_address_that_hangs`.

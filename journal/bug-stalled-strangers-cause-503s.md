@@ -1,12 +1,9 @@
-# Open: stalled strangers get bulk uploads a 503
+# Stalled strangers got bulk uploads a 503
 
-Found by a model, which put back what a loosened test had once demanded.
+**Found by.** A model, which put back what a loosened test had once demanded.
 
-**How it showed.** With 200 strangers that stall large uploads, three of a client's ten or eleven bulk uploads got 503. The
-case had been changed to allow that.
+**How it showed.** With 200 strangers that stall large uploads, three to six of a client's eleven bulk uploads got 503.
 
-**Cause.** From reading: the stalled bodies hold the node's memory for requests.
+**Fix.** The cause and the fix are those of [starved bulk uploads](bug-strangers-starve-bulk-uploads.md).
 
-**Fix.** None has been tried.
-
-**Test.** `stalled-strangers --all-served`, which may fail.
+**Test.** `stalled-strangers --all-served`.

@@ -1,13 +1,14 @@
-# Open: whole http2 upload goes with its client
+# A whole HTTP/2 upload went with its client
 
-Found by a model tester, on release 0.6.0. The cause comes from reading the code.
+**Found by.** A model tester, on release 0.6.0.
 
-**How it showed.** Twenty HTTP/2 clients each send a bulk upload of 1 MB, which is within the node's window. Each waits
-until the node's kernel has acknowledged every byte, and then closes its socket. An upload that has arrived whole must
-be stored, even if its client has gone.
+**How it showed.** Twenty clients each sent 1 MB, and closed once the kernel had it all. Eleven uploads were stored.
 
-**Cause.** `http/workers/client.rs:125`, `connection/exchange.rs:223`
+**Cause.** The node writes window updates as it reads. A write that failed closed the connection, with the rest of the
+body unread.
 
-**Fix.** None has been tried yet.
+**Fix.** After a failed write, what has arrived is still read. The connection is closed once nothing is left.
 
-**Test.** `tests/cases/whole-http2-upload-goes-with-its-client`, expected to fail.
+**Cost.** None was seen.
+
+**Test.** `tests/cases/whole-http2-upload-goes-with-its-client`.

@@ -316,8 +316,9 @@ impl NodeStatus {
         if let Some(health) = &self.health {
             // A mark that cannot be written puts the node out of service, as a failing disk does.
             if let Some(dir) = &health.full_mark_dir {
-                problems
-                    .push(format!("{name}: its mark_dir {dir} has no room for new marks: free 1 MB there"));
+                problems.push(format!(
+                    "{name}: its mark_dir {dir} has no room for new marks: free 1 MB there, and 100 inodes"
+                ));
             } else if !health.disk_healthy {
                 problems.push(format!(
                     "{name}: its disk is full, failing or hung, or it cannot write its witness"

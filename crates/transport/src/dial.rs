@@ -24,6 +24,7 @@ use hyper_util::{
 };
 use tokio::{
     net::TcpStream,
+    sync::Semaphore,
     time::{Instant, timeout},
 };
 use tower::{BoxError, Service, ServiceExt, service_fn};
@@ -41,6 +42,8 @@ const SLOW_CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an address has before the next is tried beside it. RFC 8305 recommends this value.
 const HEAD_START: Duration = Duration::from_millis(250);
+/// The most such tries that one pool makes at once. Each holds a file, and all of a name's addresses may hang.
+const MAX_RIVALS: usize = 128;
 
 type Stream = MaybeHttpsStream<TokioIo<TcpStream>>;
 
@@ -62,9 +65,21 @@ pub(crate) struct Dialer {
     pub proxies: Option<Arc<ProxySettings>>,
     /// A connection has taken over [`CONNECT_TIMEOUT`], or timed out, and none has been quicker since.
     pub is_slow: Arc<AtomicBool>,
+    /// See [`MAX_RIVALS`].
+    pub rivals: Arc<Semaphore>,
 }
 
 impl Dialer {
+    pub(crate) fn new(tls: Arc<rustls::ClientConfig>, resolve: Resolve) -> Self {
+        Self {
+            tls,
+            resolve,
+            proxies: None,
+            is_slow: Arc::default(),
+            rivals: Semaphore::new(MAX_RIVALS).into(),
+        }
+    }
+
     async fn dial(self, url: Uri) -> Result<Stream, BoxError> {
         if let Some(proxy) = self.proxy_for(&url) {
             return self.tunnel(url, proxy.as_ref().map_err(String::as_str)?).await;
@@ -79,7 +94,11 @@ impl Dialer {
         let mut attempts = FuturesUnordered::new();
         let mut failure = BoxError::from("the name has no address");
         loop {
-            attempts.extend(addresses.pop().map(|address| self.dial_address(url.clone(), address)));
+            if let Ok(place) = (!attempts.is_empty()).then(|| self.rivals.try_acquire()).transpose()
+                && let Some(address) = addresses.pop()
+            {
+                attempts.push(self.dial_address(url.clone(), address).inspect(|_| drop(place)));
+            }
             let wait = if addresses.is_empty() { Duration::MAX } else { HEAD_START };
             match timeout(wait, attempts.next()).await {
                 Ok(Some(Ok(stream))) => return Ok(stream),

@@ -5,6 +5,8 @@ mod authorities;
 #[cfg(target_family = "wasm")]
 mod fetch;
 #[cfg(not(target_family = "wasm"))]
+mod handshakes;
+#[cfg(not(target_family = "wasm"))]
 mod pool;
 
 use std::{net::IpAddr, time::Duration};

@@ -210,7 +210,8 @@ impl Unfinished {
         let mut closest: Option<(_, Verdict, Self)> = None;
         for path in paths {
             let Some((file, is_running)) = open_state(&path)? else { continue };
-            let text = io::read_to_string(&file).with_context(|| format!("cannot read {}", path.display()))?;
+            let text =
+                io::read_to_string(&file).with_context(|| format!("cannot read {}", path.display()))?;
             let Some(state) = last_state(&text, &path)? else {
                 fs::remove_file(path)?;
                 continue;
@@ -282,7 +283,8 @@ impl Unfinished {
     fn resume(mut self) -> Result<Self> {
         say!("resuming the unfinished upload for {}", print::time(self.state.origin.at));
         (self.state.is_settled, self.state.ended_in_boot) = (false, None);
-        write!(self.file, "\n{RESUMED}\n").with_context(|| format!("cannot write {}", self.path.display()))?;
+        write!(self.file, "\n{RESUMED}\n")
+            .with_context(|| format!("cannot write {}", self.path.display()))?;
         self.save().map(|()| self)
     }
 

@@ -7,6 +7,7 @@ mod history;
 mod kept_time;
 mod machines;
 pub(crate) mod peer;
+mod places;
 pub(crate) mod platform;
 
 pub use self::{

@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, OnceLock, Weak},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use aggregator::{Node, env::Peer};
@@ -14,17 +14,25 @@ use parking_lot::Mutex;
 use rustls::{RootCertStore, pki_types::UnixTime, time_provider::TimeProvider};
 use transport::http::{Error, Http, roots, tls_config_with};
 
+use super::places::Places;
+
 /// How often the system's authorities are read again, if a Helper is trusted under them.
 const READ_AUTHORITIES_EVERY: Duration = Duration::from_secs(30);
 const NO_AUTHORITIES: &str =
     "this machine's store has none: install ca-certificates, or run `splitsum task link --helper-ca`";
+const NO_PLACE: &str = "so many requests await its answer that this node can spare no file for another";
+const NO_PROXY: &str =
+    "a node does not use the proxy that its environment names, so allow it to connect directly";
+/// One address may keep an unused connection for one in this many places.
+const IDLE_SHARE: usize = 8;
 
 /// [`Peer`], implemented with one pool of connections for each certificate authority that a task's Helper is
 /// trusted under. `None` stands for the system's.
-#[derive(Default)]
 pub(crate) struct HttpsPeer {
     pools: Mutex<HashMap<Option<String>, Result<Pool, Error>>>,
     clock: Arc<ClusterTime>,
+    places: Places,
+    most_idle: usize,
 }
 
 #[derive(Clone)]
@@ -46,6 +54,12 @@ impl TimeProvider for ClusterTime {
 }
 
 impl HttpsPeer {
+    /// A client that has at most this many `requests` under way.
+    pub(crate) fn new(requests: usize) -> Self {
+        let (pools, clock) = Default::default();
+        Self { pools, clock, places: Places::new(requests), most_idle: requests / IDLE_SHARE }
+    }
+
     /// Goes by this node's cluster time, and follows the system's authorities while it runs. No connection can be made before.
     pub(crate) fn attach(self: &Arc<Self>, node: &Arc<Node>) {
         _ = self.clock.0.set(Arc::downgrade(node));
@@ -68,7 +82,7 @@ impl HttpsPeer {
     fn new_pool(&self, roots: Arc<RootCertStore>) -> Pool {
         let mut tls = tls_config_with(roots.clone());
         tls.time_provider = self.clock.clone();
-        Pool { roots, http: Http::with_tls(tls) }
+        Pool { roots, http: Http::with_tls(tls).with_most_idle(self.most_idle) }
     }
 }
 
@@ -86,7 +100,19 @@ impl Peer for HttpsPeer {
             if roots.is_empty() && request.uri().scheme() == Some(&Scheme::HTTPS) {
                 return Err(Error::Authority(NO_AUTHORITIES.into()));
             }
-            http.send(request, timeout).await
+            let (url, began) = (request.uri().clone(), Instant::now());
+            let place = self.places.take(url.authority().map_or("", |address| address.as_str()));
+            // A request that is sent with little time left would only be given up.
+            let _place = tokio::time::timeout(timeout / 2, place)
+                .await
+                .map_err(|_| Error::Connect(NO_PLACE.into()))?;
+            http.send(request, timeout.saturating_sub(began.elapsed())).await.map_err(|error| match error {
+                Error::Timeout(_) => Error::Timeout(timeout),
+                Error::Connect(cause) if Http::has_proxy_in_env(&url) => {
+                    Error::Connect(format!("{cause} ({NO_PROXY})"))
+                }
+                error => error,
+            })
         }
         .boxed()
     }

@@ -7,7 +7,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{
-    Method, Request, Response, StatusCode,
+    Method, Request, Response, StatusCode, Uri,
     header::{CONTENT_LENGTH, CONTENT_TYPE},
 };
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
@@ -19,7 +19,10 @@ use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::time::Instant;
 
-use super::{Error, SLOW, UNFIT, UNTRUSTED, check_url, literal_address};
+use super::{
+    Error, SLOW, UNFIT, UNTRUSTED, authorities::NO_AUTHORITIES, check_url, handshakes::SlowHandshakes,
+    literal_address, tls_config_rereading,
+};
 use crate::{
     dial::{Dialer, system_resolver},
     proxy::ProxySettings,
@@ -47,12 +50,16 @@ pub struct Http(Arc<Shared>);
 struct Shared {
     dialer: Dialer,
     pool: Mutex<Arc<Pool>>,
+    /// The most unused connections that are kept to one address.
+    most_idle: usize,
+    handshakes: SlowHandshakes,
 }
 
 type Pool = Client<Dialer, Full<Bytes>>;
 
-fn new_pool(dialer: &Dialer) -> Arc<Pool> {
+fn new_pool(dialer: &Dialer, most_idle: usize) -> Arc<Pool> {
     let mut pool = Client::builder(TokioExecutor::new());
+    pool.pool_max_idle_per_host(most_idle);
     pool.pool_idle_timeout(IDLE_TIMEOUT).pool_timer(TokioTimer::new()).build(dialer.clone()).into()
 }
 
@@ -70,24 +77,32 @@ impl Http {
 
     /// Connects with `tls`, such as a [`tls_config`] that the caller has changed.
     pub fn with_tls(tls: rustls::ClientConfig) -> Self {
-        Self::with_dialer(Dialer {
-            tls: tls.into(),
-            resolve: system_resolver(),
-            proxies: None,
-            is_slow: Arc::default(),
-        })
+        Self::with_dialer(Dialer::new(tls.into(), system_resolver()))
     }
 
     /// Connects through the forward proxy that `HTTPS_PROXY` or `ALL_PROXY` names, except to the hosts in `NO_PROXY`.
     pub fn with_proxy_from_env(self) -> Self {
-        Self::with_dialer(Dialer {
-            proxies: ProxySettings::from_env().map(Arc::new),
-            ..self.0.dialer.clone()
-        })
+        let proxies = ProxySettings::from_env().map(Arc::new);
+        Self::of(Dialer { proxies, ..self.0.dialer.clone() }, self.0.most_idle)
+    }
+
+    /// Whether the environment names a forward proxy for `url`.
+    pub fn has_proxy_in_env(url: &Uri) -> bool {
+        ProxySettings::from_env().is_some_and(|proxies| proxies.proxy_for(url).is_some())
+    }
+
+    /// Keeps at most this many unused connections to each address.
+    pub fn with_most_idle(self, connections: usize) -> Self {
+        Self::of(self.0.dialer.clone(), connections)
     }
 
     fn with_dialer(dialer: Dialer) -> Self {
-        Self(Arc::new(Shared { pool: Mutex::new(new_pool(&dialer)), dialer }))
+        Self::of(dialer, usize::MAX)
+    }
+
+    fn of(dialer: Dialer, most_idle: usize) -> Self {
+        let pool = Mutex::new(new_pool(&dialer, most_idle));
+        Self(Arc::new(Shared { pool, dialer, most_idle, handshakes: SlowHandshakes::default() }))
     }
 
     /// Runs `work`. If it `is_hurried`, since the caller has another address to try, each request in it that has no
@@ -98,6 +113,8 @@ impl Http {
 
     /// Sends `request` once, and reads the whole response within `timeout`, to which each 16 KiB that arrive add a second.
     /// No more than `timeout` is ever left. Redirects are not followed.
+    ///
+    /// Once a handshake has proved longer than a request's wait, its time is added to the waits at that address.
     pub async fn send(
         &self,
         mut request: Request<Bytes>,
@@ -108,11 +125,15 @@ impl Http {
         if request.body().is_empty() && [Method::POST, Method::PUT].contains(request.method()) {
             request.headers_mut().insert(CONTENT_LENGTH, 0.into());
         }
+        let url = request.uri().clone();
         let is_named = request.uri().host().and_then(literal_address).is_none();
         let connection = capture_connection(&mut request);
         let pool = self.0.pool.lock().clone();
         let proxy = self.0.dialer.proxy_for(request.uri());
-        let latest = || Instant::now() + timeout.min(LONGEST_TIMEOUT);
+        let handshake = self.0.handshakes.time_at(&url);
+        // The pool notes a request's connection before it hands the request over.
+        let is_connected = || connection.connection_metadata().is_some();
+        let latest = || Instant::now() + handshake + timeout.min(LONGEST_TIMEOUT);
         let deadline = Mutex::new(latest());
         let exchange = async {
             let response = pool.request(request.map(Full::new)).await.map_err(|error| match proxy {
@@ -143,9 +164,8 @@ impl Http {
         };
         let is_hurried = IS_HURRIED.try_with(|&it| it) == Ok(true);
         let is_unconnected = async {
-            tokio::time::sleep(HURRIED_CONNECT).await;
-            // The pool notes a request's connection before it hands the request over.
-            connection.connection_metadata().is_none()
+            tokio::time::sleep(HURRIED_CONNECT + handshake).await;
+            !is_connected()
         };
         let is_late = async {
             let ahead = || Some(*deadline.lock()).filter(|&at| at > Instant::now());
@@ -157,8 +177,14 @@ impl Http {
             biased;
             outcome = exchange => Some(outcome),
             () = is_late => None,
-            true = is_unconnected, if is_hurried => return Err(Error::Connect(SLOW.into())),
+            true = is_unconnected, if is_hurried => {
+                self.0.handshakes.note_given_up(&url, &self.0.dialer);
+                return Err(Error::Connect(SLOW.into()));
+            }
         };
+        if outcome.is_none() && !is_connected() {
+            self.0.handshakes.note_given_up(&url, &self.0.dialer);
+        }
         if outcome.is_none() && is_named {
             self.retire(&pool);
         }
@@ -169,14 +195,19 @@ impl Http {
     fn retire(&self, pool: &Arc<Pool>) {
         let mut current = self.0.pool.lock();
         if Arc::ptr_eq(&current, pool) {
-            *current = new_pool(&self.0.dialer);
+            *current = new_pool(&self.0.dialer, self.0.most_idle);
         }
     }
 }
 
 /// A TLS configuration that trusts only the authorities in `ca_pem`, or else the system's.
 pub fn tls_config(ca_pem: Option<&str>) -> Result<rustls::ClientConfig, Error> {
-    roots(ca_pem).map(tls_config_with)
+    let trusted = roots(ca_pem)?;
+    if trusted.is_empty() {
+        tls_config_rereading(trusted, || roots(None).ok())
+    } else {
+        Ok(tls_config_with(trusted))
+    }
 }
 
 /// A TLS configuration that trusts only `roots`.
@@ -231,6 +262,7 @@ fn cause(error: &(dyn std::error::Error + 'static)) -> String {
         error = inner;
     }
     match error.downcast_ref() {
+        Some(rustls::Error::General(text)) if text == NO_AUTHORITIES => format!("{UNTRUSTED}, since {text}"),
         Some(rustls::Error::InvalidCertificate(UnknownIssuer | BadSignature)) => {
             format!("{UNTRUSTED} ({error})")
         }

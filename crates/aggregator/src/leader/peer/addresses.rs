@@ -204,34 +204,6 @@ mod tests {
         assert_eq!((address.url, address.has_stand_in), ("b", false));
     }
 
-    /// A known issue: a try that has a stand-in is given up after 1.5 s, so only the first address to connect ever does.
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "1 of 3 addresses are used if a handshake takes 3s")]
-    async fn every_address_is_used_if_all_are_slow_to_connect() {
-        const HURRIED_CONNECT: Duration = Duration::from_millis(1500);
-        for handshake in [1, 3].map(Duration::from_secs) {
-            let (addresses, urls) = (Addresses::default(), ["a", "b", "c"].map(String::from));
-            let mut connected = std::collections::BTreeSet::new();
-            for _ in 0..600 {
-                let mut tried = Vec::new();
-                while let Some(address) = addresses.pick(NodeId(1), &urls, &tried) {
-                    let wait = if connected.contains(address.url) { Duration::ZERO } else { handshake };
-                    let patience = if address.has_stand_in { HURRIED_CONNECT } else { wait };
-                    sleep(wait.min(patience)).await;
-                    address.note(wait <= patience);
-                    if wait <= patience {
-                        connected.insert(address.url);
-                        break;
-                    }
-                    tried.push(address.url);
-                }
-                sleep(Duration::from_secs(1)).await;
-            }
-            let used = connected.len();
-            assert!(used == 3, "{used} of 3 addresses are used if a handshake takes {handshake:?}");
-        }
-    }
-
     #[tokio::test(start_paused = true)]
     async fn after_an_outage_of_the_whole_helper_the_load_is_spread_again_within_seconds() {
         let addresses = Addresses::default();

@@ -40,6 +40,8 @@ pub(crate) struct Limits {
     pub dap: PortLimits,
     /// For the admin port, and again for the metrics port.
     pub internal: PortLimits,
+    /// The most requests to Helpers at once: a quarter of the files that the ports leave.
+    pub peer_requests: usize,
 }
 
 impl Limits {
@@ -87,6 +89,7 @@ impl Limits {
         let (connections, cause) = bounds.into_iter().min_by_key(|bound| bound.0).expect("there are three");
         let internal_cause = if internal < MAX_INTERNAL_CONNECTIONS { files_cause } else { "design".into() };
         Ok(Self {
+            peer_requests: (files - connections - 2 * internal) / 4,
             dap: PortLimits { connections, bytes, cause },
             internal: PortLimits {
                 connections: internal,

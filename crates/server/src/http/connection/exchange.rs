@@ -200,6 +200,11 @@ impl Exchange {
         !self.has_ended && now - self.began > MAX_TIME + time_for_body(self.received - self.discarded)
     }
 
+    /// Whether it has had its refusal and all of its time, and its body has still not ended.
+    pub(super) fn is_left_open(&self, now: Instant) -> bool {
+        self.is_answered && !self.has_ended && now - self.began > MAX_TIME
+    }
+
     pub(super) fn add_to(&self, load: &mut Load) {
         let pipe = self.pipe.lock();
         let (held, memory, is_let_go) = (pipe.held(), pipe.memory(), pipe.is_dropped);

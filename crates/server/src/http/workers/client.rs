@@ -94,7 +94,7 @@ impl Client {
     /// read. An I/O error closes it, and is not logged, since it concerns only that client.
     pub(super) fn serve(&mut self, buffers: &mut ReadBuffers, most: usize, turn: &mut Turn<'_>) -> usize {
         let mut read_bytes = 0;
-        if self.pump(buffers, most, &mut read_bytes, turn).is_err() {
+        if self.pump(buffers, most, &mut read_bytes, turn).is_err() || self.is_spent(turn) {
             self.connection.cut_off(turn);
             turn.wire.clear();
         }
@@ -103,6 +103,14 @@ impl Client {
         }
         self.update_permit(turn.now);
         read_bytes
+    }
+
+    /// Whether nothing can be sent, and nothing is left to read. What came before a reset may end an upload.
+    fn is_spent(&self, turn: &Turn<'_>) -> bool {
+        let Self { socket, connection, .. } = self;
+        let will_read =
+            || socket.is_readable && (connection.wants_input(turn) || connection.has_large_body());
+        socket.is_broken && !connection.has_backlog() && !will_read()
     }
 
     fn update_permit(&mut self, now: Instant) {
@@ -122,7 +130,10 @@ impl Client {
                 self.permit.table().turn_away_for_memory(turn.now);
             }
             let was_blocked = turn.unsent_bytes > 0;
-            self.connection.note_read(self.socket.send(turn.wire, self.connection.has_stopped_sending())?);
+            match self.socket.send(turn.wire, self.connection.has_stopped_sending()) {
+                Ok(bytes) => self.connection.note_read(bytes),
+                Err(_) => self.socket.note_broken(),
+            }
             turn.wire.clear();
             turn.unsent_bytes = self.socket.unsent_bytes();
             if was_blocked && turn.unsent_bytes == 0 {

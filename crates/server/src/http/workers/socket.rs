@@ -18,6 +18,8 @@ pub(super) struct Socket {
     pub is_readable: bool,
     /// The client has closed its half, which a short read does not show.
     pub is_ending: bool,
+    /// A send has failed.
+    pub is_broken: bool,
     /// Sockets nearly always take a whole reply, so the others are never watched for room.
     watches_writes: bool,
     is_shut: bool,
@@ -30,6 +32,7 @@ impl Socket {
             stream,
             is_readable: true,
             is_ending: false,
+            is_broken: false,
             watches_writes: false,
             is_shut: false,
             unsent: Vec::new(),
@@ -109,6 +112,12 @@ impl Socket {
             self.stream.shutdown(Shutdown::Write)?;
         }
         Ok(kept_bytes)
+    }
+
+    /// Notes that a send has failed. What has arrived can still be read.
+    pub(super) fn note_broken(&mut self) {
+        self.give_up();
+        (self.is_broken, self.is_ending, self.is_readable) = (true, true, true);
     }
 
     /// Gives up what is unsent, and sends nothing more.

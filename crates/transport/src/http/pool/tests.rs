@@ -2,7 +2,7 @@
 
 use std::{
     net::SocketAddr,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
 use futures::{FutureExt, future::join_all};
@@ -22,6 +22,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 struct Node {
     /// It accepts TCP connections and says nothing, as after SIGSTOP.
     hangs: AtomicBool,
+    /// Its handshakes take 2 s.
+    is_slow: AtomicBool,
+    accepted: AtomicUsize,
     is_unavailable: AtomicBool,
     /// It serves only other sites now.
     is_retired: AtomicBool,
@@ -32,7 +35,11 @@ impl Node {
         while let Ok((socket, _)) = listener.accept().await {
             let (node, tls) = (self.clone(), tls.clone());
             tokio::spawn(async move {
+                node.accepted.fetch_add(1, Relaxed);
                 node.hang_if_told().await;
+                if node.is_slow.load(Relaxed) {
+                    tokio::time::sleep(Duration::from_secs(2)).await;
+                }
                 let mut lines = BufReader::new(tls.accept(socket).await?).lines();
                 while let Some(line) = lines.next_line().await? {
                     if line.is_empty() {
@@ -72,7 +79,7 @@ async fn start() -> (Http, [Arc<Node>; 3]) {
     }
     let resolve = Arc::new(move |_| std::future::ready(Ok(addresses.clone())).boxed());
     let tls = tls_config(Some(&identity.cert.pem())).unwrap().into();
-    (Http::with_dialer(Dialer { tls, resolve, proxies: None, is_slow: Arc::default() }), nodes)
+    (Http::with_dialer(Dialer::new(tls, resolve)), nodes)
 }
 
 /// The status of one request, and the number of the node that answered it.
@@ -104,6 +111,34 @@ async fn one_timeout_ends_all_kept_connections_to_an_address_that_hangs() {
     for answer in join_all((0..60).map(|_| get(&http, PATIENCE))).await {
         assert_eq!(answer, Ok((200, 2)));
     }
+}
+
+#[tokio::test]
+async fn hurried_and_brief_requests_come_to_wait_for_an_address_that_is_only_slow() {
+    for (is_hurried, timeout) in [(true, PATIENCE), (false, Duration::from_secs(1))] {
+        let ((http, nodes), began) = (start().await, Instant::now());
+        nodes.iter().for_each(|node| node.is_slow.store(true, Relaxed));
+        while let Err(error) = Http::hurried(is_hurried, get(&http, timeout)).await {
+            assert!(began.elapsed() < 4 * PATIENCE, "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn many_requests_do_not_each_hold_a_connection_to_every_address_that_hangs() {
+    let (http, nodes) = start().await;
+    nodes.iter().for_each(|node| node.hangs.store(true, Relaxed));
+    join_all((0..120).map(|_| get(&http, Duration::from_secs(1)))).await;
+    let connections: usize = nodes.iter().map(|node| node.accepted.load(Relaxed)).sum();
+    assert!(connections < 300, "{connections}");
+}
+
+#[tokio::test]
+async fn an_empty_store_of_authorities_is_named_as_the_cause() {
+    let tls = tls_config_rereading(rustls::RootCertStore::empty().into(), || None).unwrap().into();
+    let http = Http::with_dialer(Dialer { tls, ..start().await.0.0.dialer.clone() });
+    let said = get(&http, PATIENCE).await.unwrap_err().to_string();
+    assert!(said.contains(UNTRUSTED) && said.contains("install ca-certificates"), "{said}");
 }
 
 #[tokio::test]

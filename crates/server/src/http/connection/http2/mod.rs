@@ -219,10 +219,11 @@ impl Http2 {
         self.for_each_exchange(|exchange| exchange.shed(turn.pressure, turn.service));
     }
 
-    /// See [`Exchange::check_time`]. Here a client is cut off by resetting its stream.
+    /// See [`Exchange::check_time`]. Here a client is cut off by resetting its stream, before the whole connection
+    /// would count as stalled.
     pub(super) fn check_time(&mut self, now: Instant, limit: Duration, service: &mut dyn Service) {
         self.for_each_exchange(|exchange| {
-            if exchange.check_time(now, limit, service) {
+            if exchange.check_time(now, limit, service) || exchange.is_left_open(now) {
                 exchange.abandon(service);
             }
         });

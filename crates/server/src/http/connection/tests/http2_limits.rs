@@ -196,6 +196,19 @@ fn slow_bodies_that_overlap_do_not_stall_a_proxy() {
 }
 
 #[test]
+fn a_body_that_never_ends_fails_no_other_request() {
+    let mut peer = Peer::new();
+    peer.send(&post(1, "/reports", &[]));
+    for stream in streams(100).skip(1) {
+        peer.send(&post(stream, "/reports", &[]));
+        peer.rig.wait(Duration::from_secs(1));
+        peer.send(&frame(DATA, END_STREAM, stream, b"report"));
+        peer.run_handlers("/reports");
+        assert!(peer.has_succeeded(stream), "{stream}");
+    }
+}
+
+#[test]
 fn a_body_that_pauses_while_the_node_drains_is_still_stored() {
     let mut peer = Peer::new();
     peer.send(&post(1, "/reports", &[]));
