@@ -1,19 +1,20 @@
-# A test job that always fails holds up its task
+# A test job that always failed held up its task
 
 **Found by** a model tester, in the unreleased [fix for a wrong verify key](bug-wrong-verify-key-keeps-costing.md).
 
-**How it showed.** A Helper of other software rejected one valid test, and answered the next one's job with 500 every time. The
-task's reports still waited after its key was mended, and the only alarm said to compare the verify key.
+**How it showed.** A Helper of other software rejected one valid test, and answered the next one's job with 500 every time.
+The task's reports still waited after its key was mended.
 
-**Cause.** The Leader sends an unanswered test again and makes no other, while the earlier rejection stands. It dropped the error.
+**Cause.** The Helper may have counted that test, and control kept one offset. So no other test could be made.
 
-**Open.** `job_refused` now names the test report and the Helper's error, and the reports go once the Helper answers that job.
-If it never does, they expire. These ways round it were weighed, and none was built:
+**Fix.** Control keeps the offsets of up to six tests in doubt. One that fails again while a plain test job is answered is
+given up for a new one. A batch is asked for with each subset of those that it may hold, and the Helper's checksum picks the
+right one.
 
-- *Another test report.* The Helper may have counted the first, and control keeps one offset. Every batch over its bucket would
-  then be withheld. A fix needs control to keep the offsets of all unanswered tests.
-- *The same report in another job.* A Helper may call it a replay though it has rejected it. That reads as a mended key, and real
-  reports would be lost.
-- *Sending real reports.* While the key is wrong, each is lost.
+**What was weighed.** The same report in another job may be called a replay though it was rejected, which reads as a mended
+key.
 
-**Test.** `failed-own-job-holds-the-task` is expected to fail. With `--alarm` it passes.
+**Cost.** Up to 128 requests for such a batch's share. After five tests are given up, the sixth is resent until it is
+answered, with `job_refused`.
+
+**Test.** `failed-own-job-holds-the-task`, also with `--counted`.

@@ -1,18 +1,25 @@
-# Open: a burst of junk stops a task with a batch size
+# A burst of junk stopped a task with a batch size
 
-Found by a model tester, on release 0.6.0.
+**Found by** a model tester, on release 0.6.0.
 
 **How it showed.** A batch lacked one report. After 90,000 invalid ones, a valid one had not counted in 90 s.
 
-**Cause.** Each invalid report takes the last place for a round trip, and a lane with 256 waiting jobs makes no new one.
+**Cause.** Each invalid report took the last place for a round trip.
 
-**A fix that was undone,** since it could fill every disk (`bug-overtaken-junk-fills-the-disks.md`). After eight jobs in a row with no valid report, each lane gives its newest reports a job of their own every 3
-s, which goes first. In the case the valid report counted after 7 s. The junk then has the whole next batch to pass
-through.
+**Fix.** After eight jobs in a row that are mostly junk, unsent jobs are sifted. An inquiry has the Helper verify the job and
+count nothing, and the lane rejects the invalid reports in one entry, only if no send has been recorded. The inquiry shows a
+Leader nothing that jobs do not, since an invalid report never used up its ID. In the case, the valid report counted after 2
+s.
 
-**What was turned down, or remains.** Sending more reports than there are places could overfill the batch. Junk that
-never stops still slows a task, since the newest report is then seldom valid.
+**Wrong guesses.** Letting the newest reports overtake [filled the disks](bug-overtaken-junk-fills-the-disks.md), and [missed
+a report amid junk](bug-report-amid-junk-never-overtakes.md). Sending more reports than there are places could overfill the
+batch.
 
-**Cost.** About ten more open jobs each time, up to 4,096 in a lane.
+**What remains.** DAP cannot verify a report without counting it. So with other software, only junk that the Leader cannot
+decrypt is sifted.
 
-**Test.** `tests/cases/junk-burst-stops-a-sized-task`, expected to fail.
+**Cost.** It needs format 7, and a Helper of this release. Valid reports amid junk are verified twice. Sifted reports are in
+the Leader's ledger, and not in the Helper's.
+
+**Test.** `junk-burst-stops-a-sized-task`, and `junk_does_not_take_a_batchs_last_place_one_report_at_a_time`.
+`nor_does_junk_at_other_software` is expected to fail.

@@ -1,21 +1,18 @@
-# Open: key from an outage is lost unseen
+# Open: a key that is made and lost in one outage costs its reports
 
-Found by a model tester, who tried to break a fix. Its report:
+**Found by** a model tester, who tried to break a fix.
 
-Kind: promise (acknowledged reports are rejected for good, though counted as such, with an alarm). Found by break-last on 99799afa.
+**How it showed.** While the Leader's link was down, a Helper of other software rotated, 300 reports for the new key were
+acknowledged, and the Helper lost that key. When the link returned, all were rejected as `hpke_unknown_config_id`.
 
-Promise: KY8, and limits.md's "Later reports wait".
+**Cause.** The Leader waits only for keys that it has seen advertised.
 
-Seen: while the Leader's link is down, a Helper of other software (a front for a real one) rotates, 300 reports for the new key are
+**Why it is open.** Take a second run, in which that key never existed and a stranger uploads 300 reports under its ID. The
+Leader sees the same in both. It must wait in the first, and must not in the second, or anybody could hold up any bucket.
+Other software never judges a report twice, so it cannot try and then wait. No fix was built.
 
-acknowledged, and the Helper loses that key. When the link returns, all are rejected as `hpke_unknown_config_id`.
+**What was weighed.** Answering 503 for unseen IDs during an outage loses browsers' reports at every plain rotation in one.
+Holding such reports only until a collector asks for their bucket would save some, but lets anybody keep junk on the Leader's
+disks until then.
 
-Cause: only keys that the Leader has seen advertised are tested or awaited (crates/aggregator/src/leader/aggregation/preflight.rs:130).
-
-The Leader cannot tell such an ID from junk, so this may be best stated as a limit.
-
-Repeated: 2 of 2 (DAP-21 and --dap9). --control passes (1 run).
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/key-from-an-outage-is-lost-unseen`, expected to fail.
+**Test.** `key-from-an-outage-is-lost-unseen`, expected to fail.

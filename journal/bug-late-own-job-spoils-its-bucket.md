@@ -1,15 +1,18 @@
-# A late copy of a test job spoils its bucket
+# A late copy of a test job spoiled its bucket
 
 **Found by** a model tester, in the unreleased [fix for a wrong verify key](bug-wrong-verify-key-keeps-costing.md).
 
-**How it showed.** A proxy kept a request with the Leader's valid test, and the retry was rejected. The Helper's task was set up
-anew with the right key, and the kept request arrived. The Helper counted it and the next test, so a batch over that bucket got
-`batchMismatch`. No total was wrong, and the real reports' hour could be collected alone.
+**How it showed.** A proxy kept a request with the Leader's valid test, and the retry was rejected. The Helper's task was set
+up anew, and the kept request arrived and counted. A batch over that bucket got `batchMismatch`.
 
-**Cause.** The Leader takes the retry's rejection as final, and control replaces that report and its offset. A Helper whose task
-is set up anew has forgotten that it rejected it.
+**Cause.** The Leader took the retry's rejection as final, and control forgot that report's offset.
 
-**Open.** No fix was tried. Control would have to keep the offset of every test with an unanswered copy, which changes what it
-stores, and the Leader would have to find which of them the Helper has counted.
+**Fix.** A test is put [in doubt](bug-failed-own-job-holds-the-task.md) before it is sent again, and control keeps its
+offset.
 
-**Test.** `late-own-job-spoils-its-bucket` is expected to fail.
+**What remains.** Only the latest six are kept, and a copy of a request that was answered is not expected. Either could
+withhold a batch, but not make a total wrong.
+
+**Cost.** One entry in control for each test that is sent again.
+
+**Test.** `late-own-job-spoils-its-bucket`.

@@ -9,6 +9,9 @@ not been tried on real processes.
 **Cause.** From the change's description: since tasks begin by agreement, the Leader waits to be told, and an inquiry
 carries that exchange.
 
-**Fix.** None has been tried. The reports count once the proxy is mended.
+**Fix.** None was built. An inquiry that fails at its own path is already sent again as a job, so the proxy must pick inquiries
+out by their bodies while it passes tests. Going on without an answer would treat a Helper that has proved to be splitsum as other
+software: its jobs could never be cancelled, and a restore or a move would go unheard. That trades a right answer for a wait which
+loses nothing, and which ends when the proxy is mended.
 
 **Test.** `reports_count_though_every_inquiry_is_lost`, expected to fail.

@@ -13,6 +13,12 @@ advertised.
 new key, each known key that is no longer advertised is tested. Jobs wait until a loss is on record.
 
 **Cost.** One more rejected test report at the Helper for each such key, each time. Jobs wait for control when a key is newly
-lost. Plain DAP-18 has no such code, and stays a limit.
+lost.
 
 **Test.** `lost-key-burns-a-later-drafts-backlog`, also with `--janus`.
+
+**Plain DAP-18** has no such code, and was fixed later. From format 7, control keeps the Helper's whole public keys. The test
+is a report with a broken proof, encrypted to the retired key: a Helper that holds it rejects the proof, and one that does
+not fails to decrypt. If the advertised key fails too, the task differs and no key is called lost. It costs a read of control
+before each job that names a retired key, and covers only keys that were advertised at format 7. The test is the same case
+with `--dap18`.

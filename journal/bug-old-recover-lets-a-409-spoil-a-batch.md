@@ -1,25 +1,19 @@
-# Open: old recover lets a 409 spoil a batch
+# After any recovery, one 409 could spoil a batch
 
-Found by a model tester, who tried to break a fix. Its report:
+**Found by** a model tester, who tried to break an unreleased fix.
 
-Kind: loss. New in cd902d42. Found by break-sized on splitsum-repl (945f62a2).
+**How it showed.** Under DAP-09 with a `batch_size`, an hour after a `recover`, a proxy answered 409 once to a job that other
+software had counted. The Leader remade the job, and the batch was `batchMismatch`.
 
-Promise: JB3 (a job changes only on proof that it can never count), FM1, B1.
+**Cause.** Every job was taken to have perhaps changed, for ever after a recovery.
 
-Seen: DAP-09, `batch_size`, a Helper of other software (the cases' stand-in). The Leader had a lossless `recover` before the task's first
+**Fix.** Only a job whose reports were all stored before the recovery is remade, or one that an operator has settled. From
+format 7, control dates the recoveries of lanes too.
 
-report. An hour later a proxy answers 409 once to a job that the Helper has counted. The Leader remakes the job and rejects its valid
+**What remains.** For reports from before the recovery, a proxy's 409 still looks like the Helper's. That is part of the risk
+that `task recover --accept-risk` accepts. Marking each job's ID with the cluster's past would be exact, but five places make
+IDs.
 
-reports. The batch is `batchMismatch`, and `collect --next` stays on it.
+**Cost.** Before format 7, if a lane but not control was recovered, such a job needs `task settle`.
 
-Cause: `may_have_changed` (crates/aggregator/src/leader/aggregation/delivery.rs:161) is `has_gone_back`, which is true for ever after any
-
-recovery or restore, also for jobs made long after it. delivery/policy.rs:346 then remakes the job without proof. The exhaustive model
-
-never tries this: `all_facts` fixes `may_have_changed: false` (delivery/model.rs:160).
-
-A fix to try: only for jobs whose reports were stored before the recovery.
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/old-recover-lets-a-409-spoil-a-batch`, expected to fail.
+**Test.** `old-recover-lets-a-409-spoil-a-batch`.

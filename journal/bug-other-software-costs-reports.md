@@ -1,11 +1,11 @@
-# Open: other software costs reports
+# Open: other software can cost reports
 
-Listed by a model, from the limits of release 0.6.0.
+**Found by** a model, among the limits of release 0.6.0.
 
-**What remains.** Other software can cost reports or buckets: a crafted `sumvec` report, a damaged share, an abandoned job, a changed task, a falling clock. Other clients believe a proxy's empty success.
+**Why it is open.** Each was checked again by reading, and all remain, since each needs the other program to act differently.
+Only the Helper can see a crafted `sumvec` report's fault before it counts it. Only the collector can see damage to a share,
+by which time the Helper may refuse another. Only a Leader that abandons a job has its shares of it. A task or a clock can
+change between any test and its job, and DAP makes the verdicts final. Another client's belief in an empty success never
+reaches splitsum.
 
-**Outlook.** Most have an argument in the journal. Check each again, and say which remain.
-
-**Fix.** None has been tried since that release.
-
-**Test.** None is expected to fail yet.
+**Test.** `changed-task-costs-a-job`, expected to fail. The manual's limits name a test that bounds each of the others.

@@ -1,11 +1,13 @@
-# Open: padded batch shows a measurement
+# Open: a padded batch shows a measurement
 
-Listed by a model, from the limits of release 0.6.0.
+**Found by** a model, among the limits of release 0.6.0.
 
-**What remains.** Without noise, a padded batch shows a measurement. With `mean` and `by`, one report can count in every group (X9).
+**Why it is open.** Whoever knows all of a batch's reports but one can subtract them from an exact total. Uploads are
+anonymous, so no operator can tell padding from other reports. Only noise, which a task can have, or authenticated clients
+prevent it.
 
-**Outlook.** The first follows from exact totals and anonymous uploads.
+**What remains.** With `mean` and `by`, one report can also count in every group. Prio3's standard types bound each entry or
+the sum of all, and none proves that only one group's entries are set. A circuit that did would be a new type, which no other
+software verifies. Neither was tried.
 
-**Fix.** None has been tried since that release.
-
-**Test.** None is expected to fail yet.
+**Test.** `padded-batch-shows-a-measurement`, expected to fail. The second has none.

@@ -16,4 +16,9 @@ could have one batch withheld.
 **Test.** `tests/cases/recover-stalls-a-sized-task`, and
 `a_job_whose_id_has_another_body_is_remade_only_after_a_recovery_and_if_a_test_passes`.
 
-**Still open.** In one run of CI, 460 reports stayed pending and no batch filled, though the Helper had answered no 409. The cause is not known, and the case is marked as one that may fail.
+**The case's own fault.** It later failed in CI with 460 reports pending and no 409, and then in three runs of three. Load was
+blamed, wrongly. It skipped the five minutes after a recovery by stepping the wall clock, and
+[another fix](bug-step-forward-expires-a-filling-batch.md) had made batch numbers doubt such a step for ten. With `--real-time` the
+same build passed. The case now skips the time on every clock, and demands the same.
+
+The rule has since been [narrowed](bug-old-recover-lets-a-409-spoil-a-batch.md).

@@ -1,25 +1,17 @@
-# Open: step after an outage expires a batch
+# A step of the clocks after an outage expired a batch
 
-Found by a model tester, who tried to break a fix. Its report:
+**Found by** a model tester, who tried to break an unreleased fix.
 
-Kind: loss. Another trigger for step-forward-expires-a-filling-batch. Found by break-last on 99799afa.
+**How it showed.** The Leader was down for three minutes. Its clocks then stepped a year forward for 15 s, and one report
+came. The filling batch of 90 became `batchInvalid`.
 
-Promise: FM9, BS3, B1.
+**Cause.** Control ended an overdue batch by a time that was not proven, so that reports after a long outage would not join
+it. A node cannot tell an outage from clocks that are fast.
 
-Seen: the Leader is down for three minutes (skipped on both operators' clocks), and starts on right clocks. They then step a year
+**Fix.** `TakeTimelyPlaces` carries two times. A batch ends only by proven time. While only the clocks say that it has
+expired, new jobs wait with `reports_held`. That also covers a Leader that starts on fast clocks. Batch numbers no longer
+follow a step just after an outage either.
 
-forward for 15 s, and one report comes. The filling batch of 90 is `batchInvalid`, and the ledger shows none as expired.
+**Cost.** If a filling batch really expires during an outage, its task waits ten minutes after the start. It needs format 7.
 
-The README names only a Leader that starts on fast clocks.
-
-Cause: `not_seen_to_step_forward` (crates/aggregator/src/core/clock.rs:176) gives the raw `last` reading while `believed` is still
-
-the watermark, which by reading is for ten minutes after any outage of over two. A step in that time passes unseen.
-
-A fix to try: use the earliest reading in `step` there.
-
-Repeated: 2 of 2. --control (a restart with no outage) passes (1 run).
-
-**Fix.** None has been tried yet.
-
-**Test.** `tests/cases/step-after-an-outage-expires-a-batch`, expected to fail.
+**Test.** `step-after-an-outage-expires-a-batch`, also with `--starts-fast`, and `a_step_just_after_an_outage_is_seen`.

@@ -27,3 +27,9 @@ withheld. The reports before the first such test are still lost.
 **Test.** `wrong-verify-key-keeps-costing`, `own-report-leaves-totals-exact`, and
 `an_offset_cancels_a_report_that_only_the_helper_has_counted` for every type. The simulator demands that the Helper counts at
 most one such report for a task.
+
+**Later.** A first job could still lose 100 reports. A task now risks only one turn of eight in each lane before the test
+(`--one-job`), which splits a healthy task's first job. Testing before any report was built too, and lost none. It was taken
+out: every healthy Helper that drops old reports would then count a report of the Leader's, and each such task's wide batches
+would depend on control's record of it. It also changed what over 40 of the simulator's tests see. `--costs-none` is expected
+to fail.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use state::control::{HelperKey, KeyName, TaskSettings};
 
 /// How many keys are taken from one answer, so that it cannot push the others out.
-const MOST_ADVERTISED: usize = 8;
+pub(crate) const MOST_ADVERTISED: usize = 8;
 
 /// A rider of that inquiry. If it is true, the Helper calls each key that it made itself advertised. 0.5.0 sees no rider.
 #[derive(Default, Serialize, Deserialize)]

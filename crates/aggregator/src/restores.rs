@@ -101,12 +101,6 @@ pub(crate) fn check(task: &KnownTask) -> Result<(), TransientError> {
     }
 }
 
-/// Whether control, or a `lane` that this node leads, has ever gone on without some of its past.
-pub(crate) async fn has_gone_back(core: &Core, lane: GroupId) -> bool {
-    core.cache().is_some_and(|cache| cache.metadata.has_gone_back())
-        || core.env.groups.recoveries(lane, ANSWER_WITHIN).await > Some(0)
-}
-
 /// Tells control how often each of these lanes and shards has been recovered. Returns whether any has.
 pub(crate) async fn note_recoveries(core: &Core, groups: &[GroupId]) -> Result<bool, TransientError> {
     let answers =

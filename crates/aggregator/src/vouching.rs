@@ -126,6 +126,9 @@ pub enum Inquiry {
     Share(Bytes),
     /// Asks which of the keys that the Leader has seen advertised, the oldest first, the Helper has lost, and which it advertises.
     Keys(Vec<KeyName>),
+    /// Asks which reports in this request for a job are invalid, of a task whose batches the Leader selects. Nothing is counted.
+    /// A job would show as much, as often, since an invalid report does not use up its ID. 0.6.0 refuses it.
+    Sift(Bytes),
 }
 
 impl Inquiry {

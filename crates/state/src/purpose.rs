@@ -3,10 +3,10 @@
 use crate::{
     Commands, Request, Several, Switch,
     aggregates::{Close, CloseInPart},
-    control::{NumberBatch, TakePlaces},
+    control::{NumberBatch, TakePlaces, TakeTimelyPlaces},
     lane::{
-        CreateJob, CutJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SplitJob,
-        SplitJobUnlessRevised, Store, WaiveProof, WriteOff, v1,
+        CreateJob, CutJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SiftJob,
+        SplitJob, SplitJobUnlessRevised, Store, WaiveProof, WriteOff, v1,
     },
     refusals::CountRefusals,
     shard::{BareClaims, Claims, Commit},
@@ -40,6 +40,7 @@ impl Purpose {
             SplitJob::is,
             SplitJobUnlessRevised::is,
             CutJob::is,
+            SiftJob::is,
             GateJob::is,
             WaiveProof::is,
             WriteOff::is,
@@ -73,7 +74,9 @@ impl Purpose {
 pub fn concerns_partner(command: &[u8]) -> bool {
     let (_, command) = crate::stamped::unstamp(command);
     let has_one = |all: Vec<bytes::Bytes>| all.iter().any(|one| concerns_partner(one));
-    [CreateJob::is, Resend::is, Commit::is, TakePlaces::is, NumberBatch::is].iter().any(|is| is(command))
+    [CreateJob::is, Resend::is, Commit::is, TakePlaces::is, TakeTimelyPlaces::is, NumberBatch::is]
+        .iter()
+        .any(|is| is(command))
         || Several::is(command) && Several::decode(command).is_ok_and(|it| has_one(it.0))
         || Commands::is(command) && Commands::decode(command).is_ok_and(|it| has_one(it.0))
 }

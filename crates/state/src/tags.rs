@@ -105,6 +105,11 @@ pub(crate) enum Tag {
     WaiveProof = 106,
     SetSecondCopy = 107,
     FindResult = 108,
+    TakeTimelyPlaces = 109,
+    SiftJob = 110,
+    DoubtOwnReport = 111,
+    NoteHelperConfigs = 112,
+    ReadHelperConfigs = 113,
     RepairTask = 120,
     // 121 to 129, 147 and 148: the policy, and batches that the Leader selects.
     DemandNoise = 121,

@@ -175,7 +175,9 @@ impl ClusterClock {
     /// Cluster time, without a step forward that this node has seen and still doubts. An outage before its start is no such step.
     pub(crate) fn not_seen_to_step_forward(&self) -> Option<Time> {
         self.time_by(|it, moment| match it.origin {
-            Some(Reading(time, at)) if (time, at) == (it.believed.0, it.believed.1) => it.last.at(moment),
+            Some(Reading(time, at)) if (time, at) == (it.believed.0, it.believed.1) => {
+                it.step.map_or(it.last, |(_, earliest)| earliest).at(moment)
+            }
             _ => it.steady(moment),
         })
     }
@@ -458,6 +460,15 @@ mod tests {
     async fn a_node_that_starts_during_a_step_counts_on_from_the_watermark() {
         assert_eq!(proven_errors([7200, 7200, 0, 0]).await, [0; 4]);
         assert_eq!(proven_errors([7200, 7200, 7200]).await, [0, 0, 7200]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_step_just_after_an_outage_is_seen() {
+        let clock = ClusterClock::default();
+        for secs in [2_000_000, 9_000_000] {
+            clock.set(vec![Some(Duration::from_secs(secs)); 3], Some(Time(1_000_000)));
+            assert_eq!(clock.not_seen_to_step_forward(), Some(Time(2_000_000)));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -179,6 +179,7 @@ impl Helper {
                     share => seal(settings, name, &share?.body),
                 }
             }
+            Inquiry::Sift(request) => seal(settings, name, &self.aggregation_jobs.sift(task, request).await?),
             Inquiry::Keys(seen) => {
                 let all_own = Inquiry::rider(settings, body).unwrap_or_default();
                 let fresh = self.core.refresh().await?;

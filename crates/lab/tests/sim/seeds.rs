@@ -567,14 +567,7 @@ async fn lose_and_restore(sim: &Sim, cluster: &Arc<Cluster>) {
 
 #[test]
 fn random_faults_break_no_promise_whatever_the_options_and_after_a_restore() {
-    run_all(seeds_or("0..32"), story_of_options);
-    run_all(33..40, story_of_options);
-}
-
-#[test]
-#[should_panic = "a batch is overfilled"]
-fn seed_32_of_the_options_overfills_no_batch() {
-    run_all(32..33, story_of_options);
+    run_all(seeds_or("0..40"), story_of_options);
 }
 
 fn seeds_or(default: &str) -> Range<u64> {

@@ -470,3 +470,74 @@ fn a_job_that_expires_with_its_batch_keeps_no_place() {
         until("its place is given back", async || held().is_empty()).await;
     });
 }
+
+#[test]
+fn junk_does_not_take_a_batchs_last_place_one_report_at_a_time() {
+    flood_the_last_place(false);
+}
+
+/// A known issue: other software cannot verify a report without counting it.
+#[test]
+#[should_panic = "the junk took"]
+fn nor_does_junk_at_other_software() {
+    flood_the_last_place(true);
+}
+
+fn flood_the_last_place(is_foreign: bool) {
+    for mut spec in Draft::ALL.map(TaskSpec::new) {
+        of_five(&mut spec);
+        scenario(Setup::new([spec]), async |sim| {
+            if is_foreign {
+                sim.make_helper_foreign().await;
+            }
+            let (task, time) = (&sim.task(0), sim.leader.time());
+            count(sim, task, 4).await;
+            let kinds = [Forgery::BrokenProof, Forgery::LeaderUndecryptable, Forgery::HelperUndecryptable];
+            let mut reports =
+                Vec::from_iter(kinds.into_iter().cycle().take(300).map(|it| sim.forged(task, time, it)));
+            reports.splice(250..250, sim.reports(task, time, 1));
+            sim.deliver(&reports).await;
+            sim.drain(task).await;
+            let jobs = sim.leader.committed::<state::lane::FinishJob>().len();
+            assert!(jobs < 60, "the junk took {jobs} jobs");
+            assert_eq!(sim.ask_for_batch(task, 1).await.unwrap().count, 5);
+            sim.finish().await;
+        });
+    }
+}
+
+#[test]
+fn a_job_that_expires_just_before_it_takes_its_places_overfills_no_batch() {
+    let mut spec = TaskSpec::new(Draft::V21);
+    of_five(&mut spec);
+    // The lane hears of the expiry a moment after control, and the job must come between the two.
+    for lead_ms in [0, 5, 10, 20, 50] {
+        scenario(Setup::new([spec]), async |sim| {
+            sim.make_helper_foreign().await;
+            let (task, now) = (&sim.task(0), sim.leader.time());
+            count(sim, task, 5).await;
+            let old = sim.reports(task, now.minus(7200), 1);
+            let (id, time, tested) = (old[0].id, old[0].time, Arc::new(tokio::sync::Notify::new()));
+            let tell = tested.clone();
+            sim.wire.proxy(move |sent| {
+                let inits = dap::job::decode_request(&sent.task.dap, sent.request.body()).unwrap_or_default();
+                if sent.reports.contains(&id) {
+                    Act::Delay(secs(4))
+                } else if inits.iter().any(|it| it.share.metadata.time == time) {
+                    tell.notify_one();
+                    Act::Delay(secs(1))
+                } else {
+                    Act::Pass
+                }
+            });
+            sim.deliver(&old).await;
+            tokio::time::timeout(secs(10), tested.notified()).await.unwrap();
+            sleep(secs(1) - std::time::Duration::from_millis(lead_ms)).await;
+            sim.leader.order(&state::control::HearOfLoss(task.key, old[0].bucket().next())).await;
+            sleep(secs(10)).await;
+            count(sim, task, 5).await;
+            let results = [sim.ask_for_batch(task, 2).await, sim.ask_for_batch(task, 3).await];
+            assert_eq!(Vec::from_iter(results.iter().flatten().map(|it| it.count)), [5]);
+        });
+    }
+}

@@ -4,11 +4,12 @@
 //! cannot read the Helper's share either, but it sees the key's ID. So it refuses the IDs of keys that are lost, and
 //! those clients fetch the new one. Reports that it has already taken wait for their key, unless its operator abandons that.
 
-use dap::Time;
+use dap::{HpkeConfig, Time};
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 
 use super::{Declined, Founded, Partner};
-use crate::{Capability, Format, TaskKey, message::requests};
+use crate::{Capability, Format, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
     since V5;
@@ -20,8 +21,15 @@ requests! {
     Command AbandonKeys => Result<Vec<u8>, Declined>;
 }
 
+requests! {
+    since V7;
+    Command NoteHelperConfigs => ();
+    Query ReadHelperConfigs => Vec<HelperConfig>;
+}
+
 handlers! {
     abandon_keys,
+    note_helper_configs,
     note_helper_keys,
 }
 
@@ -65,6 +73,14 @@ impl Partner {
         self.lost_keys().filter(|name| !self.abandoned_keys.contains(name)).map(|name| name.id).collect()
     }
 
+    /// When the key with this ID was lost, if other software now has another under it. Unlike splitsum, that cannot be asked to
+    /// leave the ID. So uploads for it are taken, and only reports from before the loss wait.
+    pub fn key_replaced_at(&self, id: u8) -> Option<Time> {
+        let mut keys = self.helper_keys.iter().filter(|key| key.name.id == id);
+        keys.next_back().filter(|latest| latest.lost_at.is_none() && !self.is_splitsum())?;
+        keys.filter_map(|key| key.lost_at).max()
+    }
+
     /// Adds the keys that the clients of an `other` partner's task may hold, as far as there is room. Lost ones come first.
     pub(super) fn learn_keys_of(&mut self, other: &Self, format: Format) {
         let most =
@@ -97,7 +113,32 @@ pub struct NoteHelperKeys {
     pub new: Vec<HelperKey>,
 }
 
+/// The whole of a public key. Under DAP-18, only a report that is encrypted to it shows whether the Helper still holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HelperConfig(pub KeyName, #[serde(with = "As::<StoredLayout>")] pub HpkeConfig);
+
+/// Keeps the keys that a task's Helper advertises, and forgets earlier ones that are no longer [known](Partner::helper_keys).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteHelperConfigs(pub TaskKey, pub Vec<HelperConfig>);
+
+/// Asks for the keys that are kept of a task's Helper, the oldest first.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadHelperConfigs(pub TaskKey);
+
 impl Founded {
+    fn note_helper_configs(&mut self, NoteHelperConfigs(task, new): NoteHelperConfigs) {
+        let Some(partner) = self.metadata.tasks.get(&task).map(|record| record.partner) else { return };
+        let is_known = |name| self.metadata.partners[&partner].helper_keys.iter().any(|key| key.name == name);
+        let kept = self.added.helper_configs.entry(partner).or_default();
+        kept.retain(|old| is_known(old.0) && new.iter().all(|new| new.0 != old.0));
+        kept.extend(new);
+    }
+
+    pub(super) fn helper_configs(&self, ReadHelperConfigs(task): ReadHelperConfigs) -> Vec<HelperConfig> {
+        let kept = self.metadata.tasks.get(&task).and_then(|it| self.added.helper_configs.get(&it.partner));
+        kept.cloned().unwrap_or_default()
+    }
+
     fn abandon_keys(&mut self, AbandonKeys(task): AbandonKeys) -> Result<Vec<u8>, Declined> {
         let partner =
             self.change_metadata().partner_of_mut(task).filter(|it| it.lost_keys().next().is_some());

@@ -47,7 +47,7 @@ pub struct Losses {
     /// The era in which this control group was founded. Each of its recoveries adds one.
     pub first_era: u16,
     /// The latest era that has been dated, and cluster time then.
-    dated: Option<(u16, Time)>,
+    pub(super) dated: Option<(u16, Time)>,
     /// The latest restore.
     pub restored: Option<Restored>,
 }

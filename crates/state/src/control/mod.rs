@@ -93,7 +93,9 @@ pub use self::{
     groups::PutTaskIn,
     guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
     handshake::{AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, NoteDifference, NoteNamed},
-    helper_keys::{AbandonKeys, HelperKey, KeyName, NoteHelperKeys},
+    helper_keys::{
+        AbandonKeys, HelperConfig, HelperKey, KeyName, NoteHelperConfigs, NoteHelperKeys, ReadHelperConfigs,
+    },
     keys::{
         CloseKey, HoldKey, ImportKey, ImportXWingKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt,
         NumberFirstKey, ReopenKey, RotateKey, RotateKeyAvoiding, RotateKeyPair, ScheduleKeys,
@@ -104,7 +106,7 @@ pub use self::{
         AreInvitationsDated, Authority, DateInvitations, Drain, Invite, IsInvited, Join, JoinWithKey,
         KeepMembers, KeyPin, Member, Remove, RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
     },
-    own_reports::{NoteOwnReport, OwnReport, ReadOwnReport},
+    own_reports::{DoubtOwnReport, DoubtedReport, NoteOwnReport, OwnReport, ReadOwnReport},
     partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
     placement::{
         Arrange, ArrangeAroundControl, Copies, Group, Placement, ReturnOrder, SetCopies, Settled, Stage,
@@ -118,8 +120,8 @@ pub use self::{
     results::{ListResults, ReadFirstResult, ReadResultAges},
     second_copies::{FindResult, SetSecondCopy},
     selection::{
-        AbandonBatch, AssignBatch, FindBatch, FindSuccessor, NumberBatch, Occupancy, Places, ReadNumberDue,
-        ReadPlaces, ReadSelector, ReturnPlaces, TakePlaces,
+        AbandonBatch, AssignBatch, FindBatch, FindSuccessor, MayHaveExpired, NumberBatch, Occupancy, Places,
+        ReadNumberDue, ReadPlaces, ReadSelector, ReturnPlaces, TakePlaces, TakeTimelyPlaces,
     },
     standing::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
@@ -460,6 +462,9 @@ impl Machine for Control {
             FindBatch::TAG => message.answer(|query| state.and_then(|state| state.find_batch(query))),
             FindSuccessor::TAG => message.answer(|query| state.and_then(|state| state.find_successor(query))),
             ReadSelector::TAG => message.answer(|query| state.and_then(|state| state.selector(query))),
+            ReadHelperConfigs::TAG => {
+                message.answer(|query| state.map_or(Vec::new(), |state| state.helper_configs(query)))
+            }
             ReadOwnReport::TAG => message.answer(|query| state.and_then(|state| state.own_report(query))),
             FindResult::TAG => message.answer(|query| state.and_then(|state| state.find_result(query))),
             ReadPendingCollections::TAG => message

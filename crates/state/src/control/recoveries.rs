@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use dap::{Bucket, Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Founded, Loss};
+use super::{ClusterMetadata, Founded, Loss};
 use crate::{Capability, GroupId, TaskKey, message::requests};
 
 requests! {
@@ -37,6 +37,14 @@ pub struct NoteRecoveries {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HearOfLoss(pub TaskKey, pub Bucket);
 
+impl ClusterMetadata {
+    /// Whether the cluster is known to have gone on without some of its past, at `time` or later.
+    pub fn has_gone_back_since(&self, time: Time) -> bool {
+        let of_control = self.losses.dated.filter(|_| self.era() > 0).map(|(_, at)| at);
+        of_control.max(self.added.copy_noticed_at).max(self.added.recovery_noticed_at) >= Some(time)
+    }
+}
+
 impl Founded {
     fn note_recoveries(&mut self, NoteRecoveries { mut counts, now }: NoteRecoveries) {
         let known = &mut self.timelines.recoveries;
@@ -46,6 +54,10 @@ impl Founded {
         }
         known.append(&mut counts);
         let now = self.no_earlier_than_watermark(now);
+        if self.metadata.format.has(Capability::DatedRecoveries) {
+            let latest = &mut self.change_metadata().added.recovery_noticed_at;
+            *latest = Some(now).max(*latest);
+        }
         let selected = self.metadata.tasks.iter().filter(|(_, it)| it.settings.task.is_leader_selected());
         for task in Vec::from_iter(selected.map(|(&key, _)| key)) {
             let noticed = &mut self.change_task(task).handshake.restores.recovery_noticed_at;

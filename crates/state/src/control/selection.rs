@@ -41,11 +41,13 @@ requests! {
 
 requests! {
     since V7;
+    Command TakeTimelyPlaces => Result<Option<Places>, MayHaveExpired>;
     Query ReadNumberDue => Time;
 }
 
 handlers! {
     take_places,
+    take_timely_places,
     return_places,
     abandon_batch,
     assign_batch,
@@ -67,7 +69,7 @@ const UNDATED: Bucket = Bucket(u64::MAX);
 
 /// Gives an open job places in the batch that is filling, unless it has some. The reply is `None` if none is free, or if a
 /// new batch's number is not due.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TakePlaces {
     /// The job's task.
     pub task: TaskKey,
@@ -84,6 +86,22 @@ pub struct TakePlaces {
     /// Cluster time when the request was made.
     pub now: Time,
 }
+
+/// Like [`TakePlaces`], but gives no new place in a batch whose oldest report is due to expire. After an outage the watermark is
+/// behind, and the Helper's need not be.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeTimelyPlaces {
+    /// The request.
+    pub take: TakePlaces,
+    /// A time that has surely passed. A batch that is due by then ends.
+    pub proven: Time,
+    /// What the clocks show. A batch that is due by then takes no new job.
+    pub shown: Time,
+}
+
+/// The batch that is filling has expired if the clocks are right, which is not yet known.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MayHaveExpired;
 
 /// A job's places.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -329,9 +347,6 @@ impl Founded {
 
     fn take_places(&mut self, command: TakePlaces) -> Option<Places> {
         let TakePlaces { task, job, lane, count, first, new_batch, now } = command;
-        if self.metadata.format.has(Capability::RedatedPlaces) {
-            self.end_overdue_batch(task, now);
-        }
         let Occupancy { mut batch, held, free } = self.occupancy(ReadPlaces(task));
         if held.contains_key(&job) {
             let places = self.selections.get_mut(&task)?.held.get_mut(&job)?;
@@ -362,16 +377,24 @@ impl Founded {
         Some(places)
     }
 
-    /// Ends the batch that is filling, if its oldest report is due to expire by `now`. After an outage the watermark is behind,
-    /// and the Helper's need not be.
-    fn end_overdue_batch(&mut self, task: TaskKey, now: Time) -> Option<()> {
-        let (selection, record) = self.selections.get_mut(&task).zip(self.metadata.tasks.get(&task))?;
-        let number = selection.filling(record)?.batch;
-        let batch = selection.batches.get_mut(&number)?;
-        if batch.oldest? != UNDATED && record.settings.expires_at(batch.oldest?) <= now {
-            batch.oldest = record.closed.expired_before().0.checked_sub(1).map(Bucket);
+    fn take_timely_places(
+        &mut self,
+        TakeTimelyPlaces { take, proven, shown }: TakeTimelyPlaces,
+    ) -> Result<Option<Places>, MayHaveExpired> {
+        if let Some((selection, record)) =
+            self.selections.get_mut(&take.task).zip(self.metadata.tasks.get(&take.task))
+            && let Some(number) = selection.filling(record).map(|it| it.batch)
+            && let Some(batch) = selection.batches.get_mut(&number)
+            && let Some(oldest) = batch.oldest.filter(|&oldest| oldest != UNDATED)
+        {
+            let end = record.settings.expires_at(oldest);
+            if end <= proven {
+                batch.oldest = record.closed.expired_before().0.checked_sub(1).map(Bucket);
+            } else if end <= shown && !selection.held.contains_key(&take.job) {
+                return Err(MayHaveExpired);
+            }
         }
-        Some(())
+        Ok(self.take_places(take))
     }
 
     /// It is `None` if there may be no new batch, or if the `id` is in use, as when a command is applied for a second time.

@@ -13,6 +13,8 @@ use crate::TaskKey;
 pub(crate) struct AddedToMetadata {
     /// When the latest old copy was noticed that the cluster has gone on from.
     pub copy_noticed_at: Option<dap::Time>,
+    /// When the latest recovery of a lane or a shard was noticed.
+    pub recovery_noticed_at: Option<dap::Time>,
     /// The keys that repairs have given, since the last backup, to tasks which a backup had settled.
     pub settled_anew: std::collections::BTreeSet<TaskKey>,
     /// The nodes that each moving group has been placed on since it was last settled, where that is known.
@@ -26,6 +28,8 @@ pub(crate) struct AddedToMetadata {
 pub struct AddedToControl {
     /// The valid reports with which this Leader has tested its tasks' Helpers.
     pub(crate) own_reports: BTreeMap<TaskKey, crate::control::OwnReport>,
+    /// The public keys that each Helper has advertised, where a test needs them.
+    pub(crate) helper_configs: BTreeMap<crate::control::PartnerKey, Vec<crate::control::HelperConfig>>,
     /// Each collector's token that a rotation has replaced.
     pub(crate) replaced_tokens: std::collections::BTreeSet<crate::control::TokenHash>,
     /// The version of the metadata that a backup must have reached.

@@ -118,6 +118,12 @@ capabilities! {
     RedatedPlaces: V7,
     /// Control says when a task's next batch may begin.
     DueNumbers: V7,
+    /// Control remembers when it last heard that a lane or a shard was recovered.
+    DatedRecoveries: V7,
+    /// Invalid reports can be taken out of a job before it is sent.
+    Sifting: V7,
+    /// Control keeps a Helper's public keys, and not only their names.
+    HelperConfigs: V7,
     /// A lane can give up the reports that a recovery has lost.
     WriteOffs: V7,
     /// Every node tells a lane's leader how much finished log it keeps.

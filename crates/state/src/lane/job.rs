@@ -114,19 +114,23 @@ impl Job {
         }))
     }
 
-    /// The job that sends the members at `kept`, which are in order, again from `retry_at` on.
-    pub(super) fn successor(self, kept: &[u32], retry_at: Time) -> Option<Self> {
+    /// A job of the members at `kept`, which are in order, unless there are none.
+    pub(super) fn with_only(self, kept: &[u32]) -> Option<Self> {
         let positions = *kept.first()?..kept.last()? + 1;
+        let skipped = positions.clone().filter(|position| kept.binary_search(position).is_err()).collect();
+        Some(Self { positions, skipped, ..self })
+    }
+
+    /// The job that sends those members again from `retry_at` on.
+    pub(super) fn successor(self, kept: &[u32], retry_at: Time) -> Option<Self> {
         Some(Self {
-            skipped: positions.clone().filter(|position| kept.binary_search(position).is_err()).collect(),
-            positions,
             is_refused: false,
             sends_in_doubt: 0,
             accepted_when_invalid: None,
             retry_at: Some(retry_at),
             // The operator has not seen the answers to this job.
             encoding: if self.encoding == Self::WAIVED_ENCODING { 1 } else { self.encoding },
-            ..self
+            ..self.with_only(kept)?
         })
     }
 }

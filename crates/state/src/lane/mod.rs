@@ -36,7 +36,7 @@ pub use self::{
     job::Job,
     queue::{BLOCK_BYTES, Filter, QueueKey, QueueName, Run, Stamp, Stretch},
     section::{Contents, Origin, Section, Stored},
-    selected::{CutJob, ReadTally, Tally},
+    selected::{CutJob, ReadTally, SiftJob, Tally},
     store::{HoldUploads, NotStarted, Store},
     work::{
         Backlog, OpenJob, ReadBacklog, ReadBacklogBytes, ReadJob, ReadOldest, ReadOldestMany, ReadWaiting,
@@ -299,6 +299,7 @@ impl Machine for Lane {
                 })
             }),
             CutJob::TAG => message.answer(|command| self.cut_job(command)),
+            SiftJob::TAG => message.try_answer(|command| self.sift_job(command)),
             GateJob::TAG => message.answer(|command| self.gate_job(command)),
             NoteInvalid::TAG => message.answer(|command| self.note_invalid(command)),
             NoteRefusal::TAG => message.answer(|command| self.note_refusal(command)),

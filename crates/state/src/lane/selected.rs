@@ -1,15 +1,36 @@
 //! What a lane does for a task whose batches the Leader [selects](crate::control::TakePlaces).
 
-use dap::{BatchNumber, Bucket, JobId};
+use std::io;
+
+use dap::{BatchNumber, Bucket, JobId, Reason};
 use serde::{Deserialize, Serialize};
+use serde_with::{As, Same};
 
 use super::{Job, Lane};
-use crate::{TaskKey, aggregates::ReadFills, message::requests};
+use crate::{TaskKey, aggregates::ReadFills, format::StoredLayout, message::requests};
 
 requests! {
     since V6;
     Command CutJob => Option<Job>;
     Query ReadTally => Tally;
+}
+
+requests! {
+    since V7;
+    Command SiftJob => bool;
+}
+
+/// Closes a job that no send may have left, rejects some of its reports, and puts any others in a new job. The reply says whether
+/// that happened.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SiftJob {
+    /// The job to close.
+    pub id: JobId,
+    /// The position and bucket of each invalid report, in order, and what is wrong with it.
+    #[serde(with = "As::<Vec<(Same, Same, StoredLayout)>>")]
+    pub invalid: Vec<(u32, Bucket, Reason)>,
+    /// The ID of the new job.
+    pub rest: JobId,
 }
 
 /// Shortens a job to its places in a batch, which comes before its first send. It is safe to repeat. The reply is the job,
@@ -53,6 +74,23 @@ impl Lane {
             self.pending.insert_job(rest, others);
         }
         self.pending.jobs().get(&id).cloned()
+    }
+
+    pub(super) fn sift_job(&mut self, SiftJob { id, invalid, rest }: SiftJob) -> io::Result<bool> {
+        let is_sound = |job: &Job| {
+            job.sends_in_doubt == 0
+                && invalid.is_sorted_by(|a, b| a.0 < b.0)
+                && invalid.iter().all(|&(position, ..)| job.has_member(position))
+        };
+        let job = self.pending.jobs().get(&id).is_some_and(is_sound).then(|| self.pending.remove_job(id));
+        let Some(job) = job.flatten() else { return Ok(false) };
+        for &(_, bucket, reason) in &invalid {
+            self.live_account(job.task, bucket).map_or(Ok(()), |account| account.reject(reason))?;
+        }
+        let kept =
+            Vec::from_iter(job.members().filter(|at| invalid.binary_search_by_key(at, |it| it.0).is_err()));
+        job.with_only(&kept).into_iter().for_each(|job| self.pending.insert_job(rest, job));
+        Ok(true)
     }
 
     pub(super) fn tally(&self, ReadTally { task, batch, mut jobs }: ReadTally) -> Tally {

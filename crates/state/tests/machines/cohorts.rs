@@ -127,6 +127,18 @@ fn a_task_that_nobody_collects_keeps_every_id_in_a_state_that_stops_growing() {
 
 #[test]
 fn a_forgotten_id_is_refused_under_its_own_time_and_is_new_under_another() {
+    assert_eq!(claim_again_after_millions(), [Claimed::Collected, Claimed::Won]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic = "the ID counts again"]
+fn an_id_counts_once_however_many_are_collected_after_it() {
+    assert!(!claim_again_after_millions().contains(&Claimed::Won), "the ID counts again");
+}
+
+/// Claims a collected ID under its own time and under another.
+fn claim_again_after_millions() -> Vec<Claimed> {
     let (control, shard) = (&mut control(Role::Leader, 1), &mut empty());
     shard.apply(1, &Switch.encode_for(Format::V5)).unwrap();
     let lasting = |key, owner| Claim { key, owner, expiry: Expiry::at(NOW.plus(86_400)) };
@@ -138,5 +150,5 @@ fn a_forgotten_id_is_refused_under_its_own_time_and_is_new_under_another() {
     collect(control, shard, NEXT);
     shard.run(&Close { tasks: Vec::new(), watermark: Some(NOW.plus(2 * 3600)) });
     let again = [BUCKET, Bucket(NEXT.0 + 1)].map(|bucket| (TASK, bucket, lasting(1, 2)));
-    assert_eq!(shard.run(&Claims::from_iter(again)), [Claimed::Collected, Claimed::Won]);
+    shard.run(&Claims::from_iter(again))
 }

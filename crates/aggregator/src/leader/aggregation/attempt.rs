@@ -16,7 +16,7 @@ use super::{
     lane_client::{LaneClient, Replica},
     places::KnownPlaces,
     ration::ResendRation,
-    trial::FREE_REJECTIONS,
+    sieve::Sieve,
 };
 use crate::{
     batching::claims::ClaimBatcher,
@@ -43,6 +43,7 @@ pub(crate) struct JobContext {
     pub(super) contacts: Arc<Contacts>,
     pub(super) dates: DateTests,
     pub(super) places: KnownPlaces,
+    pub(super) sieve: Sieve,
     pub claims: ClaimBatcher,
     pub(super) verify_limiter: VerifyLimiter,
     resends: ResendRation,
@@ -61,6 +62,7 @@ impl JobContext {
             contacts: Arc::new(Contacts::new(helper)),
             dates: DateTests::default(),
             places: KnownPlaces::default(),
+            sieve: Sieve::default(),
             claims: ClaimBatcher::new(core, &memory),
             verify_limiter: VerifyLimiter::new(&core.settings),
             resends: ResendRation::default(),
@@ -101,6 +103,9 @@ impl Attempt {
     pub(super) async fn finish(&self, task: &KnownTask, outcome: FinishJob) -> Result<(), Failure> {
         self.core.metrics.jobs_finished.inc();
         self.core.note_verdicts(self.task, outcome.aggregated(), outcome.rejected());
+        if task.dap().is_leader_selected() {
+            self.context.sieve.note_outcome(self.task, &outcome);
+        }
         let has_verdicts = outcome.aggregated() > 0 || outcome.rejected().next().is_some();
         let outcome = state::Stamped { resets: task.closed.resets(), command: outcome };
         if self.context.lanes.finish_job(self.lane, &outcome).await? && has_verdicts {
@@ -125,9 +130,14 @@ impl Attempt {
         Err(TransientError::Busy("the disks are down to their reserve, so failing jobs are resent slowly"))
     }
 
-    /// Whether the task has counted nothing, and losing `count` more reports would take it past [`FREE_REJECTIONS`].
-    pub(super) async fn risks_many(&self, task: &Arc<KnownTask>, count: u64) -> Result<bool, TransientError> {
-        self.context.contacts.of(task).has_only_rejected((FREE_REJECTIONS + 1).saturating_sub(count)).await
+    /// Whether the task has counted nothing, and losing `count` more reports would take its rejections past `most`.
+    pub(super) async fn risks_over(
+        &self,
+        most: u64,
+        task: &Arc<KnownTask>,
+        count: u64,
+    ) -> Result<bool, TransientError> {
+        self.context.contacts.of(task).has_only_rejected((most + 1).saturating_sub(count)).await
     }
 
     /// Raises the alarm that `failure` calls for, if any.

@@ -37,15 +37,20 @@ struct Tested {
 
 impl DateTests {
     /// Whether the Helper would call a report too early that has the timestamp of `prober`. It is tested unless that
-    /// is known. The test covers the keys that the job has `named` too.
+    /// is known. The test covers the keys that the job has `named` too. A job that `is_waived` passes more, and so shares none.
     pub(super) async fn is_too_early(
         &self,
         prober: Prober<'_>,
         named: &BTreeSet<u8>,
+        is_waived: bool,
     ) -> Result<bool, PeerError> {
         let date = prober.now;
         let asked = Instant::now();
-        let tested = self.0.lock().entry(prober.task.key).or_default().clone();
+        let tested = if is_waived {
+            Arc::default()
+        } else {
+            self.0.lock().entry(prober.task.key).or_default().clone()
+        };
         if let Some(outcome) = tested.known.lock().judge_job(date, named, asked) {
             return outcome;
         }
@@ -54,7 +59,7 @@ impl DateTests {
             return outcome;
         }
         let (called, _) =
-            prober.client.at_any_address(prober.task, |base| prober.test_date(base, named)).await;
+            prober.client.at_any_address(prober.task, |base| prober.test_date(base, named, is_waived)).await;
         let mut known = tested.known.lock();
         let is_too_early = known.note(date, called.outcome, Instant::now())?;
         if !is_too_early {

@@ -11,7 +11,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use dap::{JobId, Reason, Time};
-use state::{TaskKey, control::Phase, lane::TaskWork};
+use state::{
+    TaskKey,
+    control::Phase,
+    lane::{Stretch, TaskWork},
+};
 
 use super::{
     attempt::{Attempt, Failure},
@@ -57,15 +61,19 @@ impl Wait {
     }
 }
 
-/// What a job of these `reports` must wait for, if anything.
+/// What a job of these `reports` must wait for, if anything. They lie in `stretches`.
 pub(super) fn wait_of<'a>(
     attempt: &Attempt,
     task: TaskKey,
+    stretches: &[Stretch],
     reports: impl Iterator<Item = &'a Head> + Clone,
 ) -> Option<Wait> {
     let cache = attempt.core.cache()?;
     let task = cache.task_by_key(task)?;
-    let awaited = Some(task.partner.awaited_keys()).filter(|keys| !keys.is_empty())?;
+    let mut awaited = Some(task.partner.awaited_keys()).filter(|keys| !keys.is_empty())?;
+    awaited.retain(|&id| {
+        task.partner.key_replaced_at(id).is_none_or(|at| stretches.iter().any(|it| it.run.since.time <= at))
+    });
     let is_v5 = attempt.context.contacts.of(task).is_v5() == Some(true);
     let reports = reports.map(|head| (head.helper_key_id, head.time));
     Wait::of(task, |key| awaited.contains(&key), reports, is_v5).filter(|wait| !wait.is_over(&cache))

@@ -17,8 +17,11 @@ use dap::{BatchId, JobId, Time};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use state::{
-    Capability, GroupId, TaskKey,
-    control::{Occupancy, Places, ReadNumberDue, ReadPlaces, ReturnPlaces, TakePlaces},
+    BucketState, Capability, GroupId, TaskKey,
+    control::{
+        MayHaveExpired, Occupancy, Places, ReadNumberDue, ReadPlaces, ReturnPlaces, TakePlaces,
+        TakeTimelyPlaces,
+    },
     lane::{CutJob, ReadTally, Tally},
 };
 use tokio::time::{Instant, sleep};
@@ -47,8 +50,17 @@ pub(super) struct KnownPlaces {
     holders: Mutex<BTreeMap<TaskKey, BTreeSet<JobId>>>,
     /// The tasks in which each lane's jobs may hold places.
     unsettled: Mutex<BTreeSet<(GroupId, TaskKey)>>,
-    /// See [`ReadNumberDue`].
-    numbers_due: Mutex<BTreeMap<TaskKey, Time>>,
+    /// What each task's jobs last waited for, other than a free place.
+    delays: Mutex<BTreeMap<TaskKey, Delay>>,
+}
+
+/// Why a task's jobs wait for the clock.
+#[derive(Clone, Copy)]
+pub(super) enum Delay {
+    /// It must pass the task's skipped numbers, and does so at [this time](ReadNumberDue).
+    NumberDue(Time),
+    /// See [`MayHaveExpired`]. That ends when the time is proven, or the clocks are set back.
+    Expiry,
 }
 
 struct Waiter<'a>(&'a KnownPlaces, TaskKey);
@@ -63,10 +75,13 @@ impl KnownPlaces {
         self.holders.lock().values().flatten().copied().collect()
     }
 
-    /// The tasks whose jobs wait for the clock to pass their skipped numbers, with the time when it does.
-    pub(super) fn awaiting_numbers(&self, now: Time) -> BTreeMap<TaskKey, Time> {
-        let mut all = self.numbers_due.lock();
-        all.retain(|_, due| now < *due);
+    /// The tasks whose jobs wait for the clock.
+    pub(super) fn delays(&self, core: &Core) -> BTreeMap<TaskKey, Delay> {
+        let mut all = self.delays.lock();
+        all.retain(|_, delay| match *delay {
+            Delay::NumberDue(due) => core.clock.not_seen_to_step_forward() < Some(due),
+            Delay::Expiry => core.clock.is_stepping(),
+        });
         all.clone()
     }
 
@@ -123,10 +138,10 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
     let new_batch = BatchId([random(), random()].as_flattened().try_into().expect("each half has 16 bytes"));
     let now = core.clock.not_seen_to_step_forward().ok_or(TransientError::Starting)?;
     let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch, now };
-    let Some(mut places) = core.propose_idempotent(GroupId::CONTROL, &command).await? else {
+    let Some(mut places) = ask(context, command).await? else {
         if core.can(Capability::DueNumbers) && core.cache().is_some_and(|it| it.metadata.has_gone_back()) {
             let due = core.read(GroupId::CONTROL, &ReadNumberDue(task)).await?;
-            context.places.numbers_due.lock().insert(task, due);
+            context.places.delays.lock().insert(task, Delay::NumberDue(due));
         }
         return Err(Failure::NoPlace);
     };
@@ -135,14 +150,36 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
     if places.count < loaded.job.count() {
         let cut = CutJob { id, keep: places.count, rest: JobId(random()) };
         let Some(job) = core.propose(lane, &cut).await? else { return Ok(None) };
+        context.sieve.note_cut(task, id, cut.rest);
         loaded.job = job;
     }
     let latest = loaded.job.members().map(|at| buckets[at as usize]).fold(first, Ord::max);
     if latest > places.first && core.can(Capability::RedatedPlaces) {
         let command = TakePlaces { count: places.count, first: latest, ..command };
-        places = core.propose_idempotent(GroupId::CONTROL, &command).await?.ok_or(Failure::NoPlace)?;
+        places = ask(context, command).await?.ok_or(Failure::NoPlace)?;
+    }
+    // An expiry ends a batch only if it finds the job's places held. After an earlier one, the lane would drop the job at any
+    // moment, and its places would be given again, though the Helper had filled them.
+    let cache = core.refresh().await?;
+    if cache.task_by_key(task).is_none_or(|task| task.closed.state(latest) == BucketState::Expired) {
+        return Err(Failure::NoPlace);
     }
     Ok(Some(places))
+}
+
+async fn ask(
+    JobContext { core, places: known, .. }: &JobContext,
+    take: TakePlaces,
+) -> Result<Option<Places>, Failure> {
+    if !core.can(Capability::RedatedPlaces) {
+        return Ok(core.propose_idempotent(GroupId::CONTROL, &take).await?);
+    }
+    let (proven, shown) = core.clock.proven().zip(core.now()).ok_or(TransientError::Starting)?;
+    let reply = core.propose_idempotent(GroupId::CONTROL, &TakeTimelyPlaces { take, proven, shown }).await?;
+    reply.map_err(|MayHaveExpired| {
+        known.delays.lock().insert(take.task, Delay::Expiry);
+        Failure::NoPlace
+    })
 }
 
 /// Settles the places of the lane's jobs soon after they end. It runs on the lane's leader, and begins with every task, since the

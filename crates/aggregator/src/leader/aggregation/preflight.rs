@@ -75,7 +75,7 @@ impl<'a> Preflight<'a> {
 
     /// Whether a job of `count` reports would risk too many, so that the task is on [trial](super::trial).
     pub(super) async fn is_on_trial(&self, count: u64) -> Result<bool, TransientError> {
-        Ok(self.is_undescribed() && self.attempt.risks_many(self.task, count).await?)
+        Ok(self.is_undescribed() && self.attempt.risks_over(REPORTS_A_TURN, self.task, count).await?)
     }
 
     fn is_undescribed(&self) -> bool {
@@ -113,6 +113,7 @@ impl<'a> Preflight<'a> {
     pub(super) async fn test_dates(
         &mut self,
         reports: &[&Head],
+        is_waived: bool,
         hold: impl FnOnce(Bucket) -> Hold,
     ) -> Result<(), Failure> {
         let (Ok(_), Some(latest)) = (&self.tested, reports.iter().map(|head| head.time).max()) else {
@@ -129,7 +130,7 @@ impl<'a> Preflight<'a> {
             named.extend(reports.iter().map(|head| head.helper_key_id));
             named.retain(|&id| task.helper_keys.iter().any(|key| key.name.id == id));
         }
-        match self.attempt.context.dates.is_too_early(prober, &named).await {
+        match self.attempt.context.dates.is_too_early(prober, &named, is_waived).await {
             Ok(false) => {}
             Ok(true) => {
                 // No job goes whose reply would show the Helper's clock, so the next test must.

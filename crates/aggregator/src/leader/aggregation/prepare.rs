@@ -152,6 +152,24 @@ impl PreparedJob {
         }
     }
 
+    /// How many reports it has, sent or not.
+    pub(super) fn count(&self) -> usize {
+        self.members.len()
+    }
+
+    /// The position, bucket and reason of each report that the Helper has `rejected` or that is not sent, in order.
+    pub(super) fn with_own_rejections(
+        &self,
+        mut rejected: Vec<(usize, Reason)>,
+    ) -> Vec<(u32, Bucket, Reason)> {
+        rejected.extend(&self.rejected);
+        rejected.sort_unstable_by_key(|&(at, _)| at);
+        rejected
+            .into_iter()
+            .map(|(at, reason)| (self.members[at].position, self.members[at].bucket, reason))
+            .collect()
+    }
+
     /// The job's outcome, given a verdict on each report that was sent.
     pub(super) fn outcome(self, id: JobId, verdicts: Verdicts, answered: bool) -> FinishJob {
         let mut accepted = BTreeMap::<Bucket, Vec<usize>>::new();

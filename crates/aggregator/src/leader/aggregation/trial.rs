@@ -1,7 +1,7 @@
 //! Bounds what a difference can cost that no test shows, such as a wrong verify key at a Helper of other software.
 //!
 //! A Helper's rejection is final. So a task that has counted nothing, and whose Helper has not described it, risks only
-//! [`FREE_REJECTIONS`] reports. Then it is *on trial*: each lane sends a few reports at a time, and the first that counts
+//! [`REPORTS_A_TURN`] reports. Then it is *on trial*: each lane sends a few reports at a time, and the first that counts
 //! frees the rest. Junk looks the same, and must not stop the task. So the [turns](Turn) look for a valid report in three ways.
 //! They send nothing while the Helper rejects a valid report of the Leader's own, which no junk can bring about.
 
@@ -13,8 +13,6 @@ use state::{
 };
 use tokio::time::Instant;
 
-/// How many reports a task may have rejected before any has counted.
-pub(super) const FREE_REJECTIONS: u64 = 100;
 /// The most reports that one turn sends.
 pub(super) const REPORTS_A_TURN: u64 = 8;
 /// The wait between two turns is a tenth of the trial so far, within these bounds.

@@ -55,6 +55,9 @@ pub(crate) struct Contact {
     testing: tokio::sync::Mutex<()>,
     /// The rejections in the last reading of the ledger, and until when that stands. Held while the ledger is read.
     rejections: tokio::sync::Mutex<Option<(u64, Instant)>>,
+    /// Whether it has rejected the last of the Leader's own valid reports that it has verified, and when the last such test
+    /// ended. Held during one, so that all who wait share its outcome.
+    rejects_valid: tokio::sync::Mutex<(Option<bool>, Option<Instant>)>,
 }
 
 #[derive(Default)]
@@ -66,8 +69,6 @@ struct Knowledge {
     /// The Helper has accepted a report, so it can no longer be repaired. This node's own jobs show that, and it is
     /// looked up when a test shows a difference.
     is_working: bool,
-    /// Whether it has rejected the last of the Leader's own valid reports that it has verified.
-    rejects_valid: Option<bool>,
     /// Which side to mend, once the waiting reports have shown it.
     remedy: Remedy,
     is_clock_wrong: bool,
@@ -128,6 +129,7 @@ impl Contacts {
             knowledge: Mutex::default(),
             testing: Default::default(),
             rejections: Default::default(),
+            rejects_valid: Default::default(),
         });
         contacts.insert(task.key, contact.clone());
         contact
@@ -336,12 +338,12 @@ impl Contact {
 
     /// Whether the Helper has [rejected a valid report](super::own_report), and accepted none since. It is tested until it has.
     pub(crate) async fn rejects_valid_reports(&self, prober: Prober<'_>) -> Result<bool, TransientError> {
-        if self.knowledge.lock().rejects_valid == Some(false) {
-            return Ok(false);
+        let asked = Instant::now();
+        let (known, tested_at) = &mut *self.rejects_valid.lock().await;
+        if *known != Some(false) && *tested_at <= Some(asked) {
+            *known = prober.rejects_valid_reports().await?.or(*known);
+            *tested_at = Some(Instant::now());
         }
-        let shown = prober.rejects_valid_reports().await?;
-        let known = &mut self.knowledge.lock().rejects_valid;
-        *known = shown.or(*known);
         Ok(*known == Some(true))
     }
 

@@ -1,12 +1,16 @@
 //! The Leader's part in finding the keys that its Helper has [lost](crate::lost_keys).
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use crypto::hpke::Recipient;
 use dap::{Dialect, HpkeConfig, Reason, Task, Time};
 use futures::future::join_all;
 use state::{
-    GroupId,
-    control::{ClusterMetadata, HelperKey, KeyName, NoteHelperKeys, Partner},
+    Capability, GroupId,
+    control::{
+        ClusterMetadata, HelperConfig, HelperKey, KeyName, NoteHelperConfigs, NoteHelperKeys, Partner,
+        ReadHelperConfigs,
+    },
 };
 
 use super::{
@@ -30,6 +34,8 @@ const ASK_ANYWAY_SECS: u64 = 60;
 pub(super) struct Polled {
     /// The keys in the last reply.
     pub keys: Vec<KeyName>,
+    /// The same, whole.
+    configs: Arc<[HpkeConfig]>,
     /// They have since come again, from every address that gave any keys. Only then are they believed, of a Helper that cannot
     /// be asked. An address that is down has no say, since reports go on through the others.
     is_confirmed: bool,
@@ -46,7 +52,8 @@ impl Polled {
     ) {
         let keys = names_in(reply);
         let is_known = keys.iter().all(|name| self.keys.contains(name));
-        *self = Self { is_confirmed: self.is_confirmed && is_known, keys };
+        let configs = HpkeConfig::decode_list(reply).unwrap_or_default().into();
+        *self = Self { is_confirmed: self.is_confirmed && is_known, keys, configs };
         if confirms && !self.is_confirmed && !self.keys.is_empty() {
             let ask = |base: &'_ String| {
                 let base = base.clone();
@@ -94,16 +101,65 @@ fn names_unknown_keys(task: &Task) -> bool {
         || task.options.dialect == Some(Dialect::Janus09)
 }
 
+/// Whether other software has put a key that is not `known` in the place of this one, among those that it has `given`.
+fn is_displaced(key: &HelperKey, given: &[KeyName], known: &[HelperKey]) -> bool {
+    let is_new = |name: &KeyName| known.iter().all(|key| key.name != *name);
+    !given.contains(&key.name) && given.iter().any(|name| name.id == key.name.id && is_new(name))
+}
+
+/// Whether the key with this `name` is new, or was first seen after an `earlier` one.
+fn follows(known: &[HelperKey], name: KeyName, earlier: &HelperKey) -> bool {
+    known.iter().take_while(|key| *key != earlier).all(|key| key.name != name)
+}
+
+/// How other software is tested for a key.
+#[derive(Clone, Copy)]
+pub(super) enum KeyTest<'a> {
+    /// It [says](names_unknown_keys) if it has no key with this ID.
+    ById(u8),
+    /// It must decrypt a share for this key.
+    ByUse(&'a HpkeConfig),
+}
+
+/// The tests for the keys of one task's Helper. It holds the keys that control has kept, if the tests need them.
+struct KeyTests(Option<Vec<HelperConfig>>);
+
+impl KeyTests {
+    /// Also has control keep the keys that were `polled`, since the Helper will not give them again once they are retired.
+    async fn of(client: &HelperClient, task: &KnownTask, polled: &Polled) -> Result<Self, TransientError> {
+        let core = &client.core;
+        if names_unknown_keys(task.dap()) {
+            return Ok(Self(None));
+        } else if !core.can(Capability::HelperConfigs) {
+            return Ok(Self(Some(Vec::new())));
+        }
+        let kept = core.read(GroupId::CONTROL, &ReadHelperConfigs(task.key)).await?;
+        let given =
+            polled.configs.iter().take(lost_keys::MOST_ADVERTISED).filter(|it| Recipient::new(it).is_ok());
+        let given = Vec::from_iter(given.map(|it| HelperConfig(lost_keys::name_of(it), it.clone())));
+        if polled.is_confirmed && !given.iter().all(|it| kept.contains(it)) {
+            core.propose_idempotent(GroupId::CONTROL, &NoteHelperConfigs(task.key, given)).await?;
+        }
+        Ok(Self(Some(kept)))
+    }
+
+    fn get(&self, name: KeyName) -> Option<KeyTest<'_>> {
+        let Some(kept) = &self.0 else { return Some(KeyTest::ById(name.id)) };
+        kept.iter().find(|it| it.0 == name).map(|it| KeyTest::ByUse(&it.1))
+    }
+}
+
 /// Tests other software for each known key that is missing from its `reply` from `hpke_config`, before jobs go to it. Its
 /// rejections are final, so a backlog must not outrun the next poll. It fails if one of them may be lost, and this node's jobs
-/// would not wait for it. Otherwise jobs go on without control. A key is tested only if its ID `matters`.
+/// would not wait for it. Otherwise jobs go on without control, unless a test needs a key that it keeps. A key is tested only if
+/// its ID `matters`.
 pub(super) async fn review_before_jobs(
     prober: Prober<'_>,
     reply: &[u8],
     matters: impl Fn(u8) -> bool,
 ) -> Result<(), PeerError> {
     let Prober { client, timeout, .. } = prober;
-    if !names_unknown_keys(prober.task.dap()) {
+    if !names_unknown_keys(prober.task.dap()) && !client.core.can(Capability::HelperConfigs) {
         return Ok(());
     }
     let (core, given) = (&client.core, names_in(reply));
@@ -112,10 +168,14 @@ pub(super) async fn review_before_jobs(
         key.lost_at.is_none() && matters(key.name.id) && given.iter().all(|name| name.id != key.name.id)
     };
     let mut lost = Vec::new();
-    for key in task.helper_keys.iter().filter(is_missing) {
-        let is_lost =
-            client.at_any_address(task, |base| prober.lacks_key(base, key.name.id)).await.0.outcome?;
-        lost.extend(is_lost.then_some(key.name));
+    let missing = Vec::from_iter(task.helper_keys.iter().filter(is_missing).map(|key| key.name));
+    if !missing.is_empty() {
+        let tests = KeyTests::of(client, task, &Polled::default()).await.map_err(PeerError::unavailable)?;
+        for name in missing {
+            let Some(test) = tests.get(name) else { continue };
+            let is_lost = client.at_any_address(task, |base| prober.lacks_key(base, test)).await.0.outcome?;
+            lost.extend(is_lost.then_some(name));
+        }
     }
     let has_new = given.iter().any(|name| task.helper_keys.iter().all(|key| key.name != *name));
     if lost.is_empty() && (!has_new || task.helper_keys.is_empty()) {
@@ -123,7 +183,12 @@ pub(super) async fn review_before_jobs(
     }
     let mut polled = Polled::default();
     polled.note(&task.dap().hpke_config_resource(), reply, true, (client, task, timeout)).await;
-    let advertised = if polled.is_confirmed { &given[..] } else { &[] };
+    if polled.is_confirmed && core.can(Capability::HelperConfigs) {
+        let displaced = task.helper_keys.iter().filter(|key| is_displaced(key, &given, &task.helper_keys));
+        lost.extend(displaced.map(|key| key.name));
+    }
+    let is_kept = polled.is_confirmed && KeyTests::of(client, task, &polled).await.is_ok();
+    let advertised = if is_kept { &given[..] } else { &[] };
     let is_lost = |key: &HelperKey| key.lost_at.is_some() || lost.contains(&key.name);
     let now = core.time_bounds().map_err(PeerError::unavailable)?.now;
     let new = lost_keys::revise(&task.helper_keys, advertised, is_lost, now);
@@ -148,6 +213,8 @@ pub(super) struct Review {
     is_other_under_09: bool,
     /// The time, in steps of the gap between two inquiries.
     round: u64,
+    /// The minute, if this round begins one. One retired key is then tested, in turn.
+    minute: Option<u64>,
 }
 
 impl Review {
@@ -160,6 +227,7 @@ impl Review {
             vouches: task.partner.is_splitsum(),
             is_other_under_09: !gives_digest && task.dap().draft.rules().key_request_names_task,
             round: now.0 / gap,
+            minute: (now.0 % ASK_ANYWAY_SECS < gap).then_some(now.0 / ASK_ANYWAY_SECS),
         }
     }
 
@@ -190,7 +258,7 @@ impl Review {
             let note = NoteHelperKeys { task: task.key, old: self.known.clone(), new };
             client.core.propose(GroupId::CONTROL, &note).await.ok().filter(|&is_noted| is_noted)?;
         }
-        (!is_blocked).then_some(self)
+        (!is_blocked || !self.vouches).then_some(self)
     }
 
     /// What can be found out of a Helper that does not vouch, unless it gives no keys and none can be seen to return.
@@ -202,7 +270,10 @@ impl Review {
         timeout: Duration,
     ) -> anyhow::Result<Option<Answer>> {
         let mut polled = self.polled.clone();
-        if self.is_other_under_09 {
+        // The last poll may be older than a loss that a job's test has found.
+        if self.is_other_under_09
+            || known.iter().any(|key| key.lost_at.is_some() && polled.keys.contains(&key.name))
+        {
             let resource = task.dap().hpke_config_resource();
             let fetch = async |base| {
                 let outcome =
@@ -213,27 +284,45 @@ impl Review {
             polled = Polled::default();
             polled.note(&resource, reply.body(), true, (client, task, timeout)).await;
         }
-        let may_return = names_unknown_keys(task.dap()) && self.known.iter().any(|key| key.lost_at.is_some());
+        let tests = KeyTests::of(client, task, &polled).await?;
+        let may_return = self.known.iter().any(|key| key.lost_at.is_some() && tests.get(key.name).is_some());
         if polled.keys.is_empty() && !may_return {
             return Ok(None);
         }
         let now = client.core.now().ok_or(TransientError::Starting)?;
         let prober = Prober { client, task, now, timeout, is_patient: false };
         let has_changed = polled.keys.iter().any(|name| known.iter().all(|key| key.name != *name));
-        let mut lost = Vec::new();
-        // Other software cannot be asked to leave an ID, so refusing one that it advertises would stop every upload.
-        for key in known.iter().filter(|key| polled.keys.iter().all(|name| name.id != key.name.id)) {
+        let is_replaced = |key: &&HelperKey| match key.lost_at {
+            Some(_) => {
+                !polled.keys.contains(&key.name)
+                    && polled.keys.iter().any(|name| name.id == key.name.id && follows(known, *name, key))
+            }
+            None => polled.is_confirmed && self.known.contains(key) && is_displaced(key, &polled.keys, known),
+        };
+        let replaced =
+            known.iter().filter(is_replaced).filter(|_| client.core.can(Capability::HelperConfigs));
+        let mut lost = Vec::from_iter(replaced.map(|key| key.name));
+        let retired =
+            Vec::from_iter(known.iter().filter(|key| polled.keys.iter().all(|name| name.id != key.name.id)));
+        // A key that is deleted on purpose should be refused before any upload for it is acknowledged, and holds up a job.
+        let held = Vec::from_iter(retired.iter().filter(|key| key.lost_at.is_none()).map(|key| key.name));
+        let in_turn =
+            self.minute.and_then(|it| it.checked_rem(held.len() as u64)).map(|at| held[at as usize]);
+        for key in retired {
             // Each test leaves a row in the Helper's ledger, so a key is tested only while there is cause.
             let has_cause = has_changed
+                || in_turn == Some(key.name)
                 || key
                     .lost_at
                     .is_some_and(|lost| now < task.settings.remembers_until(task.dap().bucket_of(lost)));
-            let is_lost = if !names_unknown_keys(task.dap()) || !has_cause {
-                key.lost_at.is_some()
-            } else if key.lost_at.is_some() {
-                !client.at_any_address(task, |base| prober.has_key_again(base, key.name.id)).await.0.outcome?
-            } else {
-                client.at_any_address(task, |base| prober.lacks_key(base, key.name.id)).await.0.outcome?
+            let is_lost = match tests.get(key.name).filter(|_| has_cause) {
+                None => key.lost_at.is_some(),
+                Some(test) if key.lost_at.is_some() => {
+                    !client.at_any_address(task, |base| prober.has_key_again(base, test)).await.0.outcome?
+                }
+                Some(test) => {
+                    client.at_any_address(task, |base| prober.lacks_key(base, test)).await.0.outcome?
+                }
             };
             lost.extend(is_lost.then_some(key.name));
         }

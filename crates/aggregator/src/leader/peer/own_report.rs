@@ -3,12 +3,12 @@
 //! Only a valid report shows the difference, and only one that the Leader has made is known to be valid. A Helper may drop
 //! that of the year 2000 unverified. Then the Leader makes one of the oldest date that the Helper does verify, where it is least
 //! likely to share a batch with real reports. A sound Helper counts it, so control [records](OwnReport) it first, and its batch
-//! is [corrected](crate::leader::collection::offsets). At most one of a task ever counts.
+//! is [corrected](crate::leader::collection::offsets). No more are made once one is known to have counted.
 
 use dap::{HpkeConfig, Reason, ReportId, Time};
 use state::{
     BucketState, Capability, GroupId,
-    control::{NoteOwnReport, OwnReport, ReadOwnReport},
+    control::{DoubtOwnReport, NoteOwnReport, OwnReport, ReadOwnReport},
 };
 
 use super::{
@@ -47,7 +47,10 @@ impl Prober<'_> {
             _ => {}
         }
         let mut own = match last.filter(|it| it.is_counted.is_none()) {
-            Some(unanswered) => unanswered.clone(),
+            Some(unanswered) => {
+                self.doubt(unanswered, false).await?;
+                unanswered.clone()
+            }
             None => {
                 let shows_difference = last.is_some_and(|it| it.shows_difference);
                 let Some(time) = self.oldest_verified_date(base, &key, shows_difference).await? else {
@@ -61,6 +64,7 @@ impl Prober<'_> {
                     offset,
                     is_counted: None,
                     shows_difference,
+                    doubted: Vec::new(),
                 })
                 .await?
             }
@@ -70,6 +74,10 @@ impl Prober<'_> {
             let verdict = Self { now: own.time, ..self }.send_valid(base, &job).await;
             if own.shows_difference {
                 self.show_failure(own.id, verdict.as_ref().err());
+                let has_failed_before = own.doubted.iter().any(|it| it.id == own.id);
+                if verdict.is_err() && has_failed_before && self.send_padded(base, 0).await.outcome.is_ok() {
+                    self.doubt(&own, true).await?;
+                }
             }
             let verdict = verdict?;
             // A Helper that does not repeat its answers calls a replay what it has counted.
@@ -81,8 +89,16 @@ impl Prober<'_> {
         Ok((own.shows_difference || own.is_counted == Some(true)).then_some(own.shows_difference))
     }
 
-    /// Raises or ends the alarm for a test on which the task's reports wait. No other can take its place, since the Helper may
-    /// have counted it, and only one can be taken out of a batch.
+    /// Tells control that a send of the report has had no answer, unless it knows.
+    async fn doubt(self, own: &OwnReport, gives_up: bool) -> Result<(), PeerError> {
+        if !gives_up && own.doubted.iter().any(|it| it.id == own.id) {
+            return Ok(());
+        }
+        let command = DoubtOwnReport { task: self.task.key, id: own.id, gives_up };
+        self.client.core.propose_idempotent(GroupId::CONTROL, &command).await.map_err(PeerError::unavailable)
+    }
+
+    /// Raises or ends the alarm for a test on which the task's reports wait.
     fn show_failure(self, id: [u8; 16], error: Option<&PeerError>) {
         let (core, kind) = (&self.client.core, AlarmKind::JobRefused);
         let Some(error) = error else { return core.clear_alarm(kind, self.task.key) };

@@ -26,7 +26,7 @@ use super::{
     client::{Call, CallResult, HelperClient, PeerError, Purpose, Receipt},
     exchange::News,
     finding::{Agreement, Finding},
-    keys,
+    keys::{self, KeyTest},
 };
 use crate::{core::metadata::KnownTask, lost_keys, test_job};
 
@@ -251,7 +251,12 @@ impl Prober<'_> {
     ///
     /// With other software this precedes each job. So it fails if the Helper would reject the job's reports for a cause that may pass.
     /// Those reports are for the keys with the IDs `named`.
-    pub(crate) async fn test_date(self, base: &str, named: &BTreeSet<u8>) -> CallResult<DateVerdict> {
+    pub(crate) async fn test_date(
+        self,
+        base: &str,
+        named: &BTreeSet<u8>,
+        is_waived: bool,
+    ) -> CallResult<DateVerdict> {
         let test = async {
             let key =
                 if self.task.partner.is_splitsum() { None } else { self.key_before_job(base, named).await? };
@@ -267,6 +272,12 @@ impl Prober<'_> {
                 }
                 (Err(Reason::ReportDropped), _) if is_judged && self.drops_everything(base, &key).await? => {
                     Err(PeerError::unavailable("it drops a new test report"))
+                }
+                (Err(Reason::TaskExpired), _) if !is_waived && self.is_switched_off(base, &key).await? => {
+                    Err(PeerError::unavailable(
+                        "it says `task_expired` for every date. The reports count if its operator puts the end off. To \
+                         give them up, run `task settle`",
+                    ))
                 }
                 // Reports that are too old for the Helper, or after its end, gain nothing by waiting.
                 (Err(Reason::ReportDropped), _) => Ok(DateVerdict::Passed),
@@ -315,22 +326,37 @@ impl Prober<'_> {
         Ok(true)
     }
 
+    /// Whether a Helper that calls the task expired at this date does so at every earlier one. Janus 0.9 goes by its own clock,
+    /// and not by a report's date, so it would reject a backlog from before the end.
+    async fn is_switched_off(self, base: &str, key: &Option<HpkeConfig>) -> Result<bool, PeerError> {
+        let mut is_off = false;
+        for earlier in self.earlier() {
+            match earlier.try_broken_proof(base, key).await? {
+                Err(Reason::TaskExpired) => is_off = true,
+                // It may look at a report's age first.
+                Err(Reason::ReportDropped | Reason::TaskNotStarted) => break,
+                _ => return Ok(false),
+            }
+        }
+        Ok(is_off)
+    }
+
     fn at_present(self) -> Result<Self, PeerError> {
         Ok(Self { now: self.client.core.time_bounds().map_err(PeerError::unavailable)?.now, ..self })
     }
 
-    /// Whether the Helper says that it has no key with this ID. DAP-18 does not tell that from a share that does not decrypt.
-    pub(super) async fn lacks_key(self, base: &str, id: u8) -> CallResult<bool> {
-        let outcome = self.before_end().holds_key(base, id).await.map(|holds| holds == Some(false));
+    /// Whether the Helper shows that it lacks this key.
+    pub(super) async fn lacks_key(self, base: &str, key: KeyTest<'_>) -> CallResult<bool> {
+        let outcome = self.before_end().holds_key(base, key).await.map(|holds| holds == Some(false));
         CallResult { outcome, may_have_acted: false, connection_failed: false }
     }
 
     /// Whether the Helper shows that a lost key is back. It may look at the date first, so earlier ones are tried too.
-    pub(super) async fn has_key_again(self, base: &str, id: u8) -> CallResult<bool> {
+    pub(super) async fn has_key_again(self, base: &str, key: KeyTest<'_>) -> CallResult<bool> {
         let search = async {
             let last = self.before_end();
             for test in [vec![last], last.earlier()].concat() {
-                if let Some(holds) = test.holds_key(base, id).await? {
+                if let Some(holds) = test.holds_key(base, key).await? {
                     return Ok(holds);
                 }
             }
@@ -339,11 +365,23 @@ impl Prober<'_> {
         CallResult { outcome: search.await, may_have_acted: false, connection_failed: false }
     }
 
-    /// Whether the Helper tries to decrypt a share under this ID. It is `None` if its verdict is not about the key.
-    async fn holds_key(self, base: &str, id: u8) -> Result<Option<bool>, PeerError> {
-        Ok(match self.try_broken_proof(base, &Some(PrivateKey::generate().config(id))).await? {
-            Err(Reason::HpkeDecryptError) => Some(true),
-            Err(Reason::HpkeUnknownConfigId) => Some(false),
+    /// Whether the Helper holds the key. It is `None` if its verdict is not about that.
+    async fn holds_key(self, base: &str, key: KeyTest<'_>) -> Result<Option<bool>, PeerError> {
+        let config = match key {
+            KeyTest::ById(id) => PrivateKey::generate().config(id),
+            KeyTest::ByUse(config) => config.clone(),
+        };
+        Ok(match (key, self.try_broken_proof(base, &Some(config)).await?) {
+            (_, Err(Reason::HpkeUnknownConfigId)) => Some(false),
+            (KeyTest::ById(_), Err(Reason::HpkeDecryptError))
+            | (KeyTest::ByUse(_), Err(Reason::VdafVerifyError)) => Some(true),
+            // If the task's parameters differ, nothing decrypts under the advertised key either.
+            (KeyTest::ByUse(_), Err(Reason::HpkeDecryptError)) => {
+                let advertised = usable_key(&self.keys_for_tests(base).await?).ok();
+                let fails_too = advertised.is_some()
+                    && self.try_broken_proof(base, &advertised).await? == Err(Reason::HpkeDecryptError);
+                (!fails_too).then_some(false)
+            }
             _ => None,
         })
     }

@@ -524,7 +524,8 @@ fn admit(
     }
     admit_at(task, bounds, report.metadata.time, || {
         cache.metadata.admits_key(report.leader_share.config_id)
-            && !task.helper_keys.iter().any(|key| key.may_spoil(report.helper_share.config_id))
+            && (!task.helper_keys.iter().any(|key| key.may_spoil(report.helper_share.config_id))
+                || task.partner.key_replaced_at(report.helper_share.config_id).is_some())
     })
 }
 

@@ -101,6 +101,9 @@ fn a_send_that_the_last_release_took_back_is_in_doubt_after_the_upgrade() {
 fn a_report_that_gets_whole_jobs_refused_needs_one_order_under_dap_18_and_none_under_dap_09() {
     each_foreign(async |sim, task| {
         let (time, batch) = sim.past(task);
+        // A task that has counted nothing splits its first job before it sends it.
+        sim.store(task, time.minus(7200), 1).await;
+        sim.drain(task).await;
         let reports = sim.reports(task, time, 16);
         sim.wire.poison.lock().insert(reports[5].id);
         sim.upload(NodeId(1), &reports).await;

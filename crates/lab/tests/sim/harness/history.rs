@@ -395,6 +395,19 @@ impl History {
         let name = match Inquiry::decode(request.body()).expect("the Leader's inquiries decode") {
             Inquiry::Job(name, _) => name,
             Inquiry::Task | Inquiry::Keys(_) => return,
+            Inquiry::Sift(job) => {
+                let Some(Decided::Rejected(rejected)) = vouching::open(&task.settings, digest, reply.body())
+                else {
+                    panic!("R8: the Helper refuses to sift a sound job: {reply:?}");
+                };
+                let record = &mut *self.record.lock();
+                let reports = record.keys_of(task, &job);
+                for (key, reason) in rejected.into_iter().map(|(at, reason)| (reports[at as usize], reason)) {
+                    assert!(record.fates[&key].report.forgery.is_some(), "P1: a valid report is sifted out");
+                    record.fates.get_mut(&key).unwrap().verdict.get_or_insert(Err(reason));
+                }
+                return;
+            }
             Inquiry::Share(asked) => {
                 let share = vouching::open::<Bytes>(&task.settings, digest, reply.body());
                 assert_eq!(share.is_some(), reply.status().is_success(), "a share comes unsealed: {reply:?}");

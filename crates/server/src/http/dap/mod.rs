@@ -425,7 +425,7 @@ impl DapEndpoint {
     ) -> Result<Reply, Refusal> {
         let (task, headers) = (request.task, request.headers);
         let (body, digest, _memory) =
-            self.read_from_leader(request, Media::JobRequest, SMALL_BODY_BYTES).await?;
+            self.read_from_leader(request, Media::JobRequest, AggregationJobs::MAX_BODY_BYTES).await?;
         inquiry_reply(helper, task, headers, &body, digest).await
     }
 
@@ -510,7 +510,7 @@ async fn inquiry_reply(
     body: &[u8],
     digest: Digest,
 ) -> Result<Reply, Refusal> {
-    if let Some(Inquiry::Job(..)) = Inquiry::decode(body) {
+    if let Some(Inquiry::Job(..) | Inquiry::Sift(_)) = Inquiry::decode(body) {
         helper.check_generations(task, headers, named_leader(headers), agreed_token(headers)).await?;
     }
     let draft = task.dap().draft;

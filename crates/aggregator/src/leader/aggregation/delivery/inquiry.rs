@@ -56,7 +56,7 @@ impl Inquirer<'_> {
 }
 
 /// The verdicts on `prepared`, given the positions in its request that the Helper has `rejected`.
-pub(super) fn verdicts_of(prepared: &PreparedJob, rejected: &[(u32, Reason)]) -> Verdicts {
+pub(in super::super) fn verdicts_of(prepared: &PreparedJob, rejected: &[(u32, Reason)]) -> Verdicts {
     let mut verdicts = Verdicts::default();
     for (position, &(at, _)) in (0..).zip(&prepared.sent) {
         match rejected

@@ -45,7 +45,8 @@ pub(super) struct Facts {
     pub is_alone: bool,
     /// An operator has said that the Helper's answer is to be taken at its word.
     pub is_waived: bool,
-    /// It names a selected batch, and the cluster has gone back in time. So an earlier send may have had another body.
+    /// It names a selected batch, and the cluster has gone back in time since its reports came, or it is waived. So an earlier
+    /// send may have had another body.
     pub may_have_changed: bool,
     /// How many earlier attempts have failed.
     pub failures: u32,
