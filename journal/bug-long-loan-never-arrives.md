@@ -19,10 +19,10 @@ those lie within one of the standby's appends, so the loan still fits.
 **Two more causes.** The case still failed on a busy machine, where its uploads take over 30 s.
 
 - By then the groups had excused the node that was down. Only a quorum of the others can take it back, and the full one can write nothing. A voter
-  that is too full to begin its recovery now says so, and counts as empty for the recall. It asks the others before it takes part again, which ends
+  that is that full now stops and gives up its mark while the excused one answers, and counts as empty for the recall. It asks the others before it takes part again, which ends
   the recall, as for a disk that turns up. The model was not extended to this.
 - By then the full node had also deleted the start of its log, and a loan held only entries. A borrower now fetches the lender's snapshot first.
 
-A voter that fills up to the last byte while it runs keeps its mark, so an excused one still waits for it. `status` names the disk, and room ends that.
-The tests are the case with `--excused`, `an_excused_voter_is_recalled_for_one_that_is_too_full_to_recover` and
+A first version stopped only a rebooted voter, and until its disk had room. That could have kept it from freeing its own log.
+The tests are the case with `--excused`, both `an_excused_voter_is_recalled_for_one_that_…` and
 `a_snapshot_is_borrowed_from_a_full_node_that_has_deleted_the_entries`.

@@ -6,9 +6,8 @@ Listed by a model, from the limits of release 0.6.0.
 
 **Outlook.** These are from the journal and the guides.
 
-**A full disk prevents excusing.** Dropping that condition was turned down, by reasoning. Taking a voter back needs a write on both others. If the full one runs
-out of its last bytes meanwhile, the group would stay down after the third's return, with no reboot at all. A fix needs such a voter to give up its mark, so that it
-[counts as empty](bug-long-loan-never-arrives.md), without stopping the compaction that frees its disk.
+**A full disk prevents excusing.** Dropping that condition was turned down, by reasoning. Taking a voter back needs a write on both others. A leader cannot tell from a heartbeat whether an unfit voter is only full, or has a failed disk or is
+recovering. Beside a failed one it would shun the third and never commit that, so the group would stay down after the third's return.
 
 **The rest.** No fix has been tried, and none has a test.
 

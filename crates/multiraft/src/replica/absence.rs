@@ -13,8 +13,8 @@
 //! price: if too many of them are down by then, the group waits for them. It does not wait for one that is empty. A replica
 //! that hears this from too many *recalls* the absent ones, and a recovery then needs their answers too.
 //!
-//! A voter whose disk is too full for it to begin its recovery counts as empty too. Like one whose files turn up again, it asks the
-//! others before it takes part, which ends their recall.
+//! A voter whose disk is too full for any entry [makes way](is_in_the_way): it stops, gives up its mark, and then counts as empty too.
+//! Like one whose files turn up again, it asks the others before it takes part, which ends their recall.
 //!
 //! The absent ones hear of no new incarnation, so they would elect a replica whose disk is an old copy. So a replica recalls
 //! them only if every present voter has just answered, and neither a log nor an empty one's witness goes beyond its own log.
@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use super::liveness::ALIVE_TICKS;
 use super::{Context, Replica};
 use crate::log::Log;
-use crate::message::{RecoveryStatus, Refusal};
+use crate::message::{self, RecoveryStatus, Refusal, Request};
 use crate::raft::{Presence, ReplicaId, is_quorum, presence};
 use crate::recovery;
 
@@ -109,7 +109,7 @@ impl Replica {
     }
 
     /// Whether its log calls another voter absent.
-    pub(crate) fn has_absent_partner(&self) -> bool {
+    fn has_absent_partner(&self) -> bool {
         self.log.membership().voter_ids().any(|id| id != self.id && is_absent(&self.log, id))
     }
 
@@ -129,12 +129,37 @@ pub(super) fn is_absent(log: &Log, member: ReplicaId) -> bool {
     log.with_membership(|membership| presence(membership, member) != Presence::Present) == Some(true)
 }
 
+/// Whether this replica's disk has no room for the entries that would take back an absent voter which answers, while another voter
+/// could recall that one.
+pub(crate) async fn is_in_the_way(context: &Context, replica: &Replica) -> bool {
+    if context.disk.space.fits(0) || replica.is_absent() || !replica.has_absent_partner() {
+        return false;
+    }
+    // Unlike an inquiry, this does not name the replica, and so ends no recall.
+    let request = Request::RecoveryStatus { group: replica.group, asker: context.node };
+    let ask = async |id: ReplicaId| {
+        let call = message::call::<RecoveryStatus>(&context.net, id.node, &request);
+        tokio::time::timeout(ANSWER_TICKS * context.timing.tick, call)
+            .await
+            .ok()?
+            .ok()
+            .filter(|it| it.id == id)
+    };
+    let own = replica.recovery_status();
+    let voters = Vec::from_iter(own.membership.voter_ids().filter(|&id| id != replica.id));
+    let others = Vec::from_iter(join_all(voters.into_iter().map(&ask)).await.into_iter().flatten());
+    let furthest = others.iter().fold(&own, |best, it| if it.last > best.last { it } else { best });
+    let is_present =
+        |it: &RecoveryStatus| presence(furthest.membership.membership(), it.id) == Presence::Present;
+    !others.iter().all(is_present) && others.iter().any(|it| is_present(it) && !it.cannot_recover)
+}
+
 fn is_as_good_as_empty(answer: Option<&RecoveryStatus>) -> bool {
     answer.is_none_or(|status| status.cannot_recover)
 }
 
-/// If some voters are absent, asks all whether they are empty. Returns whether a recalled one cannot stand, and would refuse its
-/// vote since its log is further on. This replica must then recover, in order to [borrow](crate::recovery::borrowing) from it.
+/// If some voters are absent, asks all whether they are empty. Returns whether the log of a recalled one, or of one that
+/// makes way, is further on. Neither can stand. This replica must then recover, in order to [borrow](crate::recovery::borrowing) from it.
 /// It also must if a witness goes beyond its log. As in a recovery, a node that was removed from the cluster counts as empty.
 pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
     let voters = Vec::from_iter(replica.log.membership().voter_ids().filter(|&id| id != replica.id));
@@ -171,11 +196,12 @@ pub(super) async fn poll_voters(context: &Context, replica: &Replica) -> bool {
             replica.recall.asked.lock().entry(id).and_modify(|is_empty| *is_empty = is_out);
         }
     }
+    let have_all_answered = answers.len() == voters.len();
     answers.into_values().flatten().any(|other| {
-        presence(other.membership.membership(), other.id) != Presence::Present
-            && other.last > replica.log.position().last
+        let is_recalled = presence(other.membership.membership(), other.id) != Presence::Present
             && is_absent(&replica.log, other.id)
-            && !replica.recall.shuns(&replica.log, other.id)
+            && !replica.recall.shuns(&replica.log, other.id);
+        (is_recalled || other.cannot_recover && have_all_answered) && other.last > replica.log.position().last
     })
 }
 

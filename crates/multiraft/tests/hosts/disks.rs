@@ -481,15 +481,31 @@ fn more_entries_than_fit_in_a_frame_are_borrowed_from_a_full_node() {
 #[test]
 #[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
 fn an_excused_voter_is_recalled_for_one_that_is_too_full_to_recover() {
+    assert_a_full_voter_makes_way(true);
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn an_excused_voter_is_recalled_for_one_that_fills_up_while_it_runs() {
+    assert_a_full_voter_makes_way(false);
+}
+
+fn assert_a_full_voter_makes_way(loses_power: bool) {
     let (mut rig, small) =
         rig_with_a_small_disk(Timing { excuse_after: Some(Duration::from_secs(1)), ..timing() });
     rig.kill(3);
     until("it is excused", || (1..=2).all(|node| rig.status(node).is_some_and(|it| !it.excused.is_empty())));
     rig.propose(1, "missed");
-    (1..=2).for_each(|node| rig.kill(node));
-    (1..=3).for_each(|node| rig.clear_marks(node));
+    if loses_power {
+        (1..=2).for_each(|node| rig.kill(node));
+        (1..=3).for_each(|node| rig.clear_marks(node));
+    }
     let ballast = fill(&small);
-    (1..=3).for_each(|node| rig.start(node));
+    if !loses_power {
+        until("the disk is seen to be full", || !rig.host(1).healthy());
+    }
+    rig.stopped().into_iter().for_each(|node| rig.start(node));
+    rig.await_state(3, "missed");
     rig.propose(2, "during");
     fs::remove_file(ballast).unwrap();
     (1..=3).for_each(|node| rig.await_state(node, "missed during"));
