@@ -9,7 +9,8 @@ each open bucket would give a lane 1.6 GB of sums.
 
 **Fix.** Before it proposes a task that is new, or repaired to more open buckets, a node checks it above 64 entries.
 
-**Cost.** Such a task needs a shorter `max_report_age`. Three tasks of a drill and one of a test got one.
+**Cost.** Such a task needs a shorter `max_report_age`. Three tasks of a drill and two of tests got one, and `control-growth`
+spreads its 600 results over four tasks.
 
 **Still open.** Up to 64 entries, in buckets of under 20 s at the default age. Refusing those would refuse the tasks of
 the demo, of most drills and of about fifty cases, and so users' own scenarios. Refusing uploads to further buckets would

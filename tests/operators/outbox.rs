@@ -42,8 +42,11 @@ async fn a_device_that_is_killed_at_random_counts_each_confirmed_measurement_onc
     }
     let mut kills = env::var("SPLITSUM_KILLS").map_or(100, |kills| kills.parse().unwrap());
     let task = format!(
-        "[[task]]\nname = 't'\ndap = 18\nvdaf = {{ type = 'histogram', length = {} }}\ntime_precision = '1s'\nmin_batch_size = 1",
-        4 * kills
+        "[[task]]\nname = 't'\ndap = 18\nvdaf = {{ type = 'histogram', length = {} }}\ntime_precision = '1s'\nmin_batch_size = 1\n\
+         max_report_age = '{}s'",
+        4 * kills,
+        // As long as the limit on open sums allows.
+        500_000 / kills - 310
     );
     let clusters = Clusters::up_with(serving(&task)).await;
     let (outbox, start) = (open(clusters.dir()), dap::Bucket(client::now().0));

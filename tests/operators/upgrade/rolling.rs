@@ -238,6 +238,12 @@ fn a_prune_that_needs_room_at_the_last_release_says_to_finish_the_upgrade() {
 
 #[test]
 #[ignore = "builds the last release, and takes minutes"]
+fn the_upgrade_steps_mend_an_agreement_that_kept_a_revoked_token() {
+    assert_case_passes("upgrade-notes-cannot-mend-a-token", "released");
+}
+
+#[test]
+#[ignore = "builds the last release, and takes minutes"]
 fn a_leader_hears_the_end_of_a_helper_of_the_last_release() {
     assert_case_passes("end-unheard-without-control", "released");
 }

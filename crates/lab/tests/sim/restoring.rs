@@ -500,20 +500,35 @@ fn one_clock_that_is_weeks_ahead_dates_the_discovery_of_old_disks_at_most_a_day_
         helper.crash(NodeId(3));
         helper.host(NodeId(2), |host| host.clock_error_secs = 30 * DAY_SECS as i64);
         sleep(secs(30)).await;
-        // The Leader remembers an epoch that the Helper's disks lack.
-        let (_, snapshot) = helper
-            .group(GroupId::CONTROL, |it| it.ask(&state::control::ReadSnapshot { now: Time(0) }))
-            .unwrap();
-        let mut original: state::control::Control = state::load(&snapshot).unwrap();
-        let cluster =
-            helper.group(GroupId::CONTROL, |it| it.committed::<BeginEpoch>().next()).unwrap().0.cluster;
-        original.apply(1, &BeginEpoch { cluster, id: [9; 8] }.encode()).unwrap();
-        let (timeline, _) =
-            ReadTimeline::decode_reply(&original.query(&ReadTimeline(partner).encode()).unwrap()).unwrap();
-        let testimony = Recollection::default().testimony(&timeline);
-        sim.leader.order(&HearTestimony { partner, testimony, now: helper.time() }).await;
-        let shown_at =
-            until("it is shown", async || helper.metadata().partners[&partner].showed_restore_at).await;
+        let shown_at = expose_old_copy(sim, partner).await;
         assert!(shown_at > helper.time() && shown_at <= helper.time().plus(DAY_SECS), "{shown_at:?}");
     });
+}
+
+/// Replicas of 0.6.0 apply the same entry, and nodes fetch the tasks by their revisions from either kind.
+#[test]
+fn going_on_from_an_old_copy_gives_an_unchanged_task_no_revision() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let (helper, partner) = (&sim.helper, sim.helper.metadata().tasks[&sim.task(0).key].partner);
+        expose_old_copy(sim, partner).await;
+        let before = helper.metadata().tasks.revision();
+        helper.order(&state::control::AcceptRestore { partners: vec![partner], expires: false }).await;
+        assert_eq!(helper.metadata().partners[&partner].showed_restore_at, None);
+        assert_eq!(helper.metadata().tasks.revision(), before);
+    });
+}
+
+/// Has the Leader remember an epoch that the Helper's disks lack. Returns when the Helper is shown that.
+async fn expose_old_copy(sim: &Sim, partner: state::control::PartnerKey) -> Time {
+    let helper = &sim.helper;
+    let (_, snapshot) =
+        helper.group(GroupId::CONTROL, |it| it.ask(&state::control::ReadSnapshot { now: Time(0) })).unwrap();
+    let mut original: state::control::Control = state::load(&snapshot).unwrap();
+    let cluster = helper.group(GroupId::CONTROL, |it| it.committed::<BeginEpoch>().next()).unwrap().0.cluster;
+    original.apply(1, &BeginEpoch { cluster, id: [9; 8] }.encode()).unwrap();
+    let (timeline, _) =
+        ReadTimeline::decode_reply(&original.query(&ReadTimeline(partner).encode()).unwrap()).unwrap();
+    let testimony = Recollection::default().testimony(&timeline);
+    sim.leader.order(&HearTestimony { partner, testimony, now: helper.time() }).await;
+    until("it is shown", async || helper.metadata().partners[&partner].showed_restore_at).await
 }

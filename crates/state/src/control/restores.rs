@@ -146,9 +146,9 @@ impl Founded {
     fn accept_restore(&mut self, AcceptRestore { partners, expires }: AcceptRestore) {
         let mut confirmed = None;
         for partner in partners {
-            self.give_up_loss(partner);
+            let shown_at = self.give_up_loss(partner);
             for task in self.tasks_of(partner) {
-                confirmed = self.let_go_on(task, expires).or(confirmed);
+                confirmed = self.let_go_on(task, shown_at, expires).or(confirmed);
             }
         }
         confirmed.inspect(|&copy| self.stop_all_others(copy));
@@ -156,8 +156,10 @@ impl Founded {
 
     fn accept_restore_of(&mut self, AcceptRestoreOf { task, expires }: AcceptRestoreOf) {
         if let Some(partner) = self.metadata.tasks.get(&task).map(|record| record.partner) {
-            self.give_up_loss(partner);
-            self.let_go_on(task, expires).inspect(|&copy| self.stop_all_others(copy));
+            if let Some(shown_at) = self.give_up_loss(partner) {
+                self.tasks_of(partner).into_iter().for_each(|task| self.stop_for_copy(task, shown_at));
+            }
+            self.let_go_on(task, None, expires).inspect(|&copy| self.stop_all_others(copy));
         }
     }
 
@@ -165,12 +167,11 @@ impl Founded {
         self.metadata.tasks.of_partner(partner).map(|(task, _)| task).collect()
     }
 
-    /// Goes on from the copy that a partner has exposed, if it has. Each of its tasks is then stopped by itself.
-    fn give_up_loss(&mut self, partner: PartnerKey) {
+    /// Goes on from the copy that a partner has exposed, if it has, and returns when it did.
+    fn give_up_loss(&mut self, partner: PartnerKey) -> Option<Time> {
         let record = self.change_metadata().partners.get_mut(&partner);
-        let Some(shown_at) = record.and_then(|it| it.showed_restore_at.take()) else { return };
+        let shown_at = record?.showed_restore_at.take()?;
         self.timelines.partners.entry(partner).and_modify(Recollection::give_up_loss);
-        self.tasks_of(partner).into_iter().for_each(|task| self.stop_for_copy(task, shown_at));
         if self.metadata.format.has(Capability::LossesByTask) {
             let known = &mut self.metadata.added.copy_noticed_at;
             *known = Some(shown_at).max(*known);
@@ -179,6 +180,7 @@ impl Founded {
                 .exposed_copies
                 .insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
         }
+        Some(shown_at)
     }
 
     fn stop_for_copy(&mut self, task: TaskKey, shown_at: Time) {
@@ -209,10 +211,17 @@ impl Founded {
         }
     }
 
-    /// Returns the old copy for which this has dropped reports, if any.
-    fn let_go_on(&mut self, task: TaskKey, expires: bool) -> Option<ExposedCopy> {
+    /// Returns the old copy for which this has dropped reports, if any. `shown_at` is of one that has not stopped the task by
+    /// itself. Stopping it first would give its row revisions that replicas of 0.6.0 lack.
+    fn let_go_on(&mut self, task: TaskKey, shown_at: Option<Time>, expires: bool) -> Option<ExposedCopy> {
         let noticed_at = self.change_task(task).handshake.restores.recovery_noticed_at.take();
-        let time = noticed_at.filter(|_| expires)?;
+        let time = noticed_at.max(shown_at)?;
+        if shown_at.is_some() {
+            self.skip_numbers(task, time.plus(TaskSettings::MAX_LEAD_SECS));
+        }
+        if !expires {
+            return None;
+        }
         match &self.metadata.tasks[&task].settings.task {
             dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
             dap => self.drop_before(task, dap.bucket_of(time.plus(TaskSettings::MAX_LEAD_SECS)).next()),
