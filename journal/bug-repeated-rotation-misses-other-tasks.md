@@ -10,6 +10,6 @@ Found by a model tester, before 0.7.0. Its report:
 
 **How often.** Every run. **Ruled out.** The case checks that the first rotation covers both tasks. `--control` rotates only after the restore, and passes.
 
-**Fix.** The command also rotates the tasks of that key which share the named task's present token.
+**Fix.** The command keeps the hashes of the credential's earlier tokens beside it, and also rotates the tasks that hold one. A first fix went by the named task's present token, and [caused a hole](bug-own-credential-takes-other-tasks.md).
 
 **Test.** `tests/cases/repeated-rotation-misses-other-tasks`.

@@ -23,7 +23,7 @@ use crate::{
 
 /// A task whose result, as CSV, does not fit in a pipe.
 const TASK: &str = "[[task]]\nname = 't'\ndap = 9\nvdaf = { type = 'histogram', length = 2000 }\n\
-                    time_precision = '10s'\nmax_report_age = '2h'\nmin_batch_size = 1\n";
+                    time_precision = '10s'\nmax_report_age = '160m'\nmin_batch_size = 1\n";
 
 impl Clusters {
     fn collecting(&self, options: &str) -> Command {

@@ -279,5 +279,5 @@ async fn a_shared_credential_s_rotation_that_was_cut_short_twice_is_finished_for
     succeeds(dir, &format!("{rotate} --overlap 0s")).await;
     let credential: CollectorCredential = admin::files::read_json(&dir.join("shared.json")).unwrap();
     let token = aggregator::token_hash(credential.token().expose());
-    assert_eq!(admin.call(&api::FindToken { token, or_that_of: None }).await.unwrap().len(), 2);
+    assert_eq!(admin.call(&api::FindToken { token }).await.unwrap().len(), 2);
 }

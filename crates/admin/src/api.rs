@@ -769,8 +769,6 @@ pub struct RotateToken {
 pub struct FindToken {
     /// The token's hash.
     pub token: TokenHash,
-    /// Also those whose newest token is this task's. A node of 0.6.0 ignores this.
-    pub or_that_of: Option<TaskId>,
 }
 
 /// Replaces every admin token, for an operator who has lost theirs. It is authorised by the answering node's

@@ -141,19 +141,17 @@ async fn rotate_credential(
     let mut others = admin.describe(filter).await?.tasks;
     others
         .retain(|other| other.task.id != task.task.id && other.collector.as_ref() == Some(&key.hpke_config));
-    // Each rotation that was cut short may have moved some of them to its own token, whose hash is kept until one ends.
+    // Each rotation that was cut short may have moved some of them to its own token, and a restore may have put them back
+    // on an earlier one. So the hashes of those are kept.
     let trail = staging.file.with_added_extension("earlier");
     if !others.is_empty() {
         let mut earlier: Vec<CollectorKey> =
             if trail.exists() { files::read_json(&trail)? } else { Vec::new() };
-        if let Ok(staged) = key_in(&staging.file) {
-            earlier.push(staged);
-            files::write_json(&trail, &earlier, Access::Private)?;
-        }
+        earlier.extend(key_in(&staging.file).into_iter().chain([key]));
+        files::write_json(&trail, &earlier, Access::Private)?;
         let mut sharing = Vec::new();
-        for CollectorKey { token_sha256: token, .. } in earlier.into_iter().chain([key]) {
-            // A restored cluster has an older token than any of these, which the others share with `task`.
-            let found = admin.call(&api::FindToken { token, or_that_of: Some(task.task.id) }).await;
+        for CollectorKey { token_sha256: token, .. } in earlier {
+            let found = admin.call(&api::FindToken { token }).await;
             sharing.extend(found.context("cannot tell which other tasks use this credential")?);
         }
         others.retain(|other| sharing.contains(&other.task.id));
@@ -171,8 +169,6 @@ async fn rotate_credential(
     if CollectorKey::read(&public).is_ok_and(|old| Some(old.hpke_config) == task.collector) {
         files::write_json(&public, &key_in(file)?, Access::Public)?;
     }
-    // One that is left only names tokens that are no task's newest.
-    _ = std::fs::remove_file(trail);
     for other in others {
         print::say!("{} has the same credential, so its token was replaced too", other.task.name);
     }

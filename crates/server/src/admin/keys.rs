@@ -97,17 +97,12 @@ impl Session<'_> {
 
     pub(super) async fn find_token(
         &self,
-        api::FindToken { token, or_that_of }: api::FindToken,
+        api::FindToken { token }: api::FindToken,
     ) -> Outcome<Vec<dap::TaskId>> {
         self.require_fresh()?;
         let all = self.tasks().map(|(_, record)| self.cache.metadata.settings_of(record));
-        let metadata = &self.cache.metadata;
-        let named = or_that_of.and_then(|id| metadata.tasks.with_id(&id));
-        let other = named.and_then(|(_, record)| metadata.settings_of(record).tokens.last().copied());
         Ok(all
-            .filter(|settings| {
-                settings.tokens.last().is_some_and(|&newest| newest == token || Some(newest) == other)
-            })
+            .filter(|settings| settings.tokens.last() == Some(&token))
             .map(|settings| settings.task.id)
             .collect())
     }

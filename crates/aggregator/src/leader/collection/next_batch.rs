@@ -64,7 +64,9 @@ pub(super) async fn assign(
         let mut found = core.read(GroupId::CONTROL, &find).await?;
         let outlast = async {
             census.check_complete(core).await?;
-            census.outlast_pending(core, task.key, dated).await
+            // Reports from fast clocks wait for their bucket.
+            let due = Interval { end: task.dap().bucket_of(core.metadata_and_time()?.1).next(), ..dated };
+            census.outlast_pending(core, task.key, due).await
         };
         if found.is_none() && may_hold && census.fill(dated).pending > 0 {
             if let Ok(Ok(())) = timeout(PENDING_HOLD, outlast).await {
