@@ -31,3 +31,10 @@ is expected to fail.
 
 **Still open.** Such a node has to join again. `stale-pins backup --unaided` demands that it comes back by itself, as the case first
 did, and is expected to fail.
+
+The passes above were removed before 0.6.0, since they left a second remedy necessary. In 0.7.0 a model weighed one more
+design, and did not build it: control draws a secret at each revocation and keeps them all, a node stores the latest
+beside its keys, and any member proves that it knows that one. It would cover every later member. But it changes the
+handshake between nodes, and a node that has heard of a removal must drop its secret before it has the next. The case is
+not free to fix: all that its newer member can show, a member that was removed after the backup can show too. Nothing is
+lost meanwhile, and `status` names a remedy that works.

@@ -2,9 +2,9 @@
 
 Listed by a model, from the limits of release 0.6.0.
 
-**What remains.** Overloaded browsers are reset with no 503 (W5). An outage past `max_report_age` drops reports with no warning of the deadline.
+**What remains.** Overloaded browsers are reset with no 503 (W5).
 
-**Outlook.** The second needs only an alarm.
+The deadline of an outage [now has an alarm](bug-outage-gives-no-deadline.md).
 
 **Fix.** None has been tried since that release.
 

@@ -17,3 +17,6 @@ the alarm concerns, unless a shell could misread its name.
 
 **Test.** `figures.test.ts`, `outage.test.ts` and `status.test.ts` in `tools/interop/src`, in Chromium, and
 `a_growing_backlog_has_no_end_though_its_oldest_lane_shrinks`.
+
+With a lost majority, the page shows one notice. The alarms that only follow from it are its details, since their own
+advice, such as to add nodes, would mislead.

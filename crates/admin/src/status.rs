@@ -18,8 +18,8 @@ use crate::{
 /// How many nodes are asked at a time. Each reads control to check the token, so this bounds the load on it.
 pub const NODES_AT_ONCE: usize = 64;
 
-/// What to do about groups of whose nodes too few answer, with the safe way first.
-const LOST_MAJORITY: &str = "a majority is out of reach: start the nodes that do not answer, or mend the network. \
+/// What to do about groups of whose nodes too few answer, with the safe way first. The status page knows its first sentence.
+const LOST_MAJORITY: &str = "a majority is out of reach. Start the nodes that do not answer, or mend the network. \
     That loses nothing. Only if they are gone for good, see `splitsum recover --help`";
 
 /// The state of a whole cluster, and what is wrong with it.

@@ -111,7 +111,12 @@ test("the pages say when the Helper's nodes stop, and name the task in the alarm
   await photograph(helper.page, "helper");
   process.kill(second);
   await shows(helper.page, "#problems", /no leader is known: control/);
-  await shows(helper.page, "#problems", /majority is out of reach: start the nodes.*splitsum recover/);
+  await shows(
+    helper.page,
+    "#problems",
+    /majority is out of reach.*Start the nodes.*recover.*control_unreadable/s,
+  );
+  assert.doesNotMatch(await helper.page.locator("#problems").innerText(), /hears of no new task/);
   await photograph(helper.page, "lost-majority");
   // The last node still gives clients its key.
   splitsum("upload", "--dir", localDir, MARKUP, "3");

@@ -10,6 +10,10 @@ import { showTasks } from "./tasks.js";
 
 const REFRESH_MS = 3000;
 const CHART_SECS = 900;
+/** How the node's advice about a lost majority begins. */
+const LOST_MAJORITY = "a majority is out of reach. ";
+/** These alarms then only follow from it, so their own advice would mislead. */
+const EFFECTS_OF_LOST_MAJORITY = ["control_unreadable", "work_stalled", "requests_deferred"];
 
 const tokenField = /** @type {HTMLInputElement} */ (find("token"));
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
@@ -76,18 +80,23 @@ function showVerdict(verdict, notices) {
 
 /** @param {Status} status */
 function showProblems({ healthy, problems, alarms }) {
-  const others = problems
-    .slice(0, problems.length - alarms.length)
-    .map((text) => html("li", "", ...withCode(text)));
-  const list = html(
-    "article",
-    "",
-    html("h2", "bad", "Problems with this cluster's nodes"),
-    html("ul", "", ...others),
-  );
+  const others = problems.slice(0, problems.length - alarms.length);
+  const advice = others.find((text) => text.startsWith(LOST_MAJORITY));
+  const effects = alarms.filter((alarm) => advice && EFFECTS_OF_LOST_MAJORITY.includes(alarm.kind));
+  const items = [
+    ...others.filter((text) => text !== advice),
+    ...effects.map(({ nodes, kind, detail }) => `${nodes.join(", ")}: \`${kind}\`: ${detail}`),
+  ];
+  const list = html("ul", "", ...items.map((text) => html("li", "", ...withCode(text))));
+  const first = advice
+    ? notice("A majority is out of reach", [
+        ["What to do", withCode(advice.slice(LOST_MAJORITY.length))],
+        ["Detail", [list], "detail"],
+      ])
+    : html("article", "", html("h2", "bad", "Problems with this cluster's nodes"), list);
   showVerdict(healthy ? "Healthy" : "Needs attention", [
-    ...(others.length ? [list] : []),
-    ...alarms.map(alarmNotice),
+    ...(others.length ? [first] : []),
+    ...alarms.filter((alarm) => !effects.includes(alarm)).map(alarmNotice),
   ]);
 }
 
