@@ -126,7 +126,7 @@ impl Worker {
             self.ended = None;
             self.save(Some(entry)).await;
         }
-        let (mut pause, mut waiting_since) = (PAUSES[0], None);
+        let (mut pause, mut waiting_since, mut was_out) = (PAUSES[0], None, false);
         loop {
             self.save(None).await;
             let due = self.follower.due_at();
@@ -144,6 +144,11 @@ impl Worker {
             // Boxed, so that a worker is small while it waits.
             let answer = Box::pin(self.poll()).await;
             let now = client::now();
+            let is_out = matches!(answer, Ok(Answer::Outage(_)));
+            // The pauses of an outage say nothing of how near the result is.
+            if std::mem::replace(&mut was_out, is_out) && matches!(answer, Ok(Answer::Waiting { .. })) {
+                pause = PAUSES[0];
+            }
             let is_short = answer.as_ref().is_ok_and(is_short);
             let is_past_horizon = answer.as_ref().is_ok_and(|answer| self.is_past_horizon(answer));
             let asked = match answer.map(|answer| self.follower.hear(answer, now)) {
