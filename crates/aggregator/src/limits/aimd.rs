@@ -18,6 +18,8 @@ const LONGEST_ASKED_WAIT: Duration = Duration::from_secs(60);
 const SLOW_AFTER: Duration = Duration::from_secs(8);
 /// A round of such jobs widens the window by this fraction, since a Helper may also be slow with room to spare.
 const SLOW_GROWTH: u64 = 16;
+/// A job that has been in flight for this long has outlasted the usual timeouts, and may never be answered.
+const OVERDUE_AFTER: Duration = Duration::from_secs(120);
 
 /// Exponential back-off: waits that double with each failure.
 #[derive(Default)]
@@ -46,6 +48,8 @@ impl Backoff {
 /// A window of bytes in flight, with additive increase and multiplicative decrease.
 pub(crate) struct AimdWindow {
     in_flight: u64,
+    /// When the latest job began, and the bytes that were overdue then.
+    latest: Option<(Instant, u64)>,
     window: u64,
     widest: u64,
     backoff: Backoff,
@@ -53,7 +57,7 @@ pub(crate) struct AimdWindow {
 
 impl AimdWindow {
     pub(crate) fn new(widest: u64) -> Self {
-        Self { in_flight: 0, window: widest, widest, backoff: Backoff::default() }
+        Self { in_flight: 0, latest: None, window: widest, widest, backoff: Backoff::default() }
     }
 
     pub(crate) fn width(&self) -> u64 {
@@ -64,12 +68,21 @@ impl AimdWindow {
         self.in_flight == 0
     }
 
-    /// One job may always be in flight, however narrow the window is.
+    /// One job may always be in flight beside those that are overdue, however narrow the window is.
     pub(crate) fn has_room(&self, now: Instant, bytes: u64) -> bool {
-        self.backoff.is_over(now) && (self.in_flight == 0 || self.in_flight + bytes <= self.window)
+        self.backoff.is_over(now)
+            && (self.in_flight == self.overdue(now) || self.in_flight + bytes <= self.window)
     }
 
-    pub(crate) fn begin(&mut self, bytes: u64) {
+    fn overdue(&self, now: Instant) -> u64 {
+        match self.latest {
+            Some((began, bytes)) if now < began + OVERDUE_AFTER => bytes.min(self.in_flight),
+            _ => self.in_flight,
+        }
+    }
+
+    pub(crate) fn begin(&mut self, now: Instant, bytes: u64) {
+        self.latest = Some((now, self.overdue(now)));
         self.in_flight += bytes;
     }
 
@@ -103,12 +116,12 @@ mod tests {
     #[test]
     fn a_failure_halves_what_was_in_flight_and_only_quick_answers_double_it() {
         let mut window = AimdWindow::new(1_000_000);
-        window.begin(3200);
+        window.begin(Instant::now(), 3200);
         window.fail(Instant::now(), 3200, Duration::ZERO);
         assert_eq!(window.width(), 1600);
         for (took, width) in [(Duration::ZERO, 3200), (SLOW_AFTER, 3400)] {
             let round = window.width();
-            window.begin(round);
+            window.begin(Instant::now(), round);
             window.succeed(round, took);
             assert_eq!(window.width(), width);
         }

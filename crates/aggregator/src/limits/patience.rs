@@ -13,22 +13,29 @@ const MARGIN: u32 = 4;
 const HALF_LIFE: Duration = Duration::from_secs(60);
 /// The least timeout doubles with each failure, this often.
 const MAX_DOUBLINGS: u32 = 4;
+/// A job that has taken this long may need more than those doublings give it.
+pub(crate) const LONG_JOB: Duration = Duration::from_secs(60);
 
-/// The slowest recent answer's time, and when it came.
+/// How long requests have lately taken.
 #[derive(Default)]
-pub(crate) struct Patience(Option<(Duration, Instant)>);
+pub(crate) struct Patience {
+    /// The slowest answer's time, and when it came.
+    slowest: Option<(Duration, Instant)>,
+    /// The time that a [long job](Self::note_long_job) may have, and until when.
+    for_long_job: Option<(Duration, Instant)>,
+}
 
 impl Patience {
     fn slowest(&self, now: Instant) -> Duration {
         let faded = |(took, at): (Duration, Instant)| {
             took.mul_f64(0.5f64.powf((now - at).div_duration_f64(HALF_LIFE)))
         };
-        self.0.map_or(Duration::ZERO, faded)
+        self.slowest.map_or(Duration::ZERO, faded)
     }
 
     pub(crate) fn note_answer(&mut self, now: Instant, took: Duration) {
         if took >= self.slowest(now) {
-            self.0 = Some((took, now));
+            self.slowest = Some((took, now));
         }
     }
 
@@ -37,11 +44,36 @@ impl Patience {
         let doubled = |times: u32| least * (1 << times.min(MAX_DOUBLINGS));
         (MARGIN * self.slowest(now)).clamp(doubled(failures), doubled(MAX_DOUBLINGS))
     }
+
+    /// Notes that a Helper which is up has had a job for this long, whether or not it has answered. It may start over
+    /// with each send, so the next gets twice the time.
+    pub(crate) fn note_long_job(&mut self, now: Instant, took: Duration) {
+        if 2 * took > self.for_long_job(now) {
+            self.for_long_job = Some((2 * took, now + MARGIN * took));
+        }
+    }
+
+    /// The least timeout of a job's send. It is zero unless one has lately been long.
+    pub(crate) fn for_long_job(&self, now: Instant) -> Duration {
+        self.for_long_job.filter(|&(_, until)| now < until).map_or(Duration::ZERO, |(time, _)| time)
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_job_gets_ever_more_time_until_none_has_been_long_for_a_while() {
+        let (mut patience, mut now, secs) = (Patience::default(), Instant::now(), Duration::from_secs);
+        for took in [80, 160, 320, 640].map(secs) {
+            now += took;
+            patience.note_long_job(now, took);
+            patience.note_long_job(now, LONG_JOB);
+            assert_eq!(patience.for_long_job(now + secs(60)), 2 * took);
+        }
+        assert_eq!(patience.for_long_job(now + secs(3600)), Duration::ZERO);
+    }
 
     #[test]
     fn the_timeout_follows_slow_answers_and_returns_once_they_are_quick() {

@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// The time that a quick Helper has to answer. A slow one [gets what it needs](crate::limits::patience).
-const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const FIRST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What all of a Leader node's aggregation jobs share.
 pub(crate) struct JobContext {
