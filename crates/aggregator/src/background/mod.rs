@@ -10,6 +10,7 @@
 //! | [`follow`] | each group's leader | brings control's decisions to the group |
 //! | [`placement`] | control's leader | places groups, and replaces lost members |
 //! | [`era`] | any node | holds new numbers back after a recovery of control, and dates each era |
+//! | [`proven`] | control's voters | learns from the others, after a start, how much time has surely passed |
 //! | [`watermark`] | control's leader | moves the watermark |
 //! | [`format`](mod@format) | control's leader | raises the cluster's format version |
 
@@ -20,6 +21,7 @@ mod follow;
 mod format;
 pub(crate) mod keys;
 mod placement;
+pub(crate) mod proven;
 pub(crate) mod silences;
 pub(crate) mod tree;
 mod watch;
@@ -36,6 +38,7 @@ use crate::core::Core;
 pub(crate) fn start(core: &Arc<Core>) {
     core.spawn(watch::watch_control(core.clone()));
     core.spawn(watch::watch_clocks(core.clone()));
+    core.spawn(proven::ask_voters(core.clone()));
     core.spawn(tree::listen(core.clone()));
     core.spawn(detector::name_suspects(core.clone()));
     core.spawn(keys::hold_keys(core.clone()));

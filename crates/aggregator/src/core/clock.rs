@@ -147,9 +147,10 @@ impl Readings {
         before_step.max(last + self.disputed.unwrap_or_default().min(at_most))
     }
 
-    fn proven(&self, moment: Instant) -> Duration {
+    fn proven(&self, moment: Instant, by_others: Option<Reading>) -> Duration {
         let origin = self.origin.filter(|origin| moment - origin.1 < STEP_DOUBTED_FOR);
-        origin.map_or(Duration::MAX, |origin| origin.at(moment)).min(self.steady(moment))
+        let by_others = by_others.map_or(Duration::ZERO, |reading| reading.at(moment));
+        origin.map_or(Duration::MAX, |origin| origin.at(moment).max(by_others)).min(self.steady(moment))
     }
 }
 
@@ -158,6 +159,8 @@ impl Readings {
 pub(crate) struct ClusterClock {
     readings: ArcSwapOption<Readings>,
     witness: Mutex<Witness>,
+    /// The most that another of control's voters has said that it has proven.
+    proven_by_others: Mutex<Option<Reading>>,
 }
 
 impl ClusterClock {
@@ -227,9 +230,32 @@ impl ClusterClock {
     }
 
     /// The time that has surely passed, for what cannot be undone. It is [steady](Self::steady) time, except that a
-    /// node counts on from control's watermark in its first ten minutes.
+    /// node counts on from control's watermark in its first ten minutes, or from [another's proof](Self::hear_proof).
     pub(crate) fn proven(&self) -> Option<Time> {
-        self.time_by(Readings::proven)
+        self.time_by(|readings, moment| readings.proven(moment, *self.proven_by_others.lock()))
+    }
+
+    /// Proven time for another node, unrounded. Until there is a watermark, nothing is proven.
+    pub(crate) fn proof(&self) -> Option<Duration> {
+        let readings = self.readings.load_full().filter(|readings| readings.origin.is_some())?;
+        Some(readings.proven(Instant::now(), *self.proven_by_others.lock()))
+    }
+
+    /// Notes the [proof](Self::proof) that one of control's voters has just given.
+    pub(crate) fn hear_proof(&self, time: Duration) {
+        let (mut known, now) = (self.proven_by_others.lock(), Instant::now());
+        *known = Some(Reading(known.map_or(time, |known| known.at(now).max(time)), now));
+    }
+
+    /// Whether this node has yet to run for ten minutes with a watermark.
+    pub(crate) fn is_new(&self) -> bool {
+        let origin = self.readings.load().as_deref().and_then(|readings| readings.origin);
+        origin.is_none_or(|origin| origin.1.elapsed() < STEP_DOUBTED_FOR)
+    }
+
+    /// Whether proven time trails steady time.
+    pub(crate) fn proves_less_than_it_reads(&self) -> bool {
+        self.proven().map(|proven| proven.plus(SAME_WITHIN.as_secs())) < self.steady()
     }
 
     /// [Steady](Self::steady) time, but no further beyond `time` than this node has run.
@@ -406,6 +432,18 @@ mod tests {
         clock.hear_witness(Time(2_000_000));
         read(2_000_600);
         assert_eq!(clock.proven(), Some(Time(2_000_000)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_starts_counts_on_from_another_s_proof_but_not_beyond_the_clocks() {
+        let clock = ClusterClock::default();
+        clock.set(vec![Some(Duration::from_secs(1100)); 3], None);
+        assert_eq!(clock.proof(), None);
+        clock.set(vec![Some(Duration::from_secs(1100)); 3], Some(Time(1000)));
+        for (heard, proven) in [(900, 1000), (1050, 1050), (1020, 1050), (9000, 1100)] {
+            clock.hear_proof(Duration::from_secs(heard));
+            assert_eq!(clock.proven(), Some(Time(proven)));
+        }
     }
 
     #[tokio::test(start_paused = true)]
