@@ -43,6 +43,9 @@ pub(crate) enum Command {
         /// The folder for the agreement
         #[arg(long, value_name = "DIR", default_value = ".")]
         out: PathBuf,
+        /// After a restore or a recovery, add an agreement that the cluster has forgotten again, from its file in that folder
+        #[arg(long)]
+        bring_back: bool,
     },
     /// Show what an agreement's file holds, and change nothing.
     Review { file: PathBuf },
@@ -186,14 +189,17 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
         Command::List => return list(&operator).await,
         Command::Usage(args) => return usage::run(&operator, args).await,
         Command::Show(Named { name }) => name,
-        Command::Propose { name, helper_url, way, collector_key, out } => {
+        Command::Propose { name, helper_url, way, collector_key, out, bring_back } => {
+            let forgotten = if bring_back { setup::Forgotten::BringBack } else { setup::Forgotten::Refuse };
             let helper = HelperPlan {
                 url: setup::base_url(&helper_url).context("--helper-url")?,
                 addresses: way.helper_address,
                 ca_pem: way.helper_ca.as_deref().map(read_authority).transpose()?,
             };
             let collectors = read_collectors(&collector_key)?;
-            let offer = setup::propose_partner(&operator.admin()?, &name, &helper, &collectors, &out).await?;
+            let offer =
+                setup::propose_partner(&operator.admin()?, &name, &helper, &collectors, &out, forgotten)
+                    .await?;
             let file = PartnerOffer::path(&out, &name);
             print::say!("{} is a secret. Send it to the Helper's operator alone", file.display());
             return review(&operator, &offer);

@@ -137,6 +137,9 @@ pub(crate) struct Propose {
     /// The folder for each task's files
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
+    /// After a restore or a recovery, add the tasks that the cluster has forgotten again, from their offers in that folder
+    #[arg(long)]
+    bring_back: bool,
 }
 
 pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
@@ -254,13 +257,15 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
              machine: whoever has both the private key and the Leader can read single measurements"
         );
     }
+    let forgotten = if args.bring_back { setup::Forgotten::BringBack } else { setup::Forgotten::Refuse };
     let mut proposals = Vec::new();
     for spec in &specs {
         let collector = match &public {
             Some(key) => CollectorPlan::Public(key.clone()),
             None => CollectorPlan::Credential(credential(spec)),
         };
-        let proposal = setup::propose(&admin, spec, &helper, &args.out, &collector, Terms::default()).await?;
+        let proposal =
+            setup::propose(&admin, spec, &helper, &args.out, &collector, Terms::default(), forgotten).await?;
         spec.set_keep_results(&admin, proposal.task.id).await?;
         proposals.push(proposal);
     }

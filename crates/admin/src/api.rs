@@ -157,6 +157,10 @@ pub struct Cluster {
     /// Where each further page of as many tasks begins, so that all can be asked for at once.
     #[serde(default)]
     pub next_pages: Vec<u32>,
+    /// Whether a restore or a recovery may have made it forget tasks and partners. If [`TaskFilter::near`] has an ID, this is about
+    /// that task. A node of 0.6.0 does not say.
+    #[serde(default)]
+    pub may_have_forgotten: bool,
     /// Its HPKE keys, the oldest first.
     pub keys: Vec<KeyInfo>,
     /// The period of scheduled key rotation, if that is on.

@@ -29,7 +29,7 @@ pub use self::{
     import::{check_import_files, import},
     invitation::{Invitation, invite},
     key_file::read_keys,
-    offer::{HelperPlan, Offer, Proposal, accept, fingerprint, propose, write_task_file},
+    offer::{Forgotten, HelperPlan, Offer, Proposal, accept, fingerprint, propose, write_task_file},
     partner::{PartnerOffer, accept_partner, agreement_fingerprint, propose_partner},
     secrets::new_token,
     task_file::{TaskSpec, VdafSpec, check_sum_fits, check_task},

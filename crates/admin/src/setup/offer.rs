@@ -9,7 +9,7 @@ use dap::{HpkeConfig, Role, Secret, Task, TaskId};
 use serde::{Deserialize, Serialize};
 use state::{
     Capability,
-    control::{HelperLink, TaskSettings, TokenHash},
+    control::{HelperLink, Software, Start, TaskSettings, TokenHash},
 };
 use transport::fingerprint::short_hash;
 
@@ -58,6 +58,15 @@ pub struct HelperPlan {
     pub addresses: Vec<String>,
     /// The authority of the Helper's certificates, in PEM. Without it, the system's are trusted.
     pub ca_pem: Option<String>,
+}
+
+/// What a proposal does with the file of an earlier one that the cluster may have forgotten in a restore or a recovery.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Forgotten {
+    /// It fails, and changes nothing.
+    Refuse,
+    /// It adds what the file holds again.
+    BringBack,
 }
 
 /// A proposed task, and the files that were written for it.
@@ -173,7 +182,7 @@ impl Offer {
 /// The offer's secrets are on disk before the cluster hears of them, and a second run takes them up again if the cluster
 /// holds that very task. So a run that was cut short can be repeated. The offer gets its proper name only once the cluster has taken the task, so an
 /// offer that lost a race is never sent to the Helper. The files of a proposal that this cluster does not hold are
-/// set aside, with its ID added to their names.
+/// set aside, with its ID added to their names, unless the cluster may have `forgotten` it.
 pub async fn propose(
     admin: &Admin,
     spec: &TaskSpec,
@@ -181,6 +190,7 @@ pub async fn propose(
     out: &Path,
     collector: &CollectorPlan,
     terms: Terms,
+    forgotten: Forgotten,
 ) -> Result<Proposal> {
     ensure!(
         spec.agreed.is_none(),
@@ -215,9 +225,24 @@ pub async fn propose(
     let mut published = read(&offer_file)?;
     let mut staged = read(&staged_file)?;
     let existing = offered().find(|other| other.task.name == spec.name);
+    let is_forgotten = match published
+        .as_ref()
+        .filter(|it| existing.is_none() && it.task.leader_url == leader_url)
+    {
+        Some(offer) => {
+            admin.describe(api::TaskFilter::near(&spec.name, Some(offer.task.id))).await?.may_have_forgotten
+        }
+        None => false,
+    };
+    ensure!(
+        !is_forgotten || forgotten == Forgotten::BringBack,
+        "{} offers a task that this cluster may have forgotten in a restore or a recovery. To bring it back for its clients and \
+         its Helper, add --bring-back. For a new task with another ID, delete that file",
+        offer_file.display()
+    );
     // Such an offer may have been another cluster's, or withdrawn. Its ID may have had reports, and its secrets readers.
     let is_not_held = |offer: &mut Offer| existing.is_none_or(|existing| existing.task.id != offer.task.id);
-    let outdated = published.take_if(is_not_held);
+    let outdated = published.take_if(|offer| !is_forgotten && is_not_held(offer));
     let abandoned = staged.take_if(is_not_held);
     let aside = |id: TaskId| offer_file.with_added_extension(id.to_string());
     if let (None, None, Some(existing)) = (&published, &staged, existing) {
@@ -264,7 +289,13 @@ pub async fn propose(
     }
     files::write_json(&staged_file, &offer, Access::Private)?;
     let settings = offer.for_leader(spec, Some(collector.token_sha256), addresses, helper.ca_pem.clone());
-    admin.call(&api::AddTask { settings, terms }).await?;
+    if is_forgotten {
+        // Control takes the ID of a task that its Leader adds for new. This one may have released batches, so it needs a start.
+        let task = api::AddTask { settings, terms };
+        admin.call(&api::ImportTask { task, start: Start::default(), software: Software::Splitsum }).await?;
+    } else {
+        admin.call(&api::AddTask { settings, terms }).await?;
+    }
     if let Some(Offer { task: Task { id, .. }, .. }) = outdated {
         files::rename(&offer_file, &aside(id))?;
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use state::control::{Agreement, Collector, HelperLink, Limits, Partner};
 use transport::fingerprint::short_hash;
 
-use super::{CollectorKey, HelperPlan, base_url, helper_address, new_token};
+use super::{CollectorKey, Forgotten, HelperPlan, base_url, helper_address, new_token};
 use crate::{
     Admin, api,
     files::{self, Access, LockedDir},
@@ -119,6 +119,7 @@ pub async fn propose_partner(
     helper: &HelperPlan,
     collectors: &[CollectorKey],
     out: &Path,
+    forgotten: Forgotten,
 ) -> Result<PartnerOffer> {
     Partner::check_name(name)?;
     let _lock = LockedDir::new(out).await?;
@@ -152,6 +153,18 @@ pub async fn propose_partner(
             "the cluster already has another agreement with {name:?}: choose a new name, or see `splitsum partner \
              --help` for what can be changed"
         ),
+        // The fingerprint covers the Leader's URL.
+        None if file.exists()
+            && PartnerOffer::read(&file)?.fingerprint() == offer.fingerprint()
+            && admin.describe(api::TaskFilter::none()).await?.may_have_forgotten =>
+        {
+            ensure!(
+                forgotten == Forgotten::BringBack,
+                "{} is an agreement that this cluster does not have, and may have forgotten in a restore or a recovery. To \
+                 bring it back, add --bring-back. For a new one, delete that file",
+                file.display()
+            );
+        }
         // It may be another cluster's, and two Leaders must never share a secret.
         None => ensure!(
             !file.exists(),

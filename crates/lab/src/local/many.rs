@@ -39,7 +39,9 @@ impl Local {
             (self.leader.admin()?.with_patience(PATIENCE), self.dir.join("leader").join(PARTNER));
         let credential = self.dir.join(format!("collector/{PARTNER}.json"));
         let (_, collector) = setup::make_collector(&credential, None, None).await?;
-        let offer = setup::propose_partner(&leader, PARTNER, helper, &[collector], &out).await?;
+        let offer =
+            setup::propose_partner(&leader, PARTNER, helper, &[collector], &out, setup::Forgotten::Refuse)
+                .await?;
         let limits = Limits { min_batch_size: MIN_BATCH_SIZE, max_tasks: u32::MAX, ..Limits::default() };
         setup::accept_partner(&self.helper.admin()?.with_patience(PATIENCE), &offer, PARTNER, limits).await?;
         let plan = ApplyPlan { partner: Some(PARTNER.into()), out, ..ApplyPlan::default() };

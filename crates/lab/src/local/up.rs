@@ -408,7 +408,9 @@ impl Builder<'_> {
         let collector = CollectorPlan::Credential(credential.clone());
         let terms = Terms { waive_all: true, ..Terms::default() };
         let leader_admin = leader_admin?;
-        let proposal = setup::propose(&leader_admin, spec, helper, out, &collector, terms).await?;
+        let proposal =
+            setup::propose(&leader_admin, spec, helper, out, &collector, terms, setup::Forgotten::Refuse)
+                .await?;
         spec.set_keep_results(&leader_admin, proposal.task.id).await?;
         setup::accept(&helper_admin?, &Offer::read(&proposal.offer_file)?, terms).await?;
         let task = proposal.task;

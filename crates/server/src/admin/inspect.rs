@@ -133,6 +133,7 @@ impl Session<'_> {
             tasks: tasks.collect(),
             more_tasks: Some(more.len()),
             next_pages: pages.map_while(<[_]>::first).map(|(key, _)| key.0).collect(),
+            may_have_forgotten: metadata.may_have_forgotten(filter.near.as_ref().and_then(|&(_, id)| id)),
             keys: metadata.keys.iter().map(Into::into).collect(),
             rotation_waits_for: super::keys::rotation_waits_for(metadata),
             policy: metadata.policy,

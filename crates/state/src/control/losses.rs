@@ -184,6 +184,13 @@ impl ClusterMetadata {
         Some(lost_at.max(self.added.copy_noticed_at)?.plus(TaskSettings::MAX_LEAD_SECS))
     }
 
+    /// Whether control has gone back, and so may have forgotten tasks and partners. It has not forgotten a `task` that it holds,
+    /// has withdrawn or has deleted.
+    pub fn may_have_forgotten(&self, task: Option<dap::TaskId>) -> bool {
+        (self.is_era_undated() || self.blank().is_some())
+            && task.is_none_or(|id| self.tasks.key_of(&id).is_none() && self.deleted.with_id(&id).is_none())
+    }
+
     /// When control may have added tasks that it has forgotten. Only a single restore shows how far back that reaches.
     pub(super) fn blank(&self) -> Option<Blank> {
         let copied_at = self.added.copy_noticed_at;
