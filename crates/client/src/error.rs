@@ -121,7 +121,9 @@ impl Error {
         let start = match &self {
             Self::Unknown { .. } => return self,
             Self::Refused(problem)
-                if problem.uri == KEY_PROBLEM || problem.is(ProblemType::UnrecognizedTask) =>
+                if problem.uri == KEY_PROBLEM
+                    || problem.is(ProblemType::UnrecognizedTask)
+                    || problem.status == StatusCode::PAYLOAD_TOO_LARGE =>
             {
                 ""
             }

@@ -184,3 +184,20 @@ async fn a_dated_value_outlasts_a_leader_that_has_forgotten_its_task() {
     }
     assert_eq!(flush(&outbox).await, (Flush::Done, vec![(id, true)]));
 }
+
+#[tokio::test]
+async fn a_report_stays_after_a_413_even_if_an_earlier_try_may_have_been_stored() {
+    let named = dap::Problem { taskid: Some(dap::TaskId([0; 32])), ..dap::Problem::plain(413, "too large") };
+    for body in [b"<h1>Too large</h1>".to_vec(), serde_json::to_vec(&named).unwrap()] {
+        let refusal = reply(413, body.clone());
+        let server = StandIn::start(move |n, _| if n == 0 { reply(502, "") } else { refusal.clone() }).await;
+        let client =
+            Client::new(task(&server), http(), http()).unwrap().with_patience(Duration::from_secs(5));
+        let folder = tempfile::tempdir().unwrap();
+        let outbox = Outbox::open(folder.path(), client).unwrap();
+        let id = outbox.record_measurement(SLOW_PAGE, Some(now())).unwrap();
+        assert_eq!(flush(&outbox).await.1, [], "{}", String::from_utf8_lossy(&body));
+        assert!(server.bodies().len() > 1);
+        assert_eq!(outbox.queued().unwrap(), [id]);
+    }
+}
