@@ -136,6 +136,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Taskprov at the Helper](taskprov.md)
 - [Testing the Helper before a report is risked](testing-the-helper.md)
 - [A Helper between two clocks goes by the later one](the-later-of-two-clocks.md)
+- [Tests that were made strict again](strict-again.md)
 - [A standby that is spared finished reports](thin-standby.md)
 - [Try a key at upload, and pay for it once](try-a-key-once.md)
 - [What an upload costs, once cryptography is cheap](upload-path.md)

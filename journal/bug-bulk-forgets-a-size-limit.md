@@ -27,4 +27,4 @@ since the cap only ever fell. It is now dropped once a request of the refused si
 **Cost.** After a limit has been lifted, a client that met it grows only steadily until it has passed the refused size.
 
 **Tests.** `a_failure_by_chance_does_not_send_bulk_requests_past_a_size_that_was_too_large`, which failed without the fix, and
-`nor_past_a_limit_that_shows_only_as_502`, which is expected to fail.
+`a_limit_that_shows_only_as_502_costs_no_more_than_a_413`, which is expected to fail.

@@ -408,6 +408,14 @@ async fn a_bulk_upload_gets_through_a_limit_that_shows_only_as_502() {
     assert!(times < 10.0, "the bytes were sent {times} times over");
 }
 
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "times over")]
+async fn a_limit_that_shows_only_as_502_costs_no_more_than_a_413() {
+    let times = times_sent_behind_a_failing_limit(502).await;
+    assert!(times < 3.0, "the bytes were sent {times} times over");
+}
+
 #[tokio::test]
 async fn bulk_requests_shrink_below_a_size_that_has_got_through_if_a_limit_comes_later() {
     let server =

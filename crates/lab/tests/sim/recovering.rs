@@ -1,4 +1,4 @@
-//! Batches that the Leader selects, after `recover` has been used on lanes or shards.
+//! What follows `recover` on lanes or shards, above all for batches that the Leader selects.
 
 use std::sync::Arc;
 
@@ -7,11 +7,13 @@ use dap::{BatchId, Draft, JobId, Obstacle, Reason, selected::key_of};
 use state::{
     GroupId, GroupKind,
     control::{AcceptRestore, NoteRecoveries},
+    lane::{CreateJob, WaiveProof},
 };
 use tokio::time::sleep;
 
 use crate::{
     harness::*,
+    late::upload_to_one_lane,
     selected::{count, obstacle_of, of_five, share_request},
 };
 
@@ -166,4 +168,38 @@ fn a_moved_job_holds_up_no_report_at_other_software() {
 #[test]
 fn dropping_the_reports_ends_a_moved_job_at_other_software() {
     reopen_a_job_at_other_software(true);
+}
+
+#[test]
+fn reports_that_a_recovered_lane_lists_and_lacks_are_dropped_once_their_job_is_settled() {
+    each_draft(async |sim, task| {
+        let (leader, lane, (time, batch)) = (&sim.leader, sim.leader.lanes()[0], sim.past(task));
+        sim.store(task, time, 4).await;
+        sim.drain(task).await;
+        sim.wire.script(|_| Act::Lose);
+        let lost = sim.reports(task, time, 2);
+        upload_to_one_lane(sim, &lost).await;
+        sim.history.record.lock().destroyed.extend(lost.iter().map(|report| report.id));
+        sleep(secs(10)).await;
+        let jobs = Vec::from_iter(leader.committed::<CreateJob>().into_iter().map(|(job, _)| job.id));
+
+        let kept = leader.group(lane, |group| group.length());
+        leader.group(lane, |group| group.log_start = kept as u64);
+        recover(leader, &[(lane, kept)]).await;
+        sim.heal();
+        until("the alarm is raised", async || leader.has_alarm(AlarmKind::LogIncomplete)).await;
+        sleep(secs(120)).await;
+        assert!(sim.counts(leader, task).await.rejected.is_empty(), "a job in doubt is dropped unasked");
+
+        let revision = leader.metadata().tasks[&task.key].closed.revision();
+        let mut open = 0;
+        for id in jobs {
+            let settle = WaiveProof { id, task: task.key, revision };
+            open += u32::from(leader.any_node().unwrap().propose(lane, &settle).await.unwrap().unwrap());
+        }
+        assert!(open > 0, "no job was in doubt");
+        until("the alarm ends", async || !leader.has_alarm(AlarmKind::LogIncomplete)).await;
+        assert_eq!(sim.counts(leader, task).await.rejected, [(Reason::ReportDropped, 2)].into());
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
 }

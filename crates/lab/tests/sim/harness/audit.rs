@@ -213,6 +213,7 @@ impl Sim {
     fn check_not_lost(&self, record: &Record, Fate { report, acknowledged, verdict, .. }: &Fate) {
         let has_cause = report.forgery == Some(Forgery::LeaderUndecryptable)
             || record.abandons_keyless && record.keyless.contains(&report.id)
+            || record.destroyed.contains(&report.id)
             || self.wire.poison.lock().contains(&report.id)
             || self.may_be_forgotten(&report.task, report.bucket())
             || record.twins(report).any(Fate::may_be_stored);

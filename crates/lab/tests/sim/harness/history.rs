@@ -115,6 +115,8 @@ pub struct Record {
     pub keyless: BTreeSet<ReportId>,
     /// Its operator has given those up.
     pub abandons_keyless: bool,
+    /// The reports of which a scenario has destroyed every copy.
+    pub destroyed: BTreeSet<ReportId>,
     pub helper_disputes: Vec<super::disputes::Dispute>,
     pub asked: BTreeSet<(TaskKey, Interval)>,
     pub results: BTreeMap<(TaskKey, Interval), Bytes>,
@@ -497,10 +499,10 @@ impl History {
                 twin.is_accepted() && !is_forgotten(&twin.report) && !came_after(twin) && !is_released(twin)
             })
         };
-        // While two of its clocks disagree without the third, a Helper goes by the later one.
+        // While two of its clocks disagree without the third, a Helper may go by the later one, for as much as a Leader.
         let disputes =
             record.helper_disputes.iter().filter(|it| it.ended_at.is_none_or(|at| at >= fate.job_sent));
-        let latest = now.plus(disputes.map(|it| it.lead_secs).max().unwrap_or(0) + 300);
+        let latest = now.plus(disputes.map(|it| it.lead_secs).max().unwrap_or(0).min(super::DAY_SECS) + 300);
         let is_right = match verdict {
             Ok(()) => report.forgery.is_none() && report.time <= latest && !twin_counts(),
             Err(Reason::ReportTooEarly) => {

@@ -259,6 +259,20 @@ fn a_helpers_clock_that_is_years_ahead_while_a_voter_is_down_expires_nothing_and
     });
 }
 
+/// A known issue: to a Helper this looks like a long stop, after which the later clock is the right one.
+#[test]
+#[should_panic(expected = "a report of the day after tomorrow counts")]
+fn a_helpers_clock_that_is_years_ahead_admits_no_distant_report_while_a_voter_is_down() {
+    each_draft(async |sim, task| {
+        sim.helper.crash(NodeId(3));
+        sim.helper.host(NodeId(2), |host| host.clock_error_secs = 3650 * DAY_SECS as i64);
+        sleep(secs(60)).await;
+        let distant = sim.reports(task, sim.past(task).0.plus(2 * DAY_SECS), 1);
+        let (verdicts, _) = ForeignLeader::new(sim, task).aggregate(&distant).await;
+        assert_ne!(verdicts, [Ok(())], "a report of the day after tomorrow counts");
+    });
+}
+
 #[test]
 fn one_clock_that_is_years_ahead_admits_no_distant_report_while_a_voter_and_the_helper_are_down() {
     each_draft(async |sim, task| {
@@ -273,6 +287,17 @@ fn one_clock_that_is_years_ahead_admits_no_distant_report_while_a_voter_and_the_
             assert_eq!(sim.upload(id, &sim.reports(task, time, 1)).await, [Upload::Stored]);
         }
         assert_eq!(sim.counts(&sim.leader, task).await.stored, 2);
+    });
+}
+
+#[test]
+fn restarts_of_controls_leader_add_up_to_no_lag_of_the_watermark() {
+    scenario(Setup::new([]), async |sim| {
+        for _ in 0..12 {
+            sim.leader.restart(sim.leader.leader_of(GroupId::CONTROL));
+            sleep(secs(65)).await;
+            assert!(sim.leader.watermark() >= sim.leader.time().minus(70));
+        }
     });
 }
 
