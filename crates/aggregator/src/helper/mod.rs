@@ -132,7 +132,14 @@ impl Helper {
         let bounds = |cache: &MetadataCache| {
             let sender = cache.metadata.leader_behind(task.key, leader, token);
             let end = cache.metadata.end_for(task.key, sender);
-            (end, cache.metadata.absence(task.key).filter(|it| end.is_none() && !it.is_empty()))
+            // A Leader that has come back names itself. A job without a name may be the last one's, which has just got its token.
+            (
+                end,
+                cache
+                    .metadata
+                    .absence(task.key)
+                    .filter(|it| leader.is_some() && end.is_none() && !it.is_empty()),
+            )
         };
         let (end, absence) = match bounds(&*self.core.cache().ok_or(TransientError::Starting)?) {
             (None, None) => return Ok(task.clone()),

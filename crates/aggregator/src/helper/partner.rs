@@ -155,7 +155,7 @@ impl Partners {
         let tasks = Vec::from_iter(
             ask.tasks
                 .iter()
-                .map(|(id, ask)| Some(status::describe(core, &cache.metadata, own(&cache, id)?, None, ask))),
+                .map(|(id, ask)| Some(status::describe(core, &cache.metadata, own(&cache, id)?, ask))),
         );
         let (cursor, changed) = changed_since(&cache.metadata, partner, ask.since);
         let keys = keys::answer(core, &cache, &ask.keys, Default::default()).await?;

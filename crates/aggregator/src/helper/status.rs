@@ -74,20 +74,18 @@ pub(super) async fn answer(
     if let Some(token) = token.filter(|&token| !has_ended && cache.metadata.lets_take_over(task, token)) {
         let dap = &record_of(&cache, task)?.settings.task;
         let next_edge = dap.start_of(dap.bucket_of(core.time_bounds()?.now).next());
+        // A new Leader takes over by its own start, if it has one.
+        let next_edge = Some(next_edge).filter(|_| !(ask.is_new && ask.leads_from.is_some()));
         let command =
             TakeOverByToken { task, token, leader: ask.leader, old_start: ask.leads_from, next_edge };
-        // A new Leader takes over by its start, if it has one and the same task. It then only spends the token.
-        let has_own_start = ask.is_new && ask.leads_from.is_some();
-        if !has_own_start || cache.metadata.end_for(task, Some(ask.leader)).is_none() {
-            core.propose_idempotent(GroupId::CONTROL, &command).await?;
-        }
+        core.propose_idempotent(GroupId::CONTROL, &command).await?;
         cache = core.refresh().await?;
     }
     if heed(core, &cache, task, &ask).await? {
         cache = core.refresh().await?;
     }
     let record = record_of(&cache, task)?;
-    let (description, status) = describe(core, &cache.metadata, task, token, &ask);
+    let (description, status) = describe(core, &cache.metadata, task, &ask);
     let hearing = Hearing::begin(core, record.partner).await?;
     let testimony = hearing.testimony();
     let _turn = core.partners_in_control.take(record.owner()).await;
@@ -100,7 +98,6 @@ pub(super) fn describe(
     core: &Core,
     metadata: &ClusterMetadata,
     task: TaskKey,
-    token: Option<TokenHash>,
     ask: &StatusAsk,
 ) -> (Description, Status) {
     let record = &metadata.tasks[&task];
@@ -115,8 +112,7 @@ pub(super) fn describe(
     let status = Status {
         time: core.time_for_job(ask.time),
         asks_for_end: asked_end.is_some() && asked_end == description.span[1] && !is_end_agreed,
-        names_leader: metadata.end_for(task, Some(ask.leader))
-            != metadata.end_for(task, metadata.leader_behind(task, None, token)),
+        names_leader: metadata.needs_name(task, ask.leader),
         generation: restores.own,
         lost_before: restores.lost.map(|lost| lost.end),
         is_after_blank: ask

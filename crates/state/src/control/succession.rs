@@ -85,8 +85,8 @@ pub struct TakeOverByToken {
     pub leader: LeaderId,
     /// The start that it has named.
     pub old_start: Option<Time>,
-    /// When the next bucket begins.
-    pub next_edge: Time,
+    /// When the next bucket begins. With `None`, the Leader only spends the token.
+    pub next_edge: Option<Time>,
 }
 
 /// Gives a Leader the start from which its Helper has let it come back. It keeps the reports that it has from before it left.
@@ -132,6 +132,16 @@ impl ClusterMetadata {
         let has_newer_token = || self.newer_tokens(task).any(|it| Some(it) == token);
         let spender = || self.added.successions.get(&task)?.spent_tokens.get(&token?).copied();
         named.or_else(spender).or_else(|| self.successor(task).filter(|_| has_newer_token()).map(|it| it.id))
+    }
+
+    /// Whether this `leader`'s jobs could pass for another's without its name. It may be given any of the task's tokens at any time.
+    pub fn needs_name(&self, task: TaskKey, leader: LeaderId) -> bool {
+        let is_mistaken = |token| {
+            self.end_for(task, self.leader_behind(task, None, token)) != self.end_for(task, Some(leader))
+        };
+        let has_bundles = self.tasks.get(&task).is_some_and(|record| record.partner.has_agreement());
+        self.tokens(Bearer::Task(task)).iter().any(|&token| is_mistaken(Some(token)))
+            || has_bundles && is_mistaken(None)
     }
 
     /// The task's tokens that are newer than its last move, the newest first.
@@ -197,7 +207,9 @@ impl Founded {
         let spent = &mut self.change_metadata().added.successions.entry(task).or_default().spent_tokens;
         spent.retain(|token, _| tokens.contains(token));
         spent.insert(token, leader);
-        let Some(left_at) = self.metadata.end_for(task, Some(leader)) else { return };
+        let Some((left_at, next_edge)) = self.metadata.end_for(task, Some(leader)).zip(next_edge) else {
+            return;
+        };
         let own_start = old_start.unwrap_or_default();
         // Each move that has yet to begin is called off.
         let mut all = Vec::from_iter(self.metadata.successors(task).filter(|it| it.from < next_edge));

@@ -38,7 +38,13 @@ fn rotate(control: &mut Control, token: u8, overlap_secs: u64) -> TokenHash {
 }
 
 fn show(control: &mut Control, leader: LeaderId, token: TokenHash, next_edge: u64) {
-    control.run(&TakeOverByToken { task: TASK, token, leader, old_start: None, next_edge: hour(next_edge) });
+    control.run(&TakeOverByToken {
+        task: TASK,
+        token,
+        leader,
+        old_start: None,
+        next_edge: Some(hour(next_edge)),
+    });
 }
 
 fn ends(control: &Control) -> [Option<Time>; 3] {
@@ -89,6 +95,16 @@ fn of_two_leaders_with_the_new_token_the_first_to_show_it_leads() {
         assert_eq!(metadata(&control).end_for(TASK, Some(early)), Some(hour(6)));
         assert_eq!(metadata(&control).leader_behind(TASK, None, Some(token)), Some(early));
     }
+}
+
+#[test]
+fn a_successor_names_itself_until_every_token_stands_for_it() {
+    let mut control = moved();
+    let token = rotate(&mut control, 2, 86_400);
+    show(&mut control, SECOND, token, 5);
+    assert!(metadata(&control).needs_name(TASK, SECOND));
+    rotate(&mut control, 2, 0);
+    assert!(!metadata(&control).needs_name(TASK, SECOND));
 }
 
 #[test]
