@@ -104,6 +104,10 @@ impl Founded {
             self.metadata.tasks.change_all(|task| task.closed.skip_revisions(steps));
             self.metadata.version = u64::from(era) << INDEX_BITS;
             self.change_metadata().placement.skip_serials_below(first_number(era).into());
+            if self.metadata.format.has(Capability::EarlyEpochs) {
+                let lanes = self.metadata.placement.lanes().count();
+                self.timelines.own.begin_era(era, lanes, &mut self.added.early_epochs);
+            }
         }
     }
 }

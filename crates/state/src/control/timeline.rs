@@ -80,6 +80,10 @@ pub struct Testimony {
 }
 
 impl Epoch {
+    fn begins_era(&self) -> Option<u16> {
+        u64::from_le_bytes(self.id).try_into().ok()
+    }
+
     fn lanes(&self) -> u32 {
         self.beats / BEATS_PER_LANE
     }
@@ -102,6 +106,15 @@ impl Timeline {
 
     pub(super) fn beat(&mut self) {
         self.epochs.last_mut().into_iter().for_each(|epoch| epoch.beats += 1);
+    }
+
+    /// Records how many lanes an era begins with, in an epoch whose ID is the era's number. The last epoch then goes on.
+    pub(super) fn begin_era(&mut self, era: u16, lanes: usize, early: &mut EarlyEpochs) {
+        let Some(&last) = self.epochs.last() else { return };
+        for id in [u64::from(era).to_le_bytes(), last.id] {
+            self.note_lanes(lanes);
+            self.begin_epoch(self.cluster, id, Some(early));
+        }
     }
 
     /// Notes in the latest epoch how many lanes serve.
@@ -134,9 +147,10 @@ impl Timeline {
     }
 
     fn has_lost_lanes(&self, beat: &Beat) -> bool {
+        let later_eras = self.epochs.iter().filter(|own| own.begins_era() > Some(beat.era.1));
         (beat.cluster, beat.era.0) == (self.cluster, self.era.0)
             && beat.era < self.era
-            && self.epochs.last().is_some_and(|own| own.lanes() < beat.epoch.lanes())
+            && later_eras.chain(self.epochs.last()).any(|own| own.lanes() < beat.epoch.lanes())
     }
 
     fn has_lost(&self, beat: &Beat) -> bool {
@@ -310,7 +324,8 @@ mod tests {
             let (mut recovered, mut partner) = restored(|it| it.0.note_lanes(6));
             recovered.0.era.1 = 1;
             recovered.elects(1);
-            recovered.0.note_lanes(lanes);
+            recovered.0.begin_era(1, lanes, &mut recovered.2);
+            recovered.0.note_lanes(9);
             recovered.tells(&mut partner);
             assert_eq!(recovered.asks(&mut partner), lanes < 6);
             recovered.1.give_up_loss();
