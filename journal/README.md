@@ -160,11 +160,12 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Expiry could dissolve a batch that the Helper had released](bug-asked-again-is-not-recorded.md)
 - [Asking Janus for a batch that did not match lost its sound buckets too](bug-asking-closes-sound-buckets.md)
 - [`audit` omitted what `task apply` had changed](bug-audit-omits-applied-changes.md)
+- [A Leader with many tasks stayed busy while its Helper was away](bug-backlog-is-listed-during-an-outage.md)
 - [A backup kept a step of the clocks](bug-backup-in-a-step-forward.md)
 - [`backup -` succeeded, and the pipe got no backup](bug-backup-to-a-dash.md)
 - [A bad sector in history failed a backup, and was then forgotten](bug-bad-sector-in-history-is-forgotten.md)
 - [A sector that could not be read was never repaired](bug-bad-sector-is-never-repaired.md)
-- [Open: blocked upload hides its signal](bug-blocked-upload-hides-its-signal.md)
+- [A blocked upload hid its signal](bug-blocked-upload-hides-its-signal.md)
 - [`collect` took any Leader of a proposed task for splitsum](bug-bound-task-at-another-leader.md)
 - [Behind a limit on size, failures by chance made `upload` send a file four times over](bug-bulk-forgets-a-size-limit.md)
 - [A bundle froze a task that had sent nothing](bug-bundle-freezes-an-unused-task.md)
@@ -189,6 +190,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A collector can pad a short batch, and read it](bug-collector-pads-a-short-batch.md)
 - [Commands went by the cache of a node that was cut off](bug-commands-believe-a-cut-node.md)
 - [Waiting to confirm a share lost it, if the Helper gave it only once](bug-confirming-loses-a-once-given-share.md)
+- [Open: control's memory grows with gaps and selected batches](bug-control-grows-with-gaps.md)
 - [Control's memory grew with every result](bug-control-keeps-every-result.md)
 - [No batch was released while control's leader could not call another triple](bug-control-leader-misses-a-triple.md)
 - [Open: a copied outbox counts twice](bug-copied-outbox-counts-twice.md)
@@ -207,6 +209,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: dap 21 uploads outlive the helpers end](bug-dap-21-uploads-outlive-the-helpers-end.md)
 - [A date without hyphens was read as Unix seconds](bug-date-read-as-seconds.md)
 - [Values with one ID were all called accepted](bug-dated-twins-are-both-accepted.md)
+- [Ending a task at a Janus 0.9 Helper cost the whole backlog](bug-deactivated-janus-burns-the-backlog.md)
 - [One dead address hid the keys of other software](bug-dead-address-hides-keys.md)
 - [A sealed batch that could not be released took its sound buckets with it](bug-dead-batch-takes-its-buckets.md)
 - [A node with a dead disk was never replaced, and a spare with one was chosen](bug-dead-disk-is-never-replaced.md)
@@ -214,6 +217,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Nothing counted with a DAP-18 Helper that deferred for long](bug-deferring-helper-never-counts.md)
 - [An asynchronous Janus below a path never confirmed a task](bug-deferring-janus-below-a-path.md)
 - [A Leader doubted the time without end](bug-deleted-first-tasks-keep-time-in-doubt.md)
+- [One upload for a deleted key held up its bucket](bug-deleted-key-holds-a-job.md)
 - [Deleted tasks used up a partner's limit](bug-deleted-tasks-use-up-the-limit.md)
 - [A distant end freed a partner's limit on tasks](bug-distant-end-frees-the-limit.md)
 - [`member drain` never returned](bug-drain-never-returns.md)
@@ -227,11 +231,11 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Duplicates made a rush look calm](bug-duplicates-end-a-hold.md)
 - [Each flush in an outage dated one more value](bug-each-flush-dates-one-more-value.md)
 - [`--each` stopped at an expired bucket](bug-each-stops-at-expired.md)
-- [Open: early lost at releases twice](bug-early-lost-at-releases-twice.md)
+- [Open: a `--lost-at` that is too early can release a bucket twice](bug-early-lost-at-releases-twice.md)
 - [A moved Leader with an early start took reports for the earlier server's key](bug-early-start-admits-an-earlier-key.md)
 - [An empty disk beside an excused voter left control down](bug-empty-disk-recalls-nobody.md)
 - [With noise, some empty groups got a median](bug-empty-groups-get-quantiles.md)
-- [Open: empty pod is ready at once](bug-empty-pod-is-ready-at-once.md)
+- [An empty pod was ready before it held its copies](bug-empty-pod-is-ready-at-once.md)
 - [An empty POST stated no length](bug-empty-post-states-no-length.md)
 - [`task end` after the clocks were put back ended the task hours later](bug-end-after-a-step-back.md)
 - [An end at a half-upgraded Helper dropped reports](bug-end-in-a-mixed-helper-drops-reports.md)
@@ -253,13 +257,16 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Batches that had expired at the Leader filled the Helper's limit](bug-expired-batches-fill-the-helper.md)
 - [A job whose reports had all expired was still sent](bug-expired-job-is-still-sent.md)
 - [Expired reports blocked the repair of an unused task](bug-expired-reports-block-repair.md)
+- [An expired bucket at Janus 0.9 ends `--each` and a follower](bug-expiry-at-janus-0-9-ends-collect.md)
 - [A node with a failed disk was never excused](bug-failed-disk-is-never-excused.md)
-- [A test job that always fails holds up its task](bug-failed-own-job-holds-the-task.md)
+- [A test job that always failed held up its task](bug-failed-own-job-holds-the-task.md)
 - [Failures that were not about size made `upload` 12 to 100 times slower](bug-failures-starve-bulk-upload.md)
+- [`collect --all --once` still exits with 1 for a healthy `batch_size` task if some clients' clocks are fast](bug-fast-clients-fail-a-run-with-once.md)
 - [A Helper whose clocks stepped forward released a bucket early](bug-fast-helper-releases-twice.md)
 - [A splitsum Helper at format 4 could be sent a fence](bug-fence-after-a-refused-test.md)
 - [A task's first backup lost the open bucket](bug-first-backup-loses-the-open-bucket.md)
 - [A flush in a signal handler aborted Python](bug-flush-in-a-signal-handler.md)
+- [A batch that a follower got from Janus 0.9 cannot be collected again](bug-followed-batch-cannot-be-had-again.md)
 - [A follower of a quiet task never reached the present](bug-follower-circles-at-the-expiry.md)
 - [A follower on a full pipe ignored SIGTERM](bug-follower-deaf-on-a-full-pipe.md)
 - [A follower exited at an end that was later put off](bug-follower-exits-at-a-passing-end.md)
@@ -278,7 +285,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A follower skipped or merged hours beside a batch that never got a result](bug-follower-trusts-an-unfinished-batch.md)
 - [A follower waited for good on a batch that had expired at the Helper](bug-follower-waits-on-a-dead-batch.md)
 - [A follower waited for ever on the Helper's larger minimum](bug-follower-waits-on-helpers-minimum.md)
-- [Open: forgotten id counts again](bug-forgotten-id-counts-again.md)
+- [Open: a forgotten ID counts again under another time](bug-forgotten-id-counts-again.md)
 - [Forgotten IDs stayed on disk while they were a small part of a file](bug-forgotten-ids-stay-on-disk.md)
 - [A fork during a flush left the outbox busy](bug-fork-during-a-flush.md)
 - [A forked process sharded with its parent's masks](bug-forked-sharders-share-masks.md)
@@ -294,7 +301,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A spare with a full disk was given a lost node's place](bug-full-spare-is-chosen.md)
 - [Two reports from the future held a sound hour](bug-future-report-holds-the-hour.md)
 - [One 503 showed the Leader a relayed client's address](bug-gateway-error-unmasks-a-relayed-client.md)
-- [Open: grown copy counts twice](bug-grown-copy-counts-twice.md)
+- [A retry from a grown copy counted twice](bug-grown-copy-counts-twice.md)
 - [Half a line of a UTF-16 file was uploaded](bug-half-a-line-of-utf-16.md)
 - [A replica that was harmed under an earlier release passed as sound](bug-harm-from-before-the-upgrade.md)
 - [An entry that was held back was logged every 10 ms](bug-held-entry-floods-the-log.md)
@@ -321,13 +328,13 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: invitation outlives rotation](bug-invitation-outlives-rotation.md)
 - [A job was sent after `task pause` had returned](bug-job-follows-a-pause.md)
 - [`join` took the name of a running member whose disk hung](bug-join-over-a-hung-disk.md)
-- [Open: a burst of junk stops a task with a batch size](bug-junk-burst-stops-a-sized-task.md)
+- [A burst of junk stopped a task with a batch size](bug-junk-burst-stops-a-sized-task.md)
 - [An invalid old report expired a batch of new ones](bug-junk-expires-a-sized-batch.md)
 - [Five junk uploads made a quiet task unhealthy](bug-junk-makes-quiet-task-unhealthy.md)
 - [After `recover control`, a kept lane held up an hour that was collected meanwhile (partly open)](bug-kept-lane-hangs-a-collected-hour.md)
 - [After a stop, keys were dated by the lagging watermark](bug-key-dated-by-the-watermark.md)
-- [Open: key from an outage is lost unseen](bug-key-from-an-outage-is-lost-unseen.md)
-- [Open: keyless pod floods the audit](bug-keyless-pod-floods-the-audit.md)
+- [Open: a key that is made and lost in one outage costs its reports](bug-key-from-an-outage-is-lost-unseen.md)
+- [A pod that could not join flooded the audit log](bug-keyless-pod-floods-the-audit.md)
 - [A killed `collect` left its request](bug-killed-collect-leaves-its-request.md)
 - [A killed follower repeated a batch into a pipe (partly open)](bug-killed-follower-repeats-into-a-pipe.md)
 - [A founding that was killed could not be run again](bug-killed-founding-leaves-a-witness.md)
@@ -338,18 +345,20 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A thousand nodes with one connection each took less than in 0.3.0](bug-largest-loads-fall-short.md)
 - [A step of the Leader's clocks that lasted ten minutes released a running bucket](bug-lasting-clock-step-seals-early.md)
 - [A paused node carried out an admin call long after its command had finished](bug-late-admin-call.md)
-- [A late copy of a test job spoils its bucket](bug-late-own-job-spoils-its-bucket.md)
-- [Open: late report after a move back](bug-late-report-after-a-move-back.md)
+- [A late copy of a test job spoiled its bucket](bug-late-own-job-spoils-its-bucket.md)
+- [After a move back, a late report spoiled the other Leader's batch](bug-late-report-after-a-move-back.md)
 - [A paused node revived a request that its collector had withdrawn (partly open)](bug-late-request-outlives-withdrawal.md)
 - [A late admin call undid a partner's pause](bug-late-resume-undoes-a-partners-pause.md)
 - [A late `token revoke` ended the token that replaced it](bug-late-revoke-ends-the-new-token.md)
 - [After `recover control`, a late token rotation locked its user out](bug-late-rotation-after-recover.md)
 - [A rotation that arrived late replaced the token of a later one](bug-late-rotation-locks-out.md)
 - [Open: leader cannot repair new types](bug-leader-cannot-repair-new-types.md)
+- [A Leader acknowledged uploads for buckets that its Helper had dropped](bug-leader-takes-uploads-for-dropped-buckets.md)
 - [The ledger called a bucket collected beside counts from before that](bug-ledger-calls-old-counts-collected.md)
 - [A page that Firefox had left kept the outbox busy](bug-left-page-keeps-the-outbox-busy.md)
 - [A leftover `.new` file brought back a revoked token](bug-leftover-file-revives-a-token.md)
 - [A leftover offer outlived its task's withdrawal](bug-leftover-offer-outlives-withdrawal.md)
+- [After a Leader's restore, lifting a task's start stopped all counting](bug-lifted-start-hides-a-restore.md)
 - [`task link` asked for no backup](bug-linked-token-asks-for-no-backup.md)
 - [With `--dir`, a lag could outlast the expiry](bug-local-lag-outlasts-the-expiry.md)
 - [A lone report that the Helper refused held its batch](bug-lone-refused-report-holds-batch.md)
@@ -363,7 +372,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A snapshot of one machine undid commits](bug-machine-snapshot-undoes-commits.md)
 - [Many commands at once crawled](bug-many-proposals-crawl.md)
 - [Reports stayed held if a verify key was mended after the task's end](bug-mend-after-the-interval-holds-reports.md)
-- [Open: misleading errors of connections](bug-misleading-errors-of-connections.md)
+- [Misleading errors of connections](bug-misleading-errors-of-connections.md)
 - [Deleting the empty `scratch` folder stopped every replica](bug-missing-scratch-stops-replicas.md)
 - [A snapshot whose folder was missing was retried without end](bug-missing-snapshot-is-sent-for-ever.md)
 - [A witness that had gone from `keys` counted as none](bug-missing-witness-in-keys-counts-as-none.md)
@@ -374,7 +383,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: move skips the agreements terms](bug-move-skips-the-agreements-terms.md)
 - [`task move` skipped the agreement's terms](bug-move-skips-the-terms.md)
 - [A move filled the receiver's disk](bug-move-spends-the-reserve.md)
-- [Open: an upload for a key that is gone is acknowledged during a Helper's move](bug-moved-helper-loses-cached-keys.md)
+- [Open: a move on to other software does not shut the earlier Leader out](bug-move-to-other-software-leaves-two-leaders.md)
+- [Open in part: an upload for a key that is gone is acknowledged during a Helper's move](bug-moved-helper-loses-cached-keys.md)
 - [A node that was moved to another machine and back lost acknowledged reports](bug-moved-node-comes-home.md)
 - [A moved task could not get `keep_results`](bug-moved-task-cannot-keep-results.md)
 - [A task that moved to a new splitsum cluster lost the reports of clients with saved keys](bug-moved-task-loses-cached-keys.md)
@@ -383,6 +393,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Go's HTTP/2 client lost an upload when a window narrowed](bug-narrowed-window-resets-go.md)
 - [`partner collectors` asked for no backup](bug-new-collector-asks-for-no-backup.md)
 - [A moved Helper's first key is refused if the old one had its ID](bug-new-helpers-first-key-is-refused.md)
+- [A new key under a lost key's ID got the backlog rejected](bug-new-key-under-a-lost-id-burns-the-backlog.md)
 - [A busy node closed a new proxy whose requests were whole](bug-new-proxy-is-closed.md)
 - [`task import --never-ran-elsewhere` ignored the file's `starts_at`](bug-new-task-ignores-its-start.md)
 - [The advice for a new upload made a retry count twice](bug-new-upload-advice-counts-the-retry-twice.md)
@@ -408,7 +419,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A node of 0.4.0 ignored a repair of `collect_early`](bug-old-node-ignores-a-repair-of-collect-early.md)
 - [An old number took a new batch in Python, and after `--all`](bug-old-number-in-python-takes-a-new-batch.md)
 - [An old number took a new batch at a Leader of other software](bug-old-number-takes-a-new-batch.md)
-- [Open: old recover lets a 409 spoil a batch](bug-old-recover-lets-a-409-spoil-a-batch.md)
+- [An old poll cleared the record of a lost key](bug-old-poll-clears-a-lost-key.md)
+- [After any recovery, one 409 could spoil a batch](bug-old-recover-lets-a-409-spoil-a-batch.md)
 - [An old restore reset sums after an upgrade](bug-old-restore-wipes-sums-after-an-upgrade.md)
 - [An old restore of an earlier Leader wiped the Helper's sums](bug-old-restore-wipes-sums-in-a-move.md)
 - [A retry after 30 days counted twice](bug-old-unfinished-upload-is-forgotten.md)
@@ -427,12 +439,14 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One failed read at a start dropped the shared log](bug-one-read-error-drops-the-shared-log.md)
 - [One passing refusal by the Helper reached collectors as final](bug-one-refusal-is-final.md)
 - [One address of the Helper's that answered 4xx stopped the counting](bug-one-refusing-helper-address.md)
-- [Open: one stalled stream cuts its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
+- [One stalled stream cut its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
 - [One slow snapshot held up every other](bug-one-thread-verifies-all-snapshots.md)
+- [Open: a retry beside an orphaned upload counts twice](bug-orphaned-upload-counts-twice.md)
 - [The other operator can cost acknowledged reports](bug-other-operator-costs-reports.md)
 - [Other piped input passed for a retry](bug-other-piped-input-passes-for-a-retry.md)
-- [Open: other software costs reports](bug-other-software-costs-reports.md)
+- [Open: other software can cost reports](bug-other-software-costs-reports.md)
 - [After a Leader's outage, new reports went into a batch that had expired at the Helper](bug-outage-fills-an-expired-batch.md)
+- [An outage could outlast `max_report_age` with no warning](bug-outage-gives-no-deadline.md)
 - [An outage of the Helper can look like a move (partly open)](bug-outage-looks-like-a-move.md)
 - [An outbox deleted its queue at a restored Leader](bug-outbox-after-a-restore.md)
 - [One damaged value blocked an outbox](bug-outbox-blocked-by-one-value.md)
@@ -447,9 +461,10 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: overload and deadlines give no warning](bug-overload-and-deadlines-give-no-warning.md)
 - [Uploads that fail under overload](bug-overload-resets-browsers.md)
 - [Fixed: overtaken junk fills the disks](bug-overtaken-junk-fills-the-disks.md)
-- [Open: padded batch shows a measurement](bug-padded-batch-shows-a-measurement.md)
+- [`key rotate-collector a --credential FILE` gives FILE's holder tasks that never had that credential](bug-own-credential-takes-other-tasks.md)
+- [Open: a padded batch shows a measurement](bug-padded-batch-shows-a-measurement.md)
 - [A page could not read a full node's 503](bug-page-cannot-read-a-503.md)
-- [Open: page drops partial samples](bug-page-drops-partial-samples.md)
+- [The status page lost its history when a node restarted](bug-page-drops-partial-samples.md)
 - [The status page showed what it did not know as fact](bug-page-shows-unknown-as-known.md)
 - [A passed test outlived a wrong repair of the Helper](bug-passed-test-outlives-repair.md)
 - [A paused node took a revoked token](bug-paused-node-takes-a-revoked-token.md)
@@ -461,9 +476,9 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`restore` called a piped backup damaged](bug-piped-backup-is-called-damaged.md)
 - [Lead: a selected batch seems to keep its places after an expiry](bug-places-held-after-an-expiry.md)
 - [A planned end that passed in an outage took effect late](bug-planned-end-passes-in-an-outage.md)
-- [Open: pod in another zone](bug-pod-in-another-zone.md)
-- [Open: pods cannot be recovered](bug-pods-cannot-be-recovered.md)
-- [Open: pods with public addresses](bug-pods-with-public-addresses.md)
+- [A replaced pod never joined from another zone](bug-pod-in-another-zone.md)
+- [`recover` could not succeed under the manifest](bug-pods-cannot-be-recovered.md)
+- [Pods with public addresses never founded a cluster](bug-pods-with-public-addresses.md)
 - [A power cut in a move waited for an unrelated spare](bug-power-cut-in-a-move-needs-recover.md)
 - [A power cut while groups were founded cost two minutes](bug-power-cut-while-founding.md)
 - [`task propose` made the collector's private key on the Leader](bug-proposal-makes-the-collectors-key.md)
@@ -474,6 +489,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Behind nginx, `upload` called a counted DAP-09 report `refused`](bug-proxy-s-retry-looks-like-a-refusal.md)
 - [Ordinary forms of `HTTPS_PROXY` were ignored](bug-proxy-variable-is-dropped-in-silence.md)
 - [`--prune` ended another collector's tasks](bug-prune-ends-another-collectors-tasks.md)
+- [The new `task apply --prune` cannot replace a task at `--max-tasks` through a node of 0.6.0](bug-prune-finds-no-room-before-the-upgrade.md)
 - [Python counted whatever converted to a number](bug-python-takes-whatever-converts.md)
 - [A quiet proxy's HTTP/2 connection was cut off after 40 s](bug-quiet-proxy-is-cut-off.md)
 - [Following quiet tasks slowed every batch](bug-quiet-tasks-slow-every-batch.md)
@@ -505,6 +521,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A proxy's refusal split a job that the Helper had counted](bug-refusal-splits-counted-job.md)
 - [Some refused uploads were in no metric or alarm](bug-refusals-missing-from-metrics.md)
 - [A test job that a proxy refuses is taken for an answer](bug-refused-test-taken-for-an-answer.md)
+- [New lanes hid those that `recover` had left out](bug-regrown-lanes-hide-the-missing-ones.md)
 - [Rejected reports filled a Helper's memory](bug-rejected-reports-fill-a-helper.md)
 - [A task that was launched again after old copies released a short total](bug-relaunch-after-old-copies-is-short.md)
 - [A relaunched `batch_size` task counted nothing](bug-relaunched-batch-size-task-stalls.md)
@@ -522,15 +539,16 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The sample for a repair missed most reports](bug-repair-sample-misses-most-reports.md)
 - [A repaired task's public file could not be renewed after a rotation](bug-repaired-file-cannot-be-renewed.md)
 - [A task stays paused after a repair, if every inquiry gets 5xx](bug-repaired-helper-stays-paused.md)
+- [After a restore, repeating `key rotate-collector --credential` revokes the token for only one task](bug-repeated-rotation-misses-other-tasks.md)
 - [One repeated upload a second stopped a follower](bug-repeats-hold-a-follower.md)
 - [A flood of repeats stalled counting on a slow index](bug-repeats-stall-a-slow-index.md)
 - [A replaced token outlived its overlap](bug-replaced-token-keeps-working.md)
 - [The time of a reply depended on its noise](bug-reply-time-shows-the-noise.md)
-- [Open: report amid junk never overtakes](bug-report-amid-junk-never-overtakes.md)
+- [A report amid junk never overtook it](bug-report-amid-junk-never-overtakes.md)
 - [A WebSocket request through haproxy failed the other uploads on its connection](bug-reset-of-an-unopened-stream.md)
-- [Open: a restarted Helper holds its newest batches for ten minutes](bug-restarted-helper-withholds-ended-hours.md)
+- [Open in part: a restarted Helper holds its newest batches for ten minutes](bug-restarted-helper-withholds-ended-hours.md)
 - [A node that starts while it cannot call control's triple held every hour](bug-restarted-node-misses-control.md)
-- [Open: restore again on right clocks stalls](bug-restore-again-on-right-clocks-stalls.md)
+- [A second restore, on right clocks, stalled for good](bug-restore-again-on-right-clocks-stalls.md)
 - [A Helper ignored its Leader's restore ahead of a move](bug-restore-ahead-of-a-move-mismatches.md)
 - [Open: restore from a pipe](bug-restore-from-a-pipe.md)
 - [A restore on fast clocks closed 30 days at the healthy Leader](bug-restore-on-fast-clocks-closes-the-leader.md)
@@ -539,8 +557,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A restore left open a bucket that could never match](bug-restore-strands-a-bucket-that-was-ahead.md)
 - [A power cut after one disk's restore halted control](bug-restore-then-power-cut-halts.md)
 - [A restore undid a repair](bug-restore-undoes-a-repair.md)
-- [Open: restored first pod never joins](bug-restored-first-pod-never-joins.md)
-- [Open: restored helper costs counted reports](bug-restored-helper-costs-counted-reports.md)
+- [A restored cluster's first pod could never join again](bug-restored-first-pod-never-joins.md)
+- [Open: a Helper's restore drops the healthy Leader's counted reports](bug-restored-helper-costs-counted-reports.md)
 - [A restored Helper kept an agreement's only deleted task](bug-restored-helper-keeps-deleted-task.md)
 - [A restored Helper let an earlier Leader in again](bug-restored-helper-readmits-old-leader.md)
 - [A result that stalled late hung `collect`](bug-result-that-stalls-late-hangs-collect.md)
@@ -557,18 +575,18 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Rotating again with no overlap did nothing, and said that it had](bug-rotating-again-does-nothing.md)
 - [A shared credential's rotation, cut short twice, left tasks behind](bug-rotation-cut-short-twice.md)
 - [Rotating the record ended the follower](bug-rotation-ends-the-follower.md)
-- [Open: rotation freezes a moves start](bug-rotation-freezes-a-moves-start.md)
+- [A rotation froze a move's start](bug-rotation-freezes-a-moves-start.md)
 - [`key rotate-collector --credential` locked collectors out](bug-rotation-locks-collectors-out.md)
 - [A Helper with many keys stayed on a lost key's ID](bug-rotation-takes-a-lost-keys-id.md)
-- [Open: round at a hung helper](bug-round-at-a-hung-helper.md)
+- [A hung Helper used up a Leader's files](bug-round-at-a-hung-helper.md)
 - [A saturated relay kept one thread](bug-saturated-relay-keeps-one-thread.md)
-- [Open: scaling down fails uploads](bug-scaling-down-fails-uploads.md)
+- [Removing drained nodes failed uploads](bug-scaling-down-fails-uploads.md)
 - [A second `--input` dropped the first](bug-second-input-drops-the-first.md)
 - [Behind a cache, a second refusal brought a closed key back](bug-second-refusal-brings-the-old-key-back.md)
 - [A second restore of a Leader stalled for good](bug-second-restore-stalls-for-good.md)
 - [An upgrade that was taken back and made again stopped the cluster](bug-second-upgrade-freezes-groups.md)
 - [Open: control replaces no second lost voter](bug-second-voter-is-not-replaced.md)
-- [Open: a simulated run overfills a batch](bug-seed-overfills-a-batch.md)
+- [A job that had just expired overfilled a batch](bug-seed-overfills-a-batch.md)
 - [A short hour keeps a follower's doubt, so a second spell of 404s skips live hours](bug-short-hour-keeps-a-followers-doubt.md)
 - [Bulk uploads of very short reports took several times their size](bug-short-reports-take-memory.md)
 - [A short upload never said how to resume](bug-short-upload-never-says-how-to-resume.md)
@@ -582,7 +600,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A call that was under way outlived `key reset-admin`](bug-slow-call-outlives-a-reset.md)
 - [A slow client never replaced a Helper's lost key](bug-slow-client-keeps-a-lost-key.md)
 - [A clock that was three days slow passed the probe](bug-slow-clock-passes-the-probe.md)
-- [Open: slow handshakes beside a refusing address](bug-slow-handshakes-beside-a-refusing-address.md)
+- [Slow handshakes beside a refusing address stalled counting](bug-slow-handshakes-beside-a-refusing-address.md)
 - [A slow Helper or a narrow link made the backlog grow without end](bug-slow-helper-collapses.md)
 - [A slow Helper's keys were never reviewed](bug-slow-helper-hides-its-keys.md)
 - [Open: slow helper never finishes a large job](bug-slow-helper-never-finishes-a-large-job.md)
@@ -591,6 +609,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One node's slow `keys_dir` slowed the whole cluster](bug-slow-keys-disk-slows-the-cluster.md)
 - [A slow reply showed the Leader a relayed client's address](bug-slow-reply-unmasks-a-relayed-client.md)
 - [A share that took the Helper over 20 s never came](bug-slow-share-never-comes.md)
+- [A slowly filling `batch_size` batch of long vectors stops for good at the Helper's new cap on sums](bug-slow-sized-batch-never-fills.md)
 - [Slow uploads were refused beside idle connections](bug-slow-upload-refused-beside-idle-connections.md)
 - [A Helper whose clock was behind kept the Leader's time behind for good](bug-slow-witness-keeps-time-behind.md)
 - [Open: small pool falls behind](bug-small-pool-falls-behind.md)
@@ -598,11 +617,11 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A snapshot from before the upgrade undid commits](bug-snapshot-from-before-the-upgrade.md)
 - [A node refused uploads for a start that had been lifted](bug-stale-node-refuses-lifted-start.md)
 - [A job whose body stalled got a status that Janus takes as final](bug-stalled-job-gets-a-final-408.md)
-- [Open: stalled strangers get bulk uploads a 503](bug-stalled-strangers-cause-503s.md)
+- [Stalled strangers got bulk uploads a 503](bug-stalled-strangers-cause-503s.md)
 - [An overloaded Leader stored uploads only for senders that had left](bug-starved-leader-stops-accepting.md)
 - [`status` was healthy while a restarted node was far behind](bug-status-is-healthy-beside-a-laggard.md)
-- [Open: status page misleads](bug-status-page-misleads.md)
-- [Open: step after an outage expires a batch](bug-step-after-an-outage-expires-a-batch.md)
+- [The status page misled in five ways](bug-status-page-misleads.md)
+- [A step of the clocks after an outage expired a batch](bug-step-after-an-outage-expires-a-batch.md)
 - [Fixed: step forward expires a filling batch](bug-step-forward-expires-a-filling-batch.md)
 - [A brief step forward of the clocks stopped rotation](bug-step-forward-stops-rotation.md)
 - [A step of the clocks misdated a token's overlap and a task's end](bug-step-misdates-an-overlap.md)
@@ -610,16 +629,18 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Stopping `collect` destroyed a batch at a Janus Leader](bug-stopped-collect-deletes-a-foreign-result.md)
 - [Nodes at new addresses exited, and a name on loopback formed no cluster](bug-stored-address-outlives-its-name.md)
 - [Any client could fill the log](bug-strangers-fill-the-log.md)
-- [Open: strangers starve bulk uploads](bug-strangers-starve-bulk-uploads.md)
+- [Strangers that stall starved bulk uploads](bug-strangers-starve-bulk-uploads.md)
 - [A stripped header turned held reports into rejected ones](bug-stripped-header-rejects-held-reports.md)
 - [Behind a proxy that strips headers, a mistyped verify key costs reports (partly open)](bug-stripped-headers-hide-a-wrong-key.md)
 - [A follower whose disk hung held a proposal until its deadline](bug-stuck-follower-holds-a-proposal.md)
 - [A proxy's success was taken for the Leader's](bug-success-page-taken-for-dap.md)
-- [Open: a new Leader's restore drops the earlier Leader's sums](bug-successors-restore-wipes-earlier-buckets.md)
+- [A new Leader's restore dropped the earlier Leader's sums](bug-successors-restore-wipes-earlier-buckets.md)
 - [`task recover` of one task dropped the reports of others](bug-task-recover-hits-other-tasks.md)
+- [`task recover` made control's replicas differ beside 0.6.0](bug-task-recover-splits-a-mixed-control.md)
 - [Launched tasks skipped the limit on open sums](bug-taskprov-skips-the-limit-on-sums.md)
-- [Open: tasks are confirmed slowly](bug-tasks-are-confirmed-slowly.md)
+- [Tasks without an agreement were confirmed one at a time](bug-tasks-are-confirmed-slowly.md)
 - [Some tests failed now and then](bug-tests-that-failed-on-a-busy-machine.md)
+- [A tight disk was never rebuilt](bug-tight-disk-is-never-rebuilt.md)
 - [A follower exited if its token was replaced before its first poll](bug-token-replaced-before-first-poll.md)
 - [A file that was cut short during an upload gave half a line](bug-truncated-input-sends-half-a-line.md)
 - [Two followers on one position wrote each batch twice](bug-two-followers-on-one-position.md)
@@ -628,6 +649,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Two states of the metadata could share a version](bug-two-states-share-a-version.md)
 - [A Leader could not repair two vector types](bug-two-types-cannot-be-repaired.md)
 - [After a zone's outage, groups kept two voters in one zone](bug-two-voters-stay-in-one-zone.md)
+- [Going back to a collector's earlier token leaves the revoked one in the agreement](bug-undone-rotation-keeps-its-token.md)
 - [Unfilled batches of other software stopped a task at the Helper](bug-unfilled-batches-stop-the-helper.md)
 - [Open: an upload is taken for a Helper that has moved without its key](bug-unlinked-helper-with-new-keys.md)
 - [A witness whose volume was not mounted was made anew](bug-unmounted-witness-hides-old-disks.md)
@@ -636,6 +658,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Damage that nothing read stopped a group when another disk was replaced](bug-unseen-damage-stops-a-rebuild.md)
 - [A difference that no test showed got every report rejected](bug-unseen-difference-rejects-all.md)
 - [A task that had counted nothing read its whole ledger for each job](bug-unused-task-reads-its-ledger-for-each-job.md)
+- [The changelog's steps for a rotated collector's token are refused in the order given](bug-upgrade-notes-cannot-mend-a-token.md)
 - [Two tests of the upgrade depended on the time](bug-upgrade-tests-raced.md)
 - [An upgraded Helper could not end a task](bug-upgraded-helper-cannot-end-a-task.md)
 - [Uploads were acknowledged for an hour that had just been expired](bug-upload-after-expire-earlier.md)
@@ -648,7 +671,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`partner usage` billed 0 after a restore](bug-usage-is-zero-after-a-restore.md)
 - [Waiting for its turn used up a command's patience](bug-waiting-uses-up-a-commands-patience.md)
 - [The watermark stood still while control's lead kept changing](bug-watermark-waits-for-steady-control.md)
-- [Open: whole http2 upload goes with its client](bug-whole-http2-upload-goes-with-its-client.md)
+- [A whole HTTP/2 upload went with its client](bug-whole-http2-upload-goes-with-its-client.md)
 - [A restore of every disk and witness went unnoticed](bug-whole-restore-goes-unnoticed.md)
 - [A withdrawn name stayed taken](bug-withdrawn-name-stays-taken.md)
 - [One wrong Helper address made the Leader refuse a sound key for a week](bug-wrong-address-condemns-a-key.md)

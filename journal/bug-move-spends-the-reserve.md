@@ -15,6 +15,7 @@ The second of those is this bug's.
 **Fix.** A learner refuses entries with bodies once half of its disk's reserve is spent. The move waits, and ends once the backlog has drained.
 Stopping at the reserve itself would never let a lost disk be rebuilt beside equal ones that are down to theirs.
 
-**Cost.** Placement still ignores room, so the receivers take no uploads while such a move waits. A lost voter's replacement waits likewise.
+**Cost.** Placement still ignores room, so the receivers take no uploads while such a move waits. The first version also held up
+[a lost voter's replacement](bug-tight-disk-is-never-rebuilt.md).
 
 **Test.** `tests/cases/move-spends-the-reserve`. The receivers kept 47 MB free, where they had 5.

@@ -1,6 +1,7 @@
 //! Sends one group's Raft messages to one of its other replicas.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -39,6 +40,7 @@ pub(crate) struct Network {
     pub applier: Arc<Applier>,
     pub incarnations: Arc<Incarnations>,
     pub recall: Arc<Recall>,
+    pub is_whole: Arc<AtomicBool>,
     pub rollbacks: Arc<Rollbacks>,
     pub rolled_back: CancellationToken,
     /// Raft has been asked to purge the entries before this index.
@@ -78,7 +80,8 @@ impl Client {
             return Err(Refusal::NotSent);
         }
         let request = Request::Raft { group: self.network.group, to: self.target, message };
-        let reply = slot.send(Packet::new(&(request, &*self.network.incarnations.known()), blobs));
+        let (known, is_whole) = (self.network.incarnations.known(), self.network.is_whole.load(Relaxed));
+        let reply = slot.send(Packet::new(&(request, &*known, is_whole), blobs));
         let (incarnations, log) = (self.network.incarnations.clone(), self.network.log.clone());
         Ok(async move {
             let reply = reply.await?;

@@ -153,16 +153,23 @@ impl Reconciler<'_> {
     fn next_presences(&self, group: &Observation) -> Option<Change> {
         let Context { disk, health, net, timing, .. } = self.context;
         let membership = group.stored.membership();
-        let is_fit = |id: &ReplicaId| group.follower(*id).map_or(disk.healthy(), |one| one.fit_acks > 0);
+        let heard_of = |member: ReplicaId| {
+            let heard = group.follower(member).map_or(absence::Heard::Lately, |one| one.heard);
+            heard.given(health.lock().outage(member.node), timing.tick)
+        };
+        // One whose heartbeat hangs was fit when it last answered.
+        let is_fit = |id: &ReplicaId| {
+            group.follower(*id).map_or(disk.healthy(), |one| one.fit_acks > 0)
+                && matches!(heard_of(*id), absence::Heard::Lately)
+        };
         let patience = timing
             .excuse_after
             .map(|limit| limit - limit / EXCUSE_EARLY_PARTS)
             .filter(|_| net.required_format() >= absence::FORMAT && is_quorum(membership, is_fit));
         let changed = membership.nodes().filter_map(|(&member, info)| {
             let patience = patience.filter(|_| !health.lock().answers_only_others(member.node));
-            let heard = group.follower(member).map_or(absence::Heard::Lately, |one| one.heard);
-            let heard = heard.given(health.lock().outage(member.node), timing.tick);
-            let presence = Some(info.presence.next(heard, patience)).filter(|&next| next != info.presence)?;
+            let presence =
+                Some(info.presence.next(heard_of(member), patience)).filter(|&next| next != info.presence)?;
             tracing::info!(group = %self.replica.group, %member, ?presence, "a member's presence changes");
             Some((member, MemberInfo { presence, ..info.clone() }))
         });

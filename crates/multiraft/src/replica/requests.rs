@@ -186,13 +186,13 @@ impl Replica {
         })
     }
 
-    /// Hands another replica's message to Raft, unless a recovery, a live leader or the disk rules that out. The reserve has room for
-    /// a learner only if its group `is_source` of the directory.
+    /// Hands another replica's message to Raft, unless a recovery, a live leader or the disk rules that out. A learner spares
+    /// the reserve if its group `can_wait` for it.
     pub(crate) async fn receive(
         &self,
         message: RaftMessage,
         blobs: Vec<Bytes>,
-        is_source: bool,
+        can_wait: impl Fn() -> bool,
     ) -> Result<Packet, Refusal> {
         let sender = |vote: &Vote| vote.leader_id.voted_for.node;
         match message {
@@ -201,12 +201,14 @@ impl Replica {
                 let disk = &self.applier.resources.disk;
                 let has_entries = !blobs.is_empty();
                 let has_bodies = blobs.iter().skip(1).step_by(2).any(|body| !body.is_empty());
-                let takes_bodies = || {
-                    disk.space.fills_learners()
-                        || disk.space.takes_bodies()
-                            && (is_source || is_voter(self.log.membership().membership(), self.id))
+                let waits_for_room = || {
+                    !disk.space.fills_learner(self.log.size_bytes())
+                        && !is_voter(self.log.membership().membership(), self.id)
+                        && can_wait()
                 };
-                if (has_entries && !disk.works()) || (has_bodies && !takes_bodies()) {
+                if (has_entries && !disk.works())
+                    || (has_bodies && (!disk.space.takes_bodies() || waits_for_room()))
+                {
                     return Err(Refusal::Unavailable);
                 }
                 let result = raft.append_entries(append.join(blobs)?).await.map_err(stopped)?;
