@@ -126,7 +126,7 @@ fn every_reply_and_checkpoint_is_the_releases() {
 
 #[test]
 fn every_reply_and_checkpoint_of_the_latest_format_is_as_recorded() {
-    replay_all(&[(FORMAT_7, 159)]);
+    replay_all(&[(FORMAT_7, 165)]);
 }
 
 fn replay_all(transcripts: &[(&'static [u8], usize)]) {
