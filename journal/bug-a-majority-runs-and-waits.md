@@ -6,7 +6,7 @@ Listed by a model, from the limits of release 0.6.0.
 
 **Outlook.** Each is safe. None may be fixed at the cost of a right answer.
 
-**Fixed: a reboot just after 30 s.** The excuse only began at `excuse_after_secs`, and then took a look of up to 2 s and two commits. It now begins a sixth earlier.
+**Fixed: a reboot just after 30 s.** The excuse only began at `excuse_after_secs`, and then took a look of up to 2 s and two commits. It now begins 5 s earlier, if the limit is 10 s or more.
 The cost is that a node which is away for 25 to 30 s must be taken back too. The test is `one-down-one-reboots --sharp`.
 
 **No safe fix, by reasoning.** A node that reboots before the excuse looks just like an old copy that forgot a commit with the dead one. A shorter

@@ -22,7 +22,7 @@ were old copies by then. `status` now says to leave the disk of any node whose g
 **Turned down, by reasoning.** A hold of the whole cluster. l1 to l3 cannot know of it while l4 to l6 are still off, unless control waits for
 every node after each power cut. It would also take control down for one halted lane, so that a group which lost nothing must be forced.
 
-**Cost.** None. An operator who replaces every disk all the same still gets the halt.
+**Cost.** None. An operator who replaces every disk all the same still gets the halt, which stays a known issue, with `--all` as its test.
 
 **Test.** `tests/cases/newest-disks-halt-six-nodes`. It was changed: it replaced all six disks, and now spares those that `status` tells it to.
 It also fails now, and no longer misses, if `status` has no word of old disks after 8 s. It used to ask at the very moment of the start.

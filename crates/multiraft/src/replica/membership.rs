@@ -54,8 +54,9 @@ const ANSWER_TICKS: u32 = 2;
 const IDLE_TICKS: u32 = 20;
 /// A follower that lacks more than this many entries is busy catching up.
 const FAR_BEHIND: u64 = 50;
-/// An excuse begins early by one part in this many. Noticing the silence, the next look and two commits all take time.
-const EXCUSE_EARLY_PARTS: u32 = 6;
+/// An excuse begins this much before its limit, unless that is short. Noticing the silence, the next look and two commits all
+/// take time.
+const EXCUSE_EARLY_TICKS: u32 = 50;
 
 /// What the task remembers from one step to the next.
 struct Reconciler<'a> {
@@ -162,9 +163,10 @@ impl Reconciler<'_> {
             group.follower(*id).map_or(disk.healthy(), |one| one.fit_acks > 0)
                 && matches!(heard_of(*id), absence::Heard::Lately)
         };
+        let head_start = EXCUSE_EARLY_TICKS * timing.tick;
         let patience = timing
             .excuse_after
-            .map(|limit| limit - limit / EXCUSE_EARLY_PARTS)
+            .map(|limit| if limit >= 2 * head_start { limit - head_start } else { limit })
             .filter(|_| net.required_format() >= absence::FORMAT && is_quorum(membership, is_fit));
         let changed = membership.nodes().filter_map(|(&member, info)| {
             let patience = patience.filter(|_| !health.lock().answers_only_others(member.node));
