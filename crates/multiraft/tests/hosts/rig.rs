@@ -13,13 +13,13 @@ use std::{fs, io};
 use bytes::Bytes;
 pub use multiraft::{Config, Directory, Entry, Error, GroupId, Host, NodeId, ReplicaStatus, Timing};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
-pub use splitsum_multiraft as multiraft;
+pub(crate) use splitsum_multiraft as multiraft;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
-use crate::machine::Diaries;
+use super::machine::Diaries;
 
 pub const GROUP: GroupId = GroupId(7);
 /// How long a test waits for what must happen.
