@@ -13,8 +13,10 @@ them could have led and moved the watermark there, so nothing new is trusted. No
 
 **Turned down.** The time that a Helper keeps in `mark_dir`: a reboot clears it, and it includes a restore's date.
 
-**What remains.** By reading, if all voters restart together again and again, none has a proof, and each such stop counts
-for up to a minute more than it lasted. The time is then in doubt, as after one longer stop. That was not run.
+**What remains.** If all voters restart together again and again, none has a proof, and each such stop counts
+for up to a minute more than it lasted. The time is then in doubt, as after one longer stop.
+`brief_stops_of_the_whole_cluster_add_up_to_no_lag_of_the_watermark` is expected to fail. Keeping plain proven time in
+`mark_dir` should mend it where no machine reboots. That was not tried.
 
 **Cost.** Two small calls every 3 s, while a new voter's proven time lags. A voter of 0.6.0 gives no answer.
 

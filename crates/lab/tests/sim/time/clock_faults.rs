@@ -301,6 +301,19 @@ fn restarts_of_controls_leader_add_up_to_no_lag_of_the_watermark() {
     });
 }
 
+/// A known issue: no voter is left that has proven more than the watermark.
+#[test]
+#[should_panic(expected = "brief stops have added up")]
+fn brief_stops_of_the_whole_cluster_add_up_to_no_lag_of_the_watermark() {
+    scenario(Setup::new([]), async |sim| {
+        for _ in 0..6 {
+            sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+            sleep(secs(65)).await;
+        }
+        assert!(sim.leader.watermark() >= sim.leader.time().minus(120), "brief stops have added up");
+    });
+}
+
 #[test]
 fn the_watermark_keeps_up_while_controls_lead_changes_every_half_minute() {
     scenario(Setup::new([]), async |sim| {
