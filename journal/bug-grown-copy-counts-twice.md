@@ -13,4 +13,6 @@ both ways on.
 **Cost.** A file is refused while another that it begins with is unfinished. Its start is read once more for each of the
 task's unfinished files. A copy whose first lines have changed still passes for other input.
 
+[A later fix](bug-refused-file-blocks-every-longer-one.md) narrowed this to files of the same name.
+
 **Test.** `tests/cases/grown-copy-counts-twice`.

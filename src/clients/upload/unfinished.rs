@@ -60,6 +60,9 @@ pub(super) struct State {
     /// The path of its file, in quotes and with no symbolic link in it.
     #[serde(default)]
     real_path: Option<String>,
+    /// The last part of that path as it was typed, which the same command has in any folder.
+    #[serde(default)]
+    file_name: Option<String>,
 }
 
 impl State {
@@ -74,6 +77,7 @@ impl State {
             is_settled: false,
             ended_in_boot: None,
             real_path: None,
+            file_name: None,
         }
     }
 }
@@ -128,10 +132,11 @@ fn judge(supply: &Supply, measurements: Measurements, timing: Timing, is_settled
 }
 
 /// The same for an upload from a file that has, or may have, no tie to this one but its lines. It may have been copied or
-/// renamed since, and have grown.
-fn judge_other_file(measurements: Measurements, verdict: Verdict) -> Verdict {
+/// renamed since. All files of a count begin alike, so only one that `has_same_name` passes for a copy that has grown.
+fn judge_other_file(measurements: Measurements, verdict: Verdict, has_same_name: bool) -> Verdict {
     match (measurements, verdict) {
-        (Measurements::Same, Verdict::Resume) | (Measurements::More, Verdict::Ask) => Verdict::Ask,
+        (Measurements::Same, Verdict::Resume) => Verdict::Ask,
+        (Measurements::More, Verdict::Ask) if has_same_name => Verdict::Ask,
         _ => Verdict::Leave,
     }
 }
@@ -204,6 +209,7 @@ impl Unfinished {
         }
         if let Supply::File(path) = &input.supply {
             new.real_path = fs::canonicalize(path).ok().map(|path| format!("{path:?}"));
+            new.file_name = Path::new(path).file_name().map(|name| name.to_string_lossy().into());
             ending = format!(".{}.jsonl", &blake3::hash(&task.id.0).to_hex()[..16]);
             paths.extend(states_ending_in(&uploads, &ending)?);
         }
@@ -225,7 +231,7 @@ impl Unfinished {
             let earlier = Self { path, file, state, is_resumed: true };
             let (measurements, mut verdict) = earlier.compare(task, input, &new);
             if !has_same_supply {
-                verdict = judge_other_file(measurements, verdict);
+                verdict = judge_other_file(measurements, verdict, earlier.state.file_name == new.file_name);
             }
             match verdict {
                 Verdict::Resume | Verdict::Ask if is_running && has_had_signal(&text) => {
@@ -314,10 +320,12 @@ impl Unfinished {
         let options = |origin: Origin| format!("`--at {} --lines {}@{origin}`", origin.at.0, new.selected);
         format!(
             "an upload of {which} measurements from {} has not finished, and this one may be its retry or a new one\n\
-             if it is the retry, add {}\nif it is new, finish that one first, or add {}",
+             if it is the retry, add {}\nif it is new, finish that one first, or add {}\n\
+             only if that one will never be run again, you can instead delete {}",
             self.state.real_path.as_deref().unwrap_or("another file"),
             options(self.state.origin),
             options(new.origin),
+            self.path.display(),
         )
     }
 
