@@ -12,6 +12,10 @@ it. A node cannot tell an outage from clocks that are fast.
 expired, new jobs wait with `reports_held`. That also covers a Leader that starts on fast clocks. Batch numbers no longer
 follow a step just after an outage either.
 
-**Cost.** If a filling batch really expires during an outage, its task waits ten minutes after the start. It needs format 7.
+**What remains.** At first a task waited ten minutes after a real outage, which `outage-fills-an-expired-batch` does not allow. So
+the time at a node's start is believed if the Helper's is as late. A Leader that starts while both operators' clocks are ahead
+still ends the batch, and `--both-fast` is expected to fail.
+
+**Cost.** It needs format 7.
 
 **Test.** `step-after-an-outage-expires-a-batch`, also with `--starts-fast`, and `a_step_just_after_an_outage_is_seen`.

@@ -177,11 +177,14 @@ impl ClusterClock {
 
     /// Cluster time, without a step forward that this node has seen and still doubts. An outage before its start is no such step.
     pub(crate) fn not_seen_to_step_forward(&self) -> Option<Time> {
-        self.time_by(|it, moment| match it.origin {
-            Some(Reading(time, at)) if (time, at) == (it.believed.0, it.believed.1) => {
-                it.step.map_or(it.last, |(_, earliest)| earliest).at(moment)
-            }
-            _ => it.steady(moment),
+        self.time_by(|it, moment| {
+            let Some(origin) = it.origin else { return it.steady(moment) };
+            let time = match (origin.0, origin.1) == (it.believed.0, it.believed.1) {
+                true => it.step.map_or(it.last, |(_, earliest)| earliest).at(moment),
+                false => it.steady(moment),
+            };
+            // Nor is the correction of clocks that were behind the watermark.
+            time.max(origin.at(moment).min(it.last.at(moment)))
         })
     }
 

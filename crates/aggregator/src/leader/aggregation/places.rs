@@ -138,7 +138,7 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
     let new_batch = BatchId([random(), random()].as_flattened().try_into().expect("each half has 16 bytes"));
     let now = core.clock.not_seen_to_step_forward().ok_or(TransientError::Starting)?;
     let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch, now };
-    let Some(mut places) = ask(context, command).await? else {
+    let Some(mut places) = ask(attempt, command).await? else {
         if core.can(Capability::DueNumbers) && core.cache().is_some_and(|it| it.metadata.has_gone_back()) {
             let due = core.read(GroupId::CONTROL, &ReadNumberDue(task)).await?;
             context.places.delays.lock().insert(task, Delay::NumberDue(due));
@@ -156,7 +156,7 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
     let latest = loaded.job.members().map(|at| buckets[at as usize]).fold(first, Ord::max);
     if latest > places.first && core.can(Capability::RedatedPlaces) {
         let command = TakePlaces { count: places.count, first: latest, ..command };
-        places = ask(context, command).await?.ok_or(Failure::NoPlace)?;
+        places = ask(attempt, command).await?.ok_or(Failure::NoPlace)?;
     }
     // An expiry ends a batch only if it finds the job's places held. After an earlier one, the lane would drop the job at any
     // moment, and its places would be given again, though the Helper had filled them.
@@ -167,17 +167,17 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
     Ok(Some(places))
 }
 
-async fn ask(
-    JobContext { core, places: known, .. }: &JobContext,
-    take: TakePlaces,
-) -> Result<Option<Places>, Failure> {
+async fn ask(Attempt { core, context, .. }: &Attempt, take: TakePlaces) -> Result<Option<Places>, Failure> {
     if !core.can(Capability::RedatedPlaces) {
         return Ok(core.propose_idempotent(GroupId::CONTROL, &take).await?);
     }
     let (proven, shown) = core.clock.proven().zip(core.now()).ok_or(TransientError::Starting)?;
+    // An outage was no step of the clocks if the Helper's have gone on as far.
+    let helper_time = context.contacts.of(&core.task(take.task).await?).helper_time();
+    let proven = proven.max(take.now.min(helper_time.unwrap_or_default()));
     let reply = core.propose_idempotent(GroupId::CONTROL, &TakeTimelyPlaces { take, proven, shown }).await?;
     reply.map_err(|MayHaveExpired| {
-        known.delays.lock().insert(take.task, Delay::Expiry);
+        context.places.delays.lock().insert(take.task, Delay::Expiry);
         Failure::NoPlace
     })
 }

@@ -196,6 +196,11 @@ impl Contact {
         }
     }
 
+    /// The Helper's time at its last test.
+    pub(crate) fn helper_time(&self) -> Option<Time> {
+        self.knowledge.lock().tested.as_ref()?.0.as_ref().ok()?.helper_time
+    }
+
     /// Whether a splitsum Helper runs 0.5.0, if this node has heard from it.
     pub(crate) fn is_v5(&self) -> Option<bool> {
         self.knowledge.lock().is_v5

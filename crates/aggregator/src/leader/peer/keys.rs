@@ -109,7 +109,7 @@ fn is_displaced(key: &HelperKey, given: &[KeyName], known: &[HelperKey]) -> bool
 
 /// Whether the key with this `name` is new, or was first seen after an `earlier` one.
 fn follows(known: &[HelperKey], name: KeyName, earlier: &HelperKey) -> bool {
-    known.iter().take_while(|key| *key != earlier).all(|key| key.name != name)
+    known.iter().take_while(|key| key.name != earlier.name).all(|key| key.name != name)
 }
 
 /// How other software is tested for a key.
@@ -253,7 +253,15 @@ impl Review {
             return Some(self);
         };
         let now = client.core.now()?;
-        let (new, is_blocked) = revise(known, &answer, now);
+        let (mut new, is_blocked) = revise(known, &answer, now);
+        if !self.vouches && client.core.can(Capability::HelperConfigs) {
+            // Once a key is back under its ID, the one that had displaced it is forgotten, and so is new if it comes again.
+            let given = &answer.advertised;
+            new.retain(|key| {
+                given.contains(&key.name)
+                    || given.iter().all(|name| name.id != key.name.id || follows(known, *name, key))
+            });
+        }
         if new != self.known {
             let note = NoteHelperKeys { task: task.key, old: self.known.clone(), new };
             client.core.propose(GroupId::CONTROL, &note).await.ok().filter(|&is_noted| is_noted)?;
