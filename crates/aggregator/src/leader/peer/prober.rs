@@ -329,6 +329,9 @@ impl Prober<'_> {
     /// Whether a Helper that calls the task expired at this date does so at every earlier one. Janus 0.9 goes by its own clock,
     /// and not by a report's date, so it would reject a backlog from before the end.
     async fn is_switched_off(self, base: &str, key: &Option<HpkeConfig>) -> Result<bool, PeerError> {
+        if self.task.dap().options.dialect != Some(dap::Dialect::Janus09) {
+            return Ok(false);
+        }
         let mut is_off = false;
         for earlier in self.earlier() {
             match earlier.try_broken_proof(base, key).await? {
