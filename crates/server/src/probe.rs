@@ -40,8 +40,7 @@ impl Probe {
 
     pub(crate) async fn answer(&self) -> Readiness {
         let answer = match readiness(&self.node, &self.host).await {
-            _ if self.is_drained() => Readiness::Unready,
-            Readiness::Ready if self.is_catching_up.load(Relaxed) => Readiness::Unready,
+            _ if self.is_drained() || self.is_catching_up.load(Relaxed) => Readiness::Unready,
             readiness => readiness,
         };
         if answer != Readiness::Unready {

@@ -45,18 +45,25 @@ pub(super) async fn warn_of_deadlines(core: Arc<Core>, lane: GroupId) {
         let Ok((cache, now)) = core.metadata_and_time() else { continue };
         let query = ReadOldestBuckets { waiting_since: now.minus(STUCK_AFTER_SECS) };
         let Ok(oldest) = core.read_stale(lane, &query).await else { continue };
-        let warned = oldest.into_iter().filter_map(|(key, bucket)| {
-            let Time(at) = near_deadline(cache.task_by_key(key)?, bucket, now)?;
+        let near = Vec::from_iter(oldest.into_iter().filter_map(|(key, bucket)| {
+            Some((
+                near_deadline(cache.task_by_key(key)?, bucket, now)?,
+                cache.metadata.title_of(key)?.to_string(),
+            ))
+        }));
+        // The tasks' alarms are shown as one, with the words of any of them.
+        let earliest = near.iter().min();
+        let warned = near.iter().filter_map(|(_, title)| {
+            let (Time(at), first) = earliest?;
             let minutes = at.saturating_sub(now.0) / 60;
             let detail = format!(
                 "waiting reports are near max_report_age or past it, and the oldest may be dropped in {}h{:02}m, at {at} \
-                 in Unix time. Before then, end the outage or the pause that holds them up",
+                 in Unix time, for {first}. Before then, end the outage or the pause that holds them up",
                 minutes / 60,
                 minutes % 60
             );
-            let title = cache.metadata.title_of(key)?.to_string();
-            core.alarms.raise_for(AlarmKind::ReportsHeld, Some(&title), &warnings.source, detail);
-            Some(title)
+            core.alarms.raise_for(AlarmKind::ReportsHeld, Some(title), &warnings.source, detail);
+            Some(title.clone())
         });
         warnings.keep_only(warned.collect());
     }
