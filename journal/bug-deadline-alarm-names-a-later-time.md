@@ -10,3 +10,7 @@ Cause: leader/deadlines.rs:58 puts the time only in each task's detail, and alar
 whose name comes first (crates/admin/src/status/alarms.rs:48). By reading, the same merge lets a deadline and the kind's other causes
 (a lost key, a repair) hide each other.
 How often: 2 of 2. --control (only m has reports) names the right time. It takes 7 minutes, since the alarm waits five.
+
+**Fix.** Each of a lane's warnings gives that lane's earliest deadline, and its task. By reading, another lane can still have an earlier one.
+
+**Test.** `tests/cases/deadline-alarm-names-a-later-time`.

@@ -11,3 +11,15 @@
 | Bytes to disk | 3,105 (3,075–3,145) | 4,288 (4,274–4,291) |
 
 The bytes match the removal of the thin standby. No fix was measured by itself.
+
+## Later
+
+The same command, in five alternating runs on a busier host. All were exact. Only the bytes clearly differ, by as much as before.
+
+| For one report | fd195ca8 | 17676325 |
+|---|--:|--:|
+| CPU, µs | 86.6 (80.2–88.9) | 87.6 (75.7–95.6) |
+| p50, ms | 15.4 (14.5–17.4) | 15.2 (13.5–24.4) |
+| p99, ms | 42.2 (34.0–46.3) | 50.7 (34.3–128.5) |
+| Bytes between nodes | 2,198 (2,185–2,221) | 3,297 (3,295–3,326) |
+| Bytes to disk | 3,149 (3,148–3,169) | 4,290 (4,272–4,331) |

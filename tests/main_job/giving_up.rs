@@ -120,7 +120,7 @@ async fn a_follower_ends_on_a_signal_although_its_pipe_is_full() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes ten seconds or more on two cores"]
 async fn a_follower_ends_on_a_signal_although_its_socket_is_full() {
-    let clusters = Clusters::start(&serving(&TASK.replace("2000", "10000"))).await;
+    let clusters = Clusters::start(&serving(&TASK.replace("2000", "10000").replace("10s", "1m"))).await;
     succeeds(clusters.dir(), &format!("upload --dir . t 1 --at {}", clusters.time.0)).await;
     let (mut reader, writer) = tokio::net::UnixStream::pair().unwrap();
     let writer = writer.into_std().unwrap();
