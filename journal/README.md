@@ -131,12 +131,12 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The simulator](simulator.md)
 - [A moved task's guards are in control's log](start-guards.md)
 - [Stock cryptography in the client library](stock-client.md)
+- [Tests that were made strict again](strict-again.md)
 - [An imported task has a start, and a proposed one a salt](task-starts.md)
 - [Tasks as a table](task-table.md)
 - [Taskprov at the Helper](taskprov.md)
 - [Testing the Helper before a report is risked](testing-the-helper.md)
 - [A Helper between two clocks goes by the later one](the-later-of-two-clocks.md)
-- [Tests that were made strict again](strict-again.md)
 - [A standby that is spared finished reports](thin-standby.md)
 - [Try a key at upload, and pay for it once](try-a-key-once.md)
 - [What an upload costs, once cryptography is cheap](upload-path.md)
@@ -398,6 +398,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`task import --never-ran-elsewhere` ignored the file's `starts_at`](bug-new-task-ignores-its-start.md)
 - [The advice for a new upload made a retry count twice](bug-new-upload-advice-counts-the-retry-twice.md)
 - [A new watcher sealed a held hour in the middle of a rush](bug-new-watcher-ends-a-hold.md)
+- [Open: after `recover control`, the newest disks are called old copies](bug-newest-disks-after-recover-control-raise-an-alarm.md)
 - [Putting the newest disks back halted control](bug-newest-disks-halt-control.md)
 - [With six nodes, following `status` halted control](bug-newest-disks-halt-six-nodes.md)
 - [Overlapping runs of `--next` each printed the same batch](bug-next-repeats-a-batch.md)
@@ -439,6 +440,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One failed read at a start dropped the shared log](bug-one-read-error-drops-the-shared-log.md)
 - [One passing refusal by the Helper reached collectors as final](bug-one-refusal-is-final.md)
 - [One address of the Helper's that answered 4xx stopped the counting](bug-one-refusing-helper-address.md)
+- [One voter's slow disk slows a `batch_size` task (open)](bug-one-slow-disk-throttles-a-sized-task.md)
 - [One stalled stream cut its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
 - [One slow snapshot held up every other](bug-one-thread-verifies-all-snapshots.md)
 - [Open: a retry beside an orphaned upload counts twice](bug-orphaned-upload-counts-twice.md)
@@ -448,10 +450,12 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [After a Leader's outage, new reports went into a batch that had expired at the Helper](bug-outage-fills-an-expired-batch.md)
 - [An outage could outlast `max_report_age` with no warning](bug-outage-gives-no-deadline.md)
 - [An outage of the Helper can look like a move (partly open)](bug-outage-looks-like-a-move.md)
+- [An outage slowed the next batch of `collect --all`](bug-outage-slows-the-next-batch.md)
 - [An outbox deleted its queue at a restored Leader](bug-outbox-after-a-restore.md)
 - [One damaged value blocked an outbox](bug-outbox-blocked-by-one-value.md)
 - [An outbox dated its values while the Leader was down](bug-outbox-dates-during-an-outage.md)
 - [An outbox dropped a value that was an hour early](bug-outbox-drops-a-value-an-hour-early.md)
+- [The outbox gave a value up after an unknown outcome and then a 413](bug-outbox-drops-after-502-and-413.md)
 - [An outbox never recovered from the deletion of its folder](bug-outbox-folder-is-cleared.md)
 - [An outbox sent nothing from a full disk](bug-outbox-on-a-full-disk.md)
 - [An outbox paused for ever after a `task_interval`](bug-outbox-outlives-the-task-interval.md)
@@ -539,6 +543,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The sample for a repair missed most reports](bug-repair-sample-misses-most-reports.md)
 - [A repaired task's public file could not be renewed after a rotation](bug-repaired-file-cannot-be-renewed.md)
 - [A task stays paused after a repair, if every inquiry gets 5xx](bug-repaired-helper-stays-paused.md)
+- [After a Leader's restore, repeating `task propose` made another task](bug-repeated-proposal-makes-another-task.md)
 - [After a restore, repeating `key rotate-collector --credential` revokes the token for only one task](bug-repeated-rotation-misses-other-tasks.md)
 - [One repeated upload a second stopped a follower](bug-repeats-hold-a-follower.md)
 - [A flood of repeats stalled counting on a slow index](bug-repeats-stall-a-slow-index.md)
@@ -548,6 +553,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A WebSocket request through haproxy failed the other uploads on its connection](bug-reset-of-an-unopened-stream.md)
 - [Open in part: a restarted Helper holds its newest batches for ten minutes](bug-restarted-helper-withholds-ended-hours.md)
 - [A node that starts while it cannot call control's triple held every hour](bug-restarted-node-misses-control.md)
+- [Restarts of one node added up to a lag that passed for a step of the clocks](bug-restarts-of-one-node-stop-time.md)
 - [A second restore, on right clocks, stalled for good](bug-restore-again-on-right-clocks-stalls.md)
 - [A Helper ignored its Leader's restore ahead of a move](bug-restore-ahead-of-a-move-mismatches.md)
 - [Open: restore from a pipe](bug-restore-from-a-pipe.md)
@@ -559,6 +565,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A restore undid a repair](bug-restore-undoes-a-repair.md)
 - [A restored cluster's first pod could never join again](bug-restored-first-pod-never-joins.md)
 - [Open: a Helper's restore drops the healthy Leader's counted reports](bug-restored-helper-costs-counted-reports.md)
+- [Open: a restored Helper lets an earlier Leader in until it hears the new one](bug-restored-helper-hears-old-leader-first.md)
 - [A restored Helper kept an agreement's only deleted task](bug-restored-helper-keeps-deleted-task.md)
 - [A restored Helper let an earlier Leader in again](bug-restored-helper-readmits-old-leader.md)
 - [A result that stalled late hung `collect`](bug-result-that-stalls-late-hangs-collect.md)
@@ -587,6 +594,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An upgrade that was taken back and made again stopped the cluster](bug-second-upgrade-freezes-groups.md)
 - [Open: control replaces no second lost voter](bug-second-voter-is-not-replaced.md)
 - [A job that had just expired overfilled a batch](bug-seed-overfills-a-batch.md)
+- [Giving the outgoing Leader the new token got its reports rejected](bug-shared-token-burns-live-reports.md)
 - [A short hour keeps a follower's doubt, so a second spell of 404s skips live hours](bug-short-hour-keeps-a-followers-doubt.md)
 - [Bulk uploads of very short reports took several times their size](bug-short-reports-take-memory.md)
 - [A short upload never said how to resume](bug-short-upload-never-says-how-to-resume.md)
@@ -603,7 +611,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Slow handshakes beside a refusing address stalled counting](bug-slow-handshakes-beside-a-refusing-address.md)
 - [A slow Helper or a narrow link made the backlog grow without end](bug-slow-helper-collapses.md)
 - [A slow Helper's keys were never reviewed](bug-slow-helper-hides-its-keys.md)
-- [Open: slow helper never finishes a large job](bug-slow-helper-never-finishes-a-large-job.md)
+- [A slow Helper never finished a large job](bug-slow-helper-never-finishes-a-large-job.md)
 - [A slow Helper never counted as a witness of the time](bug-slow-helper-never-gives-its-time.md)
 - [A slow Helper that vouches never got its share through](bug-slow-helper-never-vouches-for-its-share.md)
 - [One node's slow `keys_dir` slowed the whole cluster](bug-slow-keys-disk-slows-the-cluster.md)
@@ -640,6 +648,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Launched tasks skipped the limit on open sums](bug-taskprov-skips-the-limit-on-sums.md)
 - [Tasks without an agreement were confirmed one at a time](bug-tasks-are-confirmed-slowly.md)
 - [Some tests failed now and then](bug-tests-that-failed-on-a-busy-machine.md)
+- [Planning a further move with a fresh token let the first Leader back in](bug-third-leader-readmits-the-first.md)
 - [A tight disk was never rebuilt](bug-tight-disk-is-never-rebuilt.md)
 - [A follower exited if its token was replaced before its first poll](bug-token-replaced-before-first-poll.md)
 - [A file that was cut short during an upload gave half a line](bug-truncated-input-sends-half-a-line.md)

@@ -19,3 +19,4 @@ Stopping at the reserve itself would never let a lost disk be rebuilt beside equ
 [a lost voter's replacement](bug-tight-disk-is-never-rebuilt.md).
 
 **Test.** `tests/cases/move-spends-the-reserve`. The receivers kept 47 MB free, where they had 5.
+Its disks now have 320 MB and not 300. On a busy machine few reports count before the Helper stops, and the rest did not fit, with or without the fix.

@@ -14,7 +14,7 @@ beside the latest until the cluster has given it up. The messages are unchanged.
 one whose task is moving, repeats the beat only once.
 
 **Fixed: the first uploads.** Nothing made them wait for the first exchange: 9 of 30 were acknowledged. Each Leader node now asks every splitsum
-partner as it starts. Its uploads wait for that, and it is not ready, for up to 3 s.
+partner as it starts. Its uploads wait for that, and it is not ready, for up to 3 s. A first version let uploads in after an answer that control had failed to record.
 
 **Cost.** About 12 bytes of control's state for each election, for good. One exchange with each partner at each start of a Leader node, which
 takes 3 s if one of them hangs.

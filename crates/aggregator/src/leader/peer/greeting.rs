@@ -14,6 +14,8 @@ use super::{client::HelperClient, exchange::News, prober::Prober};
 const WAIT: Duration = Duration::from_secs(3);
 /// How long each of a Helper's addresses has to answer.
 const TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause while this node's own cluster is not ready for the answer.
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// How many of a partner's tasks are tried, since its Helper may have deleted one.
 const TASKS_TRIED: usize = 3;
 /// How many partners are asked at a time.
@@ -33,7 +35,18 @@ pub(crate) async fn greet_helpers(client: Arc<HelperClient>) {
     }
     let all = stream::iter(partners.into_values())
         .for_each_concurrent(PARTNERS_AT_ONCE, |tasks| greet(&client, tasks));
-    _ = tokio::time::timeout(WAIT, all).await;
+    let patience = async {
+        // Without the time no upload is taken, and no restore can be recorded.
+        while client.core.time_bounds().is_err() {
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+        tokio::time::sleep(WAIT).await;
+    };
+    tokio::select! {
+        biased;
+        () = all => {}
+        () = patience => {}
+    }
     _ = cache.has_greeted.set(());
 }
 
@@ -42,8 +55,12 @@ async fn greet(client: &HelperClient, tasks: Vec<TaskKey>) {
         let Ok(task) = client.core.task(key).await else { continue };
         let now = client.core.now().unwrap_or_default();
         let prober = Prober { client, task: &task, now, timeout: TIMEOUT, is_patient: false };
-        if prober.exchange(News::None).await.is_ok() {
-            return;
+        while prober.exchange(News::None).await.is_ok() {
+            // Otherwise control could not be told of the answer.
+            if client.core.heard_partners.lock().contains(&task.partner_key) {
+                return;
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
         }
     }
 }
