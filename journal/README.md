@@ -73,6 +73,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One lane trait for three processors](lanes.md)
 - [Large uploads, and resuming them](large-uploads.md)
 - [Jobs that span buckets](late-reports.md)
+- [Leads in the latest fixes](leads-in-the-latest-fixes.md)
 - [A lean fleet, in several processes](lean-fleet.md)
 - [Limited tokens, the audit log and the list of releases](limited-tokens-and-records.md)
 - [The links between nodes](links.md)
@@ -166,6 +167,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A bad sector in history failed a backup, and was then forgotten](bug-bad-sector-in-history-is-forgotten.md)
 - [A sector that could not be read was never repaired](bug-bad-sector-is-never-repaired.md)
 - [A blocked upload hid its signal](bug-blocked-upload-hides-its-signal.md)
+- [After a boot on slow clocks, no batch began](bug-boot-on-slow-clocks-stops-a-sized-task.md)
 - [`collect` took any Leader of a proposed task for splitsum](bug-bound-task-at-another-leader.md)
 - [Behind a limit on size, failures by chance made `upload` send a file four times over](bug-bulk-forgets-a-size-limit.md)
 - [A bundle froze a task that had sent nothing](bug-bundle-freezes-an-unused-task.md)
@@ -213,6 +215,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One dead address hid the keys of other software](bug-dead-address-hides-keys.md)
 - [A sealed batch that could not be released took its sound buckets with it](bug-dead-batch-takes-its-buckets.md)
 - [A node with a dead disk was never replaced, and a spare with one was chosen](bug-dead-disk-is-never-replaced.md)
+- [The deadline alarm names a time 17 hours after the first reports may be dropped (new in a127c69d)](bug-deadline-alarm-names-a-later-time.md)
 - [An asynchronous Janus never confirmed a task](bug-deferring-helper-forgets-the-old-test.md)
 - [Nothing counted with a DAP-18 Helper that deferred for long](bug-deferring-helper-never-counts.md)
 - [An asynchronous Janus below a path never confirmed a task](bug-deferring-janus-below-a-path.md)
@@ -236,6 +239,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An empty disk beside an excused voter left control down](bug-empty-disk-recalls-nobody.md)
 - [With noise, some empty groups got a median](bug-empty-groups-get-quantiles.md)
 - [An empty pod was ready before it held its copies](bug-empty-pod-is-ready-at-once.md)
+- [In a full cluster an empty pod passes /readyz at once, so moving to larger volumes takes a lane's majority (gap in 2b85c1fc)](bug-empty-pod-of-a-full-cluster-is-ready.md)
 - [An empty POST stated no length](bug-empty-post-states-no-length.md)
 - [`task end` after the clocks were put back ended the task hours later](bug-end-after-a-step-back.md)
 - [An end at a half-upgraded Helper dropped reports](bug-end-in-a-mixed-helper-drops-reports.md)
@@ -386,6 +390,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: a move on to other software does not shut the earlier Leader out](bug-move-to-other-software-leaves-two-leaders.md)
 - [Open in part: an upload for a key that is gone is acknowledged during a Helper's move](bug-moved-helper-loses-cached-keys.md)
 - [A node that was moved to another machine and back lost acknowledged reports](bug-moved-node-comes-home.md)
+- [Open: A pod that comes up in another zone leaves two of control's voters in one zone, and status says healthy (new with 2b85c1fc)](bug-moved-pod-leaves-two-voters-in-a-zone.md)
 - [A moved task could not get `keep_results`](bug-moved-task-cannot-keep-results.md)
 - [A task that moved to a new splitsum cluster lost the reports of clients with saved keys](bug-moved-task-loses-cached-keys.md)
 - [A moved task lost `collect_early`](bug-moved-task-loses-collect-early.md)
@@ -513,6 +518,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`recover` on a damaged survivor deleted the sound one](bug-recover-forces-a-damaged-replica.md)
 - [`recover` on control shut out the nodes that had joined since](bug-recover-forgets-joins.md)
 - [`recover` overruled a running node that had joined while this one was down](bug-recover-ignores-a-newcomer.md)
+- [Open: In a pod, `recover --all` cannot be previewed (minor; gap in 2b85c1fc)](bug-recover-in-a-pod-has-no-preview.md)
 - [`recover` overruled a survivor that had gone on alone and rebooted](bug-recover-overrules-a-stranded-survivor.md)
 - [After `recover`, other software refused a job for good](bug-recover-stalls-a-sized-task.md)
 - [`recover` under load withheld every open hour](bug-recover-under-load-withholds-hours.md)
@@ -524,6 +530,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A lane's refusal was sent before it was written](bug-refusal-replied-before-written.md)
 - [A proxy's refusal split a job that the Helper had counted](bug-refusal-splits-counted-job.md)
 - [Some refused uploads were in no metric or alarm](bug-refusals-missing-from-metrics.md)
+- [One refused file blocked every longer one](bug-refused-file-blocks-every-longer-one.md)
 - [A test job that a proxy refuses is taken for an answer](bug-refused-test-taken-for-an-answer.md)
 - [New lanes hid those that `recover` had left out](bug-regrown-lanes-hide-the-missing-ones.md)
 - [Rejected reports filled a Helper's memory](bug-rejected-reports-fill-a-helper.md)
@@ -574,6 +581,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A retired key was lost unseen](bug-retired-key-is-lost-unseen.md)
 - [A retry under another path counted twice](bug-retry-after-a-deployment-counts-twice.md)
 - [A retry beside a stopping upload counted twice](bug-retry-beside-a-stopping-upload.md)
+- [Open: a reused key ID holds sound reports](bug-reused-key-id-holds-sound-reports.md)
 - [New tasks took a revoked collector's token](bug-revoked-collector-token-returns.md)
 - [A revoked token outlived the last task that had it](bug-revoked-token-outlives-a-deleted-task.md)
 - [A command that root ran took `admin.toml` from the node's user](bug-root-takes-the-profile.md)
@@ -591,6 +599,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A second `--input` dropped the first](bug-second-input-drops-the-first.md)
 - [Behind a cache, a second refusal brought a closed key back](bug-second-refusal-brings-the-old-key-back.md)
 - [A second restore of a Leader stalled for good](bug-second-restore-stalls-for-good.md)
+- [A second swap of a key got the backlog rejected](bug-second-swap-of-a-key-burns-the-backlog.md)
 - [An upgrade that was taken back and made again stopped the cluster](bug-second-upgrade-freezes-groups.md)
 - [Open: control replaces no second lost voter](bug-second-voter-is-not-replaced.md)
 - [A job that had just expired overfilled a batch](bug-seed-overfills-a-batch.md)

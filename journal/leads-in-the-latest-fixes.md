@@ -1,0 +1,16 @@
+# Leads in the latest fixes
+
+Model testers found these by reading. None has been tried on real processes.
+
+- `propose --bring-back` takes `collect_early` from today's task file, which the offer's fingerprint does not cover. A task that has
+  lost that setting would start five minutes after the loss, and not a day (`start_after_loss`).
+- It also uses the offer's first token, and takes a task that was withdrawn after the backup for a forgotten one.
+- A job without a Leader's name skips the check of `absence`. Try a move back with `--overlap 0s` and a backlog.
+- A long job's timeout has no cap (`note_long_job`).
+- A learner's allowance is for each group, so several could spend one disk's reserve (`fills_learner`).
+- A job that waits for a place among a partner's requests could be sent after `task pause` has returned.
+- A retry of `upload` from a copied file counts twice beside a first run that got no signal, or if the copy is both grown and renamed.
+- Under DAP-18, a Helper's key that was retired before the upgrade has no stored copy, so its loss cannot be tested.
+- `given_up` holds one beat where a partner may remember two, so an alarm could repeat after 32 elections.
+- `write_off` may never end for a run that starts before the log does, and has no report there.
+- A probe that is answered from a stale cache could date an outbox's round into a bucket that has just been sealed.
