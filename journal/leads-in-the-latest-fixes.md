@@ -14,3 +14,7 @@ Model testers found these by reading. None has been tried on real processes.
 - `given_up` holds one beat where a partner may remember two, so an alarm could repeat after 32 elections.
 - `write_off` may never end for a run that starts before the log does, and has no report there.
 - A probe that is answered from a stale cache could date an outbox's round into a bucket that has just been sealed.
+
+One effect was seen, in the set-up of `slow-helper-hides-a-lost-key`. A Leader whose link is down asks for keys at the Helper's
+public URL. A new Helper there, whose authority it does not trust, raises `clients_turned_away`. That alarm is true, so the cases
+no longer wait for its end while they found a cluster.
