@@ -18,3 +18,7 @@ second history. So `recover` in another pod still does not work, and must be rep
 
 **Test.** `tests/cases/pods-cannot-be-recovered` was rewritten for that procedure. It allows one run where it allowed
 three, and demands that the process survives. `--after-another-pod` begins with the first case's steps.
+
+**Why a run from another pod cannot be enough.** All that it can hand to the node's pod is the two volumes, and the other voters are
+gone. So the first start sees the same bytes as a start from a later restore of them, which must not serve. `--after-another-pod
+--no-repeat` is the expected failure.

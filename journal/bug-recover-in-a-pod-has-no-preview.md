@@ -1,4 +1,4 @@
-# Open: In a pod, `recover --all` cannot be previewed (minor; gap in 2b85c1fc)
+# In a pod, `recover --all` could not be previewed
 
 Found by a model tester, before 0.7.0. Its report:
 
@@ -8,6 +8,8 @@ operator sees the risks of `--all` only by accepting them. Naming the groups wor
 Cause: src/node/recover.rs:47 pauses the node only with --accept-risk, and `stored_groups` on the next line needs the data's lock.
 How often: 3 of 3. --control (node stopped) passes. Not a regression.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** Listing the groups only reads a folder's names, so it no longer takes the lock. Forcing a group still does.
 
-**Test.** `tests/cases/recover-in-a-pod-has-no-preview`, expected to fail.
+**Cost.** None.
+
+**Test.** `tests/cases/recover-in-a-pod-has-no-preview`.
