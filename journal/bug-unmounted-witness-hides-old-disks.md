@@ -8,7 +8,7 @@ Found by a model tester, on release 0.6.0.
 **Cause.** Nothing recorded that the node had ever had a witness there.
 
 **Fix.** The file `has-witness` in `data_dir` does, and a node that then lacks its witness does not start. A copy of the
-data that an earlier release left has no such file, and is not protected.
+data that an earlier release left has no such file, which took [another fix](bug-unmounted-witness-beside-unnoted-data.md).
 
 **Wrong guesses.** Refusing a missing folder is not enough, since the folder may be the mount point itself.
 

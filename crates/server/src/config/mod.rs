@@ -27,9 +27,9 @@ pub use crate::tls::{Certificate, CertificateFiles};
 
 /// The name of the witness in `keys_dir`.
 pub(crate) const WITNESS: &str = "witness";
-/// An empty file in `data_dir`, which says that the node has a witness in a `witness_dir`.
+/// An empty file in `data_dir` and in `keys_dir`, which says that the node has a witness in a `witness_dir`.
 const HAS_WITNESS: &str = "has-witness";
-/// The same for a witness in `keys_dir`.
+/// The same, in `data_dir` alone, for a witness in `keys_dir`.
 const HAS_WITNESS_IN_KEYS: &str = "has-witness-in-keys";
 /// A witness that has yet to record anything. It is not empty, so that one which has lost its contents can be told from it.
 const BLANK_WITNESS: &str = "\0";
@@ -260,21 +260,25 @@ impl Config {
     /// Deletes any witness in `keys_dir`, as if the node had never had one.
     pub fn forget_witness(&self) {
         _ = std::fs::remove_file(self.data_dir.join(HAS_WITNESS_IN_KEYS));
+        _ = std::fs::remove_file(self.keys_dir.join(HAS_WITNESS));
         _ = std::fs::remove_file(self.keys_dir.join(WITNESS));
     }
 
     /// Makes the witness at `path` once, and checks that it can be written. If it is missing after that, its volume may only not
     /// be mounted yet.
     fn keep_witness(&self, dir: &Path, path: &Path) -> Result<()> {
-        let note =
-            self.data_dir.join(if self.witness_dir.is_some() { HAS_WITNESS } else { HAS_WITNESS_IN_KEYS });
+        let notes = match self.witness_dir {
+            Some(_) => vec![self.data_dir.join(HAS_WITNESS), self.keys_dir.join(HAS_WITNESS)],
+            None => vec![self.data_dir.join(HAS_WITNESS_IN_KEYS)],
+        };
         let is_there = path.try_exists()? && path.metadata()?.len() > 0;
         ensure!(
-            is_there || !note.try_exists()?,
-            "the witness, {}, is missing or empty, and without it old copies of the data would pass for current. Mount its \
-             volume. If it is lost, and no data_dir has been put back from a copy, delete {}",
+            is_there || !self.has_had_witness(&notes)?,
+            "the witness, {0}, is missing or empty, and without it old copies of the data would pass for current. Mount its \
+             volume. If it is lost, and no data_dir has been put back from a copy, make a blank one as the node's user: \
+             mkdir -p '{1}' && echo > '{0}'",
             path.display(),
-            note.display()
+            dir.display()
         );
         let make_writable = || {
             if !is_there {
@@ -290,13 +294,26 @@ impl Config {
                 path.display()
             )
         })?;
-        if !note.exists() {
-            // A node starts on a full disk too, and its next start tries again.
-            _ = files::create_private_dir(&self.data_dir)
-                .and_then(|()| files::write(&note, "", files::Access::Private))
-                .inspect_err(|error| tracing::warn!("a missing witness would not be noticed: {error:#}"));
+        for note in notes.iter().filter(|note| !note.exists()) {
+            // A node starts on a full disk too, and its next start tries again. Its keys may be read-only for good.
+            let written = files::create_private_dir(&self.data_dir)
+                .and_then(|()| files::write(note, "", files::Access::Private));
+            if let (Err(error), true) = (written, note.starts_with(&self.data_dir)) {
+                tracing::warn!("a missing witness would not be noticed: {error:#}");
+            }
         }
         Ok(())
+    }
+
+    fn has_had_witness(&self, notes: &[PathBuf]) -> Result<bool> {
+        for note in notes {
+            if note.try_exists()? {
+                return Ok(true);
+            }
+        }
+        // Release 0.6.0 left no note. But its replicas had a witness, which is in `keys_dir` if `witness_dir` is new.
+        let has_replicas = self.data_dir.join("groups").read_dir().is_ok_and(|mut all| all.next().is_some());
+        Ok(self.witness_dir.is_some() && has_replicas && !self.keys_dir.join(WITNESS).try_exists()?)
     }
 
     /// The token with which this node lets the admin token be reset, and does nothing else. It is derived
