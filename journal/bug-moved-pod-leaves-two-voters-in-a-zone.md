@@ -1,4 +1,4 @@
-# Open: A pod that comes up in another zone leaves two of control's voters in one zone, and status says healthy (new with 2b85c1fc)
+# A pod that came up in another zone left two of control's voters in one zone
 
 Found by a model tester, before 0.7.0. Its report:
 
@@ -11,6 +11,13 @@ surplus node of the missing zone, and never retires it, while plan.rs:225 refuse
 problem or note for a group whose majority shares a zone. The case passes if either is mended.
 How often: 2 of 2. --control (the old zone) passes. Before this commit such a pod could not join at all.
 
-**Fix.** None was tried, for lack of time. The planner would have to retire one of the two triples. The change that let the pod join is kept, since its triple otherwise runs on two nodes.
+**Fix.** From format 7, a triple that has no other way to span the zones shares a node with another triple, as it already does when a
+node is lost. A new node in that zone relieves it. No node joins a third triple this way, lest one node in a new zone get every group.
+`status` has a note for the groups that one zone's loss would still stop.
 
-**Test.** `tests/cases/moved-pod-leaves-two-voters-in-a-zone`, expected to fail.
+**Wrong guesses.** Retiring a triple is not needed.
+
+**Cost.** That node carries two triples. Nodes that join zone by zone cause some more moves.
+
+**Test.** `tests/cases/moved-pod-leaves-two-voters-in-a-zone`, in which a note no longer suffices, and
+`triples_share_a_zones_last_node_until_it_has_another`.

@@ -2,7 +2,10 @@
 
 mod alarms;
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures::{StreamExt, future::join, stream};
@@ -185,7 +188,9 @@ impl Status {
         );
         alarms.iter_mut().for_each(|alarm| alarm.name_a_task(&cluster.tasks));
         problems.extend(alarms.iter().map(ToString::to_string));
-        let notes = note_on_keys(&nodes).into_iter().chain(note_on_format(cluster.format, &nodes)).collect();
+        let notes =
+            [note_on_keys(&nodes), note_on_format(cluster.format, &nodes), note_on_zones(&groups, &nodes)];
+        let notes = notes.into_iter().flatten().collect();
         Self {
             role: cluster.role,
             url: cluster.url,
@@ -226,6 +231,23 @@ fn note_on_keys(nodes: &[NodeStatus]) -> Option<String> {
         format!(
             "keys and data share a device on {}, so a copy of that disk can be decrypted: move keys_dir to another",
             names.join(", ")
+        )
+    })
+}
+
+/// Names the groups that one zone's loss would stop, in a cluster that has three zones.
+fn note_on_zones(groups: &[GroupStatus], nodes: &[NodeStatus]) -> Option<String> {
+    let zones = BTreeMap::from_iter(nodes.iter().map(|node| (node.info.id, &node.info.member.zone)));
+    let exposed = groups.iter().filter(|group| {
+        let voters = &group.info.nodes;
+        let beside = |node| voters.iter().filter(|other| zones.get(other) == zones.get(node)).count();
+        voters.iter().any(|node| beside(node) > voters.len() / 2)
+    });
+    let names = Vec::from_iter(exposed.map(|group| &*group.name));
+    (BTreeSet::from_iter(zones.values()).len() >= 3 && !names.is_empty()).then(|| {
+        format!(
+            "the loss of one zone would stop these groups, until the other zones have more running nodes: {}",
+            names.join(" ")
         )
     })
 }

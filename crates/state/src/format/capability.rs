@@ -64,7 +64,7 @@ capabilities! {
     VectorRepairs: V7,
     /// Control remembers which nodes a moving group may be on.
     KnownMoves: V7,
-    /// A member may join again from another zone.
+    /// A member may join again from another zone, and two triples share a node of a zone that has too few.
     MovedMembers: V7,
     /// A revocation can name one limited token, and spare a later one of the same name.
     ExactRevocations: V7,

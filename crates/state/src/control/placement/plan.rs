@@ -22,7 +22,7 @@ const TRIPLES_PER_MOVE: usize = 16;
 pub(super) struct Round<'a> {
     pub next: Placement,
     pub metadata: &'a ClusterMetadata,
-    command: &'a Arrange,
+    pub command: &'a Arrange,
     may_move_control: bool,
     /// The members that answer and are not draining, with how many triples each is in.
     pub usable: BTreeMap<NodeId, usize>,

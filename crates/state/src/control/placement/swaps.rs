@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::plan::Round;
-use crate::NodeId;
+use crate::{Capability, NodeId};
 
 /// For each zone, a node that is in one triple, which has another of that zone.
 pub(super) type Surplus = BTreeMap<String, NodeId>;
@@ -28,7 +28,25 @@ impl Round<'_> {
         let borrowed = borrowed.filter(|(_, new)| !nodes.contains(new));
         let is_busiest = |&(old, _): &(NodeId, NodeId)| self.usable.get(&old).copied();
         let by_spare = swaps.iter().copied().filter(gains_zone).max_by_key(is_busiest);
-        by_spare.or_else(|| borrowed.filter(gains_zone).max_by_key(is_busiest)).or(swaps.first().copied())
+        let by_sharing = || {
+            let crowded = nodes.iter().filter(|&&old| shares(old, old));
+            let shared = crowded.flat_map(|&old| self.shareable().map(move |new| (old, new)));
+            shared.filter(|(_, new)| !nodes.contains(new)).filter(gains_zone).max_by_key(is_busiest)
+        };
+        by_spare
+            .or_else(|| borrowed.filter(gains_zone).max_by_key(is_busiest))
+            .or(swaps.first().copied())
+            .or_else(by_sharing)
+    }
+
+    /// The nodes that may join a second triple, if their zone has too few. Those of a zone with a silent node wait for that.
+    fn shareable(&self) -> impl Iterator<Item = NodeId> {
+        let may_share = self.spans_zones && self.metadata.format.has(Capability::MovedMembers);
+        let zone = |node| self.metadata.members.get(node).map(|member| &member.zone);
+        let single = self.usable.iter().filter(move |&(_, &triples)| may_share && triples == 1);
+        single
+            .filter(move |(node, _)| self.command.silent.iter().all(|silent| zone(silent) != zone(node)))
+            .map(|(&node, _)| node)
     }
 
     /// The nodes that another triple may take, since their own has no use for their zone.

@@ -274,6 +274,23 @@ fn triples_that_each_have_two_nodes_in_one_zone_exchange_them() {
 }
 
 #[test]
+fn triples_share_a_zones_last_node_until_it_has_another() {
+    for (moved, to) in (1..=6).flat_map(|moved| [(moved, moved + 1), (moved, moved + 2)]) {
+        for mut cluster in pairs_of_triples() {
+            cluster.state.metadata.members.get_mut(&NodeId(moved)).unwrap().zone = member(to).zone;
+            cluster.settle();
+            for triple in &cluster.placement().triples {
+                let zones = triple.iter().map(|node| &cluster.state.metadata.members[node].zone);
+                assert_eq!(BTreeSet::from_iter(zones).len(), 3, "{triple:?}");
+            }
+            cluster.join([moved + 6]);
+            let placed = (1..=12).filter(|&node| cluster.placement().is_placed(NodeId(node)));
+            assert_eq!((placed.count(), cluster.placement().lanes().count()), (6, 6));
+        }
+    }
+}
+
+#[test]
 fn a_drain_calls_off_a_move_toward_the_drained_node() {
     // In the first a spare takes its place, and in the second its triple is dissolved.
     for (size, leaving, stuck) in [(5, 3, 4), (7, 4, 7)] {
