@@ -1,4 +1,4 @@
-# Open: after `recover control`, the newest disks are called old copies
+# After `recover control`, the newest disks were called old copies
 
 **Found by** a model tester, who tried to break [a fix](bug-recovered-control-stays-held.md).
 
@@ -9,6 +9,12 @@
 **Tried.** A recovered control gave no testimony until it had more than one voter. The case still failed, 2 of 2, probably because nodes whose witnesses lag are
 not held, so control grows at once. That was dropped.
 
-**Why the earlier fix stays.** Without it the operator is left to force every group. This stop loses nothing: `task recover --accept-risk` ends it, as the guide now says.
+**Fix.** After a recovery, a Leader's node whose lanes are all recovering or halted hears its partners, but gives no testimony. It can
+store and release nothing meanwhile. It does not count that as an exchange, so it still testifies before its first release.
 
-**Test.** `newest-disks-after-recover-control-raise-an-alarm` is expected to fail, and passes with `--accept`.
+**Cost.** If a lane starts over 3 s after its node, it may take uploads until the next exchange before the Helper knows of the recovery.
+
+**What remains.** A Helper still testifies. Nothing makes it do so before it releases a share, so its silence could hide a second release.
+
+**Test.** `newest-disks-after-recover-control-raise-an-alarm`. With `--accept` it now recovers every group and releases a batch, and the
+alarm must then come.

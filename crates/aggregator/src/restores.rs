@@ -41,6 +41,9 @@ const JUDGE_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct Hearing {
     partner: PartnerKey,
     known: Option<(Timeline, Recollection)>,
+    /// Control has been recovered, and no lane here serves. So this node stores and releases nothing that the newest disks would
+    /// lack, and the partner should not remember the recovery if those are put back.
+    only_listens: bool,
 }
 
 impl Hearing {
@@ -53,17 +56,20 @@ impl Hearing {
             true => Some(core.read(GroupId::CONTROL, &ReadTimeline(partner)).await?),
             false => None,
         };
-        Ok(Self { partner, known })
+        let only_listens =
+            core.cache().is_some_and(|cache| cache.metadata.era() > 0) && core.env.groups.are_lanes_stopped();
+        Ok(Self { partner, known, only_listens })
     }
 
     /// What this cluster tells the partner.
     pub(crate) fn testimony(&self) -> Option<Testimony> {
-        self.known.as_ref().map(|(timeline, recollection)| recollection.testimony(timeline))
+        let (timeline, recollection) = self.known.as_ref().filter(|_| !self.only_listens)?;
+        Some(recollection.testimony(timeline))
     }
 
     /// Tells control what the partner has said, if that is news. The node's cache then [shows](check) any restore.
     pub(crate) async fn end(self, core: &Core, heard: Option<Testimony>) -> Result<(), TransientError> {
-        let Self { partner, known } = self;
+        let Self { partner, known, only_listens } = self;
         if let Some(((timeline, before), testimony)) = known.zip(heard.filter(Testimony::is_well_formed)) {
             let partners = core.cache().map_or(0, |cache| cache.metadata.partners.len());
             let mut after = before.clone();
@@ -83,7 +89,9 @@ impl Hearing {
                 core.refresh().await?;
             }
         }
-        core.heard_partners.lock().insert(partner);
+        if !only_listens {
+            core.heard_partners.lock().insert(partner);
+        }
         Ok(())
     }
 }
