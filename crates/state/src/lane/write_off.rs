@@ -67,7 +67,11 @@ impl Lane {
             && counts.iter().all(|(bucket, count)| *count <= pending[bucket])
             && !jobs.clone().any(|(_, job)| job.is_in_doubt());
         let jobs = Vec::from_iter(jobs.map(|(&id, _)| id));
-        if removed == 0 || !is_sound || !(runs.is_empty() || self.pending.take(task, &runs)?) {
+        // The lost part of a run may have no report, if a job has taken the run's earlier ones.
+        if runs.is_empty() && jobs.is_empty()
+            || !is_sound
+            || !(runs.is_empty() || self.pending.take(task, &runs)?)
+        {
             return Ok(false);
         }
         jobs.into_iter().for_each(|id| _ = self.pending.remove_job(id));

@@ -156,6 +156,23 @@ fn the_lost_start_of_a_run_is_written_off_once_and_only_if_the_ledger_balances()
 }
 
 #[test]
+fn a_run_whose_lost_start_has_no_report_needs_that_log_no_more() {
+    let mut logged = Logged::switched();
+    logged.store(&[0]);
+    let stretches = logged.stretches();
+    logged.store(&[]);
+    logged.store(&[0]);
+    logged.lane.run(&CreateJob { id: JOB, task: TASK, stretches, lost: Vec::new(), encoding: 1 }).unwrap();
+    logged.lane.run(&accepting(JOB, &[0]));
+    assert_eq!(logged.lane.oldest_needed(), Some(1));
+    let rest = logged.stretches().remove(0);
+    let run = Run { last: 1, count: 0, bytes: 0, until: rest.run.since, ..rest.run };
+    let write_off = WriteOff { task: TASK, start: 2, runs: vec![Stretch { run, ..rest }], counts: [].into() };
+    assert_eq!([(); 2].map(|()| logged.lane.run(&write_off)), [true, false]);
+    assert_eq!((logged.reports(&logged.stretches()), logged.lane.oldest_needed()), (vec![0], Some(2)));
+}
+
+#[test]
 fn a_job_that_may_have_counted_is_written_off_only_at_an_operators_word() {
     let mut logged = Logged::switched();
     logged.store(&[0]);
