@@ -11,7 +11,6 @@ Model testers found these by reading. None has been tried on real processes.
 - A job that waits for a place among a partner's requests could be sent after `task pause` has returned.
 - A retry of `upload` from a copied file counts twice beside a first run that got no signal, or if the copy is both grown and renamed.
 - Under DAP-18, a Helper's key that was retired before the upgrade has no stored copy, so its loss cannot be tested.
-- `given_up` holds one beat where a partner may remember two, so an alarm could repeat after 32 elections.
 - A probe that is answered from a stale cache could date an outbox's round into a bucket that has just been sealed.
 
 One effect was seen, in the set-up of `slow-helper-hides-a-lost-key`. A Leader whose link is down asks for keys at the Helper's

@@ -9,7 +9,7 @@
 //! The other operator keeps such a beat until the cluster has given it up, so a reply that is lost loses no evidence.
 //!
 //! Only the latest epochs are sent. A beat from before them is judged by the cluster alone, against its [`EarlyEpochs`]. So the
-//! other operator keeps that too, beside the latest, until the cluster gives it up.
+//! other operator keeps that too, beside the latest, until the cluster gives either up.
 //!
 //! The operator who recovers control knows that it may lose beats. But a beat also says how many lanes there were, and no lane is
 //! ever removed. A control that has fewer was recovered without the nodes of some, and its totals would lack their reports.
@@ -191,13 +191,21 @@ impl Recollection {
             own.has_lost(beat)
                 || early.is_some_and(|early| own.has_lost_early(early, beat) || own.has_lost_lanes(beat))
         };
-        let lost = heard.remembers.iter().find(|&beat| is_lost(beat) && Some(*beat) != self.given_up);
+        let is_given_up = |beat: &Beat| Some(*beat) == self.given_up;
+        // The latest comes first. The operator who gave that up did so after the partner had heard of the other.
+        let open = heard.remembers.iter().filter(|&beat| is_lost(beat));
+        let lost =
+            open.take_while(|beat| early.is_none() || !is_given_up(beat)).find(|beat| !is_given_up(beat));
         self.lost = lost.copied().or(self.lost);
         if early.is_some() {
             let is_free =
                 self.lost.is_none() && self.given_up.is_none_or(|beat| !heard.remembers.contains(&beat));
             let sound = heard.remembers.iter().find(|&beat| is_free && own.has_dropped(beat));
             self.given_up = sound.copied().or(self.given_up);
+            if self.theirs.first() == heard.given_up.as_ref() {
+                self.theirs
+                    .retain(|beat| heard.given_up.is_none_or(|it| it == *beat || it.cluster != beat.cluster));
+            }
             self.theirs.retain(|beat| !heard.timeline.has_dropped(beat) || heard.given_up != Some(*beat));
         }
         let Some(latest) = heard.timeline.latest() else { return };
@@ -316,6 +324,35 @@ mod tests {
         copy.1.give_up_loss();
         assert!(!copy.asks(&mut partner));
         assert_eq!(partner.1.theirs, [copy.0.latest().unwrap()]);
+    }
+
+    /// The most alarms that any order of `steps` events can raise, each of which the operator answers.
+    fn most_alarms(own: &Side, partner: &Side, steps: u8) -> usize {
+        let after = |event| {
+            let (mut own, mut partner) = (own.clone(), partner.clone());
+            match event {
+                0 => own.tells(&mut partner),
+                1 => partner.tells(&mut own),
+                _ => (0..=EPOCHS_KEPT).for_each(|_| own.elects(200 + steps)),
+            }
+            let is_alarmed = own.1.shows_loss();
+            is_alarmed.then(|| own.1.give_up_loss());
+            usize::from(is_alarmed) + most_alarms(&own, &partner, steps - 1)
+        };
+        (0..3).filter(|_| steps > 0).map(after).max().unwrap_or(0)
+    }
+
+    #[test]
+    fn one_restore_raises_one_alarm_though_the_partner_remembers_two_lost_beats() {
+        for elections in [1, EPOCHS_KEPT + 1] {
+            let (copy, mut partner) = (Side::new(1), Side::new(2));
+            let mut original = copy.clone();
+            original.0.beat();
+            original.tells(&mut partner);
+            (0..elections).for_each(|_| original.elects(1));
+            original.tells(&mut partner);
+            assert_eq!(most_alarms(&copy, &partner, 7), 1, "{elections} elections");
+        }
     }
 
     #[test]
