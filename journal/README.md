@@ -390,7 +390,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: a move on to other software does not shut the earlier Leader out](bug-move-to-other-software-leaves-two-leaders.md)
 - [Open in part: an upload for a key that is gone is acknowledged during a Helper's move](bug-moved-helper-loses-cached-keys.md)
 - [A node that was moved to another machine and back lost acknowledged reports](bug-moved-node-comes-home.md)
-- [Open: A pod that comes up in another zone leaves two of control's voters in one zone, and status says healthy (new with 2b85c1fc)](bug-moved-pod-leaves-two-voters-in-a-zone.md)
+- [A pod that came up in another zone left two of control's voters in one zone](bug-moved-pod-leaves-two-voters-in-a-zone.md)
 - [A moved task could not get `keep_results`](bug-moved-task-cannot-keep-results.md)
 - [A task that moved to a new splitsum cluster lost the reports of clients with saved keys](bug-moved-task-loses-cached-keys.md)
 - [A moved task lost `collect_early`](bug-moved-task-loses-collect-early.md)
@@ -403,7 +403,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`task import --never-ran-elsewhere` ignored the file's `starts_at`](bug-new-task-ignores-its-start.md)
 - [The advice for a new upload made a retry count twice](bug-new-upload-advice-counts-the-retry-twice.md)
 - [A new watcher sealed a held hour in the middle of a rush](bug-new-watcher-ends-a-hold.md)
-- [Open: after `recover control`, the newest disks are called old copies](bug-newest-disks-after-recover-control-raise-an-alarm.md)
+- [After `recover control`, the newest disks were called old copies](bug-newest-disks-after-recover-control-raise-an-alarm.md)
 - [Putting the newest disks back halted control](bug-newest-disks-halt-control.md)
 - [With six nodes, following `status` halted control](bug-newest-disks-halt-six-nodes.md)
 - [Overlapping runs of `--next` each printed the same batch](bug-next-repeats-a-batch.md)
@@ -445,6 +445,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One failed read at a start dropped the shared log](bug-one-read-error-drops-the-shared-log.md)
 - [One passing refusal by the Helper reached collectors as final](bug-one-refusal-is-final.md)
 - [One address of the Helper's that answered 4xx stopped the counting](bug-one-refusing-helper-address.md)
+- [One restore raised `cluster_restored` again after `task recover`](bug-one-restore-raises-two-alarms.md)
 - [One voter's slow disk slows a `batch_size` task (open)](bug-one-slow-disk-throttles-a-sized-task.md)
 - [One stalled stream cut its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
 - [One slow snapshot held up every other](bug-one-thread-verifies-all-snapshots.md)
@@ -518,7 +519,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`recover` on a damaged survivor deleted the sound one](bug-recover-forces-a-damaged-replica.md)
 - [`recover` on control shut out the nodes that had joined since](bug-recover-forgets-joins.md)
 - [`recover` overruled a running node that had joined while this one was down](bug-recover-ignores-a-newcomer.md)
-- [Open: In a pod, `recover --all` cannot be previewed (minor; gap in 2b85c1fc)](bug-recover-in-a-pod-has-no-preview.md)
+- [In a pod, `recover --all` could not be previewed](bug-recover-in-a-pod-has-no-preview.md)
 - [`recover` overruled a survivor that had gone on alone and rebooted](bug-recover-overrules-a-stranded-survivor.md)
 - [After `recover`, other software refused a job for good](bug-recover-stalls-a-sized-task.md)
 - [`recover` under load withheld every open hour](bug-recover-under-load-withholds-hours.md)
@@ -670,6 +671,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Going back to a collector's earlier token leaves the revoked one in the agreement](bug-undone-rotation-keeps-its-token.md)
 - [Unfilled batches of other software stopped a task at the Helper](bug-unfilled-batches-stop-the-helper.md)
 - [Open: an upload is taken for a Helper that has moved without its key](bug-unlinked-helper-with-new-keys.md)
+- [An unmounted witness was made anew beside an empty `data_dir`, or one of 0.6.0](bug-unmounted-witness-beside-unnoted-data.md)
 - [A witness whose volume was not mounted was made anew](bug-unmounted-witness-hides-old-disks.md)
 - [Unread HTTP/2 replies took a node past its memory](bug-unread-refusals-pass-the-memory-limit.md)
 - [An unreadable witness counted as none](bug-unreadable-witness-counts-as-none.md)
@@ -692,6 +694,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A whole HTTP/2 upload went with its client](bug-whole-http2-upload-goes-with-its-client.md)
 - [A restore of every disk and witness went unnoticed](bug-whole-restore-goes-unnoticed.md)
 - [A withdrawn name stayed taken](bug-withdrawn-name-stays-taken.md)
+- [A write-off never ended if the lost part of a run had no report](bug-write-off-never-ends.md)
 - [One wrong Helper address made the Leader refuse a sound key for a week](bug-wrong-address-condemns-a-key.md)
 - [With the wrong authority, `collect` retried for ever](bug-wrong-authority-retries-for-ever.md)
 - [One wrong clock admitted reports from years ahead](bug-wrong-clock-admits-the-far-future.md)
