@@ -21,3 +21,8 @@ See `tests/cases/recover-while-catching-up`, and two tests of `WriteOff` in `sta
 
 **Why the withheld hour stays open.** The Leader's shares of those reports were only on the lost disks, so no exact total exists, and the alarm is true. What could
 be mended is that `task recover --drop-reports` does not end the alarm. Buckets expire only from the oldest on, so that would also destroy every earlier hour that is sound. It was not built.
+
+No build can release that hour. The survivor is down for all 60,000 uploads, and the others have freed those entries before it returns. Its
+snapshot is from before they were counted, so it has neither shares nor sums. The Helper's sums are uniformly random without them. Nor can
+`recover` usefully refuse, since the other disks are gone before it runs. A survivor that has every report and lacks only jobs does hold
+an exact total. To reach it, the Helper would have to take those jobs back, which was [turned down](bug-recover-under-load-withholds-hours.md).
