@@ -90,4 +90,6 @@ export interface LedgerRow
   state: string;
   rejected: Record<string, number>;
   refused: Record<string, number>;
+  lost?: boolean;
+  unknown?: boolean;
 }

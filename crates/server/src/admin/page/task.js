@@ -90,8 +90,8 @@ async function ledger(task, status) {
     ...(rows.length < all.length ? [offerOlder(rows.length, all.length)] : []),
     table(rows, [
       ["Start (UTC)", (row) => utc(row.start), "key"],
-      ["State", (row) => row.state],
-      ["Stored", (row) => count(row.stored), "number"],
+      ["State", (row) => (row.lost ? "lost" : row.state)],
+      ["Stored", (row) => count(row.stored) + (row.unknown ? " + unknown" : ""), "number"],
       ["Aggregated", (row) => count(row.aggregated), "number"],
       ["Pending", (row) => count(row.pending), "number"],
       ["Duplicate", (row) => count(row.duplicate), "number"],
