@@ -16,7 +16,10 @@ use serde::Serialize;
 use state::control::{Launch, Room};
 
 use super::{
-    TaskSpec, collector_fingerprint, offer::refresh_task_file, task_file::file_stem, task_name::Names,
+    TaskSpec, collector_fingerprint,
+    offer::{check_keeps_collect_early, refresh_task_file},
+    task_file::file_stem,
+    task_name::Names,
 };
 use crate::{
     Admin,
@@ -122,6 +125,9 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
     let mut room = Room { running: free.running.saturating_add(freed), ..free };
     let (mut fitting, mut waiting, mut names_by_id) = (Vec::new(), Vec::new(), BTreeMap::new());
     for ((spec, launch), verdict) in specs.into_iter().zip(launches).zip(verdicts) {
+        if let Verdict::New(Some(id)) = verdict {
+            check_keeps_collect_early(admin, &plan.out, spec, id).await?;
+        }
         let name = spec.name.clone();
         let file = plan.out.join(format!("{}.task.json", spec.file_stem()));
         // It may be another partner's task of this name, whose clients would then upload to this one.

@@ -10,7 +10,9 @@ use state::control::Start;
 
 use super::{
     Offer, TaskSpec, Terms, base_url,
-    offer::{check_files_are_free, check_helper_url, check_knows_options, check_offer},
+    offer::{
+        check_files_are_free, check_helper_url, check_keeps_collect_early, check_knows_options, check_offer,
+    },
     task_file::Token,
 };
 use crate::{Admin, api, files};
@@ -36,7 +38,11 @@ pub async fn import(
 
 /// Refuses an import whose public file in `out` would replace that of another of the cluster's tasks.
 pub async fn check_import_files(admin: &Admin, spec: &TaskSpec, out: &Path) -> Result<()> {
-    check_files_are_free(out, spec, &admin.describe(api::TaskFilter::near(&spec.name, None)).await?)
+    let cluster = admin.describe(api::TaskFilter::near(&spec.name, None)).await?;
+    if let Some(agreed) = spec.agreed.as_ref().filter(|_| cluster.role == Role::Leader) {
+        check_keeps_collect_early(admin, out, spec, agreed.id).await?;
+    }
+    check_files_are_free(out, spec, &cluster)
 }
 
 impl TaskSpec {

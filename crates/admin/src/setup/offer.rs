@@ -225,25 +225,31 @@ pub async fn propose(
     let mut published = read(&offer_file)?;
     let mut staged = read(&staged_file)?;
     let existing = offered().find(|other| other.task.name == spec.name);
-    let is_forgotten = match published
-        .as_ref()
-        .filter(|it| existing.is_none() && it.task.leader_url == leader_url)
-    {
-        Some(offer) => {
-            admin.describe(api::TaskFilter::near(&spec.name, Some(offer.task.id))).await?.may_have_forgotten
-        }
-        None => false,
-    };
+    let is_not_held = |offer: &Offer| existing.is_none_or(|existing| existing.task.id != offer.task.id);
+    let is_forgotten =
+        match published.as_ref().filter(|it| is_not_held(it) && it.task.leader_url == leader_url) {
+            Some(offer) => may_have_forgotten(admin, spec, offer.task.id).await?,
+            None => false,
+        };
+    ensure!(
+        !is_forgotten || existing.is_none(),
+        "{} offers a task that this cluster may have forgotten in a restore or a recovery, and the cluster has another of that \
+         name. If that one had been withdrawn, repeat `splitsum task withdraw`, and then add --bring-back. To keep it, delete \
+         that file",
+        offer_file.display()
+    );
     ensure!(
         !is_forgotten || forgotten == Forgotten::BringBack,
         "{} offers a task that this cluster may have forgotten in a restore or a recovery. To bring it back for its clients and \
          its Helper, add --bring-back. For a new task with another ID, delete that file",
         offer_file.display()
     );
-    // Such an offer may have been another cluster's, or withdrawn. Its ID may have had reports, and its secrets readers.
-    let is_not_held = |offer: &mut Offer| existing.is_none_or(|existing| existing.task.id != offer.task.id);
+    if let Some(offer) = published.as_ref().filter(|_| is_forgotten) {
+        check_keeps_collect_early(admin, out, spec, offer.task.id).await?;
+    }
+    // An offer that is not held may have been another cluster's, or withdrawn. Its ID may have had reports, and its secrets readers.
     let outdated = published.take_if(|offer| !is_forgotten && is_not_held(offer));
-    let abandoned = staged.take_if(is_not_held);
+    let abandoned = staged.take_if(|offer| is_not_held(offer));
     let aside = |id: TaskId| offer_file.with_added_extension(id.to_string());
     if let (None, None, Some(existing)) = (&published, &staged, existing) {
         // A killed run's call can reach the cluster after the next run has set its offer aside.
@@ -302,6 +308,43 @@ pub async fn propose(
     let task_file = write_task_file(out, spec, &offer.task, &offer.collector, Role::Leader)?;
     files::rename(&staged_file, &offer_file)?;
     Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
+}
+
+async fn may_have_forgotten(admin: &Admin, spec: &TaskSpec, id: TaskId) -> Result<bool> {
+    Ok(admin.describe(api::TaskFilter::near(&spec.name, Some(id))).await?.may_have_forgotten)
+}
+
+fn task_file_in(out: &Path, spec: &TaskSpec) -> PathBuf {
+    out.join(format!("{}.task.json", spec.file_stem()))
+}
+
+/// Whether this public `file` says that the task `id` has had `collect_early`.
+fn was_collected_early(file: &Path, id: TaskId) -> bool {
+    #[derive(Deserialize)]
+    struct Marked {
+        id: TaskId,
+        collect_early: bool,
+    }
+    file.exists() && files::read_json(file).is_ok_and(|it: Marked| it.id == id && it.collect_early)
+}
+
+/// Refuses to add the task `id` without `collect_early`, if the cluster may have had it with that and forgotten it. That setting
+/// decides how many buckets the loss closes, and neither the ID nor the fingerprint covers it.
+pub(super) async fn check_keeps_collect_early(
+    admin: &Admin,
+    out: &Path,
+    spec: &TaskSpec,
+    id: TaskId,
+) -> Result<()> {
+    let file = task_file_in(out, spec);
+    ensure!(
+        spec.collect_early || !was_collected_early(&file, id) || !may_have_forgotten(admin, spec, id).await?,
+        "{} says that task {:?} had collect_early, so this cluster may have released later buckets before it forgot the task: \
+         give it `collect_early = true` again",
+        file.display(),
+        spec.name
+    );
+    Ok(())
 }
 
 /// Refuses a task whose files in `out` are those of another of the cluster's tasks, as `a>1` and `a<1` have one name as
@@ -365,9 +408,12 @@ fn prepare_task_file(
         expire_after_secs: u64,
         #[serde(skip_serializing_if = "Option::is_none")]
         leader_software: Option<&'a str>,
+        /// See [`check_keeps_collect_early`].
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        collect_early: bool,
     }
     let leader_software = (role == Role::Leader).then_some("splitsum");
-    let file = out.join(format!("{}.task.json", spec.file_stem()));
+    let file = task_file_in(out, spec);
     if let Ok(Task { id, .. }) = files::read_json(&file)
         && id != task.id
     {
@@ -378,6 +424,7 @@ fn prepare_task_file(
         collector_key: super::collector_fingerprint(collector),
         expire_after_secs: spec.expire_after.as_secs(),
         leader_software,
+        collect_early: role == Role::Leader && spec.collect_early || was_collected_early(&file, task.id),
     };
     Ok((file, serde_json::to_string_pretty(&public)? + "\n"))
 }
