@@ -161,6 +161,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Expiry could dissolve a batch that the Helper had released](bug-asked-again-is-not-recorded.md)
 - [Asking Janus for a batch that did not match lost its sound buckets too](bug-asking-closes-sound-buckets.md)
 - [`audit` omitted what `task apply` had changed](bug-audit-omits-applied-changes.md)
+- [After a move back, a waiting report spoiled the other Leader's batch](bug-backlog-after-a-move-back.md)
 - [A Leader with many tasks stayed busy while its Helper was away](bug-backlog-is-listed-during-an-outage.md)
 - [A backup kept a step of the clocks](bug-backup-in-a-step-forward.md)
 - [`backup -` succeeded, and the pipe got no backup](bug-backup-to-a-dash.md)
@@ -169,6 +170,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A blocked upload hid its signal](bug-blocked-upload-hides-its-signal.md)
 - [After a boot on slow clocks, no batch began](bug-boot-on-slow-clocks-stops-a-sized-task.md)
 - [`collect` took any Leader of a proposed task for splitsum](bug-bound-task-at-another-leader.md)
+- [After a restore, `task propose` put a withdrawn task's files back](bug-bring-back-takes-a-withdrawn-task.md)
 - [Behind a limit on size, failures by chance made `upload` send a file four times over](bug-bulk-forgets-a-size-limit.md)
 - [A bundle froze a task that had sent nothing](bug-bundle-freezes-an-unused-task.md)
 - [The npm package did not open under Vite's development server](bug-bundler-loses-the-module.md)
@@ -291,6 +293,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A follower waited for ever on the Helper's larger minimum](bug-follower-waits-on-helpers-minimum.md)
 - [Open: a forgotten ID counts again under another time](bug-forgotten-id-counts-again.md)
 - [Forgotten IDs stayed on disk while they were a small part of a file](bug-forgotten-ids-stay-on-disk.md)
+- [A forgotten task came back without `collect_early`, and a day too soon](bug-forgotten-task-loses-collect-early.md)
 - [A fork during a flush left the outbox busy](bug-fork-during-a-flush.md)
 - [A forked process sharded with its parent's masks](bug-forked-sharders-share-masks.md)
 - [Forked workers drew the same report IDs](bug-forked-workers-share-report-ids.md)
@@ -383,6 +386,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An old copy laid over new files was taken for a failing disk](bug-mixed-log-taken-for-failing-disk.md)
 - [A task that moved after old copies escaped their stop](bug-move-after-old-copies-is-short.md)
 - [After a move back, both Leaders could count reports](bug-move-back-leaves-two-leaders.md)
+- [Two commands took a move for a fault](bug-move-passes-for-a-fault.md)
 - [`task move` passed `--max-tasks`](bug-move-passes-max-tasks.md)
 - [Open: move skips the agreements terms](bug-move-skips-the-agreements-terms.md)
 - [`task move` skipped the agreement's terms](bug-move-skips-the-terms.md)
@@ -564,6 +568,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Restarts of one node added up to a lag that passed for a step of the clocks](bug-restarts-of-one-node-stop-time.md)
 - [A second restore, on right clocks, stalled for good](bug-restore-again-on-right-clocks-stalls.md)
 - [A Helper ignored its Leader's restore ahead of a move](bug-restore-ahead-of-a-move-mismatches.md)
+- [A Leader that was restored just before a move lost its open bucket](bug-restore-at-a-move-mismatches.md)
+- [Open: a restore costs a `batch_size` task its uncollected batches, and a day](bug-restore-costs-a-sized-task.md)
 - [Open: restore from a pipe](bug-restore-from-a-pipe.md)
 - [A restore on fast clocks closed 30 days at the healthy Leader](bug-restore-on-fast-clocks-closes-the-leader.md)
 - [A restore renewed `keep_results`](bug-restore-renews-keep-results.md)
@@ -573,7 +579,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A restore undid a repair](bug-restore-undoes-a-repair.md)
 - [A restored cluster's first pod could never join again](bug-restored-first-pod-never-joins.md)
 - [Open: a Helper's restore drops the healthy Leader's counted reports](bug-restored-helper-costs-counted-reports.md)
-- [Open: a restored Helper lets an earlier Leader in until it hears the new one](bug-restored-helper-hears-old-leader-first.md)
+- [A restored Helper let an earlier Leader in until it heard the new one](bug-restored-helper-hears-old-leader-first.md)
 - [A restored Helper kept an agreement's only deleted task](bug-restored-helper-keeps-deleted-task.md)
 - [A restored Helper let an earlier Leader in again](bug-restored-helper-readmits-old-leader.md)
 - [A result that stalled late hung `collect`](bug-result-that-stalls-late-hangs-collect.md)

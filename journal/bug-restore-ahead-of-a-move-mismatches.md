@@ -6,6 +6,6 @@
 - **Cause.** The Helper heard only the successor's restores, even before its start.
 - **Fix.** At format 7 it hears an earlier Leader's until five minutes before that start, and that one's jobs wait until
   it has.
-- **Cost.** A later restore still costs the earlier Leader its last bucket, since a reset would drop the successor's
-  sums too.
+- **Cost.** A later restore still cost the earlier Leader its last bucket, since a reset would drop the successor's
+  sums too. That [has been fixed](bug-restore-at-a-move-mismatches.md).
 - **Test.** `tests/cases/restore-ahead-of-a-move-mismatches`.

@@ -2,10 +2,6 @@
 
 Model testers found these by reading. None has been tried on real processes.
 
-- `propose --bring-back` takes `collect_early` from today's task file, which the offer's fingerprint does not cover. A task that has
-  lost that setting would start five minutes after the loss, and not a day (`start_after_loss`).
-- It also uses the offer's first token, and takes a task that was withdrawn after the backup for a forgotten one.
-- A job without a Leader's name skips the check of `absence`. Try a move back with `--overlap 0s` and a backlog.
 - A long job's timeout has no cap (`note_long_job`).
 - A job that waits for a place among a partner's requests could be sent after `task pause` has returned.
 - A retry of `upload` from a copied file counts twice beside a first run that got no signal, or if the copy is both grown and renamed.

@@ -2,6 +2,7 @@
 
 import select
 from restore_kit import *
+from upgrade_kit import both
 
 
 def second_leader(url):
@@ -33,3 +34,22 @@ def switch():
 
     threading.Thread(target=serve, daemon=True).start()
     return f"https://{NETWORK}.250:8443/", target.append
+
+
+def before_a_move(options="", precision="10s"):
+    """Returns two Leaders and the Helper. The first has counted a report of three hours ago, and the second has yet to import `import.toml`.
+    Their clients' tasks are `old` and `new`."""
+    url = f"https://{NETWORK}.250:8443/"
+    leader = lambda role: lambda: Cluster(role, 3, shards=1, url=url)  # The role names the folder too.
+    (old, new), helper = both(lambda: both(leader("leader"), leader("lEADER")), lambda: Cluster("helper", 3, shards=1))
+    text, imported = task(dap=9, vdaf=CHUNKED, precision=precision) + options, Imported(old, helper)
+    urls = {"leader_url": f"{url}v09/", "helper_url": imported.agreed["helper_url"].replace("v18", "v09")}
+    imported.agreed.update(urls, verify_key=base64url(os.urandom(16)))
+    for cluster in helper, old:
+        imported.give(cluster, "import", text)
+    for cluster, name in (old, "old"), (new, "new"):
+        public = (WORK / "t.task.json").read_text()
+        (WORK / f"{name}.task.json").write_text(public.replace(url, f"https://{cluster['l1'].host}:8443/"))
+    send(old, helper, hour(3), [0], "old")
+    need(60, lambda: aggregated(old) == 1, "aggregation")
+    return old, new, helper

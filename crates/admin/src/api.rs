@@ -553,12 +553,17 @@ pub struct CheckTask {
 pub struct Finding {
     /// The base URL that was tested.
     pub address: String,
-    /// Which test it was: `address`, `keys`, `clock`, `task` or `parameters`.
+    /// Which test it was: `address`, `keys`, `clock`, `task`, `end`, `move` or `parameters`.
     pub subject: String,
     /// Whether the test passed.
     pub ok: bool,
     /// What was found, in words for an operator.
     pub detail: String,
+}
+
+impl Finding {
+    /// The subject of the test that fails once another Leader has the task.
+    pub const MOVE: &str = "move";
 }
 
 /// Changes how a Leader reaches a task's Helper. Parts that are not given stay as they are.

@@ -24,7 +24,7 @@ pub(crate) const GENERATIONS_HEADER: &str = "splitsum-generations";
 /// The latest restore of each side, as a Leader knows them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Generations {
-    leader: Option<Generation>,
+    pub leader: Option<Generation>,
     helper: Option<Generation>,
 }
 

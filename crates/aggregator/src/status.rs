@@ -71,6 +71,8 @@ impl Remark {
     pub(crate) const LEADS_UNDER: Self = Self("leads_under");
     /// From a Helper: the start of a Leader that has come back, which still names an earlier one.
     pub(crate) const RESUMES_AT: Self = Self("resumes_at");
+    /// From a Helper: when another Leader has taken the task over from this one.
+    pub(crate) const MOVED_AT: Self = Self("moved_at");
 
     /// Adds the remark to a `description`, if there is a `time`.
     pub(crate) fn add(self, description: &mut Vec<u8>, time: Option<Time>) {

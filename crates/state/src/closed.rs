@@ -169,15 +169,16 @@ impl Closed {
     }
 }
 
-/// The first bucket that some of a task's [resets](Closed::resets) reach, by their numbers. Any other reaches every bucket.
+/// The buckets that some of a task's [resets](Closed::resets) reach, by their numbers. Any other reaches every bucket.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct PartialResets(pub(crate) BTreeMap<u8, Bucket>);
+pub struct PartialResets(pub(crate) BTreeMap<u8, Interval>);
 
 impl PartialResets {
     /// The number of the last reset in `closed` that has reached `bucket`, or zero.
     pub fn last_to_reach(known: Option<&Self>, closed: &Closed, bucket: Bucket) -> u8 {
-        let reaches =
-            |reset: &u8| known.and_then(|it| it.0.get(reset)).is_none_or(|&from| from <= bucket.dated());
+        let reaches = |reset: &u8| {
+            known.and_then(|it| it.0.get(reset)).is_none_or(|reached| reached.contains(bucket.dated()))
+        };
         (1..=closed.resets()).rfind(reaches).unwrap_or(0)
     }
 }

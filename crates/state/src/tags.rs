@@ -181,6 +181,8 @@ pub(crate) enum Tag {
     ReadResultAges = 195,
     ResumeTask = 196,
     CloseInPart = 197,
+    NoteDeparture = 198,
+    HearOutgoingRestore = 199,
     FixTask = 200,
     NoteTest = 201,
     PauseTask = 202,

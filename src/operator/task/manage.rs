@@ -367,7 +367,14 @@ async fn check(operator: &Operator, task: String, with_uploads: bool) -> Result<
         });
         print::table(["address", "check", "result", "detail"], rows)
     })?;
-    let failed = findings.iter().filter(|finding| !finding.ok).count();
+    // A move only stops uploads. The link still serves for the last batches.
+    let failed =
+        findings.iter().filter(|it| !it.ok && (with_uploads || it.subject != api::Finding::MOVE)).count();
     ensure!(failed == 0, "{failed} of the checks failed");
+    if findings.iter().any(|finding| !finding.ok) {
+        print::say!(
+            "warning: the link works, but only for this Leader's last batches, since the task has moved to another"
+        );
+    }
     Ok(())
 }

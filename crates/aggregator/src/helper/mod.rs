@@ -109,9 +109,11 @@ impl Helper {
         let fits = |named: Generations| {
             named.fit(&task.handshake, sender, task.leader_id.0, cache.metadata.restored_at())
                 && !(awaits_move && named.are_news(&task.handshake))
+                && !named.leader.is_some_and(|it| cache.metadata.awaits_outgoing_restore(task.key, it))
         };
         if !cache.metadata.is_restore_undated()
-            && status::record_of(&cache, task.key)?.handshake.restores == task.handshake.restores
+            && status::record_of(&cache, task.key).map(|it| (it.handshake.restores, it.closed.resets()))?
+                == (task.handshake.restores, task.closed.resets())
             && named.is_none_or(fits)
         {
             return Ok(());
@@ -132,14 +134,9 @@ impl Helper {
         let bounds = |cache: &MetadataCache| {
             let sender = cache.metadata.leader_behind(task.key, leader, token);
             let end = cache.metadata.end_for(task.key, sender);
-            // A Leader that has come back names itself. A job without a name may be the last one's, which has just got its token.
-            (
-                end,
-                cache
-                    .metadata
-                    .absence(task.key)
-                    .filter(|it| leader.is_some() && end.is_none() && !it.is_empty()),
-            )
+            // Other software only passes for the Leader that has come back.
+            let is_known = leader.or_else(|| cache.metadata.spender(task.key, token?)).is_some();
+            (end, cache.metadata.absence(task.key).filter(|it| is_known && end.is_none() && !it.is_empty()))
         };
         let (end, absence) = match bounds(&*self.core.cache().ok_or(TransientError::Starting)?) {
             (None, None) => return Ok(task.clone()),
@@ -148,7 +145,8 @@ impl Helper {
             known => known,
         };
         let ends_at = task.ends_at.into_iter().chain(end).min();
-        Ok(KnownTask { ends_at, absence: absence.unwrap_or_default(), ..KnownTask::clone(task) }.into())
+        let (absence, is_sender_in_doubt) = (absence.unwrap_or_default(), leader.is_none());
+        Ok(KnownTask { ends_at, absence, is_sender_in_doubt, ..KnownTask::clone(task) }.into())
     }
 
     /// The body of the reply to the [`Inquiry`] in `body`, which has this `digest`.

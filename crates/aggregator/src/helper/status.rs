@@ -5,8 +5,8 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         AgreeToEnd, ClusterMetadata, DeclareSoftware, EndTask, FixTask, Generation, Handshake,
-        HearGeneration, HearOfPast, NoteSuccessor, Software, Successor, TakeOverByToken, TaskRecord,
-        Testimony, TokenHash,
+        HearGeneration, HearOfPast, HearOutgoingRestore, NoteSuccessor, Software, Successor, TakeOverByToken,
+        TaskRecord, Testimony, TokenHash,
     },
 };
 
@@ -108,6 +108,7 @@ pub(super) fn describe(
         start > ask.leads_from.unwrap_or_default() && metadata.is_overtaken(task, ask.leader, ask.leads_from)
     });
     Remark::RESUMES_AT.add(&mut description.parameters, resumes_at);
+    Remark::MOVED_AT.add(&mut description.parameters, metadata.end_for(task, Some(ask.leader)));
     let lead_secs = core.now().zip(ask.time).map(|(own, leaders)| own.minus(leaders.0).0);
     let status = Status {
         time: core.time_for_job(ask.time),
@@ -208,6 +209,10 @@ pub(super) async fn heed(
     }
     if succeeds && succeeds_last {
         core.propose_idempotent(GroupId::CONTROL, &NoteSuccessor(task, successor)).await?;
+    }
+    if let Some(restored) = ask.generation.filter(|&it| cache.metadata.awaits_outgoing_restore(task, it)) {
+        generations::check_date(core, restored.since)?;
+        core.propose_idempotent(GroupId::CONTROL, &HearOutgoingRestore(task, restored)).await?;
     }
     // A Leader that has forgotten nothing takes no upload before its first confirmation.
     let past = record.handshake.restores.past;

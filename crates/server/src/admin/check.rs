@@ -81,7 +81,11 @@ async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> 
         finding("task", job),
     ];
     if is_known {
-        if let Some(end) = tested.as_ref().ok().and_then(|finding| finding.helper_end()) {
+        let end = tested.as_ref().ok().and_then(|finding| finding.helper_end());
+        let left_at = tested.as_ref().ok().and_then(|finding| prober.left_at(finding));
+        if let Some(at) = left_at.filter(|&at| end.is_none_or(|end| at <= end)) {
+            findings.push(finding(api::Finding::MOVE, check_move(at, own_end, prober.now)));
+        } else if let Some(end) = end {
             findings.push(finding("end", check_end(end, own_end, prober.now)));
         }
         let agreement = tested.map_err(Into::into).and_then(|finding| check_parameters(finding.agreement));
@@ -140,6 +144,19 @@ fn check_end(helpers: Time, own: Option<Time>, now: Time) -> Result<String> {
         bail!("it ends the task in {left} s, and uploads are refused from then")
     }
     Ok("it ends the task no sooner than we do".into())
+}
+
+fn check_move(at: Time, own_end: Option<Time>, now: Time) -> Result<String> {
+    const WAY_BACK: &str = "To move it back, link a new token from the Helper's `splitsum key rotate-peer`";
+    match at.minus(now.0).0 {
+        0 => bail!("another Leader has taken the task over, so uploads are refused. {WAY_BACK}"),
+        _ if own_end.is_some_and(|own| own <= at) => {
+            Ok("another Leader takes the task over after our end".into())
+        }
+        left => bail!(
+            "another Leader takes the task over in {left} s, and uploads are refused from then. {WAY_BACK}"
+        ),
+    }
 }
 
 fn check_clock(helper_time: Option<Time>, now: Time) -> Result<String> {

@@ -375,11 +375,26 @@ impl Founded {
         self.added.generations.extend(moved.map(|(&task, _)| (task, [(ANY_EARLIER_LEADER, until)].into())));
     }
 
+    /// Keeps a generation other than the one in the task's record, and returns whether the sums have yet to be reset for it.
+    pub(super) fn remember_generation(
+        &mut self,
+        task: TaskKey,
+        Generation { cluster, since }: Generation,
+    ) -> bool {
+        let known = self.added.generations.entry(task).or_default();
+        let is_news = known.get(&cluster).or(known.get(&ANY_EARLIER_LEADER)) < Some(&since);
+        if is_news {
+            known.insert(cluster, since);
+        }
+        is_news
+    }
+
     fn hear_generation(&mut self, HearGeneration { task, generation, lost_before }: HearGeneration) {
         let Some(restores) = self.metadata.tasks.get(&task).map(|it| it.handshake.restores) else { return };
         if let Some(known) = restores.partners.filter(|_| self.metadata.format.has(Capability::LossesByTask))
         {
-            self.added.generations.entry(task).or_default().insert(known.cluster, known.since);
+            let latest = self.added.generations.entry(task).or_default().entry(known.cluster).or_default();
+            *latest = known.since.max(*latest);
         }
         let Some(heard) = generation else {
             return self.change_handshake(task, |it| it.restores.partners = None);

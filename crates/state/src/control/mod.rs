@@ -127,7 +127,10 @@ pub use self::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
     },
     start::{ImportTask, Start, StartTask},
-    succession::{LeaderId, NoteSuccessor, ResumeTask, Successor, TakeOverByToken},
+    succession::{
+        Departure, HearOutgoingRestore, LeaderId, NoteDeparture, NoteSuccessor, ResumeTask, Successor,
+        TakeOverByToken,
+    },
     table::{Changes, Checksum, Followed, Indexes, Table},
     task_table::{TaskIndexes, Tasks},
     tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},

@@ -5,13 +5,15 @@
 //!
 //! - It has just imported the task, and names its start.
 //! - It is the first to show a token that is newer than the last move. The Helper then gives it a start.
+//!
+//! The Helper's backup may lack a move, so the earlier Leader keeps its [`Departure`] too.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use dap::Time;
+use dap::{Bucket, Interval, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{Bearer, ClusterMetadata, Founded, TaskRecord, TokenHash};
+use super::{Bearer, ClusterMetadata, Founded, Generation, TaskRecord, TaskSettings, TokenHash};
 use crate::{Capability, PartialResets, TaskKey, message::requests};
 
 /// How many of a task's earlier successors are remembered.
@@ -26,12 +28,16 @@ requests! {
     since V7;
     Command TakeOverByToken => ();
     Command ResumeTask => ();
+    Command NoteDeparture => ();
+    Command HearOutgoingRestore => ();
 }
 
 handlers! {
     note_successor,
     take_over_by_token,
     resume_task,
+    note_departure,
+    hear_outgoing_restore,
 }
 
 /// Tells a Leader's cluster from any other that has the same task and token.
@@ -57,8 +63,12 @@ pub(crate) struct Succession {
     /// Each token that was newer than a move, with the Leader that first showed it. No other can take over with it.
     spent_tokens: BTreeMap<TokenHash, LeaderId>,
     comeback: Option<Comeback>,
-    /// The resets that have spared an earlier Leader's sums.
+    /// The resets that have spared another Leader's sums.
     resets: PartialResets,
+    /// The latest restore that each outgoing Leader has [told of](HearOutgoingRestore).
+    outgoing_restores: BTreeMap<[u8; 8], Time>,
+    /// The only part that a Leader has.
+    departure: Option<Departure>,
 }
 
 /// How a successor stood when it took the task over by a token.
@@ -69,6 +79,25 @@ struct Comeback {
     /// The start that it had.
     old_start: Time,
 }
+
+/// What a Leader has been told of its task's move to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Departure {
+    /// When the task has ended for this Leader.
+    pub at: Time,
+    /// When the Helper that said so had last been restored. After a later restore, it may have forgotten the move.
+    pub helper_restored_at: Option<Time>,
+    /// The token that this Leader had. Its operator gives it another to move the task back.
+    pub token: TokenHash,
+}
+
+/// Sets a Leader's [`Departure`] from a task.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteDeparture(pub TaskKey, pub Option<Departure>);
+
+/// Resets the sums of a restored Leader's last buckets before a move, if the Helper [awaits that](ClusterMetadata::awaits_outgoing_restore).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HearOutgoingRestore(pub TaskKey, pub Generation);
 
 /// Takes in the start that a Leader has named. `None` calls the last move off.
 #[derive(Debug, Serialize, Deserialize)]
@@ -105,6 +134,11 @@ impl ClusterMetadata {
         self.tasks.get(&task)?.handshake.successor
     }
 
+    /// What this Leader has been told of a task's move to another.
+    pub fn departure(&self, task: TaskKey) -> Option<Departure> {
+        self.added.successions.get(&task)?.departure
+    }
+
     /// All of a task's successors, the present one last.
     fn successors(&self, task: TaskKey) -> impl DoubleEndedIterator<Item = Successor> {
         let earlier = self.added.successions.get(&task).into_iter().flat_map(|it| &it.earlier);
@@ -130,11 +164,17 @@ impl ClusterMetadata {
         token: Option<TokenHash>,
     ) -> Option<LeaderId> {
         let has_newer_token = || self.newer_tokens(task).any(|it| Some(it) == token);
-        let spender = || self.added.successions.get(&task)?.spent_tokens.get(&token?).copied();
+        let spender = || self.spender(task, token?);
         named.or_else(spender).or_else(|| self.successor(task).filter(|_| has_newer_token()).map(|it| it.id))
     }
 
-    /// Whether this `leader`'s jobs could pass for another's without its name. It may be given any of the task's tokens at any time.
+    /// The Leader that was the first to show `token` after a move.
+    pub fn spender(&self, task: TaskKey, token: TokenHash) -> Option<LeaderId> {
+        self.added.successions.get(&task)?.spent_tokens.get(&token).copied()
+    }
+
+    /// Whether this `leader`'s jobs could pass for another's without its name. It may be given any of the task's tokens at any time,
+    /// so no token shows whose a report of the time of an [absence](Self::absence) is.
     pub fn needs_name(&self, task: TaskKey, leader: LeaderId) -> bool {
         let is_mistaken = |token| {
             self.end_for(task, self.leader_behind(task, None, token)) != self.end_for(task, Some(leader))
@@ -142,6 +182,7 @@ impl ClusterMetadata {
         let has_bundles = self.tasks.get(&task).is_some_and(|record| record.partner.has_agreement());
         self.tokens(Bearer::Task(task)).iter().any(|&token| is_mistaken(Some(token)))
             || has_bundles && is_mistaken(None)
+            || self.absence(task).is_some_and(|it| !it.is_empty())
     }
 
     /// The task's tokens that are newer than its last move, the newest first.
@@ -160,6 +201,19 @@ impl ClusterMetadata {
     /// The time in which others led the task, if its successor has come back by a token.
     pub fn absence(&self, task: TaskKey) -> Option<Range<Time>> {
         Some(self.added.successions.get(&task)?.comeback?.left_at..self.successor(task)?.from)
+    }
+
+    /// Whether a Leader that the task moves from has been `restored` so late that a bucket of its own may have stayed open, and
+    /// control has yet to hear of that.
+    pub fn awaits_outgoing_restore(&self, task: TaskKey, restored: Generation) -> bool {
+        let Some(end) = self.end_for(task, Some(LeaderId(restored.cluster))) else { return false };
+        let heard =
+            self.added.successions.get(&task).and_then(|it| it.outgoing_restores.get(&restored.cluster));
+        self.format.has(Capability::LossesByTask)
+            && self.tasks[&task].handshake.restores.is_news(restored)
+            && heard < Some(&restored.since)
+            // An earlier one is heard like any other, before the successor can have counted a report. Clocks may differ as much again.
+            && end <= restored.since.plus(2 * TaskSettings::MAX_LEAD_SECS)
     }
 
     /// Those of a task's resets that have spared some buckets.
@@ -251,7 +305,36 @@ impl Founded {
         if let Some(first) = first.filter(|&first| first > closed.expired_before())
             && self.metadata.format.has(Capability::LossesByTask)
         {
-            self.metadata.added.successions.entry(task).or_default().resets.0.insert(closed.resets(), first);
+            let reached = Interval { start: first, end: Bucket(u64::MAX) };
+            self.metadata
+                .added
+                .successions
+                .entry(task)
+                .or_default()
+                .resets
+                .0
+                .insert(closed.resets(), reached);
+        }
+    }
+
+    /// The task's record keeps the generation that the successor's jobs name.
+    fn hear_outgoing_restore(&mut self, HearOutgoingRestore(task, restored): HearOutgoingRestore) {
+        let leader = LeaderId(restored.cluster);
+        let end = self.metadata.end_for(task, Some(leader));
+        let Some(end) = end.filter(|_| self.metadata.awaits_outgoing_restore(task, restored)) else { return };
+        let start = self.metadata.start_for(task, leader).unwrap_or_default();
+        let is_news = self.remember_generation(task, restored);
+        let TaskRecord { settings, closed, .. } = self.change_task(task);
+        let own = Interval { start: settings.task.bucket_of(start), end: settings.task.bucket_of(end) };
+        let reset = (is_news && own.start < own.end && closed.reset()).then(|| (closed.resets(), own));
+        let succession = self.metadata.added.successions.entry(task).or_default();
+        succession.outgoing_restores.insert(restored.cluster, restored.since);
+        succession.resets.0.extend(reset);
+    }
+
+    fn note_departure(&mut self, NoteDeparture(task, departure): NoteDeparture) {
+        if self.metadata.tasks.contains_key(&task) && self.metadata.departure(task) != departure {
+            self.change_metadata().added.successions.entry(task).or_default().departure = departure;
         }
     }
 

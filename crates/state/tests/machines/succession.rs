@@ -131,3 +131,29 @@ fn a_successors_restore_drops_the_sums_from_its_start_on() {
     };
     assert_eq!(buckets.map(count), [1, 0]);
 }
+
+#[test]
+fn an_outgoing_leaders_restore_resets_its_own_buckets_once() {
+    let resets = |control: &Control| {
+        let metadata = metadata(control);
+        let (partial, closed) = (metadata.partial_resets(TASK), &metadata.tasks[&TASK].closed);
+        [BUCKET, BUCKET.next()]
+            .map(|bucket| splitsum_state::PartialResets::last_to_reach(partial, closed, bucket))
+    };
+    let hear = |generation| HearGeneration { task: TASK, generation, lost_before: None };
+    let [early, late] = [1, 2].map(|at| Generation { cluster: FIRST.0, since: hour(at) });
+    let mut control = moved();
+    control.run(&hear(Some(early)));
+    control.run(&hear(None));
+    control.run(&HearOutgoingRestore(TASK, early));
+    assert_eq!(resets(&control), [1, 1]);
+    assert!(!metadata(&control).awaits_outgoing_restore(TASK, early));
+    control.run(&hear(Some(early)));
+    for _ in 0..2 {
+        control.run(&HearOutgoingRestore(TASK, late));
+        assert_eq!(resets(&control), [2, 1]);
+    }
+    control.run(&NoteSuccessor(TASK, None));
+    control.run(&hear(Some(late)));
+    assert_eq!(resets(&control), [2, 1]);
+}

@@ -90,7 +90,7 @@ impl<'a> Preflight<'a> {
             && contact.rejects_valid_reports(self.attempt.prober(self.task)?).await?)
     }
 
-    /// Fails if the `latest` of a job's buckets is [before the Helper's start](super::held).
+    /// Fails if the `latest` of a job's buckets is [before the Helper's start](super::held), or after a move that it has forgotten.
     pub(super) async fn check_start(&self, latest: Option<Bucket>) -> Result<(), Failure> {
         let Attempt { core, context, .. } = self.attempt;
         let Some(latest) = latest else { return Ok(()) };
@@ -102,6 +102,13 @@ impl<'a> Preflight<'a> {
         } else {
             core.metadata_and_time()?.0
         };
+        // A restored Helper would count another Leader's buckets, until that one has told it of the move again.
+        let restored_at = self.task.handshake.restores.partners.map(|it| it.since);
+        if cache.metadata.departure(self.task.key).is_some_and(|left| {
+            left.helper_restored_at < restored_at && left.at <= self.task.dap().start_of(latest)
+        }) {
+            return Err(TransientError::Busy("the restored Helper has yet to hear of the task's move").into());
+        }
         match awaited_start(&cache, self.task.key, latest) {
             Some(_) => Err(Failure::BeforeStart { latest }),
             None => Ok(()),

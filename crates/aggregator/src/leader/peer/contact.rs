@@ -145,6 +145,8 @@ impl Contact {
             && self.task.handshake.restores.partners == task.handshake.restores.partners
             && self.task.partner.software == task.partner.software
             && link_of(&self.task).urls == link_of(task).urls
+            // A new token may move the task back, and the Helper must know by whom before any job comes with it.
+            && link_of(&self.task).token.expose() == link_of(task).token.expose()
     }
 
     /// What a test shows of the Helper. It is tested only if no earlier test still stands.

@@ -4,9 +4,9 @@ use dap::Time;
 use state::{
     Capability, GroupId, TaskKey,
     control::{
-        ClusterMetadata, Handshake, HearGeneration, HearOfLoss, HearOfPast, LeaderId, NoteDifference,
-        NoteHelperEnd, NoteHelperVouches, NoteNamed, NoteTest, Phase, ResumeTask, Standing, StartTask,
-        TaskRecord, TaskSettings,
+        ClusterMetadata, Departure, Handshake, HearGeneration, HearOfLoss, HearOfPast, LeaderId,
+        NoteDeparture, NoteDifference, NoteHelperEnd, NoteHelperVouches, NoteNamed, NoteTest, Phase,
+        ResumeTask, Standing, StartTask, TaskRecord, TaskSettings, TokenHash,
     },
     format,
 };
@@ -98,6 +98,12 @@ impl Prober<'_> {
         restores::check(&*core.task(self.task.key).await?)
     }
 
+    /// When the task has moved to another Leader, by this `finding` and by what the Helper has said before.
+    pub fn left_at(self, finding: &Finding) -> Option<Time> {
+        let known = self.client.core.cache()?.metadata.departure(self.task.key);
+        Some(departure_after(known, finding, crate::token_hash(link_of(self.task).token.expose()))?.at)
+    }
+
     /// Tells control what the Helper has shown, unless it knows.
     pub async fn record(self, finding: &Finding) -> Result<(), TransientError> {
         let (core, task) = (&self.client.core, self.task.key);
@@ -175,6 +181,7 @@ pub(super) fn finding_of(
         span: Some(description.span),
         status: Some(status),
         resumes_at: Remark::RESUMES_AT.read(&description.parameters),
+        moved_at: Remark::MOVED_AT.read(&description.parameters),
         ..Finding::of(Agreement::of(description.compare(settings).ok_or_else(unreadable)?))
     })
 }
@@ -205,6 +212,36 @@ fn check_edge(core: &Core, settings: &TaskSettings, edge: dap::Bucket) -> Result
     ))
 }
 
+/// What becomes of the `known` departure of a Leader that has this `token`. A Helper that names no move has called it off, unless
+/// it has been restored since.
+fn departure_after(known: Option<Departure>, finding: &Finding, token: TokenHash) -> Option<Departure> {
+    let known = known.filter(|it| it.token == token);
+    let Some(status) = finding.status else { return known };
+    let helper_restored_at = status.generation.map(|it| it.since);
+    match finding.moved_at {
+        Some(at) => Some(Departure { at, helper_restored_at, token }),
+        None => known.filter(|it| it.helper_restored_at < helper_restored_at),
+    }
+}
+
+/// Tells control whether the task has moved to another Leader, unless it knows. Returns when it has.
+async fn record_departure(
+    core: &Core,
+    task: TaskKey,
+    finding: &Finding,
+) -> Result<Option<Time>, TransientError> {
+    let cache = core.cache().ok_or(TransientError::Starting)?;
+    let metadata = &cache.metadata;
+    let link = metadata.tasks.get(&task).and_then(|record| metadata.partners[&record.partner].link.as_ref());
+    let Some(link) = link.filter(|_| core.can(Capability::LossesByTask)) else { return Ok(None) };
+    let known = metadata.departure(task);
+    let departure = departure_after(known, finding, crate::token_hash(link.token.expose()));
+    if departure != known {
+        core.propose_idempotent(GroupId::CONTROL, &NoteDeparture(task, departure)).await?;
+    }
+    Ok(departure.map(|it| it.at))
+}
+
 /// Tells control what the Helper has shown of a task, unless it knows.
 pub(super) async fn record(
     core: &Core,
@@ -224,8 +261,10 @@ pub(super) async fn record(
     {
         core.propose_idempotent(GroupId::CONTROL, &ResumeTask { task, old_start: starts_at, at }).await?;
     }
-    if finding.span.is_some() && finding.helper_end() != helper_ends_at {
-        core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: finding.helper_end() }).await?;
+    let left_at = record_departure(core, task, finding).await?;
+    let end = finding.helper_end().into_iter().chain(left_at).min();
+    if finding.span.is_some() && end != helper_ends_at {
+        core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: end }).await?;
     }
     if let Some(Status { generation, lost_before, .. }) = finding.status
         && let Some(heard) = generation.filter(|&heard| handshake.restores.is_news(heard))

@@ -48,13 +48,23 @@ pub struct Finding {
     pub(crate) status: Option<Status>,
     /// The start that it has given to this Leader, which has come back to the task.
     pub(crate) resumes_at: Option<Time>,
+    /// When another Leader has taken the task over, if the Helper has said that one has.
+    pub moved_at: Option<Time>,
     /// What each well-formed report adds to a job's request. It is zero if no test job was made.
     pub report_bytes: usize,
 }
 
 impl Finding {
     pub(super) fn of(agreement: Agreement) -> Self {
-        Self { agreement, helper_time: None, span: None, status: None, resumes_at: None, report_bytes: 0 }
+        Self {
+            agreement,
+            helper_time: None,
+            span: None,
+            status: None,
+            resumes_at: None,
+            moved_at: None,
+            report_bytes: 0,
+        }
     }
 
     /// When the task starts at the Helper, if it has said.

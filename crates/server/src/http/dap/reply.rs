@@ -51,6 +51,14 @@ impl Refusal {
             RequestError::Transient(error) => return Self::Later(error),
             RequestError::Invalid(problem) => problem,
             RequestError::Batch(error) => batch_problem(draft, error),
+            RequestError::Obstructed(error, obstacle @ dap::Obstacle::LostBefore { batch }) => Problem {
+                detail: format!(
+                    "this Leader has no batch with that number. It has skipped to {batch}, since the numbers before that may \
+                     have been used before it took the task over, or went on with it"
+                ),
+                obstacle: Some(obstacle.into()),
+                ..batch_problem(draft, error)
+            },
             RequestError::Obstructed(error, obstacle) => {
                 Problem { obstacle: Some(obstacle.into()), ..batch_problem(draft, error) }
             }
