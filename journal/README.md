@@ -179,6 +179,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A cancelled job counted after all, and its earlier hour was lost](bug-cancelled-job-counts-after-all.md)
 - [A whole upload was not stored if its client then left](bug-cancelled-upload-is-not-stored.md)
 - [A case's port could go to another case](bug-cases-lose-their-ports.md)
+- [Some cases failed now and then](bug-cases-that-failed-now-and-then.md)
 - [Each census read a task's whole ledger](bug-census-reads-all-history.md)
 - [A foreign Helper's clock could fall back just after a test of dates](bug-clock-falls-after-date-test.md)
 - [A closed database stayed closed](bug-closed-database-stays-closed.md)

@@ -116,6 +116,7 @@ impl Storm {
 
     /// One voter is cut off until it is excused. Another then crashes, with any fault of its disk, about when the first returns.
     fn fault_in_an_absence(&mut self) {
+        self.await_presence();
         let at = self.random.random_range(0..3);
         let (absent, other) = (self.voters[at], self.voters[(at + self.random.random_range(1..3)) % 3]);
         self.rig.cut(&Vec::from_iter((1..=NODES).map(|node| (absent, node))));
@@ -160,6 +161,16 @@ impl Storm {
         let is_past = |&node: &u32| self.rig.status(node).is_some_and(|status| status.applied > reached);
         until("every voter applies new entries", || voters.iter().all(is_past));
         self.rig.await_voters(&voters);
+    }
+
+    /// A group does without only one voter. An absent one gets no entries, so a new entry shows that its return has been
+    /// proposed, and those after it that all have applied that. What the clients were told may lag too far to show this.
+    fn await_presence(&self) {
+        let applied = || self.voters.iter().map(|&node| self.rig.status(node).map(|status| status.applied));
+        for _ in 0..3 {
+            let furthest = applied().max();
+            until("no voter is absent", || applied().min() > furthest);
+        }
     }
 
     fn judge(self) {
