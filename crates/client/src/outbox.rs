@@ -6,6 +6,7 @@ mod dating;
 mod flushing;
 #[cfg(not(target_family = "wasm"))]
 mod folder;
+mod gate;
 #[cfg(not(target_family = "wasm"))]
 mod lock;
 #[cfg(not(target_family = "wasm"))]

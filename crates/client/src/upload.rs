@@ -64,8 +64,21 @@ struct Attempt {
     is_unsent: bool,
 }
 
-/// Gets the reports of each request that may have left this machine.
-type NoteSent<'a> = &'a (dyn Fn(&[SealedReport]) + Sync);
+/// Sees each request of an upload.
+pub(crate) trait Gate: Sync {
+    /// Whether a request with these reports may leave now. If not, the upload ends.
+    fn admits(&self, _reports: &[SealedReport]) -> bool {
+        true
+    }
+
+    /// Gets each request that may have left this machine, with its reply.
+    fn note_sent(&self, _reports: &[SealedReport], _reply: &Reply) {}
+}
+
+/// The gate that admits every request.
+struct Open;
+
+impl Gate for Open {}
 
 /// An encoded report, whose shares only the two operators can decrypt.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -196,20 +209,20 @@ impl Client {
         measurements: &[Measurement],
         time: Time,
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
-        self.upload_items(&self.with_new_ids(measurements, time), &|_| {}).await
+        self.upload_items(&self.with_new_ids(measurements, time), &Open).await
     }
 
     pub(crate) async fn upload_items(
         &self,
         items: &[(ReportId, Time, Measurement)],
-        note_sent: NoteSent<'_>,
+        gate: &dyn Gate,
     ) -> Result<Vec<Result<ReportId, Error>>, Error> {
         let reports = &self.seal_items(items).await?;
         let remake = |places: Vec<usize>| async move {
             // A relay or a proxy may have delivered the first report before its key was closed, and only one of an ID counts.
             self.seal_items(&Vec::from_iter(places.into_iter().map(|place| items[place].clone()))).await
         };
-        Ok(self.send_or_remake(reports, remake, note_sent).await)
+        Ok(self.send_or_remake(reports, remake, gate).await)
     }
 
     /// Like [`Client::upload_all`], for a program that has a faster way to make reports than [`Client::seal`]. Each call
@@ -225,7 +238,7 @@ impl Client {
         let remake = |places: Vec<usize>| async move {
             seal(&Vec::from_iter(places.into_iter().map(|place| measurements[place].clone()))).await
         };
-        Ok(self.send_or_remake(&seal(measurements).await?, remake, &|_| {}).await)
+        Ok(self.send_or_remake(&seal(measurements).await?, remake, &Open).await)
     }
 
     /// Sends `reports`, and then what `remake` gives for the places of those whose key is outdated.
@@ -235,15 +248,15 @@ impl Client {
         &self,
         reports: &[SealedReport],
         remake: impl FnOnce(Vec<usize>) -> F,
-        note_sent: NoteSent<'_>,
+        gate: &dyn Gate,
     ) -> Vec<Result<ReportId, Error>> {
-        let mut outcomes = self.send_noting(reports, note_sent).await;
+        let mut outcomes = self.send_noting(reports, gate).await;
         let is_outdated = |index: &usize| outcomes[*index].as_ref().is_err_and(Error::needs_new_key);
         let outdated: Vec<_> = (0..outcomes.len()).filter(is_outdated).collect();
         if !outdated.is_empty() {
             self.forget_keys().await;
             let second = match remake(outdated.clone()).await {
-                Ok(reports) => self.send_noting(&reports, note_sent).await,
+                Ok(reports) => self.send_noting(&reports, gate).await,
                 Err(error) => vec![Err(error); outdated.len()],
             };
             for (index, outcome) in outdated.into_iter().zip(second) {
@@ -298,14 +311,10 @@ impl Client {
     /// A proxy may have delivered a report just before it was refused for an outdated key. Make it again
     /// under the same ID, with [`Client::sharder`].
     pub async fn send(&self, reports: &[SealedReport]) -> Vec<Result<ReportId, Error>> {
-        self.send_noting(reports, &|_| {}).await
+        self.send_noting(reports, &Open).await
     }
 
-    async fn send_noting(
-        &self,
-        reports: &[SealedReport],
-        note_sent: NoteSent<'_>,
-    ) -> Vec<Result<ReportId, Error>> {
+    async fn send_noting(&self, reports: &[SealedReport], gate: &dyn Gate) -> Vec<Result<ReportId, Error>> {
         let (per_part, most_at_once) = match self.task.draft.rules().uploads {
             Uploads::Bulk => (reports.len().max(1), 1),
             Uploads::Single => (1, SINGLE_REQUESTS_AT_ONCE),
@@ -315,7 +324,7 @@ impl Client {
         // The first request goes alone, so that a Leader that is down leaves only its outcome unknown.
         let mut at_once = 1;
         while at_once > 0 && parts.len() > 0 {
-            let wave = Vec::from_iter(parts.by_ref().take(at_once).map(|part| self.deliver(part, note_sent)));
+            let wave = Vec::from_iter(parts.by_ref().take(at_once).map(|part| self.deliver(part, gate)));
             at_once = most_at_once;
             for (of_part, has_given_up) in join_all(wave).await {
                 outcomes.extend(of_part);
@@ -478,11 +487,11 @@ impl Client {
     }
 
     /// Sends `reports` in as many requests as the path needs, one after another, each until it gets a final reply. Returns
-    /// their outcomes, and whether patience has run out.
+    /// their outcomes, and whether patience has run out or the gate has closed.
     async fn deliver(
         &self,
         reports: &[SealedReport],
-        note_sent: NoteSent<'_>,
+        gate: &dyn Gate,
     ) -> (Vec<Result<ReportId, Error>>, bool) {
         let mut outcomes = Vec::with_capacity(reports.len());
         // Each report has its own history, since a try may hold fewer than the one before.
@@ -493,12 +502,18 @@ impl Client {
         while let rest @ [first, ..] = &reports[outcomes.len()..] {
             let sent = &rest[..rest.len().min(self.bulk_size.reports(first.bytes.len()))];
             let deliveries = &mut deliveries[outcomes.len()..];
+            if !gate.admits(sent) {
+                let withheld = rest.iter().zip(deliveries);
+                outcomes
+                    .extend(withheld.map(|(report, delivery)| delivery.outcome(&Err(unsent()), report.id)));
+                return (outcomes, true);
+            }
             let (body, address, began) = (join(sent), self.leader.current(), Instant::now());
             let mut attempt = Attempt::default();
             let reply = self.try_once(sent, &body, timeout, &mut attempt).await;
             let Attempt { is_unavailable, is_unsent } = attempt;
             if !is_unsent {
-                note_sent(sent);
+                gate.note_sent(sent, &reply);
             }
             let reply = reply.map_err(|error| error.context(format!("the Leader at {}", self.leader.url())));
             deliveries[..sent.len()].iter_mut().for_each(|delivery| delivery.note(&reply));

@@ -3,7 +3,7 @@
 //! An ID counts once only under one date. So a date is stored before its report is sent, and is taken back only if that report
 //! never left the device. Flushes that overlap repeat each other's work, but count nothing twice.
 
-use std::{collections::HashSet, mem::take, sync::Mutex};
+use std::{collections::HashSet, mem::take};
 
 use dap::{ReportId, Shape, Time};
 use transport::random;
@@ -11,13 +11,17 @@ use transport::random;
 use super::{
     Flush, Queue, Store,
     dating::{self, Clearance},
+    gate::{DateGate, Passage},
     queue::{Round, RoundEnd},
     rounded,
 };
-use crate::{Client, Error, SealedReport, runtime::is_offline};
+use crate::{Client, Error, runtime::is_offline};
 
 /// The size of the reports that are made, and held in memory, at one time.
 const ROUND_BYTES: usize = 1 << 20;
+
+/// A flush pauses if its reports cannot leave even this long after the end of their bucket.
+const MAX_LATENESS_SECS: u64 = 64;
 
 /// A Leader accepts a repeated ID, and then does not count it.
 const TWIN: &str =
@@ -53,15 +57,17 @@ pub async fn flush<S: Store>(
             queue.begin_round(&round)
         };
         let (items, newly_dated) = store.change(advance).await?;
-        let unsent = Mutex::new(newly_dated.clone());
-        let note_sent = |sent: &[SealedReport]| {
-            sent.iter().for_each(|report| _ = unsent.lock().expect("no holder panics").remove(&report.id));
-        };
-        let outcomes = client.upload_items(&items, &note_sent).await;
+        let gate = flusher.gate(newly_dated.clone());
+        let outcomes = client.upload_items(&items, &gate).await;
         let outcomes = outcomes.map_err(|cause| flusher.stop(cause)).unwrap_or_default();
-        flusher.end.unsent = unsent.into_inner().expect("no holder panics");
-        let (mut accepted, mut staying) = (HashSet::new(), HashSet::new());
+        let passage = gate.end();
+        let (mut accepted, mut staying, mut withheld) = (HashSet::new(), HashSet::new(), Vec::new());
         for (&(id, time, _), outcome) in items.iter().zip(outcomes) {
+            if passage.has_withheld && matches!(outcome, Err(Error::Retry { after: None, .. })) {
+                withheld.push(id);
+                staying.insert(id);
+                continue;
+            }
             let is_final = Queue::is_final(&outcome, time, crate::now());
             flusher.note(&outcome, time, is_final, newly_dated.contains(&id));
             if is_final {
@@ -74,6 +80,10 @@ pub async fn flush<S: Store>(
         }
         // Twins are removed together.
         flusher.end.settled.retain(|id| !staying.contains(id));
+        if passage.unsent.len() < newly_dated.len() {
+            flusher.lateness_secs = 0;
+        }
+        flusher.take_back(withheld, passage);
     }
     flusher.finish(store).await
 }
@@ -86,6 +96,11 @@ struct Flusher<'a> {
     clearance: Option<Clearance>,
     /// The Leader has accepted a value that this flush dated.
     has_proof: bool,
+    /// How long after its bucket's end a report may first leave. It grows while none does, since the link may be slower than a
+    /// short bucket.
+    lateness_secs: u64,
+    /// The new date that was last refused. If the Leader clears it again, the task has ended, and every value is to hear that.
+    refused_date: Option<Time>,
     /// What has yet to be stored of the last round.
     end: RoundEnd,
     /// Why some item stays in the queue.
@@ -95,7 +110,16 @@ struct Flusher<'a> {
 impl<'a> Flusher<'a> {
     fn new(client: &'a Client, queue: Queue) -> Self {
         let left = queue.items().iter().map(|item| (item.id, item.time.is_some())).collect();
-        Self { client, left, clearance: None, has_proof: false, end: RoundEnd::default(), cause: None }
+        Self {
+            client,
+            left,
+            clearance: None,
+            has_proof: false,
+            lateness_secs: 0,
+            refused_date: None,
+            end: RoundEnd::default(),
+            cause: None,
+        }
     }
 
     async fn next_round(&mut self) -> Option<Round> {
@@ -123,6 +147,32 @@ impl<'a> Flusher<'a> {
         let ids = HashSet::from_iter(self.left.drain(..most.min(self.left.len())).map(|(id, _)| id));
         let date = self.clearance.map(|clearance| clearance.date);
         (!ids.is_empty()).then(|| Round { mark: random::number(), ids, date })
+    }
+
+    fn gate(&self, newly_dated: HashSet<ReportId>) -> DateGate {
+        let date = self.clearance.map(|clearance| clearance.date);
+        let bucket_end = date.unwrap_or_default().plus(self.client.task().time_precision_secs);
+        DateGate::new(newly_dated, bucket_end.plus(self.lateness_secs), self.refused_date != date)
+    }
+
+    /// Has the items that a round has `withheld` tried again, after a new question to the Leader.
+    fn take_back(&mut self, withheld: Vec<ReportId>, passage: Passage) {
+        self.end.unsent = passage.unsent;
+        if withheld.is_empty() || self.cause.as_ref().is_some_and(Error::is_transient) {
+            return;
+        }
+        let date = self.clearance.take().map(|clearance| clearance.date);
+        if passage.was_refused {
+            (self.refused_date, self.has_proof) = (date, false);
+        }
+        self.left.splice(..0, withheld.into_iter().map(|id| (id, !self.end.unsent.contains(&id))));
+        self.lateness_secs = (2 * self.lateness_secs).max(1);
+        if self.lateness_secs > MAX_LATENESS_SECS {
+            self.stop(Error::Retry {
+                cause: "each date has passed before its report could leave".into(),
+                after: None,
+            });
+        }
     }
 
     fn note(&mut self, outcome: &Result<ReportId, Error>, date: Time, is_final: bool, is_newly_dated: bool) {

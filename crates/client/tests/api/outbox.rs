@@ -201,3 +201,14 @@ async fn a_report_stays_after_a_413_even_if_an_earlier_try_may_have_been_stored(
         assert_eq!(outbox.queued().unwrap(), [id]);
     }
 }
+
+#[tokio::test]
+async fn a_bucket_that_closes_during_a_round_costs_only_the_values_that_find_it_closed() {
+    let closed = problem(Draft::V09, ProblemType::ReportRejected);
+    let server = StandIn::start(move |n, _| if n == 0 { reply(201, "") } else { closed.clone() }).await;
+    let folder = tempfile::tempdir().unwrap();
+    let outbox = open(folder.path(), &server, [&server.url; 2]);
+    (0..10).for_each(|_| _ = outbox.record_measurement(SLOW_PAGE, None).unwrap());
+    assert!(matches!(flush(&outbox).await.0, Flush::Paused { .. }));
+    assert_eq!(Vec::from_iter(end_pause(folder.path(), &server).iter().map(|item| item.time)), [None; 7]);
+}
