@@ -2,6 +2,7 @@
 //!
 //! Each task has a [`Worker`] of its own, so none waits for another. They share their Leader's connections, and the [`Store`].
 
+pub(super) mod jobs;
 mod store;
 mod worker;
 

@@ -65,7 +65,7 @@ impl SeenResults {
         } else if let Some(root) = self.0.as_ref().and_then(|path| path.ancestors().nth(2))
             && Some(job.query.start) < super::all::followed_until(root, task)?
         {
-            *job = job.clone().repeated();
+            *job = super::all::jobs::find(root, task, job.query)?.unwrap_or_else(|| job.clone()).repeated();
         }
         Ok(())
     }

@@ -28,7 +28,7 @@ const GATHERING: Duration = Duration::from_secs(10);
 /// How often the positions are written while nothing else changes.
 const SCAN_NOTED_EVERY_SECS: u64 = 60;
 /// The folder, inside that of the results, with everything else.
-const HIDDEN: &str = ".state";
+pub(super) const HIDDEN: &str = ".state";
 
 /// How far a task has been followed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -308,6 +308,9 @@ impl Worker {
             }
             (_, since) => *since = None,
         }
+        if matches!(answer, Ok(Answer::Released(_))) {
+            Box::pin(super::jobs::keep(&self.shared.folder, &collector, self.follower.job())).await?;
+        }
         Ok(answer?)
     }
 
