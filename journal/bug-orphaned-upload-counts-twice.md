@@ -1,4 +1,4 @@
-# Open: a retry beside an orphaned upload counts twice
+# Partly open: a retry of an orphaned upload counts twice
 
 **Found by.** A model, by reading. Another then showed it on real processes.
 
@@ -7,14 +7,15 @@ counted as 300.
 
 **Cause.** The first run has not failed, and nobody has told it that its caller has given up.
 
-**Why it stays open.** Two runs of equal input that both succeed are also two equal events, and the calls that `upload`
-sees are the same in both stories. Two fixes were weighed, and neither was built:
+**Fix.** An upload's state names its process and that one's parent. An equal upload that finds it running under another
+parent sends nothing, and names both ways on. A single measurement is exempt, since programs leave those to run by
+themselves and repeat them all day.
 
-- Refusing a run beside an equal one would stop programs that upload each event as it happens. It would not even end the
-  bug: the caller retries the refusal, and once the orphan has succeeded that retry is a new upload.
-- Taking the parent's death for a signal would fail every `splitsum upload ... &` whose script ends first. Its next equal
-  event would then pass for a retry, and be lost.
+**Cost.** A script that leaves equal uploads of several lines in the background, and ends, gets a refusal where they overlap.
 
-Only the caller knows, and it can say so: by signalling the whole job, or with the options that the first run printed.
+**Still open, and no fix is possible:** a retry after the orphan has succeeded. `upload ... &` in a script that ends, followed
+by an equal upload on purpose, makes the same system calls with the same results, and must count twice. Keeping every orphan's
+state would refuse all of such a script's later uploads. Only the caller knows, and it can say so: by signalling the whole
+job, or with the options that the first run printed.
 
-**Test.** `tests/cases/orphaned-upload-counts-twice`, expected to fail. `--control` and `--named` show those two ways.
+**Test.** `tests/cases/orphaned-upload-counts-twice`. With `--late` it is expected to fail.

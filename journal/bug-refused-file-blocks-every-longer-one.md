@@ -11,5 +11,7 @@ copy, and the refusal named no lasting way out.
 refusal also names the state to delete. Ignoring settled uploads would not do, since their lines may have counted.
 
 **Cost.** A copy that has both grown and been given another name is other input, and is sent whole, as in 0.6.0.
+A later fix also doubts it if the shared lines hold 32 different runs of eight values. Lines that are all alike show no tie,
+so no fix is possible for those. (`a_longer_file_of_another_name_is_in_doubt_unless_any_file_might_begin_so`)
 
 **Test.** `tests/cases/refused-file-blocks-every-longer-one`.

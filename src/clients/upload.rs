@@ -3,6 +3,7 @@
 mod input;
 mod lines;
 mod measurement;
+mod process;
 mod resume;
 mod steady;
 mod stream;

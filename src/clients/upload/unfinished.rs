@@ -29,6 +29,7 @@ use serde_with::{As, DisplayFromStr};
 use super::{
     input::{Digest, Input, Supply},
     lines::Lines,
+    process::Process,
     resume::Origin,
 };
 use crate::{
@@ -63,6 +64,9 @@ pub(super) struct State {
     /// The last part of that path as it was typed, which the same command has in any folder.
     #[serde(default)]
     file_name: Option<String>,
+    /// That of its last run.
+    #[serde(default)]
+    process: Option<Process>,
 }
 
 impl State {
@@ -78,6 +82,7 @@ impl State {
             ended_in_boot: None,
             real_path: None,
             file_name: None,
+            process: Process::own(),
         }
     }
 }
@@ -132,11 +137,11 @@ fn judge(supply: &Supply, measurements: Measurements, timing: Timing, is_settled
 }
 
 /// The same for an upload from a file that has, or may have, no tie to this one but its lines. It may have been copied or
-/// renamed since. All files of a count begin alike, so only one that `has_same_name` passes for a copy that has grown.
-fn judge_other_file(measurements: Measurements, verdict: Verdict, has_same_name: bool) -> Verdict {
+/// renamed since. All files of a count begin alike, so only one that `has_a_tie` passes for a copy that has grown.
+fn judge_other_file(measurements: Measurements, verdict: Verdict, has_a_tie: impl Fn() -> bool) -> Verdict {
     match (measurements, verdict) {
         (Measurements::Same, Verdict::Resume) => Verdict::Ask,
-        (Measurements::More, Verdict::Ask) if has_same_name => Verdict::Ask,
+        (Measurements::More, Verdict::Ask) if has_a_tie() => Verdict::Ask,
         _ => Verdict::Leave,
     }
 }
@@ -231,13 +236,22 @@ impl Unfinished {
             let earlier = Self { path, file, state, is_resumed: true };
             let (measurements, mut verdict) = earlier.compare(task, input, &new);
             if !has_same_supply {
-                verdict = judge_other_file(measurements, verdict, earlier.state.file_name == new.file_name);
+                let State { file_name, digest, .. } = &earlier.state;
+                let has_a_tie =
+                    || *file_name == new.file_name || input.is_varied(task.vdaf, &new.selected, digest.count);
+                verdict = judge_other_file(measurements, verdict, has_a_tie);
             }
             match verdict {
                 Verdict::Resume | Verdict::Ask if is_running && has_had_signal(&text) => {
                     bail!(
                         "an upload of these lines is still stopping: run this one again when that has ended"
                     )
+                }
+                Verdict::Resume if is_running && !is_file && !named && earlier.may_be_given_up() => {
+                    bail!(earlier.ways_on(
+                        "an upload of these lines is still running though its caller has gone",
+                        &new
+                    ))
                 }
                 _ if is_running => ensure!(
                     !(is_file && has_same_supply) || measurements == Measurements::Other,
@@ -289,9 +303,16 @@ impl Unfinished {
     fn resume(mut self) -> Result<Self> {
         say!("resuming the unfinished upload for {}", print::time(self.state.origin.at));
         (self.state.is_settled, self.state.ended_in_boot) = (false, None);
+        self.state.process = Process::own();
         write!(self.file, "\n{RESUMED}\n")
             .with_context(|| format!("cannot write {}", self.path.display()))?;
         self.save().map(|()| self)
+    }
+
+    /// Whether the caller of this running upload may have killed its shell, and taken that for a failure. Programs leave uploads
+    /// of single events to run on by themselves, and repeat those all day.
+    fn may_be_given_up(&self) -> bool {
+        self.state.digest.count > 1 && self.state.process.as_ref().is_some_and(Process::is_orphaned)
     }
 
     /// Whether it may have exited with 0, and a loss of power then have brought its file back.
@@ -301,13 +322,19 @@ impl Unfinished {
 
     /// Names both ways on, after saying what is known of the `earlier` upload. That may yet be retried, so both keep its state.
     fn doubt(&self, earlier: &str, new: &State) -> String {
+        format!(
+            "{}\nonly if the earlier one will never be run again, you can instead delete {}",
+            self.ways_on(earlier, new),
+            self.path.display(),
+        )
+    }
+
+    fn ways_on(&self, earlier: &str, new: &State) -> String {
         let options = |origin: Origin| format!("`--at {} --lines {}@{origin}`", origin.at.0, new.selected);
         format!(
-            "{earlier}, and this one may be its retry or a new one\nif it is the retry, add {}\nif it is new, add {}\n\
-             only if the earlier one will never be run again, you can instead delete {}",
+            "{earlier}, and this one may be its retry or a new one\nif it is the retry, add {}\nif it is new, add {}",
             options(self.state.origin),
             options(new.origin),
-            self.path.display(),
         )
     }
 
@@ -470,6 +497,19 @@ mod tests {
             let origin = begin(folder.path(), "1\n0\n", 5).await.unwrap().state.origin;
             let again = begin(folder.path(), text, hour).await.map(|again| again.state.origin);
             assert_eq!(again.ok(), resumes.then_some(origin), "{text:?} at hour {hour}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_longer_file_of_another_name_is_in_doubt_unless_any_file_might_begin_so() {
+        let varied =
+            String::from_iter((0..100u8).map(|n| format!("{}\n", blake3::hash(&[n]).as_bytes()[0] & 1)));
+        for (text, is_new) in [(varied, false), ("1\n".repeat(100), true), ("1\n0\n".repeat(50), true)] {
+            let folder = tempfile::tempdir().unwrap();
+            begin(folder.path(), &text, 5).await.unwrap();
+            let copy = folder.path().join("copy");
+            fs::write(&copy, text + "1\n").unwrap();
+            assert_eq!(begin_from(folder.path(), &Input::open(&copy).unwrap(), 5).await.is_ok(), is_new);
         }
     }
 
