@@ -167,6 +167,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`backup -` succeeded, and the pipe got no backup](bug-backup-to-a-dash.md)
 - [A bad sector in history failed a backup, and was then forgotten](bug-bad-sector-in-history-is-forgotten.md)
 - [A sector that could not be read was never repaired](bug-bad-sector-is-never-repaired.md)
+- [A batch that `collect --all` had could not be fetched again](bug-batch-of-all-is-not-fetched-again.md)
 - [A blocked upload hid its signal](bug-blocked-upload-hides-its-signal.md)
 - [After a boot on slow clocks, no batch began](bug-boot-on-slow-clocks-stops-a-sized-task.md)
 - [`collect` took any Leader of a proposed task for splitsum](bug-bound-task-at-another-leader.md)
@@ -335,6 +336,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An invitation outlived `key rotate-admin`](bug-invitation-outlives-a-rotation.md)
 - [Open: invitation outlives rotation](bug-invitation-outlives-rotation.md)
 - [A job was sent after `task pause` had returned](bug-job-follows-a-pause.md)
+- [A job that waited for a place was sent after `task pause`](bug-job-leaves-after-a-pause.md)
 - [`join` took the name of a running member whose disk hung](bug-join-over-a-hung-disk.md)
 - [A burst of junk stopped a task with a batch size](bug-junk-burst-stops-a-sized-task.md)
 - [An invalid old report expired a batch of new ones](bug-junk-expires-a-sized-batch.md)
@@ -342,6 +344,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [After `recover control`, a kept lane held up an hour that was collected meanwhile (partly open)](bug-kept-lane-hangs-a-collected-hour.md)
 - [After a stop, keys were dated by the lagging watermark](bug-key-dated-by-the-watermark.md)
 - [Open: a key that is made and lost in one outage costs its reports](bug-key-from-an-outage-is-lost-unseen.md)
+- [Open: under DAP-18, the loss of a key that was retired before format 7 goes unseen](bug-key-retired-before-format-7.md)
 - [A pod that could not join flooded the audit log](bug-keyless-pod-floods-the-audit.md)
 - [A killed `collect` left its request](bug-killed-collect-leaves-its-request.md)
 - [A killed follower repeated a batch into a pipe (partly open)](bug-killed-follower-repeats-into-a-pipe.md)
@@ -370,6 +373,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`task link` asked for no backup](bug-linked-token-asks-for-no-backup.md)
 - [With `--dir`, a lag could outlast the expiry](bug-local-lag-outlasts-the-expiry.md)
 - [A lone report that the Helper refused held its batch](bug-lone-refused-report-holds-batch.md)
+- [A long job's timeout grew without end](bug-long-job-timeout-has-no-cap.md)
 - [A long loan of the log never arrived](bug-long-loan-never-arrives.md)
 - [A result that took over 15 s to download never arrived](bug-long-result-on-a-slow-link.md)
 - [A longer `ends_after` was ignored](bug-longer-ends-after-is-ignored.md)
@@ -454,7 +458,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One voter's slow disk slows a `batch_size` task (open)](bug-one-slow-disk-throttles-a-sized-task.md)
 - [One stalled stream cut its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
 - [One slow snapshot held up every other](bug-one-thread-verifies-all-snapshots.md)
-- [Open: a retry beside an orphaned upload counts twice](bug-orphaned-upload-counts-twice.md)
+- [Partly open: a retry of an orphaned upload counts twice](bug-orphaned-upload-counts-twice.md)
 - [The other operator can cost acknowledged reports](bug-other-operator-costs-reports.md)
 - [Other piped input passed for a retry](bug-other-piped-input-passes-for-a-retry.md)
 - [Open: other software can cost reports](bug-other-software-costs-reports.md)
@@ -471,6 +475,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An outbox sent nothing from a full disk](bug-outbox-on-a-full-disk.md)
 - [An outbox paused for ever after a `task_interval`](bug-outbox-outlives-the-task-interval.md)
 - [A power cut during `record` deleted the value before it](bug-outbox-power-cut-in-a-record.md)
+- [A device that slept during a flush lost its queue](bug-outbox-sleeps-during-a-flush.md)
 - [One flush on a wrong clock lost the queue](bug-outbox-with-a-wrong-clock.md)
 - [Disks filled sooner than the outlook of `status` said](bug-outlook-leaves-out-the-log.md)
 - [Open: overload and deadlines give no warning](bug-overload-and-deadlines-give-no-warning.md)
@@ -496,6 +501,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Pods with public addresses never founded a cluster](bug-pods-with-public-addresses.md)
 - [A power cut in a move waited for an unrelated spare](bug-power-cut-in-a-move-needs-recover.md)
 - [A power cut while groups were founded cost two minutes](bug-power-cut-while-founding.md)
+- [A node that had missed a seal cleared an outbox's date](bug-probe-from-a-stale-cache.md)
 - [`task propose` made the collector's private key on the Leader](bug-proposal-makes-the-collectors-key.md)
 - [Partly open: a proposed or imported task could pass the limit on open sums](bug-proposal-skips-the-limit-on-sums.md)
 - [Proposing or accepting a task again with a new token said that it had, and changed nothing](bug-propose-again-changes-nothing.md)

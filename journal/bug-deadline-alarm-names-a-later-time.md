@@ -11,6 +11,7 @@ whose name comes first (crates/admin/src/status/alarms.rs:48). By reading, the s
 (a lost key, a repair) hide each other.
 How often: 2 of 2. --control (only m has reports) names the right time. It takes 7 minutes, since the alarm waits five.
 
-**Fix.** Each of a lane's warnings gives that lane's earliest deadline, and its task. By reading, another lane can still have an earlier one.
+**Fix.** Each warning gives the earliest deadline, and its task. At first that was only its own lane's. A lane that warns now
+reads the others too, once a minute.
 
-**Test.** `tests/cases/deadline-alarm-names-a-later-time`.
+**Test.** `tests/cases/deadline-alarm-names-a-later-time`, and `each_warning_of_a_deadline_gives_the_earliest_in_any_lane`.

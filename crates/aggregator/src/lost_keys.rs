@@ -70,7 +70,11 @@ pub(crate) fn revise(
         }
     }
     // Neither kind crowds out the other, so no number of rotations ends the refusal of a lost key.
-    for (is_lost, most) in [(true, HelperKey::MOST_LOST), (false, HelperKey::MOST - HelperKey::MOST_LOST)] {
+    // Lost keys may also have the room that held ones leave, since a restore can lose all of those at once.
+    let most_held = HelperKey::MOST - HelperKey::ROOM_FOR_LOST;
+    let held = keys.iter().filter(|key| key.lost_at.is_none()).count();
+    let most_lost = most_held.saturating_sub(held).max(HelperKey::ROOM_FOR_LOST);
+    for (is_lost, most) in [(true, most_lost), (false, most_held)] {
         let is_of_kind = |key: &HelperKey| key.lost_at.is_some() == is_lost;
         let excess = keys.iter().filter(|key| is_of_kind(key)).count().saturating_sub(most);
         keys.extract_if(.., |key| is_of_kind(key)).take(excess).for_each(drop);
@@ -116,11 +120,24 @@ mod tests {
         for id in 0..=u8::MAX {
             known = revise(&known, &[key(id, 0)], |key| key.name.id == 0, Time(1));
         }
-        let most_held = HelperKey::MOST - HelperKey::MOST_LOST;
+        let most_held = HelperKey::MOST - HelperKey::ROOM_FOR_LOST;
         assert_eq!((known.len(), known.last().unwrap().name.id), (1 + most_held, u8::MAX));
         assert!(known[0].may_spoil(0));
         let read_by_v6 = &names_to_ask(&known)[..HelperKey::MOST_IN_V6];
         assert!(read_by_v6.contains(&key(0, 0)) && read_by_v6.contains(&key(u8::MAX, 0)));
+    }
+
+    #[test]
+    fn every_key_of_a_full_cluster_is_remembered_when_it_is_lost_and_ids_stay_free_for_new_ones() {
+        let mut known =
+            (0..200).fold(Vec::new(), |known, id| revise(&known, &[key(id, 0)], |_| false, Time(1)));
+        let refused = |known: &[HelperKey]| known.iter().filter(|key| key.lost_at.is_some()).count();
+        known = revise(&known, &[key(200, 1)], |_| true, Time(2));
+        assert_eq!(refused(&known), 200);
+        for id in 201..=u8::MAX {
+            known = revise(&known, &[key(id, 1)], |key| key.lost_at.is_some(), Time(3));
+            assert!(known.len() <= 208);
+        }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use dap::{Bucket, Time};
+use futures::future::join_all;
 use state::{GroupId, control::TaskSettings, lane::ReadOldestBuckets};
 
 use crate::core::{Core, alarms::AlarmKind, metadata::KnownTask};
@@ -45,16 +46,20 @@ pub(super) async fn warn_of_deadlines(core: Arc<Core>, lane: GroupId) {
         let Ok((cache, now)) = core.metadata_and_time() else { continue };
         let query = ReadOldestBuckets { waiting_since: now.minus(STUCK_AFTER_SECS) };
         let Ok(oldest) = core.read_stale(lane, &query).await else { continue };
-        let near = Vec::from_iter(oldest.into_iter().filter_map(|(key, bucket)| {
+        let deadline = |(key, bucket)| {
             Some((
                 near_deadline(cache.task_by_key(key)?, bucket, now)?,
                 cache.metadata.title_of(key)?.to_string(),
             ))
-        }));
-        // The tasks' alarms are shown as one, with the words of any of them.
-        let earliest = near.iter().min();
+        };
+        let near = Vec::from_iter(oldest.into_iter().filter_map(deadline));
+        // The alarms of all tasks and lanes are shown as one, with the words of any of them.
+        let others = cache.metadata.placement.lanes().filter(|&other| other != lane && !near.is_empty());
+        let reads = Vec::from_iter(others.map(|other| core.read(other, &query)));
+        let elsewhere = join_all(reads).await.into_iter().flatten().flatten().filter_map(deadline);
+        let earliest = elsewhere.chain(near.iter().cloned()).min();
         let warned = near.iter().filter_map(|(_, title)| {
-            let (Time(at), first) = earliest?;
+            let (Time(at), first) = earliest.as_ref()?;
             let minutes = at.saturating_sub(now.0) / 60;
             let detail = format!(
                 "waiting reports are near max_report_age or past it, and the oldest may be dropped in {}h{:02}m, at {at} \

@@ -15,6 +15,8 @@ const HALF_LIFE: Duration = Duration::from_secs(60);
 const MAX_DOUBLINGS: u32 = 4;
 /// A job that has taken this long may need more than those doublings give it.
 pub(crate) const LONG_JOB: Duration = Duration::from_secs(60);
+/// The most time that one gets. A request that was lost just before an outage ended holds its reports up for this long.
+const LONGEST_JOB: Duration = Duration::from_secs(3600);
 
 /// How long requests have lately taken.
 #[derive(Default)]
@@ -48,8 +50,9 @@ impl Patience {
     /// Notes that a Helper which is up has had a job for this long, whether or not it has answered. It may start over
     /// with each send, so the next gets twice the time.
     pub(crate) fn note_long_job(&mut self, now: Instant, took: Duration) {
-        if 2 * took > self.for_long_job(now) {
-            self.for_long_job = Some((2 * took, now + MARGIN * took));
+        let next = LONGEST_JOB.min(2 * took);
+        if next >= self.for_long_job(now) {
+            self.for_long_job = Some((next, now + MARGIN * took));
         }
     }
 
@@ -73,6 +76,17 @@ mod tests {
             assert_eq!(patience.for_long_job(now + secs(60)), 2 * took);
         }
         assert_eq!(patience.for_long_job(now + secs(3600)), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_job_whose_sends_have_been_lost_for_days_is_still_sent_every_hour() {
+        let (mut patience, mut now, mut timeout) = (Patience::default(), Instant::now(), LONG_JOB);
+        for send in 0..100 {
+            now += timeout;
+            patience.note_long_job(now, timeout);
+            timeout = patience.for_long_job(now + LONG_JOB);
+            assert!(send < 5 || timeout.as_secs() == 3600, "send {send} is followed by one of {timeout:?}");
+        }
     }
 
     #[test]

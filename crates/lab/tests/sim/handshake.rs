@@ -190,6 +190,26 @@ fn an_outage_that_nears_the_reports_age_limit_raises_an_alarm_while_they_can_sti
 }
 
 #[test]
+fn each_warning_of_a_deadline_gives_the_earliest_in_any_lane() {
+    let spec = |max_age_secs| TaskSpec { max_age_secs, ..TaskSpec::new(Draft::V18) };
+    scenario(Setup::new([spec(1200), spec(900)]), async |sim| {
+        let node = |lane: usize| sim.leader.leader_of(sim.leader.lanes()[lane]);
+        until("two nodes lead lanes", async || node(0) != node(1)).await;
+        *sim.wire.link_fails.lock() = Some("refused");
+        for at in [0, 1] {
+            let reports = sim.reports(&sim.task(at), sim.leader.time(), 1);
+            assert_eq!(sim.upload(node(at), &reports).await, [Upload::Stored]);
+        }
+        sleep(secs(22 * 60)).await;
+        let alarms = sim.leader.nodes().into_iter().flat_map(|node| node.alarms());
+        let alarms = Vec::from_iter(alarms.filter(|it| it.kind == AlarmKind::ReportsHeld));
+        let urgent = format!("for {}.", sim.task(1).dap.name);
+        assert!(alarms.len() == 2 && alarms.iter().all(|it| it.detail.contains(&urgent)), "{alarms:?}");
+        *sim.wire.link_fails.lock() = None;
+    });
+}
+
+#[test]
 fn an_idle_leader_notices_that_its_helper_has_lost_its_majority() {
     each_draft(async |sim, _| {
         [NodeId(1), NodeId(2)].into_iter().for_each(|id| sim.helper.crash(id));

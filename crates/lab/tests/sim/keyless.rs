@@ -401,6 +401,19 @@ fn with_other_software_the_whole_job_waits_for_a_lost_key() {
     });
 }
 
+/// A known issue: only a share that is encrypted to a key tests it, and format 6 kept only the names of keys.
+#[test]
+#[should_panic = "they are rejected"]
+fn so_it_does_under_dap_18_for_a_key_that_was_retired_before_format_7() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let task = &sim.task(0);
+        sim.make_helper_foreign().await;
+        lose_a_key(sim, task, sim.past(task).0, 2).await;
+        sleep(secs(600)).await;
+        assert!(sim.counts(&sim.leader, task).await.rejected.is_empty(), "they are rejected");
+    });
+}
+
 #[test]
 fn reports_for_an_abandoned_key_are_rejected_and_free_their_batch() {
     each_draft(async |sim, task| {

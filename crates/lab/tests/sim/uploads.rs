@@ -264,3 +264,24 @@ fn a_refusal_is_not_definite_after_an_attempt_with_an_unknown_outcome() {
         assert_eq!(sim.wait(&mut job).await.unwrap().count, 3);
     });
 }
+
+#[test]
+fn a_node_that_has_missed_a_seal_does_not_tell_a_device_to_date_its_values_into_that_bucket() {
+    each_draft_with(
+        |spec| spec.collect_early = true,
+        async |sim, task| {
+            let time = sim.leader.time();
+            sim.store(task, time, 10).await;
+            let is_follower = |id: &NodeId| *id != sim.leader.leader_of(state::GroupId::CONTROL);
+            let id = sim.leader.ids().into_iter().find(is_follower).unwrap();
+            let node = sim.leader.nodes().into_iter().find(|node| node.id == id).unwrap();
+            let ask = async || node.leader().unwrap().uploads.objection_to(task.key, time).await;
+            assert_eq!(ask().await.unwrap(), None);
+            sim.leader.partition(&[id].into());
+            sim.collect(task, dap::Interval::of(task.dap.bucket_of(time))).await.unwrap();
+            assert!(!matches!(ask().await, Ok(None)), "the bucket is called open");
+            sim.leader.mend_links();
+            until("it knows", async || matches!(ask().await, Ok(Some(dap::Reason::BatchCollected)))).await;
+        },
+    );
+}

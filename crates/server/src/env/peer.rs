@@ -6,7 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use aggregator::{Node, env::Peer};
+use aggregator::{
+    Node,
+    env::{Peer, Veto},
+};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use http::{Request, Response, uri::Scheme};
@@ -106,6 +109,9 @@ impl Peer for HttpsPeer {
             let _place = tokio::time::timeout(timeout / 2, place)
                 .await
                 .map_err(|_| Error::Connect(NO_PLACE.into()))?;
+            if let Some(cause) = request.extensions().get().and_then(|Veto(veto)| veto()) {
+                return Err(Error::Connect(cause.into()));
+            }
             http.send(request, timeout.saturating_sub(began.elapsed())).await.map_err(|error| match error {
                 Error::Timeout(_) => Error::Timeout(timeout),
                 Error::Connect(cause) if Http::has_proxy_in_env(&url) => {
@@ -115,5 +121,26 @@ impl Peer for HttpsPeer {
             })
         }
         .boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_is_vetoed_while_it_waits_for_a_place_is_not_sent() {
+        let helper = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let (peer, address) = (HttpsPeer::new(8), helper.local_addr().unwrap().to_string());
+        let taken = Vec::from_iter(std::iter::from_fn(|| peer.places.take(&address).now_or_never()));
+        let cause = Arc::new(OnceLock::new());
+        let asked = cause.clone();
+        let request = Request::put(format!("http://{address}/"))
+            .extension(Veto(Arc::new(move || asked.get().copied())));
+        let mut sending = peer.send(None, request.body(Bytes::new()).unwrap(), Duration::from_secs(20));
+        assert!((&mut sending).now_or_never().is_none());
+        cause.set("paused").unwrap();
+        drop(taken);
+        assert!(matches!(sending.await, Err(Error::Connect(cause)) if cause == "paused"));
     }
 }

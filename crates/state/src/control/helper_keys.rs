@@ -56,8 +56,8 @@ pub struct HelperKey {
 impl HelperKey {
     /// How many are kept for a Helper, and so how many an inquiry names. That is room for every key that a cluster can hold.
     pub const MOST: usize = 256;
-    /// How many of those may be lost. Their IDs are refused, and the rest must do for the keys that the Helper holds.
-    pub const MOST_LOST: usize = 48;
+    /// How many of those places only lost keys may have. Their IDs are refused, and the rest must do for the keys that the Helper holds.
+    pub const ROOM_FOR_LOST: usize = 48;
     /// How many a node of 0.6.0 keeps, and how many it reads of an inquiry.
     pub const MOST_IN_V6: usize = 16;
 

@@ -407,9 +407,15 @@ impl Uploads {
     /// that has ended for good has no objection. It counts nothing, and does not ask the lanes.
     pub async fn objection_to(&self, task: TaskKey, date: Time) -> Result<Option<Reason>, TransientError> {
         self.core.catch_up_with(std::iter::once(date)).await?;
-        let cache = self.cache_once_greeted().await?;
+        let (mut cache, bounds) = (self.cache_once_greeted().await?, self.core.time_bounds()?);
+        let may_be_sealed = |task: &Arc<KnownTask>| {
+            let end = task.dap().start_of(task.dap().bucket_of(date.min(bounds.latest)).next());
+            !task.dap().is_leader_selected() && (task.settings.collect_early || end <= bounds.latest)
+        };
+        if cache.task_by_key(task).is_some_and(may_be_sealed) {
+            cache = self.core.refresh().await?;
+        }
         let task = cache.task_by_key(task).ok_or(TransientError::Starting)?;
-        let bounds = self.core.time_bounds()?;
         check_task(&cache, task)?;
         if has_ended(task, bounds.earliest)
             && (task.closed.has_ended() || !may_be_lifted(task, Reason::TaskExpired))
