@@ -494,6 +494,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A gateway's error put the Helper's token into logs](bug-peer-error-logs-token.md)
 - [A routine rotation let an earlier Leader spoil batches](bug-peer-rotation-readmits-old-leader.md)
 - [`restore` called a piped backup damaged](bug-piped-backup-is-called-damaged.md)
+- [After a run on a fast clock, `collect --all` left out a new task's first batches](bug-pipeline-on-a-fast-clock-skips-hours.md)
 - [Lead: a selected batch seems to keep its places after an expiry](bug-places-held-after-an-expiry.md)
 - [A planned end that passed in an outage took effect late](bug-planned-end-passes-in-an-outage.md)
 - [A replaced pod never joined from another zone](bug-pod-in-another-zone.md)
@@ -658,6 +659,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A step of the clocks misdated a token's overlap and a task's end](bug-step-misdates-an-overlap.md)
 - [SIGTERM cut off a slow upload](bug-stop-cuts-a-slow-upload.md)
 - [Stopping `collect` destroyed a batch at a Janus Leader](bug-stopped-collect-deletes-a-foreign-result.md)
+- [A stopped upload counted twice if another part of its file went first](bug-stopped-part-of-a-file-counts-twice.md)
 - [Nodes at new addresses exited, and a name on loopback formed no cluster](bug-stored-address-outlives-its-name.md)
 - [Any client could fill the log](bug-strangers-fill-the-log.md)
 - [Strangers that stall starved bulk uploads](bug-strangers-starve-bulk-uploads.md)

@@ -178,7 +178,7 @@ impl Pipeline<'_> {
         if task.is_leader_selected() {
             return Bucket(1);
         }
-        let since = self.shared.journal.scanned_at().min(now);
+        let since = self.shared.journal.scanned_by(now);
         let span = self.args.last.map_or(task.time_precision_secs, |span| span.as_secs());
         task.bucket_of(self.args.from.or(self.args.at).unwrap_or(since.minus(span)))
     }

@@ -387,7 +387,15 @@ impl Unfinished {
             true => Timing::SameWords,
             false => Timing::Other,
         };
-        (measurements, judge(&input.supply, measurements, timing, *is_settled))
+        // Its command has failed, and may be run again for as long as the file has its lines. But one that was refused under
+        // a time such as `now` would fail in every later bucket too, and another `--at` is the way out of that.
+        let is_replaced = measurements != Measurements::Other
+            && self.state.ended_in_boot.is_none()
+            && crate::times::parse(typed_time).ok() != Some(origin.at);
+        match judge(&input.supply, measurements, timing, *is_settled) {
+            Verdict::Forget if !is_replaced && starts_alike(selected) => (measurements, Verdict::Leave),
+            verdict => (measurements, verdict),
+        }
     }
 
     /// Appends the state. It starts a line of its own, whatever a crash has left of the last.
@@ -566,6 +574,18 @@ mod tests {
         first.save().and_then(|()| Ok(first.file.write_all(b"\n{\"orig")?)).unwrap();
         drop(first);
         assert!(!begin(folder.path(), "0\n", 5).await.unwrap().is_resumed);
+    }
+
+    #[tokio::test]
+    async fn an_upload_that_was_stopped_at_its_end_outlasts_one_of_the_same_lines_for_another_time() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut first = begin(folder.path(), "1\n", 5).await.unwrap();
+        (first.state.is_settled, first.state.ended_in_boot) = (true, Some(boot_id()));
+        first.state.typed_time = "2h ago".into();
+        first.save().unwrap();
+        let path = first.path.clone();
+        drop(first);
+        assert!(!begin(folder.path(), "1\n", 7).await.unwrap().is_resumed && path.exists());
     }
 
     #[tokio::test]

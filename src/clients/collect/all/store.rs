@@ -48,6 +48,9 @@ struct Positions {
     waiting_bytes: u64,
     /// A time at which every task file had a position, or else that of the first run.
     scanned_at: Time,
+    /// Some earlier such times, the oldest first, in case the later ones are from a clock that was ahead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_scans: Vec<Time>,
     tasks: BTreeMap<TaskId, Standing>,
 }
 
@@ -73,15 +76,21 @@ impl Journal {
         self.draft().positions.tasks.get(&task).cloned()
     }
 
-    pub(super) fn scanned_at(&self) -> Time {
-        self.draft().positions.scanned_at
+    /// The last scan that is not after `now`.
+    pub(super) fn scanned_by(&self, now: Time) -> Time {
+        let Positions { scanned_at, earlier_scans, .. } = &self.draft().positions;
+        earlier_scans.iter().chain([scanned_at]).copied().rfind(|&time| time <= now).unwrap_or(now)
     }
 
     /// An earlier time loses nothing, so this alone makes a commit only now and then.
     pub(super) fn note_scan(&self, time: Time) {
         let mut draft = self.draft();
-        if time >= draft.positions.scanned_at.plus(SCAN_NOTED_EVERY_SECS) {
-            draft.positions.scanned_at = time;
+        let Positions { scanned_at, earlier_scans, .. } = &mut draft.positions;
+        if !(*scanned_at..scanned_at.plus(SCAN_NOTED_EVERY_SECS)).contains(&time) {
+            earlier_scans.push(std::mem::replace(scanned_at, time));
+            earlier_scans.retain(|&earlier| earlier < time);
+            // One stays for each doubling of the age.
+            earlier_scans.dedup_by_key(|earlier| (time.0 - earlier.0).ilog2());
             draft.changes += 1;
         }
     }
@@ -294,6 +303,18 @@ mod tests {
             let expected = String::from_iter((0..next(&store)).map(|bucket| format!("{bucket}\n")));
             assert_eq!(String::from_iter(read.into_values()), expected, "{series:08b}");
         }
+    }
+
+    #[test]
+    fn scans_on_a_clock_that_was_ahead_give_way_to_an_earlier_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let journal = Store::open(folder.path()).unwrap().journal();
+        let hour = |number: u64| Time(3600 * number);
+        (1..=1000).chain([1024, 1025]).for_each(|number| journal.note_scan(hour(number)));
+        assert!((hour(900)..=hour(1000)).contains(&journal.scanned_by(hour(1003))));
+        journal.note_scan(hour(1003));
+        assert_eq!(journal.scanned_by(hour(1030)), hour(1003));
+        assert!(journal.draft().positions.earlier_scans.len() < 20);
     }
 
     #[test]
