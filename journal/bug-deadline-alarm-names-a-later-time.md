@@ -15,3 +15,8 @@ How often: 2 of 2. --control (only m has reports) names the right time. It takes
 reads the others too, once a minute.
 
 **Test.** `tests/cases/deadline-alarm-names-a-later-time`, and `each_warning_of_a_deadline_gives_the_earliest_in_any_lane`.
+
+The new reads changed the simulator's draws, and `faults_while_ids_and_buckets_expire_break_no_promise` then failed. The Helper had
+accepted eight reports of a batch, and its watermark had since passed their expiry. The Leader's lagged, and its ledger had seven
+of them as dropped, so it called the batch short. The checker of ledgers allowed that, but the checker of refusals did not. That
+now leaves out the buckets that have expired at the Helper, which can give no result.

@@ -166,7 +166,10 @@ impl Sim {
         let overlaps =
             |&(key, other): &(_, Interval)| key == task.key && other != interval && other.overlaps(&interval);
         let is_too_old = self.latest_time() >= task.settings.admits_until(Bucket(interval.end.0 - 1));
-        let is_short = record.accepted_in(task.key, interval) < task.dap.min_batch_size;
+        // A Helper forgets its verdicts with their bucket, so a Leader that has missed them drops those reports.
+        let is_kept = |fate: &&Fate| self.helper.watermark() < task.settings.expires_at(fate.report.bucket());
+        let accepted = record.fates_in(task.key, interval).filter(|fate| fate.is_accepted());
+        let is_short = (accepted.filter(is_kept).count() as u64) < task.dap.min_batch_size;
         if problem.is(ProblemType::InvalidBatchSize) && is_too_old && is_short {
             self.env.mark(Mark::BatchGivenUp);
         } else if problem.is(ProblemType::BatchOverlap) && record.asked.iter().any(overlaps) {
