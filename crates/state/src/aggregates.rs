@@ -54,11 +54,16 @@ requests! {
     since V7;
     Command CloseInPart => ();
     Query CountSelectedSums => u64;
+    Query CountExpired => u64;
 }
 
 /// Asks a shard how many sums it keeps for a task's selected batches.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CountSelectedSums(pub TaskKey);
+
+/// Asks a shard how many reports have expired from the selected batch that has these buckets.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CountExpired(pub TaskKey, pub Interval);
 
 /// Asks a lane what has become of a task's reports, in the next few buckets that have any. Junk can fill millions of
 /// buckets, and a group does nothing else while it answers.
@@ -495,6 +500,11 @@ impl Aggregates {
     pub(crate) fn selected_sums(&self, CountSelectedSums(task): CountSelectedSums) -> u64 {
         let parts = self.of(task).into_iter().flat_map(|it| it.accounts.range(BatchNumber::BUCKETS.range()));
         parts.filter(|(_, part)| part.aggregation.count > 0).count() as u64
+    }
+
+    pub(crate) fn expired(&self, CountExpired(task, parts): CountExpired) -> u64 {
+        let past = self.past.read(task, Kind::Counts, parts.start).take_while(|&(part, _)| part < parts.end);
+        past.map(|(_, counts): (_, Counts)| counts.expired).sum()
     }
 
     /// A bucket may have several counts for one reason.

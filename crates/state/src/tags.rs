@@ -149,6 +149,7 @@ pub(crate) enum Tag {
     ImportKey = 153,
     ChangePolicy = 155,
     CountSelectedSums = 156,
+    CountExpired = 158,
     KeepMembers = 160,
     ReturnOrder = 161,
     // 162 to 166: limited tokens and the audit log.
