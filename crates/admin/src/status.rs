@@ -381,3 +381,31 @@ impl GroupStatus {
         Self { name: info.id.to_string(), leader: newest.map(|(_, node)| NodeId(node.0)), in_service, info }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{from_value, json};
+
+    use super::*;
+
+    #[test]
+    fn a_group_whose_majority_shares_a_zone_is_noted_if_the_cluster_has_three() {
+        let is_noted = |zones: &str, copies: u32| {
+            let node = |(id, zone): (u32, char)| {
+                let member = json!({"name": "", "zone": zone, "address": "", "url": "", "admin_url": ""});
+                let info = MemberInfo {
+                    id: NodeId(id),
+                    member: from_value(member).unwrap(),
+                    duty: api::Duty::Spare,
+                };
+                NodeStatus { info, health: None, error: None }
+            };
+            let (id, nodes) = (state::GroupId::CONTROL, (1..=copies).map(NodeId).collect());
+            let info = api::GroupInfo { id, kind: id.kind(), stage: "settled".into(), nodes, dormant: false };
+            let nodes = Vec::from_iter((1..).zip(zones.chars()).map(node));
+            note_on_zones(&[GroupStatus::new(info, &nodes)], &nodes).is_some()
+        };
+        assert!(is_noted("abac", 3) && is_noted("aaabc", 5));
+        assert!(!is_noted("abca", 3) && !is_noted("abab", 3) && !is_noted("aabbc", 5));
+    }
+}
