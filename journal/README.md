@@ -684,6 +684,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A Leader could not repair two vector types](bug-two-types-cannot-be-repaired.md)
 - [After a zone's outage, groups kept two voters in one zone](bug-two-voters-stay-in-one-zone.md)
 - [Going back to a collector's earlier token leaves the revoked one in the agreement](bug-undone-rotation-keeps-its-token.md)
+- [After old copies of different ages, later hours gave no result](bug-uneven-copies-hang-later-hours.md)
+- [After old copies of different ages, a new task took a forgotten task's key](bug-uneven-copies-spoil-a-new-task.md)
 - [Unfilled batches of other software stopped a task at the Helper](bug-unfilled-batches-stop-the-helper.md)
 - [Open: an upload is taken for a Helper that has moved without its key](bug-unlinked-helper-with-new-keys.md)
 - [An unmounted witness was made anew beside an empty `data_dir`, or one of 0.6.0](bug-unmounted-witness-beside-unnoted-data.md)

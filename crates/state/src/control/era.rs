@@ -3,7 +3,11 @@
 //! `splitsum recover` can make control go on from a replica that lacks its last entries. Other groups and nodes still
 //! hold what those entries did: sums under a task's key, replicas under a group's ID, and later versions of the
 //! metadata and of each task's closed buckets. So each recovery begins an *era*, in which all of these count on from beyond any that came before.
+//!
+//! Old copies of the disks do the same, if control's are older than another group's. Those numbers are then skipped within the era,
+//! since a new one would excuse the loss to the partners that have yet to expose it.
 
+use dap::Time;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMetadata, Declined, Founded};
@@ -15,6 +19,12 @@ const INDEX_BITS: u32 = 40;
 const TASKS_PER_ERA: u32 = 4_000_000;
 /// The same for their first serial numbers of groups and, before format 6, for their task keys.
 const NUMBERS_PER_ERA: u32 = 100_000;
+/// The fewest task keys that are skipped after an old copy. The time adds up to as many, so that two restores of one copy differ.
+const KEYS_PER_COPY: u32 = 50_000;
+/// A skip takes at most one part in this many of the keys that the era has left.
+const SKIPS_THAT_FIT: u32 = 16;
+/// More revisions than a task's closed buckets get in a second, over any length of time.
+const REVISIONS_A_SECOND: u64 = 128;
 /// How much longer the step between two HPKE keys' IDs is in each era.
 const KEY_ID_STEP_PER_ERA: u8 = 22;
 
@@ -92,11 +102,34 @@ fn key_after(last: u32, era: u16) -> Option<TaskKey> {
     (last < end).then(|| TaskKey(last.max(end - TASKS_PER_ERA) + 1))
 }
 
+/// The last key to skip, after a copy that knew of those up to `last`.
+fn last_skipped(last: Option<TaskKey>, noticed_at: Time, era: u16) -> u32 {
+    let start = u32::from(era).saturating_mul(TASKS_PER_ERA);
+    let last = last.map_or(0, |key| key.0).max(start);
+    let skip = KEYS_PER_COPY + (noticed_at.0 % 1000) as u32 * (KEYS_PER_COPY / 1000);
+    last + skip.min(start.saturating_add(TASKS_PER_ERA).saturating_sub(last) / SKIPS_THAT_FIT)
+}
+
 fn first_number(era: u16) -> u32 {
     u32::from(era).saturating_mul(NUMBERS_PER_ERA)
 }
 
 impl Founded {
+    /// The [next key](ClusterMetadata::next_task_key) that lies beyond those which an old copy may have forgotten.
+    pub(super) fn new_task_key(&self) -> Result<TaskKey, Declined> {
+        let next = self.metadata.next_task_key()?;
+        let skipped = self.known_copies().map(|(last, at)| last_skipped(last, at, self.metadata.era()));
+        Ok(skipped.map(|last| TaskKey(last + 1)).fold(next, Ord::max))
+    }
+
+    /// Makes each task's closed buckets newer than any that a group got before an old copy was `noticed_at`.
+    pub(super) fn outrun_revisions(&mut self, noticed_at: Time) {
+        let least = noticed_at.0.saturating_mul(REVISIONS_A_SECOND).min(1 << (INDEX_BITS - 1));
+        self.change_metadata().tasks.change_all(|task| {
+            task.closed.skip_revisions(least.saturating_sub(split_version(task.closed.revision()).1));
+        });
+    }
+
     pub(super) fn begin_era(&mut self, BeginEra(era): BeginEra) {
         if era > self.metadata.era() {
             let steps = u64::from(era - self.metadata.era()) << INDEX_BITS;
@@ -124,5 +157,12 @@ mod tests {
             assert_eq!(key_after(remembered, 1), Some(TaskKey(TASKS_PER_ERA + 1)));
         }
         assert_eq!(key_after(0, u16::MAX), None);
+    }
+
+    #[test]
+    fn old_copies_skip_keys_by_their_time_and_leave_the_era_some() {
+        let after = |last, secs| last_skipped(Some(TaskKey(last)), Time(secs), 1);
+        assert!(after(7, 0) >= TASKS_PER_ERA + KEYS_PER_COPY && after(7, 60) != after(7, 0));
+        assert!(key_after((0..100).fold(7, after), 1).is_some());
     }
 }

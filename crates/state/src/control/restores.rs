@@ -144,6 +144,7 @@ impl Founded {
     }
 
     fn accept_restore(&mut self, AcceptRestore { partners, expires }: AcceptRestore) {
+        self.outrun_copy(&partners);
         let mut confirmed = None;
         for partner in partners {
             let shown_at = self.give_up_loss(partner);
@@ -156,11 +157,27 @@ impl Founded {
 
     fn accept_restore_of(&mut self, AcceptRestoreOf { task, expires }: AcceptRestoreOf) {
         if let Some(partner) = self.metadata.tasks.get(&task).map(|record| record.partner) {
+            self.outrun_copy(&[partner]);
             if let Some(shown_at) = self.give_up_loss(partner) {
                 self.tasks_of(partner).into_iter().for_each(|task| self.stop_for_copy(task, shown_at));
             }
             self.let_go_on(task, None, expires).inspect(|&copy| self.stop_all_others(copy));
         }
+    }
+
+    /// Other groups' disks may be later copies than control's, if one of these partners has exposed that.
+    fn outrun_copy(&mut self, partners: &[PartnerKey]) {
+        let shown = partners.iter().filter_map(|key| self.metadata.partners.get(key)?.showed_restore_at);
+        if let Some(shown_at) = shown.max().filter(|_| self.metadata.format.has(Capability::LossesByTask)) {
+            self.outrun_revisions(shown_at);
+        }
+    }
+
+    /// Each old copy that has been exposed: its last task, once the cluster has gone on from it, and when it was noticed.
+    pub(super) fn known_copies(&self) -> impl Iterator<Item = (Option<TaskKey>, Time)> {
+        let shown = self.metadata.partners.values().filter_map(|it| Some((None, it.showed_restore_at?)));
+        let accepted = self.added.exposed_copies.values().map(|copy| (copy.last_task, copy.noticed_at));
+        shown.chain(accepted).filter(|_| self.metadata.format.has(Capability::LossesByTask))
     }
 
     fn tasks_of(&self, partner: PartnerKey) -> Vec<TaskKey> {
