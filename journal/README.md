@@ -356,6 +356,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A thousand nodes with one connection each took less than in 0.3.0](bug-largest-loads-fall-short.md)
 - [A step of the Leader's clocks that lasted ten minutes released a running bucket](bug-lasting-clock-step-seals-early.md)
 - [A paused node carried out an admin call long after its command had finished](bug-late-admin-call.md)
+- [A move that was confirmed after its start cost both Leaders a bucket](bug-late-confirmation-spoils-a-moves-bucket.md)
 - [A late copy of a test job spoiled its bucket](bug-late-own-job-spoils-its-bucket.md)
 - [After a move back, a late report spoiled the other Leader's batch](bug-late-report-after-a-move-back.md)
 - [A paused node revived a request that its collector had withdrawn (partly open)](bug-late-request-outlives-withdrawal.md)

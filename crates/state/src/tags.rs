@@ -189,6 +189,7 @@ pub(crate) enum Tag {
     PauseTask = 202,
     WithdrawTask = 203,
     NoteHelperEnd = 204,
+    TakeOverLate = 205,
     RemoveReleased = 208,
     BeginEra = 209,
     ArrangeAroundControl = 211,

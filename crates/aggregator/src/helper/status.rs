@@ -1,12 +1,14 @@
 //! The Helper's half of the [status exchange](crate::status).
 
 use dap::Time;
+use futures::future::try_join_all;
 use state::{
     Capability, GroupId, TaskKey,
+    aggregates::ReadLedger,
     control::{
         AgreeToEnd, ClusterMetadata, DeclareSoftware, EndTask, FixTask, Generation, Handshake,
-        HearGeneration, HearOfPast, HearOutgoingRestore, NoteSuccessor, Software, Successor, TakeOverByToken,
-        TaskRecord, Testimony, TokenHash,
+        HearGeneration, HearOfPast, HearOutgoingRestore, NoteSuccessor, Phase, Software, Successor,
+        TakeOverByToken, TakeOverLate, TaskRecord, TaskSettings, Testimony, TokenHash,
     },
 };
 
@@ -81,6 +83,13 @@ pub(super) async fn answer(
         core.propose_idempotent(GroupId::CONTROL, &command).await?;
         cache = core.refresh().await?;
     }
+    if let Some(old_start) = start_to_check(core, &cache, task, &ask)? {
+        if let Some(from) = end_of_counted(core, &cache, task).await?.filter(|&end| end > old_start) {
+            let command = TakeOverLate { task, successor: Successor { id: ask.leader, from }, old_start };
+            core.propose_idempotent(GroupId::CONTROL, &command).await?;
+        }
+        cache = core.refresh().await?;
+    }
     if heed(core, &cache, task, &ask).await? {
         cache = core.refresh().await?;
     }
@@ -91,6 +100,46 @@ pub(super) async fn answer(
     let _turn = core.partners_in_control.take(record.owner()).await;
     hearing.end(core, ask.testimony).await?;
     Ok((description, status, testimony))
+}
+
+/// The start of a new Leader that is about to take the task over, if another may have had reports counted since.
+fn start_to_check(
+    core: &Core,
+    cache: &MetadataCache,
+    task: TaskKey,
+    ask: &StatusAsk,
+) -> Result<Option<Time>, TransientError> {
+    let TaskRecord { settings, handshake, standing, .. } = record_of(cache, task)?;
+    let takes_over = ask.is_new
+        && !ask.freezes
+        && handshake.successor.is_none_or(|it| it.id != ask.leader)
+        && !cache.metadata.is_overtaken(task, ask.leader, ask.leads_from)
+        && is_same_task(settings, ask);
+    // Selected batches share no sums.
+    let may_share = standing.phase != Phase::Unused && !settings.task.is_leader_selected();
+    if !(takes_over && may_share && core.can(Capability::LossesByTask)) {
+        return Ok(None);
+    }
+    let latest = core.time_bounds()?.now.plus(TaskSettings::MAX_LEAD_SECS);
+    Ok(ask.leads_from.filter(|&start| start <= latest))
+}
+
+/// The end of the task's last bucket that has a counted report. One that only a wrong clock can have let in is passed over.
+async fn end_of_counted(
+    core: &Core,
+    cache: &MetadataCache,
+    task: TaskKey,
+) -> Result<Option<Time>, TransientError> {
+    let (dap, query) = (&record_of(cache, task)?.settings.task, ReadLedger { task });
+    let latest = dap.bucket_of(core.time_bounds()?.now.plus(TaskSettings::MAX_LEAD_SECS));
+    let ledgers = try_join_all(cache.shards()?.iter().map(|&shard| core.read(shard, &query))).await?;
+    let counted =
+        ledgers.iter().flatten().filter(|(bucket, counts)| counts.aggregated > 0 && *bucket <= latest);
+    Ok(counted.map(|(bucket, _)| dap.start_of(bucket.next())).max())
+}
+
+fn is_same_task(settings: &TaskSettings, ask: &StatusAsk) -> bool {
+    test_job::compare_description(settings, &ask.parameters).is_some_and(|it| it.harm() == Harm::None)
 }
 
 /// What the Helper says of a task, to the Leader that asks.
@@ -151,8 +200,7 @@ pub(super) async fn heed(
         return Err(TransientError::Starting);
     }
     let record = record_of(cache, task)?;
-    let comparison = test_job::compare_description(&record.settings, &ask.parameters);
-    let is_same_task = comparison.is_some_and(|it| it.harm() == Harm::None);
+    let is_same_task = is_same_task(&record.settings, ask);
     // A Leader that has come back, or has been restored, may name a start from before a later move.
     let current;
     let heeded = if cache.metadata.is_overtaken(task, ask.leader, ask.leads_from) {

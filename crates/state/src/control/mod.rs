@@ -129,7 +129,7 @@ pub use self::{
     start::{ImportTask, Start, StartTask},
     succession::{
         Departure, HearOutgoingRestore, LeaderId, NoteDeparture, NoteSuccessor, ResumeTask, Successor,
-        TakeOverByToken,
+        TakeOverByToken, TakeOverLate,
     },
     table::{Changes, Checksum, Followed, Indexes, Table},
     task_table::{TaskIndexes, Tasks},

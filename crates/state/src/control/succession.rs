@@ -3,7 +3,7 @@
 //! If two Leaders' reports counted in one bucket, neither's sum would match the Helper's. So each Leader that takes a task over
 //! is its [`Successor`] from a start, at which the task ends for the one before. A Leader becomes that in one of two ways:
 //!
-//! - It has just imported the task, and names its start.
+//! - It has just imported the task, and names its start. The Helper puts that off, if it has counted another's reports since.
 //! - It is the first to show a token that is newer than the last move. The Helper then gives it a start.
 //!
 //! The Helper's backup may lack a move, so the earlier Leader keeps its [`Departure`] too.
@@ -28,6 +28,7 @@ requests! {
     since V7;
     Command TakeOverByToken => ();
     Command ResumeTask => ();
+    Command TakeOverLate => ();
     Command NoteDeparture => ();
     Command HearOutgoingRestore => ();
 }
@@ -36,6 +37,7 @@ handlers! {
     note_successor,
     take_over_by_token,
     resume_task,
+    take_over_late,
     note_departure,
     hear_outgoing_restore,
 }
@@ -71,7 +73,7 @@ pub(crate) struct Succession {
     departure: Option<Departure>,
 }
 
-/// How a successor stood when it took the task over by a token.
+/// How a successor stood when the Helper gave it its start.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Comeback {
     /// When the task had ended for it.
@@ -116,6 +118,17 @@ pub struct TakeOverByToken {
     pub old_start: Option<Time>,
     /// When the next bucket begins. With `None`, the Leader only spends the token.
     pub next_edge: Option<Time>,
+}
+
+/// Makes a new Leader the task's [`Successor`] from a later start than its own, unless it is that already.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeOverLate {
+    /// The task.
+    pub task: TaskKey,
+    /// The Leader, with the first edge after the reports that others have had counted.
+    pub successor: Successor,
+    /// The start that it has named.
+    pub old_start: Time,
 }
 
 /// Gives a Leader the start from which its Helper has let it come back. It keeps the reports that it has from before it left.
@@ -198,7 +211,7 @@ impl ClusterMetadata {
         self.newer_tokens(task).take_while(|it| !spent_tokens.contains_key(it)).any(|it| it == token)
     }
 
-    /// The time in which others led the task, if its successor has come back by a token.
+    /// The time in which others led the task, if its successor has come back by a token, or has come late.
     pub fn absence(&self, task: TaskKey) -> Option<Range<Time>> {
         Some(self.added.successions.get(&task)?.comeback?.left_at..self.successor(task)?.from)
     }
@@ -250,6 +263,17 @@ impl Founded {
             None => _ = all.pop(),
         }
         self.set_successors(task, all, None, None);
+    }
+
+    fn take_over_late(&mut self, TakeOverLate { task, successor, old_start }: TakeOverLate) {
+        // Otherwise the reports may be its own.
+        if self.metadata.tasks.contains_key(&task)
+            && self.metadata.successor(task).is_none_or(|it| it.id != successor.id)
+        {
+            self.note_successor(NoteSuccessor(task, Some(successor)));
+            let succession = self.change_metadata().added.successions.entry(task).or_default();
+            succession.comeback = Some(Comeback { left_at: old_start, old_start });
+        }
     }
 
     fn take_over_by_token(&mut self, command: TakeOverByToken) {
