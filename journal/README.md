@@ -171,6 +171,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A blocked upload hid its signal](bug-blocked-upload-hides-its-signal.md)
 - [After a boot on slow clocks, no batch began](bug-boot-on-slow-clocks-stops-a-sized-task.md)
 - [`collect` took any Leader of a proposed task for splitsum](bug-bound-task-at-another-leader.md)
+- [`--bring-back` was refused for ten minutes after most restores](bug-bring-back-fails-after-an-older-backup.md)
 - [After a restore, `task propose` put a withdrawn task's files back](bug-bring-back-takes-a-withdrawn-task.md)
 - [Behind a limit on size, failures by chance made `upload` send a file four times over](bug-bulk-forgets-a-size-limit.md)
 - [A bundle froze a task that had sent nothing](bug-bundle-freezes-an-unused-task.md)
@@ -204,6 +205,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A crash lost the counts of refusals that clients had seen](bug-crash-loses-refusals.md)
 - [Ctrl-C waited for a name server](bug-ctrl-c-waits-for-a-name-server.md)
 - [A line that was cut short counted as a whole one](bug-cut-line-counts-as-whole.md)
+- [A Python program that daemonizes after a flush can never flush again, or the flush eats its own sockets' data](bug-daemon-cannot-flush.md)
 - [A daemon kept its parent's lock on the queue](bug-daemon-keeps-the-queue-locked.md)
 - [One flipped bit spread to every copy of a shard](bug-damage-spreads-by-snapshot.md)
 - [A damaged replica kept finished reports in the shared log](bug-damaged-replica-pins-the-shared-log.md)
@@ -486,6 +488,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: a padded batch shows a measurement](bug-padded-batch-shows-a-measurement.md)
 - [A page could not read a full node's 503](bug-page-cannot-read-a-503.md)
 - [The status page lost its history when a node restarted](bug-page-drops-partial-samples.md)
+- [After a restore, the status page shows a lost bucket as `expired` with 0 stored](bug-page-hides-a-restores-loss.md)
 - [The status page showed what it did not know as fact](bug-page-shows-unknown-as-known.md)
 - [A passed test outlived a wrong repair of the Helper](bug-passed-test-outlives-repair.md)
 - [A paused node took a revoked token](bug-paused-node-takes-a-revoked-token.md)

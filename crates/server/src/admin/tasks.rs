@@ -28,6 +28,8 @@ use super::{
 
 /// An end that a step of the clocks may put off by more than this is refused.
 const MAX_UNSAID_STEP_SECS: u64 = 10;
+/// How long after a restore the step from its backup's time may be in doubt: ten minutes, and some to reach a Helper.
+const RESTORE_DOUBT_SECS: u64 = 900;
 /// How long an import waits to hear of the Helper's start.
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
 
@@ -350,7 +352,10 @@ impl Session<'_> {
         } else {
             let now = self.undisputed_time().await?;
             let is_typed = start.at >= Some(settings.task.start_of(settings.task.bucket_of(now).next()));
-            if start.may_expire || (self.cache.task(&id).is_none() && !is_typed) {
+            // The task starts after a restore's date whatever the true time is, so a wait would spare it little.
+            let follows_restore =
+                self.cache.metadata.restored_at().is_some_and(|at| now <= at.plus(RESTORE_DOUBT_SECS));
+            if start.may_expire || (self.cache.task(&id).is_none() && !is_typed && !follows_restore) {
                 self.check_no_step_forward(&settings.task, None)?;
             }
             Put::Import { start, now }
