@@ -7,7 +7,7 @@
   bucket has no such risk, but the Leader frees each report once it has counted, so it has nothing to send again.
 - **Not tried.** Sums in the backup. They could be released only for buckets that were sealed by then, since the lost
   cluster may have added one report and released that. So they would not save this hour either.
-- **Also open, with no attempt.** A restore or `--drop-reports` costs a `batch_size` task every uncollected batch, and a
-  day. Each `--accept-risk` can lose a bucket or count twice. A valid lone report is given up after eight refusals.
+- **Also open, with no attempt.** Each `--accept-risk` can lose a bucket or count twice. A valid lone report is given up after
+  eight refusals. [A `batch_size` task's loss](bug-restore-costs-a-sized-task.md) has its own file.
 - **Fixed beside it.** [Uploads for buckets that a Helper has dropped](bug-leader-takes-uploads-for-dropped-buckets.md).
 - **Test.** `tests/cases/restored-helper-costs-counted-reports`, expected to fail.
