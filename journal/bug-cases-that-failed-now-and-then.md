@@ -10,7 +10,8 @@ build that stores every upload twice and gives every new cluster the same key ID
 | `many-proposals-crawl` | 97 s, where 60 are allowed. | At a load of 190, three runs made 768 even turns of 50 ms, none over 0.3 s. So it seems to lack cores. The slow run itself was not traced. | Its minute leaves out the Leader's waits for a core, so on an idle machine it is the same. Under load 0.6.0 passes that, so the commands must now also end together, which 0.6.0 fails. A quieter step was refused as a loosening, and a twin cluster's pace was too loose a measure. |
 | `strangers-starve-bulk-uploads` | It passed with no upload sent. | By reading, starting 900 threads used up its 45 s. | They count from when all exist, and a run without an upload is a miss. |
 | `empty-disk-silences-its-witness` | On the patched build, two lanes took the reports in all three tries. | A slow write goes to two. | That is a miss, so it starts again. |
-| `refounded-cluster-loses-cached-keys --helper --early` | On the patched build, with equal IDs, some uploads were refused as outdated twice. Nothing was lost. | By reading, a new Helper that draws the lost key's ID changes keys amid the upload. | That draw is a miss. |
+| `refounded-cluster-loses-cached-keys --helper --early` | On the patched build, with equal IDs, 6 of 9 uploads were refused as outdated twice, and 0 of 9 otherwise. Nothing was lost. | By reading, a new Helper that draws the lost key's ID changes keys amid the upload. | That draw is a miss. |
+| `whole-http2-upload-goes-with-its-client` | On the patched build, 39 of 20 were stored. | It counted copies, which could also hide a loss. | Each client has its own reports, and all must count. |
 | `stop` and `is_running` | Not seen. | Process IDs wrapped each 36 s, and a fifth were in use, so an ended node could seem to run. | `is_running` checks whose the ID is. |
 | `random_faults_beside_an_excused_voter…` | "It is excused" never came, in 1 of 12 runs, and in 3 of 3 at a load of 300. | It cut off a voter while the last one was still absent, since it judged the repair by what clients had been told. The group rightly waited. | It first waits until all three apply new entries. |
 | The same | Then in 1 of 30. | A replica's status named a node twice among the excused if that had an old and a new member. | It names each once. |
