@@ -278,8 +278,9 @@ impl Review {
         timeout: Duration,
     ) -> anyhow::Result<Option<Answer>> {
         let mut polled = self.polled.clone();
-        // The last poll may be older than a loss that a job's test has found.
+        // The last poll may have gone to a dead address, or be older than a loss that a job's test has found.
         if self.is_other_under_09
+            || polled.keys.is_empty() && !self.known.is_empty()
             || known.iter().any(|key| key.lost_at.is_some() && polled.keys.contains(&key.name))
         {
             let resource = task.dap().hpke_config_resource();
@@ -288,7 +289,15 @@ impl Review {
                     client.get(task, base, &resource, timeout).await.map_err(PeerError::unavailable);
                 CallResult { outcome, may_have_acted: false, connection_failed: false }
             };
-            let reply = client.at_any_address(task, fetch).await.0.outcome?;
+            let (called, asked) = client.at_any_address(task, fetch).await;
+            let mut reply = called.outcome?;
+            if names_in(reply.body()).is_empty() {
+                // An address that refuses everything at once may be picked each time, if the others are slow.
+                let others = addresses_of(task).iter().filter(|base| *base != asked);
+                let asks = Vec::from_iter(others.map(|base| client.get(task, base, &resource, timeout)));
+                let mut replies = join_all(asks).await.into_iter().flatten();
+                reply = replies.find(|it| !names_in(it.body()).is_empty()).unwrap_or(reply);
+            }
             polled = Polled::default();
             polled.note(&resource, reply.body(), true, (client, task, timeout)).await;
         }
