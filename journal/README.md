@@ -45,6 +45,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The figures of 0044f9e2](figures-of-0044f9e2.md)
 - [The figures of b80844cf](figures-of-b80844cf.md)
 - [Five copies](five-copies.md)
+- [What the checkers find with a fix taken out](fixes-taken-out.md)
 - [The fleet and the benchmark](fleet.md)
 - [What stops the front door](floors-of-the-front-door.md)
 - [A follower that lets a rush pass, and a name whose first address hangs](following-a-rush.md)
@@ -549,6 +550,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Some refused uploads were in no metric or alarm](bug-refusals-missing-from-metrics.md)
 - [One refused file blocked every longer one](bug-refused-file-blocks-every-longer-one.md)
 - [A test job that a proxy refuses is taken for an answer](bug-refused-test-taken-for-an-answer.md)
+- [A refusing address hid a slow Helper's new key](bug-refusing-address-hides-a-slow-helpers-key.md)
 - [New lanes hid those that `recover` had left out](bug-regrown-lanes-hide-the-missing-ones.md)
 - [Rejected reports filled a Helper's memory](bug-rejected-reports-fill-a-helper.md)
 - [A task that was launched again after old copies released a short total](bug-relaunch-after-old-copies-is-short.md)
@@ -562,6 +564,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`member remove` was refused because of the wait that it was to end](bug-removal-refused-for-its-own-wait.md)
 - [A killed `member remove a b` could not be run again](bug-remove-cannot-be-run-again.md)
 - [A removed collector still got results](bug-removed-collector-gets-results.md)
+- [Open: a stolen node has the authority's key](bug-removed-node-keeps-the-authority.md)
 - [`partner remove` left deleted tasks at the Helper](bug-removed-partner-keeps-deleted-task.md)
 - [A repair let a bucket be released twice](bug-repair-allows-early-release.md)
 - [The sample for a repair missed most reports](bug-repair-sample-misses-most-reports.md)
@@ -611,6 +614,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Rotating the record ended the follower](bug-rotation-ends-the-follower.md)
 - [A rotation froze a move's start](bug-rotation-freezes-a-moves-start.md)
 - [`key rotate-collector --credential` locked collectors out](bug-rotation-locks-collectors-out.md)
+- [Open: rotation stops at 200 keys](bug-rotation-stops-at-200-keys.md)
 - [A Helper with many keys stayed on a lost key's ID](bug-rotation-takes-a-lost-keys-id.md)
 - [A hung Helper used up a Leader's files](bug-round-at-a-hung-helper.md)
 - [A saturated relay kept one thread](bug-saturated-relay-keeps-one-thread.md)
@@ -643,6 +647,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A slow Helper never counted as a witness of the time](bug-slow-helper-never-gives-its-time.md)
 - [A slow Helper that vouches never got its share through](bug-slow-helper-never-vouches-for-its-share.md)
 - [One node's slow `keys_dir` slowed the whole cluster](bug-slow-keys-disk-slows-the-cluster.md)
+- [Open: some slow nodes are never called sick](bug-slow-node-is-never-called-sick.md)
 - [A slow reply showed the Leader a relayed client's address](bug-slow-reply-unmasks-a-relayed-client.md)
 - [A share that took the Helper over 20 s never came](bug-slow-share-never-comes.md)
 - [A slowly filling `batch_size` batch of long vectors stops for good at the Helper's new cap on sums](bug-slow-sized-batch-never-fills.md)
@@ -672,6 +677,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A follower whose disk hung held a proposal until its deadline](bug-stuck-follower-holds-a-proposal.md)
 - [A proxy's success was taken for the Leader's](bug-success-page-taken-for-dap.md)
 - [A new Leader's restore dropped the earlier Leader's sums](bug-successors-restore-wipes-earlier-buckets.md)
+- [Open: a task outlasts only 127 restores of its partner](bug-task-outlasts-only-127-restores.md)
 - [`task recover` of one task dropped the reports of others](bug-task-recover-hits-other-tasks.md)
 - [`task recover` made control's replicas differ beside 0.6.0](bug-task-recover-splits-a-mixed-control.md)
 - [Launched tasks skipped the limit on open sums](bug-taskprov-skips-the-limit-on-sums.md)
@@ -684,6 +690,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Two followers on one position wrote each batch twice](bug-two-followers-on-one-position.md)
 - [A superseded machine that still ran deposed its replacement without end](bug-two-incarnations-depose-each-other.md)
 - [Two tasks shared their files and credential](bug-two-names-share-their-files.md)
+- [Open: two old disks undo a commit that their leader had not synced](bug-two-old-disks-undo-an-unsynced-commit.md)
 - [Two states of the metadata could share a version](bug-two-states-share-a-version.md)
 - [A Leader could not repair two vector types](bug-two-types-cannot-be-repaired.md)
 - [After a zone's outage, groups kept two voters in one zone](bug-two-voters-stay-in-one-zone.md)

@@ -6,6 +6,7 @@
 mod abandoned;
 mod agreements;
 mod bundles;
+mod ceilings;
 mod collection;
 mod collector_key;
 mod deleting;
@@ -42,6 +43,7 @@ mod seeds;
 mod selected;
 mod shares;
 mod starts;
+mod stories;
 mod sweeps;
 mod time;
 mod tokens;

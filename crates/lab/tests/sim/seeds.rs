@@ -570,7 +570,7 @@ fn random_faults_break_no_promise_whatever_the_options_and_after_a_restore() {
     run_all(seeds_or("0..40"), story_of_options);
 }
 
-fn seeds_or(default: &str) -> Range<u64> {
+pub fn seeds_or(default: &str) -> Range<u64> {
     let range = std::env::var("SPLITSUM_SEEDS").unwrap_or(default.into());
     let seeds = range.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
     seeds.expect("SPLITSUM_SEEDS is a range such as 0..10000")

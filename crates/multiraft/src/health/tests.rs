@@ -135,6 +135,19 @@ fn the_only_busy_node_is_not_sick_while_its_links_carry_much_or_idle_disks_were_
     assert_eq!(triple.run(200, probes(Some(10.0), |from, _| from == 0)), NOBODY);
 }
 
+/// A known issue: a link that carries over 10 Mbit/s counts as busy, however much better the others are.
+#[test]
+#[should_panic(expected = "the slow node is not called sick")]
+fn a_node_whose_links_are_sixty_times_slower_under_the_same_load_is_sick() {
+    let mut triple = Triple::new();
+    triple.bytes = [8 << 20; 3];
+    let takes = |call, from, to| match call {
+        Call::Heartbeat => Some(0.0),
+        Call::Probe => Some(if from == 0 || to == 0 { 60.0 } else { 1.0 }),
+    };
+    assert_ne!(triple.run(6000, takes), NOBODY, "the slow node is not called sick");
+}
+
 #[test]
 fn when_all_links_are_narrow_only_the_first_busy_node_is_found_sick() {
     let mut triple = Triple::new();

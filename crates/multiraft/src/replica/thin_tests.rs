@@ -12,6 +12,9 @@ use std::time::Duration;
 
 use rig::*;
 
+use crate::message::{Append, decode_reply};
+use crate::recovery::borrowing::lend;
+
 /// A few of these are more than one of Raft's appends holds.
 const BODY_BYTES: usize = 1 << 20;
 /// How many such entries part a thin one from its finisher.
@@ -63,4 +66,28 @@ fn a_replica_that_alone_survives_fills_empty_nodes_from_its_thin_log() {
     crate::force_sole_voter(&rig.configs[&2], GROUP).unwrap();
     (1..=3).for_each(|node| rig.start(node));
     (1..=3).for_each(|node| assert_holds(&rig, node, thin));
+}
+
+/// A borrower stores each loan in one append, and may get no other.
+#[test]
+fn the_loan_that_has_a_thin_entry_has_its_distant_finisher() {
+    let (rig, thin) = with_a_thin_entry();
+    let mut loan: Vec<crate::raft::LogEntry> = Vec::new();
+    until("the thin entry is lent", || {
+        let after = loan.last().map(|entry| entry.log_id);
+        let lent = rig.on(2, move |host| async move {
+            let (context, replica) = (host.context(), host.context().replicas.get(GROUP).ok()?);
+            // Only a node that is out of service lends, and this one soon finds that its disk works.
+            context.disk.fail(&ErrorKind::StorageFull.into());
+            let reply = lend(context, &replica, after, None).await.ok()?;
+            let (_, append): (crate::raft::LogId, Append) = decode_reply(&reply).ok()?;
+            Some(append.join(reply.blobs).ok()?.entries)
+        });
+        lent.into_iter().for_each(|entries| loan = entries);
+        loan.iter().any(|entry| entry.log_id.index == thin)
+    });
+    let finisher = thin + BETWEEN + 1;
+    let (before, rest) = loan.split_at(loan.partition_point(|entry| entry.log_id.index < finisher));
+    assert_eq!(crate::thin::missing_finisher(before), Some(finisher), "the entry is no longer thin");
+    assert!(!rest.is_empty(), "the loan ends before the finisher");
 }

@@ -99,3 +99,15 @@ fn witnesses_break_no_promise_under_random_faults() {
         Search::new(Script::new(rules, 3), Promise::ALL, budget).walk(1, 200_000).assert_unbroken(rules);
     }
 }
+
+/// A known issue, and the price of [`Clause::WitnessTellsSynced`].
+#[test]
+#[should_panic(expected = "KeepsCommits")]
+fn two_old_disks_undo_no_commit_that_their_leader_has_witnessed_and_not_synced() {
+    let restart = |id, reboot, restore| Step::Restart { id, reboot, restore };
+    let script = Script::new(Rules::BARE.without(Clause::OneBadDisk), 3).then(Write(0)).send(0, &[1, 2]);
+    let script = script.then(Step::Commit(0)).then(Witness(0)).then(restart(0, false, false));
+    let script = script.then(restart(1, true, true)).then(restart(2, false, true)).ask(2, &[0, 1]);
+    let search = Search::new(script, &[Promise::KeepsCommits], Budget { elections: 1, ..Budget::NOTHING });
+    search.nearest_first().assert_unbroken("witnessed");
+}
