@@ -333,6 +333,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One ID counted in two hours](bug-id-counts-in-two-hours.md)
 - [`status` was healthy while the whole Helper was down](bug-idle-leader-misses-helper-outage.md)
 - [450 nearly idle HTTP/2 connections shut everyone out](bug-idle-tables-shut-everyone-out.md)
+- [An impatient outbox never got its queue over a slow link](bug-impatient-outbox-never-crosses-a-slow-link.md)
 - [Importing an edited task said that it had, and changed nothing](bug-import-again-changes-nothing.md)
 - [An imported DAP-18 sum could pass 64 bits](bug-imported-sum-can-overflow.md)
 - [During an upgrade, one lost disk and one lagging node stopped a triple](bug-inherited-replica-waits.md)
@@ -490,6 +491,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A page could not read a full node's 503](bug-page-cannot-read-a-503.md)
 - [The status page lost its history when a node restarted](bug-page-drops-partial-samples.md)
 - [After a restore, the status page shows a lost bucket as `expired` with 0 stored](bug-page-hides-a-restores-loss.md)
+- [Open: a page cannot check its clock against a Leader that answers no probe](bug-page-on-a-slow-clock-at-an-older-leader.md)
 - [The status page showed what it did not know as fact](bug-page-shows-unknown-as-known.md)
 - [A passed test outlived a wrong repair of the Helper](bug-passed-test-outlives-repair.md)
 - [A paused node took a revoked token](bug-paused-node-takes-a-revoked-token.md)
@@ -523,6 +525,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A triple that was down was given to spares, and then waited for strangers](bug-quorumless-triple-is-moved.md)
 - [A range of times was read as a time with an offset](bug-range-read-as-an-offset.md)
 - [Open: rare stalls and ceilings](bug-rare-stalls-and-ceilings.md)
+- [A spell of 429s cost an outbox its queue](bug-rate-limit-costs-an-outbox-its-queue.md)
 - [A reboot 35 s after a death stopped groups](bug-reboot-after-35-s-stops-groups.md)
 - [Open: a reboot just as the excuse falls due](bug-reboot-as-the-excuse-falls-due.md)
 - [Three waits that only the operator ends](bug-rebooted-voter-waits-for-a-silent-one.md)

@@ -60,7 +60,7 @@ struct Keys {
 struct Attempt {
     /// The Leader is down or busy, so a smaller request would have failed too.
     is_unavailable: bool,
-    /// No connection was made, so nothing has left this machine.
+    /// No connection was made, or the reply was 429, so nothing has reached the Leader.
     is_unsent: bool,
 }
 
@@ -71,7 +71,7 @@ pub(crate) trait Gate: Sync {
         true
     }
 
-    /// Gets each request that may have left this machine, with its reply.
+    /// Gets each request that may have reached the Leader, with its reply.
     fn note_sent(&self, _reports: &[SealedReport], _reply: &Reply) {}
 }
 
@@ -440,14 +440,11 @@ impl Client {
             }
             None => {
                 let path = self.leader.path(&path);
-                let mut has_reply = false;
-                let result = self
-                    .leader
-                    .send_inspecting(head, &path, body.clone(), timeout, |_| has_reply = true)
-                    .await;
+                let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, |_| {}).await;
                 result.map_err(|failure| {
                     attempt.is_unavailable = failure.is_unavailable;
-                    attempt.is_unsent = failure.is_unavailable && !has_reply;
+                    attempt.is_unsent =
+                        failure.is_unavailable && matches!(failure.error, Error::Retry { .. });
                     if failure.is(StatusCode::PAYLOAD_TOO_LARGE) {
                         self.bulk_size.note_too_large(body.len());
                     }

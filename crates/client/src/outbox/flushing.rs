@@ -19,6 +19,9 @@ use crate::{Client, Error, runtime::is_offline};
 
 /// The size of the reports that are made, and held in memory, at one time.
 const ROUND_BYTES: usize = 1 << 20;
+/// That of a flush's first round. The next two are each four times the last. A flush may end at its first timeout, and the next
+/// begin with a new client, so this much must get through a slow link at the first try.
+const FIRST_ROUND_BYTES: usize = ROUND_BYTES / 16;
 
 /// A flush pauses if its reports cannot leave even this long after the end of their bucket.
 const MAX_LATENESS_SECS: u64 = 64;
@@ -94,6 +97,7 @@ struct Flusher<'a> {
     /// The items that it has yet to try, oldest first, and whether each has a date.
     left: Vec<(ReportId, bool)>,
     clearance: Option<Clearance>,
+    round_bytes: usize,
     /// The Leader has accepted a value that this flush dated.
     has_proof: bool,
     /// How long after its bucket's end a report may first leave. It grows while none does, since the link may be slower than a
@@ -114,6 +118,7 @@ impl<'a> Flusher<'a> {
             client,
             left,
             clearance: None,
+            round_bytes: FIRST_ROUND_BYTES,
             has_proof: false,
             lateness_secs: 0,
             refused_date: None,
@@ -124,7 +129,9 @@ impl<'a> Flusher<'a> {
 
     async fn next_round(&mut self) -> Option<Round> {
         let task = self.client.task();
-        let mut most = Shape::of_task(task).map_or(1, |shape| (ROUND_BYTES / shape.report_bytes()).max(1));
+        let mut most =
+            Shape::of_task(task).map_or(1, |shape| (self.round_bytes / shape.report_bytes()).max(1));
+        let full = most;
         self.left.first()?;
         self.client.sharder().await.map_err(|cause| self.stop(cause)).ok()?;
         let first_undated = self.left.iter().take(most).position(|&(_, is_dated)| !is_dated);
@@ -143,6 +150,9 @@ impl<'a> Flusher<'a> {
             if self.clearance.is_some_and(|it| !it.is_promised) && !self.has_proof {
                 most = 1;
             }
+        }
+        if most == full {
+            self.round_bytes = ROUND_BYTES.min(4 * self.round_bytes);
         }
         let ids = HashSet::from_iter(self.left.drain(..most.min(self.left.len())).map(|(id, _)| id));
         let date = self.clearance.map(|clearance| clearance.date);

@@ -212,3 +212,19 @@ async fn a_bucket_that_closes_during_a_round_costs_only_the_values_that_find_it_
     assert!(matches!(flush(&outbox).await.0, Flush::Paused { .. }));
     assert_eq!(Vec::from_iter(end_pause(folder.path(), &server).iter().map(|item| item.time)), [None; 7]);
 }
+
+#[tokio::test]
+async fn each_impatient_flush_settles_some_values_though_long_requests_fail() {
+    let server = StandIn::start(|_, request| reply(201, "").filter(|_| request.body().len() < 100_000)).await;
+    let folder = tempfile::tempdir().unwrap();
+    let open = || {
+        let client =
+            Client::new(Task { id: task(&server).id, ..server.task(Draft::V18) }, http(), http()).unwrap();
+        Outbox::open(folder.path(), client.with_patience(Duration::ZERO)).unwrap()
+    };
+    let outbox = open();
+    (0..400).for_each(|_| _ = outbox.record_measurement(SLOW_PAGE, Some(Time(0))).unwrap());
+    while !end_pause(folder.path(), &server).is_empty() {
+        assert_ne!(flush(&open()).await.1, []);
+    }
+}
