@@ -275,6 +275,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`collect --all --once` still exits with 1 for a healthy `batch_size` task if some clients' clocks are fast](bug-fast-clients-fail-a-run-with-once.md)
 - [A Helper whose clocks stepped forward released a bucket early](bug-fast-helper-releases-twice.md)
 - [A splitsum Helper at format 4 could be sent a fence](bug-fence-after-a-refused-test.md)
+- [A stopped upload counted twice if the next file took its name](bug-file-set-aside-counts-twice.md)
 - [A task's first backup lost the open bucket](bug-first-backup-loses-the-open-bucket.md)
 - [A flush in a signal handler aborted Python](bug-flush-in-a-signal-handler.md)
 - [A batch that a follower got from Janus 0.9 cannot be collected again](bug-followed-batch-cannot-be-had-again.md)
@@ -463,6 +464,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One voter's slow disk slows a `batch_size` task (open)](bug-one-slow-disk-throttles-a-sized-task.md)
 - [One stalled stream cut its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
 - [One slow snapshot held up every other](bug-one-thread-verifies-all-snapshots.md)
+- [Partly open: a retry beside a running orphan still counted twice](bug-orphan-goes-unseen.md)
 - [Partly open: a retry of an orphaned upload counts twice](bug-orphaned-upload-counts-twice.md)
 - [The other operator can cost acknowledged reports](bug-other-operator-costs-reports.md)
 - [Other piped input passed for a retry](bug-other-piped-input-passes-for-a-retry.md)
@@ -642,6 +644,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Cases that skip a day could not be set up on a busy machine](bug-skipped-days-need-spare-cores.md)
 - [A call that was under way outlived `key reset-admin`](bug-slow-call-outlives-a-reset.md)
 - [A slow client never replaced a Helper's lost key](bug-slow-client-keeps-a-lost-key.md)
+- [After a run on a slow clock, `collect --all` started a new task in the far past](bug-slow-clock-holds-a-new-task.md)
 - [A clock that was three days slow passed the probe](bug-slow-clock-passes-the-probe.md)
 - [Slow handshakes beside a refusing address stalled counting](bug-slow-handshakes-beside-a-refusing-address.md)
 - [A slow Helper or a narrow link made the backlog grow without end](bug-slow-helper-collapses.md)

@@ -97,6 +97,8 @@ impl Args {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
+    // The parent may go while the input or the keys are awaited.
+    process::Process::own();
     let (selection, origin) = args.selection()?;
     let mut client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
     client = client.with_leader(args.source.leader_traits()?);

@@ -1,6 +1,6 @@
 //! Tells whether the process that started a running upload has gone.
 
-use std::{fs, os::unix::process::parent_id, path::PathBuf};
+use std::{fs, os::unix::process::parent_id, path::PathBuf, sync::LazyLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -14,8 +14,13 @@ pub(super) struct Process {
 }
 
 impl Process {
-    /// It is `None` on a system without `/proc`.
+    /// This one, as it was at the first call. It is `None` on a system without `/proc`.
     pub(super) fn own() -> Option<Self> {
+        static OWN: LazyLock<Option<Process>> = LazyLock::new(Process::read);
+        OWN.clone()
+    }
+
+    fn read() -> Option<Self> {
         Some(Self {
             namespace: fs::read_link("/proc/self/ns/pid").ok()?,
             id: std::process::id(),

@@ -247,7 +247,9 @@ impl Unfinished {
                         "an upload of these lines is still stopping: run this one again when that has ended"
                     )
                 }
-                Verdict::Resume if is_running && !is_file && !named && earlier.may_be_given_up() => {
+                Verdict::Resume | Verdict::Ask
+                    if is_running && !named && !(is_file && has_same_supply) && earlier.may_be_given_up() =>
+                {
                     bail!(earlier.ways_on(
                         "an upload of these lines is still running though its caller has gone",
                         &new
@@ -389,10 +391,11 @@ impl Unfinished {
         };
         // Its command has failed, and may be run again for as long as the file has its lines. But one that was refused under
         // a time such as `now` would fail in every later bucket too, and another `--at` is the way out of that.
-        let is_replaced = measurements != Measurements::Other
-            && self.state.ended_in_boot.is_none()
-            && crate::times::parse(typed_time).ok() != Some(origin.at);
+        let is_replaced =
+            measurements != Measurements::Other && crate::times::parse(typed_time).ok() != Some(origin.at);
         match judge(&input.supply, measurements, timing, *is_settled) {
+            // It has been told to run again, and its file may have been set aside for that.
+            Verdict::Forget if self.state.ended_in_boot.is_some() => (measurements, Verdict::Leave),
             Verdict::Forget if !is_replaced && starts_alike(selected) => (measurements, Verdict::Leave),
             verdict => (measurements, verdict),
         }

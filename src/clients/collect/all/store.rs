@@ -27,6 +27,8 @@ const VERSION: u32 = 1;
 const GATHERING: Duration = Duration::from_secs(10);
 /// How often the positions are written while nothing else changes.
 const SCAN_NOTED_EVERY_SECS: u64 = 60;
+/// How far a scan may set back the time of the first, which has no earlier one to bound it. That covers any wrong time zone.
+const FIRST_STEP_BACK_SECS: u64 = 2 * 86_400;
 /// The folder, inside that of the results, with everything else.
 pub(super) const HIDDEN: &str = ".state";
 
@@ -86,7 +88,9 @@ impl Journal {
     pub(super) fn note_scan(&self, time: Time) {
         let mut draft = self.draft();
         let Positions { scanned_at, earlier_scans, .. } = &mut draft.positions;
-        if !(*scanned_at..scanned_at.plus(SCAN_NOTED_EVERY_SECS)).contains(&time) {
+        // This clock may be the wrong one, so it can overrule only the last scan.
+        let earliest = earlier_scans.last().copied().unwrap_or(scanned_at.minus(FIRST_STEP_BACK_SECS));
+        if time >= earliest && !(*scanned_at..scanned_at.plus(SCAN_NOTED_EVERY_SECS)).contains(&time) {
             earlier_scans.push(std::mem::replace(scanned_at, time));
             earlier_scans.retain(|&earlier| earlier < time);
             // One stays for each doubling of the age.
@@ -309,11 +313,12 @@ mod tests {
     fn scans_on_a_clock_that_was_ahead_give_way_to_an_earlier_one() {
         let folder = tempfile::tempdir().unwrap();
         let journal = Store::open(folder.path()).unwrap().journal();
-        let hour = |number: u64| Time(3600 * number);
+        let start = client::now();
+        let hour = |number: u64| start.plus(3600 * number);
         (1..=1000).chain([1024, 1025]).for_each(|number| journal.note_scan(hour(number)));
         assert!((hour(900)..=hour(1000)).contains(&journal.scanned_by(hour(1003))));
-        journal.note_scan(hour(1003));
-        assert_eq!(journal.scanned_by(hour(1030)), hour(1003));
+        [1030, 1050, 1031, 500].into_iter().for_each(|number| journal.note_scan(hour(number)));
+        assert_eq!(journal.scanned_by(hour(1060)), hour(1031));
         assert!(journal.draft().positions.earlier_scans.len() < 20);
     }
 
