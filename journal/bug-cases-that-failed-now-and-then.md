@@ -15,6 +15,7 @@ build that stores every upload twice and gives every new cluster the same key ID
 | `stop` and `is_running` | Not seen. | Process IDs wrapped each 36 s, and a fifth were in use, so an ended node could seem to run. | `is_running` checks whose the ID is. |
 | `random_faults_beside_an_excused_voter…` | "It is excused" never came, in 1 of 12 runs, and in 3 of 3 at a load of 300. | It cut off a voter while the last one was still absent, since it judged the repair by what clients had been told. The group rightly waited. | It first waits until all three apply new entries. |
 | The same | Then in 1 of 30. | A replica's status named a node twice among the excused if that had an old and a new member. | It names each once. |
+| Two tests of `standby::` | In CI, "the third node is fed in batches" never came. Syncs of 35 ms show that at will. | An entry that takes over a tick rightly ends a rest, and their tick was 30 ms. | They have the 200 ms of the three others, and the same assertions. |
 
 **Wrong guesses.** Cases that compare `pending` or `rejected` with an exact number pass with copies, since claims sort those out even
 while reports are held. Stale pairs of libfaketime's files do no harm.

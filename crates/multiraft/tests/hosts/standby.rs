@@ -6,7 +6,7 @@ use multiraft::Timing;
 
 use crate::rig::*;
 
-/// A rest lasts five ticks, so with this one it is far longer than an entry takes.
+/// A rest lasts five ticks, and an entry that takes over one ends it. So this is far longer than an entry takes on a busy disk.
 const TICK: Duration = Duration::from_millis(200);
 
 /// Proposes entries one by one, until a run of them has cost node 3 under half the syncs that it cost node 2.
@@ -51,7 +51,7 @@ fn a_voter_that_stands_still_holds_up_only_one_entry_that_is_shared_outside() {
 
 #[test]
 fn what_the_standby_lacked_survives_the_leader() {
-    let mut rig = Rig::grown(3, timing());
+    let mut rig = Rig::grown(3, Timing { tick: TICK, ..timing() });
     propose_until_the_third_rests(&rig);
     rig.propose(1, "last");
     rig.kill_and_fail_over(1, 3);
@@ -61,7 +61,7 @@ fn what_the_standby_lacked_survives_the_leader() {
 
 #[test]
 fn the_standby_commits_entries_when_the_other_follower_stands_still() {
-    let rig = Rig::grown(3, timing());
+    let rig = Rig::grown(3, Timing { tick: TICK, ..timing() });
     propose_until_the_third_rests(&rig);
     let _paused = rig.pause(2);
     rig.propose(1, "without-the-second");
