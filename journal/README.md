@@ -164,6 +164,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`audit` omitted what `task apply` had changed](bug-audit-omits-applied-changes.md)
 - [After a move back, a waiting report spoiled the other Leader's batch](bug-backlog-after-a-move-back.md)
 - [A Leader with many tasks stayed busy while its Helper was away](bug-backlog-is-listed-during-an-outage.md)
+- [A backlog on a narrow link to the Helper fills the link and counts nothing](bug-backlog-never-crosses-a-narrow-link.md)
 - [A backup kept a step of the clocks](bug-backup-in-a-step-forward.md)
 - [`backup -` succeeded, and the pipe got no backup](bug-backup-to-a-dash.md)
 - [A bad sector in history failed a backup, and was then forgotten](bug-bad-sector-in-history-is-forgotten.md)
@@ -268,6 +269,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Batches that had expired at the Leader filled the Helper's limit](bug-expired-batches-fill-the-helper.md)
 - [A job whose reports had all expired was still sent](bug-expired-job-is-still-sent.md)
 - [Expired reports blocked the repair of an unused task](bug-expired-reports-block-repair.md)
+- [A `batch_size` batch whose late report has expired at the Helper gets `batchMismatch`, and blocks its follower](bug-expired-sized-batch-blocks-its-follower.md)
 - [An expired bucket at Janus 0.9 ends `--each` and a follower](bug-expiry-at-janus-0-9-ends-collect.md)
 - [A node with a failed disk was never excused](bug-failed-disk-is-never-excused.md)
 - [A test job that always failed held up its task](bug-failed-own-job-holds-the-task.md)
@@ -386,6 +388,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: after a `recover` that lost nothing, no batch begins for five minutes](bug-lossless-recover-stops-sized-task.md)
 - [Open: reports wait while every inquiry is lost](bug-lost-inquiries-hold-reports.md)
 - [Under DAP-21, or with Janus 0.9, a lost key got the backlog rejected](bug-lost-key-burns-a-later-drafts-backlog.md)
+- [Draining a dead node filled the other triple's disks](bug-lost-node-spends-the-reserve.md)
 - [A lost or old segment brought cut entries back](bug-lost-segment-revives-cut-entries.md)
 - [A snapshot of one machine undid commits](bug-machine-snapshot-undoes-commits.md)
 - [Many commands at once crawled](bug-many-proposals-crawl.md)
@@ -602,6 +605,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A restored Helper let an earlier Leader in until it heard the new one](bug-restored-helper-hears-old-leader-first.md)
 - [A restored Helper kept an agreement's only deleted task](bug-restored-helper-keeps-deleted-task.md)
 - [A restored Helper let an earlier Leader in again](bug-restored-helper-readmits-old-leader.md)
+- [A restored Helper withholds every new batch if its backup is over two minutes old (a regression from 0.6.0)](bug-restored-helper-withholds-new-batches.md)
 - [A result that stalled late hung `collect`](bug-result-that-stalls-late-hangs-collect.md)
 - [A resumed upload never fetched the new key](bug-resume-keeps-a-closed-key.md)
 - [A resumed upload called counted lines refused](bug-resumed-upload-calls-counted-lines-refused.md)

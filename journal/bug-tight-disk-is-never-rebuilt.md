@@ -8,6 +8,6 @@
 
 **Fix.** The leader's messages say whether the group has all its voters. Only then does a learner wait, and only once its log has an eighth of the disk's usable space.
 
-**Cost.** Replacing a lost voter can again fill the receiver with a backlog.
+**Cost.** Replacing a lost voter could again [fill the receiver](bug-lost-node-spends-the-reserve.md) with a backlog.
 
 **Tests.** `tight-disk-is-never-rebuilt` and `full-spare-takes-control`.
