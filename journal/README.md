@@ -302,6 +302,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: a forgotten ID counts again under another time](bug-forgotten-id-counts-again.md)
 - [Forgotten IDs stayed on disk while they were a small part of a file](bug-forgotten-ids-stay-on-disk.md)
 - [A forgotten task came back without `collect_early`, and a day too soon](bug-forgotten-task-loses-collect-early.md)
+- [Open: a forgotten task's waiting reports keep their lane's log for good](bug-forgotten-task-pins-a-lanes-log.md)
 - [A fork during a flush left the outbox busy](bug-fork-during-a-flush.md)
 - [A forked process sharded with its parent's masks](bug-forked-sharders-share-masks.md)
 - [Forked workers drew the same report IDs](bug-forked-workers-share-report-ids.md)

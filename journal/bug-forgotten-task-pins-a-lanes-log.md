@@ -1,0 +1,14 @@
+# Open: a forgotten task's waiting reports keep their lane's log for good
+
+Found by a model tester, who tried to break [a fix](bug-uneven-copies-spoil-a-new-task.md).
+
+**How it showed.** Control's copies were older than a lane's, which held 30 waiting reports of newer tasks. Later totals were right. But
+`work_stalled` lasted, and the lane freed no log. The tester saw the same once after `recover`.
+
+**Cause.** No task gets a forgotten key any more, and `background/follow.rs` closes only the keys that control knows. Before that fix, a new task
+took the key, with whatever lay under it.
+
+**Fix.** None was tried, for lack of time. A lane could be told that a skipped key is deleted, unless the newest disks may still come back. The
+earlier fix stays, since without it acknowledged reports were lost.
+
+**Test.** `tests/cases/forgotten-task-pins-a-lanes-log`, expected to fail.
