@@ -242,6 +242,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Duplicates made a rush look calm](bug-duplicates-end-a-hold.md)
 - [Each flush in an outage dated one more value](bug-each-flush-dates-one-more-value.md)
 - [`--each` stopped at an expired bucket](bug-each-stops-at-expired.md)
+- [Open: a start that is moved back can take in another Leader's reports](bug-earlier-start-spoils-a-moves-bucket.md)
 - [Open: a `--lost-at` that is too early can release a bucket twice](bug-early-lost-at-releases-twice.md)
 - [A moved Leader with an early start took reports for the earlier server's key](bug-early-start-admits-an-earlier-key.md)
 - [An empty disk beside an excused voter left control down](bug-empty-disk-recalls-nobody.md)
@@ -607,6 +608,9 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A restored Helper kept an agreement's only deleted task](bug-restored-helper-keeps-deleted-task.md)
 - [A restored Helper let an earlier Leader in again](bug-restored-helper-readmits-old-leader.md)
 - [A restored Helper withholds every new batch if its backup is over two minutes old (a regression from 0.6.0)](bug-restored-helper-withholds-new-batches.md)
+- [A Helper that was restored from before a move back rejected the backlog](bug-restored-helper-rejects-a-returned-leaders-backlog.md)
+- [A restored Helper withholds every new batch if its backup is over two minutes old (a regression from 0.6.0)](bug-restored-helper-withholds-new-batches.md)
+- [A restored Leader whose start had been put off took the task again](bug-restored-late-leader-takes-the-task-again.md)
 - [A result that stalled late hung `collect`](bug-result-that-stalls-late-hangs-collect.md)
 - [A resumed upload never fetched the new key](bug-resume-keeps-a-closed-key.md)
 - [A resumed upload called counted lines refused](bug-resumed-upload-calls-counted-lines-refused.md)

@@ -53,3 +53,9 @@ def before_a_move(options="", precision="10s"):
     send(old, helper, hour(3), [0], "old")
     need(60, lambda: aggregated(old) == 1, "aggregation")
     return old, new, helper
+
+
+def hears(leader, helper):
+    """The check that follows a link makes a status exchange, and records it."""
+    done = leader.run("task", "link", "t", "--helper-ca", helper.ca, "--json", must=False)
+    return any(it["subject"] == "parameters" and it["ok"] for it in json.loads(done.stdout or "[]"))

@@ -74,10 +74,12 @@ pub(super) async fn answer(
     // A Leader that has ended the task needs the token only for its last batches.
     let has_ended = Remark::ENDED_AT.read(&ask.parameters).is_some();
     if let Some(token) = token.filter(|&token| !has_ended && cache.metadata.lets_take_over(task, token)) {
-        let dap = &record_of(&cache, task)?.settings.task;
+        let TaskRecord { settings: TaskSettings { task: dap, .. }, handshake, .. } = record_of(&cache, task)?;
         let next_edge = dap.start_of(dap.bucket_of(core.time_bounds()?.now).next());
-        // A new Leader takes over by its own start, if it has one.
-        let next_edge = Some(next_edge).filter(|_| !(ask.is_new && ask.leads_from.is_some()));
+        // A new Leader takes over by its own start, if it has one. So does one whose move this Helper has forgotten.
+        let has_led = has_forgotten_move(handshake, &ask)
+            && !cache.metadata.is_overtaken(task, ask.leader, ask.leads_from);
+        let next_edge = Some(next_edge).filter(|_| !(has_led || ask.is_new && ask.leads_from.is_some()));
         let command =
             TakeOverByToken { task, token, leader: ask.leader, old_start: ask.leads_from, next_edge };
         core.propose_idempotent(GroupId::CONTROL, &command).await?;

@@ -241,7 +241,8 @@ impl ClusterMetadata {
         };
         match self.end_for(task, Some(leader)) {
             None => comeback.is_some_and(|it| it.old_start == start.unwrap_or_default()),
-            Some(_) => start.is_some_and(|from| earlier.contains(&Successor { id: leader, from })),
+            // The Helper may have put its start off, unknown to its backup.
+            Some(_) => start.is_some_and(|from| earlier.iter().any(|it| it.id == leader && from <= it.from)),
         }
     }
 }
