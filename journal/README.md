@@ -402,6 +402,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An old copy laid over new files was taken for a failing disk](bug-mixed-log-taken-for-failing-disk.md)
 - [A task that moved after old copies escaped their stop](bug-move-after-old-copies-is-short.md)
 - [After a move back, both Leaders could count reports](bug-move-back-leaves-two-leaders.md)
+- [Open: a move whose start falls in a Helper's outage costs both Leaders a bucket](bug-move-during-an-outage-spoils-a-bucket.md)
 - [Two commands took a move for a fault](bug-move-passes-for-a-fault.md)
 - [`task move` passed `--max-tasks`](bug-move-passes-max-tasks.md)
 - [Open: move skips the agreements terms](bug-move-skips-the-agreements-terms.md)
