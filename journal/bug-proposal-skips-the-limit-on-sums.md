@@ -16,4 +16,7 @@ spreads its 600 results over four tasks.
 the demo, of most drills and of about fifty cases, and so users' own scenarios. Refusing uploads to further buckets would
 let a stranger shut out honest late reports. Sums on disk would end the bug, but need a second store.
 
+**An attempt, undone.** A build without the exemption passed `--seconds`. But `local up` then refused the cases' stock task in
+buckets of 5 s, which 0.6.0 takes. Sums on disk were not tried.
+
 **Test.** `tests/cases/proposal-skips-the-limit-on-sums`. With `--seconds` it is expected to fail.
