@@ -422,6 +422,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A new key under a lost key's ID got the backlog rejected](bug-new-key-under-a-lost-id-burns-the-backlog.md)
 - [A busy node closed a new proxy whose requests were whole](bug-new-proxy-is-closed.md)
 - [`task import --never-ran-elsewhere` ignored the file's `starts_at`](bug-new-task-ignores-its-start.md)
+- [Each new task read every partner](bug-new-task-reads-every-partner.md)
 - [The advice for a new upload made a retry count twice](bug-new-upload-advice-counts-the-retry-twice.md)
 - [A new watcher sealed a held hour in the middle of a rush](bug-new-watcher-ends-a-hold.md)
 - [After `recover control`, the newest disks were called old copies](bug-newest-disks-after-recover-control-raise-an-alarm.md)
@@ -608,7 +609,6 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A restored Helper let an earlier Leader in until it heard the new one](bug-restored-helper-hears-old-leader-first.md)
 - [A restored Helper kept an agreement's only deleted task](bug-restored-helper-keeps-deleted-task.md)
 - [A restored Helper let an earlier Leader in again](bug-restored-helper-readmits-old-leader.md)
-- [A restored Helper withholds every new batch if its backup is over two minutes old (a regression from 0.6.0)](bug-restored-helper-withholds-new-batches.md)
 - [A Helper that was restored from before a move back rejected the backlog](bug-restored-helper-rejects-a-returned-leaders-backlog.md)
 - [A restored Helper withholds every new batch if its backup is over two minutes old (a regression from 0.6.0)](bug-restored-helper-withholds-new-batches.md)
 - [A restored Leader whose start had been put off took the task again](bug-restored-late-leader-takes-the-task-again.md)
@@ -618,6 +618,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A retired key was lost unseen](bug-retired-key-is-lost-unseen.md)
 - [A retry under another path counted twice](bug-retry-after-a-deployment-counts-twice.md)
 - [A retry beside a stopping upload counted twice](bug-retry-beside-a-stopping-upload.md)
+- [After a Helper's restore, a Leader that restarts undoes a move back by token (tester fixc, ec11c23b)](bug-returning-leader-undoes-a-move-back.md)
 - [Open: a reused key ID holds sound reports](bug-reused-key-id-holds-sound-reports.md)
 - [New tasks took a revoked collector's token](bug-revoked-collector-token-returns.md)
 - [A revoked token outlived the last task that had it](bug-revoked-token-outlives-a-deleted-task.md)
@@ -675,6 +676,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A node refused uploads for a start that had been lifted](bug-stale-node-refuses-lifted-start.md)
 - [A job whose body stalled got a status that Janus takes as final](bug-stalled-job-gets-a-final-408.md)
 - [Stalled strangers got bulk uploads a 503](bug-stalled-strangers-cause-503s.md)
+- [Open: without spare cores, a paused task still stops other uploads](bug-starved-checkpoints-stop-uploads.md)
 - [An overloaded Leader stored uploads only for senders that had left](bug-starved-leader-stops-accepting.md)
 - [`status` was healthy while a restarted node was far behind](bug-status-is-healthy-beside-a-laggard.md)
 - [The status page misled in five ways](bug-status-page-misleads.md)

@@ -10,7 +10,7 @@
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMetadata, Declined, Founded};
+use super::{ClusterMetadata, Declined, Founded, PartnerKey};
 use crate::{Capability, TaskKey, message::requests};
 
 /// A version of the metadata is its era, followed by this many bits of an index in control's log.
@@ -116,9 +116,10 @@ fn first_number(era: u16) -> u32 {
 
 impl Founded {
     /// The [next key](ClusterMetadata::next_task_key) that lies beyond those which an old copy may have forgotten.
-    pub(super) fn new_task_key(&self) -> Result<TaskKey, Declined> {
+    pub(super) fn new_task_key(&self, partner: Option<PartnerKey>) -> Result<TaskKey, Declined> {
         let next = self.metadata.next_task_key()?;
-        let skipped = self.known_copies().map(|(last, at)| last_skipped(last, at, self.metadata.era()));
+        let skipped =
+            self.known_copies(partner).map(|(last, at)| last_skipped(last, at, self.metadata.era()));
         Ok(skipped.map(|last| TaskKey(last + 1)).fold(next, Ord::max))
     }
 

@@ -173,11 +173,16 @@ impl Founded {
         }
     }
 
-    /// Each old copy that has been exposed: its last task, once the cluster has gone on from it, and when it was noticed.
-    pub(super) fn known_copies(&self) -> impl Iterator<Item = (Option<TaskKey>, Time)> {
-        let shown = self.metadata.partners.values().filter_map(|it| Some((None, it.showed_restore_at?)));
+    /// Each old copy that the cluster has gone on from, with its last task, and any that `partner` has exposed. Each comes with
+    /// the time at which it was noticed.
+    pub(super) fn known_copies(
+        &self,
+        partner: Option<PartnerKey>,
+    ) -> impl Iterator<Item = (Option<TaskKey>, Time)> {
+        let shown =
+            partner.and_then(|key| Some((None, self.metadata.partners.get(&key)?.showed_restore_at?)));
         let accepted = self.added.exposed_copies.values().map(|copy| (copy.last_task, copy.noticed_at));
-        shown.chain(accepted).filter(|_| self.metadata.format.has(Capability::LossesByTask))
+        accepted.chain(shown).filter(|_| self.metadata.format.has(Capability::LossesByTask))
     }
 
     fn tasks_of(&self, partner: PartnerKey) -> Vec<TaskKey> {

@@ -375,7 +375,7 @@ impl Founded {
         if partner.is_none() {
             self.check_not_replaced(&settings.tokens)?;
         }
-        let key = self.new_task_key()?;
+        let key = self.new_task_key(partner)?;
         let mut handshake = Handshake::default();
         handshake.restores.earliest_start = earliest_start;
         let mut closed = Closed::default();
@@ -460,7 +460,7 @@ impl Founded {
         let link = settings.helper.take();
         let keeps_aggregates = old.settings.has_same_aggregates(&settings, self.metadata.format)
             && (role == Role::Leader || old.settings.has_same_ages(&settings));
-        let new_key = (!keeps_aggregates).then(|| self.new_task_key()).transpose()?;
+        let new_key = (!keeps_aggregates).then(|| self.new_task_key(Some(old.partner))).transpose()?;
         let record = TaskRecord { settings, standing, ..old.clone() };
         self.metadata.partner_of_mut(key).expect("each task has a partner").link = link;
         match new_key {
