@@ -510,6 +510,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A gateway's error put the Helper's token into logs](bug-peer-error-logs-token.md)
 - [A routine rotation let an earlier Leader spoil batches](bug-peer-rotation-readmits-old-leader.md)
 - [`restore` called a piped backup damaged](bug-piped-backup-is-called-damaged.md)
+- [A pipeline whose first runs had a fast clock silently skips a later task's first batches](bug-pipeline-born-on-a-fast-clock-skips-batches.md)
 - [After a run on a fast clock, `collect --all` left out a new task's first batches](bug-pipeline-on-a-fast-clock-skips-hours.md)
 - [Lead: a selected batch seems to keep its places after an expiry](bug-places-held-after-an-expiry.md)
 - [A planned end that passed in an outage took effect late](bug-planned-end-passes-in-an-outage.md)
@@ -687,6 +688,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [SIGTERM cut off a slow upload](bug-stop-cuts-a-slow-upload.md)
 - [Stopping `collect` destroyed a batch at a Janus Leader](bug-stopped-collect-deletes-a-foreign-result.md)
 - [A stopped upload counted twice if another part of its file went first](bug-stopped-part-of-a-file-counts-twice.md)
+- [A stopped upload's state outlives its file for good: a later batch exits with 0 and counts nothing](bug-stopped-upload-swallows-a-later-batch.md)
 - [Nodes at new addresses exited, and a name on loopback formed no cluster](bug-stored-address-outlives-its-name.md)
 - [Any client could fill the log](bug-strangers-fill-the-log.md)
 - [Strangers that stall starved bulk uploads](bug-strangers-starve-bulk-uploads.md)

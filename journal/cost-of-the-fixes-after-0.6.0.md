@@ -23,3 +23,15 @@ The same command, in five alternating runs on a busier host. All were exact. Onl
 | p99, ms | 42.2 (34.0–46.3) | 50.7 (34.3–128.5) |
 | Bytes between nodes | 2,198 (2,185–2,221) | 3,297 (3,295–3,326) |
 | Bytes to disk | 3,149 (3,148–3,169) | 4,290 (4,272–4,331) |
+
+## With the last fixes
+
+The same command, in five alternating runs. All were exact. Syncs of the log also rose, from 0.0139 to 0.0181 for one report.
+
+| For one report | fd195ca8 | e426fefa |
+|---|--:|--:|
+| CPU, µs | 68.1 (64.1–72.9) | 70.9 (62.8–74.3) |
+| p50, ms | 13.2 (13.1–13.4) | 13.2 (12.8–13.4) |
+| p99, ms | 31.0 (29.8–34.0) | 30.3 (29.7–35.1) |
+| Bytes between nodes | 2,167 (2,155–2,173) | 3,302 (3,299–3,304) |
+| Bytes to disk | 3,103 (3,086–3,124) | 4,265 (4,251–4,294) |
