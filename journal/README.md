@@ -230,6 +230,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A Leader doubted the time without end](bug-deleted-first-tasks-keep-time-in-doubt.md)
 - [One upload for a deleted key held up its bucket](bug-deleted-key-holds-a-job.md)
 - [Deleted tasks used up a partner's limit](bug-deleted-tasks-use-up-the-limit.md)
+- [An outbox dates a stored report again after a 429, so it can count twice](bug-delivered-429-counts-twice.md)
 - [A distant end freed a partner's limit on tasks](bug-distant-end-frees-the-limit.md)
 - [`member drain` never returned](bug-drain-never-returns.md)
 - [A drain waited for lanes that could never be founded](bug-drain-waits-for-unfounded-lanes.md)
@@ -266,6 +267,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An error printed a private key](bug-error-prints-a-private-key.md)
 - [The uploads of evicted connections waited for the ledger, charged to nobody](bug-evicted-uploads-wait-uncharged.md)
 - [A batch that had expired kept its jobs' places](bug-expired-batch-keeps-its-places.md)
+- [Open: the ledger shows an expired batch's younger reports as aggregated](bug-expired-batch-stays-aggregated.md)
 - [New reports went into a batch that had expired](bug-expired-batch-takes-new-reports.md)
 - [Batches that had expired at the Leader filled the Helper's limit](bug-expired-batches-fill-the-helper.md)
 - [A job whose reports had all expired was still sent](bug-expired-job-is-still-sent.md)
@@ -363,6 +365,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A long `--lag` let full batches expire](bug-lag-outlasts-the-expiry.md)
 - [After an outage, a follower kept showing a lapsed token for ten minutes](bug-lapsed-token-gets-503.md)
 - [A thousand nodes with one connection each took less than in 0.3.0](bug-largest-loads-fall-short.md)
+- [A Leader that returns to release its last batches takes the task again after a Helper's restore](bug-last-batches-token-undoes-a-third-move.md)
 - [A step of the Leader's clocks that lasted ten minutes released a running bucket](bug-lasting-clock-step-seals-early.md)
 - [A paused node carried out an admin call long after its command had finished](bug-late-admin-call.md)
 - [A move that was confirmed after its start cost both Leaders a bucket](bug-late-confirmation-spoils-a-moves-bucket.md)
@@ -556,6 +559,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [After `recover` on a node that was catching up, its lanes never freed their logs](bug-recover-while-catching-up.md)
 - [A recovered control used its numbers again](bug-recovered-control-reuses-numbers.md)
 - [Control stayed held after `recover control`](bug-recovered-control-stays-held.md)
+- [Open: a recovered Helper forgot a release](bug-recovered-helper-forgets-a-release.md)
 - [A recovery waited for a learner that would never answer](bug-recovery-waits-for-a-removed-learner.md)
 - [A cluster that is founded again loses a new task's reports for its cached key (partly open)](bug-refounded-cluster-loses-cached-keys.md)
 - [A lane's refusal was sent before it was written](bug-refusal-replied-before-written.md)
@@ -593,6 +597,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A WebSocket request through haproxy failed the other uploads on its connection](bug-reset-of-an-unopened-stream.md)
 - [Open in part: a restarted Helper holds its newest batches for ten minutes](bug-restarted-helper-withholds-ended-hours.md)
 - [A node that starts while it cannot call control's triple held every hour](bug-restarted-node-misses-control.md)
+- [Open: a restarted node took a report that was 11 s too old](bug-restarted-node-takes-an-old-report.md)
 - [Restarts of one node added up to a lag that passed for a step of the clocks](bug-restarts-of-one-node-stop-time.md)
 - [A second restore, on right clocks, stalled for good](bug-restore-again-on-right-clocks-stalls.md)
 - [A Helper ignored its Leader's restore ahead of a move](bug-restore-ahead-of-a-move-mismatches.md)
@@ -698,6 +703,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A proxy's success was taken for the Leader's](bug-success-page-taken-for-dap.md)
 - [A new Leader's restore dropped the earlier Leader's sums](bug-successors-restore-wipes-earlier-buckets.md)
 - [Open: a task outlasts only 127 restores of its partner](bug-task-outlasts-only-127-restores.md)
+- [A case ran `task recover` before the alarm that it answers](bug-task-recover-before-its-alarm.md)
 - [`task recover` of one task dropped the reports of others](bug-task-recover-hits-other-tasks.md)
 - [`task recover` made control's replicas differ beside 0.6.0](bug-task-recover-splits-a-mixed-control.md)
 - [Launched tasks skipped the limit on open sums](bug-taskprov-skips-the-limit-on-sums.md)

@@ -1,0 +1,19 @@
+# An outbox dates a stored report again after a 429, so it can count twice
+
+Found by a model tester, before 0.7.0. Its report:
+
+**Tester:** fixd. **Build:** e426fefa, with its Python package. **Kind:** double count. **A regression of ceb227c8,** by reading: no older package was built.
+
+**Promise:** CT4, and the brief's "No report is ever counted twice". docs/guides/clients.md itself says "A proxy may send an upload twice unseen, as nginx does by default".
+
+**How it showed:** real nginx, with default retries, has two mock proxies upstream. The first delivers a DAP-09 PUT and drops the connection. nginx tries the second, which answers 429, as do all tries for the rest of that flush. The outbox takes the date back. The next flush stores the same ID in another bucket. With `--days-later` (the device is off for about 30 hours, `max_report_age = "1h"`), **10 values give a count of 11.** If the next flush comes while the ID is remembered, the count is right.
+
+**Cause:** crates/client/src/upload.rs:446 takes any 429 as proof that nothing reached the Leader.
+A fix to try: after a 429, keep the date but mark it. Give a new one only if the Leader refuses the old as collected and the old is recent enough for its ID to be remembered. Or list it beside `copied-outbox-counts-twice`.
+
+**How often:** 2 of 2, one for each variant.
+
+**Open. No fix was tried,** since no time was left for a run of CI. The change that caused it stays, since
+[the old bug](bug-rate-limit-costs-an-outbox-its-queue.md) was worse: 429s alone cost a whole queue.
+
+**Test.** The tester's case, expected to fail.
