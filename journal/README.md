@@ -559,7 +559,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [After `recover` on a node that was catching up, its lanes never freed their logs](bug-recover-while-catching-up.md)
 - [A recovered control used its numbers again](bug-recovered-control-reuses-numbers.md)
 - [Control stayed held after `recover control`](bug-recovered-control-stays-held.md)
-- [Open: a recovered Helper forgot a release](bug-recovered-helper-forgets-a-release.md)
+- [A recovered Helper forgets a release](bug-recovered-helper-forgets-a-release.md)
 - [A recovery waited for a learner that would never answer](bug-recovery-waits-for-a-removed-learner.md)
 - [A cluster that is founded again loses a new task's reports for its cached key (partly open)](bug-refounded-cluster-loses-cached-keys.md)
 - [A lane's refusal was sent before it was written](bug-refusal-replied-before-written.md)
@@ -711,6 +711,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Some tests failed now and then](bug-tests-that-failed-on-a-busy-machine.md)
 - [Planning a further move with a fresh token let the first Leader back in](bug-third-leader-readmits-the-first.md)
 - [A tight disk was never rebuilt](bug-tight-disk-is-never-rebuilt.md)
+- [The timing check could miss a difference of 2%](bug-timing-check-misses-a-difference.md)
 - [A follower exited if its token was replaced before its first poll](bug-token-replaced-before-first-poll.md)
 - [A file that was cut short during an upload gave half a line](bug-truncated-input-sends-half-a-line.md)
 - [Two followers on one position wrote each batch twice](bug-two-followers-on-one-position.md)

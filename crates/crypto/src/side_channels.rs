@@ -4,6 +4,8 @@ use std::{fs::File, hint::black_box, os::unix::fs::FileExt, thread, time::Instan
 
 /// How many times a kernel is timed.
 const SAMPLES: usize = 40_000;
+/// How many of those in a row are taken to have run at one speed.
+const NEIGHBOURS: usize = 100;
 /// Welch's t beyond which two classes of input take different times. Chance alone seldom passes 4.
 const LEAK_T: f64 = 10.0;
 /// How much of a stack is searched.
@@ -22,23 +24,30 @@ fn welch_t<I: Clone, O>(fixed: I, random: impl Fn() -> I, run: impl Fn(&I) -> O)
     let classes = Vec::from_iter((0..SAMPLES).map(|_| rand::random::<bool>()));
     let inputs =
         Vec::from_iter(classes.iter().map(|&is_fixed| if is_fixed { fixed.clone() } else { random() }));
-    let times = Vec::from_iter(inputs.iter().map(|input| {
+    let mut times = Vec::from_iter(inputs.iter().map(|input| {
         let began = Instant::now();
         black_box(run(black_box(input)));
         began.elapsed().as_secs_f64()
     }));
+    // A core's speed drifts by more than a leak would show, so each time is measured against its neighbours' median.
+    for neighbours in times.chunks_mut(NEIGHBOURS) {
+        let usual = median(neighbours);
+        neighbours.iter_mut().for_each(|time| *time /= usual);
+    }
     // The slower half is mostly interruptions, which would drown a small difference.
-    let mut sorted = times.clone();
-    sorted.sort_by(f64::total_cmp);
+    let middle = median(&times);
     let [(first, first_variance), (second, second_variance)] = [true, false].map(|class| {
-        let kept =
-            times.iter().zip(&classes).filter(|&(&time, &of)| of == class && time <= sorted[SAMPLES / 2]);
+        let kept = times.iter().zip(&classes).filter(|&(&time, &of)| of == class && time <= middle);
         let kept = Vec::from_iter(kept.map(|(&time, _)| time));
         let count = kept.len() as f64;
         let mean = kept.iter().sum::<f64>() / count;
         (mean, kept.iter().map(|time| (time - mean).powi(2)).sum::<f64>() / count / count)
     });
     (first - second) / (first_variance + second_variance).sqrt()
+}
+
+fn median(times: &[f64]) -> f64 {
+    *times.to_vec().select_nth_unstable_by(times.len() / 2, f64::total_cmp).1
 }
 
 /// How far down a new thread's stack `run` leaves anything but zeros, beyond the frames nearest to its caller.
