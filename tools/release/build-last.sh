@@ -2,8 +2,8 @@
 # Builds the last release from this repository's history, under the absolute folder $1, and prints its binary's path.
 set -euo pipefail
 
-# The commit of release 0.6.0.
-RELEASE=fd195ca8
+# The commit of release 0.7.0.
+RELEASE=f3045f90
 
 mkdir -p "$1/$RELEASE"
 git -C "$(dirname "$0")/../.." archive "$RELEASE" | tar -x -C "$1/$RELEASE"

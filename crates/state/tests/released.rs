@@ -121,12 +121,8 @@ fn every_reply_and_checkpoint_is_the_releases() {
         (FORMAT_4, 63),
         (FORMAT_5, 86),
         (FORMAT_6, 164),
+        (FORMAT_7, 165),
     ]);
-}
-
-#[test]
-fn every_reply_and_checkpoint_of_the_latest_format_is_as_recorded() {
-    replay_all(&[(FORMAT_7, 165)]);
 }
 
 fn replay_all(transcripts: &[(&'static [u8], usize)]) {
@@ -162,7 +158,7 @@ fn trailing_bytes_and_unknown_formats_are_refused_as_unsupported() {
     empty_shard().apply(1, &close).unwrap();
     for (command, cause) in [
         ([&close[..], &[0]].concat(), "follow the last known field"),
-        ([&[8], &close[1..]].concat(), "state format 8"),
+        ([&[9], &close[1..]].concat(), "state format 9"),
         ([&[2], &close[1..]].concat(), "request 1 of format 2 is unknown"),
         (Raise { marked: Default::default() }.encode(), "is unknown"),
     ] {

@@ -327,8 +327,8 @@ impl Founded {
         let metadata = &self.metadata;
         let (record, remembers) = (&metadata.tasks[&task], metadata.format.has(Capability::ReplacedTokens));
         if remembers && metadata.identity.role == Role::Leader {
-            self.added.replaced_tokens.extend(older);
-            self.added.replaced_tokens.remove(&token);
+            self.replaced_tokens.extend(older);
+            self.replaced_tokens.remove(&token);
         }
         let mut stale = Vec::new();
         for (key, partner) in metadata.named_partners() {
@@ -356,15 +356,15 @@ impl Founded {
     ) -> Result<(), Declined> {
         let is_in_force =
             |token| self.metadata.tasks.values().any(|it| it.settings.tokens.last() == Some(token));
-        let mut replaced = tokens.into_iter().filter(|token| self.added.replaced_tokens.contains(token));
+        let mut replaced = tokens.into_iter().filter(|token| self.replaced_tokens.contains(token));
         Declined::unless(replaced.all(is_in_force), Collector::STALE_TOKEN)
     }
 
     /// Removes a partner whose Leader, if it is one, is this `bearer`.
     pub(super) fn remove_partner(&mut self, key: PartnerKey, bearer: Bearer) {
         self.timelines.forget(key);
-        self.added.helper_configs.remove(&key);
-        self.added.exposed_copies.remove(&key);
+        self.helper_configs.remove(&key);
+        self.exposed_copies.remove(&key);
         let metadata = self.change_metadata();
         metadata.partners.remove(&key);
         metadata.grants.retain(|_, grant| grant.partner != Some(key));

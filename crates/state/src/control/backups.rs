@@ -91,7 +91,7 @@ impl ClusterMetadata {
     /// Whether it is fixed, alike in every backup, if a Helper may release this task's batches early. A task's first backup
     /// fixes that.
     pub(super) fn has_settled(&self, task: TaskKey) -> bool {
-        Some(task) < self.backups.settled_before || self.added.settled_anew.contains(&task)
+        Some(task) < self.backups.settled_before || self.settled_anew.contains(&task)
     }
 
     /// Refuses a repair under which a report could be released before its bucket has ended by the settings in a backup.
@@ -155,7 +155,7 @@ impl Founded {
         *are_in_use
             && latest.as_ref().is_none_or(|latest| {
                 self.metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)) > latest.next_task
-                    || self.added.backups_outdated_at > latest.version
+                    || self.backups_outdated_at > latest.version
                     || self.metadata.deleted.len() > latest.deleted_tasks
                     || self.metadata.partners.last_key_used() > latest.last_partner
                     || self.metadata.keys.iter().any(|key| !latest.key_ids.contains(&key.id))
@@ -177,7 +177,7 @@ impl Founded {
             early.extend(new.filter(|(_, record)| record.settings.collect_early).map(|(&task, _)| task));
             self.metadata.backups.settled_before =
                 Some(metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)));
-            self.metadata.added.settled_anew.clear();
+            self.metadata.settled_anew.clear();
             for task in early {
                 self.change_handshake(task, |it| it.restores.is_early = true);
             }
@@ -200,7 +200,7 @@ impl Founded {
             NoteBackup::Written(_) => {}
             NoteBackup::Stopped => {
                 *backups = Backups::default();
-                self.metadata.added.settled_anew.clear();
+                self.metadata.settled_anew.clear();
             }
         }
         Ok(())

@@ -150,10 +150,10 @@ impl Founded {
         }
         self.metadata.lapsing.retain(|&(bearer, _), _| bearer != Bearer::Task(task));
         self.rotated_at.remove(&Bearer::Task(task));
-        self.added.own_reports.remove(&task);
+        self.own_reports.remove(&task);
         self.last_pause_orders.remove(&task);
-        self.metadata.added.successions.remove(&task);
-        self.added.generations.remove(&task);
+        self.metadata.successions.remove(&task);
+        self.generations.remove(&task);
         self.holds
             .extract_if((task, dap::Bucket(0))..=(task, dap::Bucket(u64::MAX)), |_, _| true)
             .for_each(drop);

@@ -54,7 +54,7 @@ impl ClusterMetadata {
 
     /// Whether control has been recovered or restored, or has gone on from an old copy.
     pub fn has_gone_back(&self) -> bool {
-        self.era() > 0 || self.added.copy_noticed_at.is_some()
+        self.era() > 0 || self.copy_noticed_at.is_some()
     }
 
     /// The version of a change that the entry at `index` makes.
@@ -72,7 +72,7 @@ impl ClusterMetadata {
     /// It is then drawn from the new key's `secret`, so that two restores of one backup or copy differ.
     pub(super) fn key_id_to_step_from(&self, newest: u8, secret: &dap::Secret) -> u8 {
         let drawn = blake3::derive_key("splitsum key ID", secret.expose())[0];
-        let is_copy = self.added.copy_noticed_at.is_some()
+        let is_copy = self.copy_noticed_at.is_some()
             || self.format.has(Capability::LossesByTask)
                 && self.partners.values().any(|partner| partner.showed_restore_at.is_some());
         if is_copy {
@@ -140,7 +140,7 @@ impl Founded {
             self.change_metadata().placement.skip_serials_below(first_number(era).into());
             if self.metadata.format.has(Capability::EarlyEpochs) {
                 let lanes = self.metadata.placement.lanes().count();
-                self.timelines.own.begin_era(era, lanes, &mut self.added.early_epochs);
+                self.timelines.own.begin_era(era, lanes, &mut self.early_epochs);
             }
         }
     }

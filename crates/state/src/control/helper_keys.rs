@@ -129,13 +129,13 @@ impl Founded {
     fn note_helper_configs(&mut self, NoteHelperConfigs(task, new): NoteHelperConfigs) {
         let Some(partner) = self.metadata.tasks.get(&task).map(|record| record.partner) else { return };
         let is_known = |name| self.metadata.partners[&partner].helper_keys.iter().any(|key| key.name == name);
-        let kept = self.added.helper_configs.entry(partner).or_default();
+        let kept = self.helper_configs.entry(partner).or_default();
         kept.retain(|old| is_known(old.0) && new.iter().all(|new| new.0 != old.0));
         kept.extend(new);
     }
 
     pub(super) fn helper_configs(&self, ReadHelperConfigs(task): ReadHelperConfigs) -> Vec<HelperConfig> {
-        let kept = self.metadata.tasks.get(&task).and_then(|it| self.added.helper_configs.get(&it.partner));
+        let kept = self.metadata.tasks.get(&task).and_then(|it| self.helper_configs.get(&it.partner));
         kept.cloned().unwrap_or_default()
     }
 

@@ -181,7 +181,7 @@ impl ClusterMetadata {
     /// The latest timestamp of a report that a restore or an old copy may have taken out of the cluster's counts.
     pub fn counts_lost_until(&self) -> Option<Time> {
         let lost_at = self.losses.restored.map(|it| it.lost_at.or(it.at).unwrap_or(Time(u64::MAX)));
-        Some(lost_at.max(self.added.copy_noticed_at)?.plus(TaskSettings::MAX_LEAD_SECS))
+        Some(lost_at.max(self.copy_noticed_at)?.plus(TaskSettings::MAX_LEAD_SECS))
     }
 
     /// Whether control has gone back, and so may have forgotten tasks and partners. It has not forgotten a `task` that it holds,
@@ -193,7 +193,7 @@ impl ClusterMetadata {
 
     /// When control may have added tasks that it has forgotten. Only a single restore shows how far back that reaches.
     pub(super) fn blank(&self) -> Option<Blank> {
-        let copied_at = self.added.copy_noticed_at;
+        let copied_at = self.copy_noticed_at;
         let only_loss = self.losses.restored.filter(|_| self.era() == 1 && copied_at.is_none());
         Some(Blank {
             from: only_loss.map(|it| it.backed_up_at).unwrap_or_default(),
@@ -225,7 +225,7 @@ impl ClusterMetadata {
         };
         let Losses { first_era, dated, restored } = self.losses;
         let lost_at = restored.filter(|_| self.era() == first_era).and_then(|it| it.lost_at);
-        let (dated, copied_at) = (dated.map(|(_, at)| at), self.added.copy_noticed_at);
+        let (dated, copied_at) = (dated.map(|(_, at)| at), self.copy_noticed_at);
         Ok(dated.max(copied_at).map(after).zip(lost_at.or(dated).max(copied_at).map(after)))
     }
 }
@@ -372,7 +372,7 @@ impl Founded {
     pub(super) fn inherit_generations(&mut self) {
         let until = self.metadata.watermark.unwrap_or_default().plus(TaskSettings::MAX_LEAD_SECS);
         let moved = self.metadata.tasks.iter().filter(|(_, record)| record.handshake.successor.is_some());
-        self.added.generations.extend(moved.map(|(&task, _)| (task, [(ANY_EARLIER_LEADER, until)].into())));
+        self.generations.extend(moved.map(|(&task, _)| (task, [(ANY_EARLIER_LEADER, until)].into())));
     }
 
     /// Keeps a generation other than the one in the task's record, and returns whether the sums have yet to be reset for it.
@@ -381,7 +381,7 @@ impl Founded {
         task: TaskKey,
         Generation { cluster, since }: Generation,
     ) -> bool {
-        let known = self.added.generations.entry(task).or_default();
+        let known = self.generations.entry(task).or_default();
         let is_news = known.get(&cluster).or(known.get(&ANY_EARLIER_LEADER)) < Some(&since);
         if is_news {
             known.insert(cluster, since);
@@ -393,7 +393,7 @@ impl Founded {
         let Some(restores) = self.metadata.tasks.get(&task).map(|it| it.handshake.restores) else { return };
         if let Some(known) = restores.partners.filter(|_| self.metadata.format.has(Capability::LossesByTask))
         {
-            let latest = self.added.generations.entry(task).or_default().entry(known.cluster).or_default();
+            let latest = self.generations.entry(task).or_default().entry(known.cluster).or_default();
             *latest = known.since.max(*latest);
         }
         let Some(heard) = generation else {
@@ -404,7 +404,7 @@ impl Founded {
         // A successor that was restored before its start had counted nothing, and the sums are all an earlier Leader's.
         let had_not_started =
             successor.is_some_and(|it| heard.since.plus(TaskSettings::MAX_LEAD_SECS) < it.from);
-        let earlier = self.added.generations.get(&task).and_then(|known| {
+        let earlier = self.generations.get(&task).and_then(|known| {
             let inherited = known.get(&ANY_EARLIER_LEADER).filter(|_| successor.is_none());
             known.get(&heard.cluster).copied().or(inherited.map(|&until| until.min(heard.since)))
         });

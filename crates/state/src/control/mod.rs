@@ -66,9 +66,16 @@ use dap::{Role, Secret, Time};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-pub(crate) use self::batches::Batches;
-pub(crate) use self::restores::ExposedCopy;
-pub(crate) use self::succession::Succession;
+pub(crate) use self::{
+    ages::Ages,
+    audit::Audit,
+    batches::Batches,
+    guard::LatestCalls,
+    requests::Holds,
+    restores::{ExposedCopy, Timelines},
+    selection::Selection,
+    succession::Succession,
+};
 pub use self::{
     ages::KeepResults,
     agreements::{
@@ -139,9 +146,9 @@ pub use self::{
     tries::{NoteTry, Try, UnlessRetried},
 };
 use crate::{
-    Format, Machine, NodeId, Request, Step, TaskKey,
+    Format, GroupId, Machine, NodeId, Request, Step, TaskKey,
     archive::Archive,
-    format::{AddedToControl, AddedToMetadata, StoredLayout, damaged, unsupported},
+    format::{StoredLayout, damaged, unsupported},
     message::{Message, requests},
 };
 
@@ -315,8 +322,16 @@ pub struct ClusterMetadata {
     pub policy: Policy,
     /// Cluster time, followed at a limited pace. IDs and buckets expire by this alone.
     pub watermark: Option<Time>,
-    #[serde(skip)]
-    pub(crate) added: AddedToMetadata,
+    /// When the latest old copy was noticed that the cluster has gone on from.
+    pub(crate) copy_noticed_at: Option<Time>,
+    /// When the latest recovery of a lane or a shard was noticed.
+    pub(crate) recovery_noticed_at: Option<Time>,
+    /// The keys that repairs have given, since the last backup, to tasks which a backup had settled.
+    pub(crate) settled_anew: BTreeSet<TaskKey>,
+    /// The nodes that each moving group has been placed on since it was last settled, where that is known.
+    pub(crate) moves: BTreeMap<GroupId, BTreeSet<NodeId>>,
+    /// What a Helper knows of its moved tasks' Leaders, where their records do not say it all.
+    pub(crate) successions: BTreeMap<TaskKey, Succession>,
 }
 
 /// Control's state machine. It is empty until the cluster is founded.
@@ -330,7 +345,7 @@ pub(crate) struct Founded {
     pub batches: Batches,
     /// Holds the [results].
     pub archive: Archive,
-    pub ages: ages::Ages,
+    pub ages: Ages,
     /// The bodies that collectors get in place of these results' own, from format 6 on.
     pub second_copies: BTreeMap<ResultKey, bytes::Bytes>,
     pub invitations: BTreeMap<TokenHash, Time>,
@@ -344,21 +359,33 @@ pub(crate) struct Founded {
     pub last_pause_orders: BTreeMap<TaskKey, u64>,
     /// The nodes that hold the pending key.
     pub key_holders: BTreeSet<NodeId>,
-    pub holds: requests::Holds,
+    pub holds: Holds,
     /// The first task that the next step of the watermark [sweeps](sweep), from format 6 on.
     pub sweeps_from: TaskKey,
     pub demands: Demands,
-    pub latest_calls: guard::LatestCalls,
-    pub audit: audit::Audit,
-    pub timelines: restores::Timelines,
+    pub latest_calls: LatestCalls,
+    pub audit: Audit,
+    pub timelines: Timelines,
     /// The batches of each task that has a `batch_size`, from format 6 on.
-    pub selections: BTreeMap<TaskKey, selection::Selection>,
+    pub selections: BTreeMap<TaskKey, Selection>,
     /// The pieces so far of the snapshot that a new cluster is being restored from.
     pub restoring: Vec<bytes::Bytes>,
     /// The index of the entry being applied.
     pub index: u64,
-    #[serde(skip)]
-    pub added: AddedToControl,
+    /// The valid reports with which this Leader has tested its tasks' Helpers.
+    pub own_reports: BTreeMap<TaskKey, OwnReport>,
+    /// The public keys that each Helper has advertised, where a test needs them.
+    pub helper_configs: BTreeMap<PartnerKey, Vec<HelperConfig>>,
+    /// Each collector's token that a rotation has replaced.
+    pub replaced_tokens: BTreeSet<TokenHash>,
+    /// The version of the metadata that a backup must have reached.
+    pub backups_outdated_at: u64,
+    /// The epochs that the timeline no longer has.
+    pub early_epochs: EarlyEpochs,
+    /// The latest old copy that each partner has exposed, once the cluster has gone on from it.
+    pub exposed_copies: BTreeMap<PartnerKey, ExposedCopy>,
+    /// The latest restore of each cluster for which a task's sums were reset, before the one in the task's record.
+    pub generations: BTreeMap<TaskKey, BTreeMap<[u8; 8], Time>>,
 }
 
 impl Machine for Control {
@@ -489,20 +516,9 @@ impl Control {
         let first = NodeId(1);
         let metadata = ClusterMetadata {
             version: index.max(1),
-            format: Format::V1,
-            identity,
             admin_tokens: vec![admin_token],
-            grants: BTreeMap::new(),
-            lapsing: BTreeMap::new(),
-            authority,
             members: [(first, member)].into(),
-            pins: BTreeMap::new(),
             last_node: first,
-            placement: Placement::new(first),
-            copies: Copies::Three,
-            tasks: Table::default(),
-            deleted: Table::default(),
-            partners: Table::default(),
             keys: vec![Key {
                 id: 1,
                 secret: hpke_key,
@@ -511,22 +527,52 @@ impl Control {
                 since: None,
                 usage: KeyUsage::default(),
             }],
-            policy: Policy::default(),
-            founded_at: None,
-            backups: Backups::default(),
-            losses: Losses::default(),
             rotate_keys_every_secs: Some(Key::DEFAULT_ROTATION_SECS),
-            watermark: None,
-            added: Default::default(),
+            ..ClusterMetadata::empty(identity, authority, Placement::new(first))
         };
         self.0 = Some(Founded::new(metadata, index));
         true
     }
 }
 
+impl ClusterMetadata {
+    /// Metadata that holds nothing else.
+    pub(crate) fn empty(identity: Identity, authority: Authority, placement: Placement) -> Self {
+        Self {
+            version: 0,
+            format: Format::V1,
+            identity,
+            admin_tokens: Vec::new(),
+            grants: BTreeMap::new(),
+            lapsing: BTreeMap::new(),
+            authority,
+            members: BTreeMap::new(),
+            pins: BTreeMap::new(),
+            last_node: NodeId(0),
+            placement,
+            copies: Copies::Three,
+            tasks: Table::default(),
+            deleted: Table::default(),
+            partners: Table::default(),
+            keys: Vec::new(),
+            policy: Policy::default(),
+            founded_at: None,
+            backups: Backups::default(),
+            losses: Losses::default(),
+            rotate_keys_every_secs: None,
+            watermark: None,
+            copy_noticed_at: None,
+            recovery_noticed_at: None,
+            settled_anew: BTreeSet::new(),
+            moves: BTreeMap::new(),
+            successions: BTreeMap::new(),
+        }
+    }
+}
+
 impl Founded {
     /// A state that holds nothing but this metadata.
-    fn new(metadata: ClusterMetadata, index: u64) -> Self {
+    pub(crate) fn new(metadata: ClusterMetadata, index: u64) -> Self {
         Self {
             metadata,
             batches: Default::default(),
@@ -548,7 +594,13 @@ impl Founded {
             selections: BTreeMap::new(),
             restoring: Vec::new(),
             index,
-            added: Default::default(),
+            own_reports: Default::default(),
+            helper_configs: Default::default(),
+            replaced_tokens: Default::default(),
+            backups_outdated_at: Default::default(),
+            early_epochs: Default::default(),
+            exposed_copies: Default::default(),
+            generations: Default::default(),
         }
     }
 
@@ -562,13 +614,13 @@ impl Founded {
     /// Goes on to the next version, and makes the one-time changes that it brings.
     fn enter(&mut self, to: Format, pins: BTreeMap<NodeId, KeyPin>) {
         self.change_metadata().format = to;
-        if to == Format::V7 {
-            self.inherit_generations();
+        if to >= Format::V7 {
             // A backup is restored by the rules of its own format.
-            self.added.backups_outdated_at = self.metadata.version;
+            self.backups_outdated_at = self.metadata.version;
         }
         match to {
-            Format::V1 | Format::V3 | Format::V7 => {}
+            Format::V1 | Format::V3 | Format::V8 => {}
+            Format::V7 => self.inherit_generations(),
             Format::V6 => {
                 self.inherit_differences();
                 // Format 5 stores no revisions, so replicas that started from different checkpoints differ in them.

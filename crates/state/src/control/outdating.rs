@@ -37,7 +37,7 @@ impl Founded {
             || tasks.differences(&before.tasks).any(task_differs)
             || partners.differences(&before.partners).any(partner_differs)
         {
-            self.added.backups_outdated_at = self.change_metadata().version;
+            self.backups_outdated_at = self.change_metadata().version;
         }
     }
 }

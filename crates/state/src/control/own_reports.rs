@@ -81,16 +81,15 @@ impl Founded {
     fn note_own_report(&mut self, NoteOwnReport(task, new): NoteOwnReport) -> Option<OwnReport> {
         self.metadata.tasks.get(&task)?;
         let gives_way = |old: &OwnReport| old.is_counted == (old.id != new.id).then_some(false);
-        if self.added.own_reports.get(&task).is_none_or(gives_way) {
-            let doubted = self.added.own_reports.remove(&task).map_or(Vec::new(), |old| old.doubted);
-            self.added.own_reports.insert(task, OwnReport { doubted, ..new });
+        if self.own_reports.get(&task).is_none_or(gives_way) {
+            let doubted = self.own_reports.remove(&task).map_or(Vec::new(), |old| old.doubted);
+            self.own_reports.insert(task, OwnReport { doubted, ..new });
         }
         self.own_report(ReadOwnReport(task))
     }
 
     fn doubt_own_report(&mut self, DoubtOwnReport { task, id, gives_up }: DoubtOwnReport) {
-        let own =
-            self.added.own_reports.get_mut(&task).filter(|own| own.id == id && own.is_counted.is_none());
+        let own = self.own_reports.get_mut(&task).filter(|own| own.id == id && own.is_counted.is_none());
         let Some(OwnReport { time, offset, is_counted, doubted, .. }) = own else { return };
         doubted.retain(|it| it.id != id);
         let is_given_up = gives_up && doubted.iter().filter(|it| it.is_given_up).count() + 1 < MOST_DOUBTED;
@@ -101,6 +100,6 @@ impl Founded {
     }
 
     pub(super) fn own_report(&self, ReadOwnReport(task): ReadOwnReport) -> Option<OwnReport> {
-        self.added.own_reports.get(&task).cloned()
+        self.own_reports.get(&task).cloned()
     }
 }

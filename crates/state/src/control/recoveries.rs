@@ -41,7 +41,7 @@ impl ClusterMetadata {
     /// Whether the cluster is known to have gone on without some of its past, at `time` or later.
     pub fn has_gone_back_since(&self, time: Time) -> bool {
         let of_control = self.losses.dated.filter(|_| self.era() > 0).map(|(_, at)| at);
-        of_control.max(self.added.copy_noticed_at).max(self.added.recovery_noticed_at) >= Some(time)
+        of_control.max(self.copy_noticed_at).max(self.recovery_noticed_at) >= Some(time)
     }
 }
 
@@ -55,7 +55,7 @@ impl Founded {
         known.append(&mut counts);
         let now = self.no_earlier_than_watermark(now);
         if self.metadata.format.has(Capability::DatedRecoveries) {
-            let latest = &mut self.change_metadata().added.recovery_noticed_at;
+            let latest = &mut self.change_metadata().recovery_noticed_at;
             *latest = Some(now).max(*latest);
         }
         let selected = self.metadata.tasks.iter().filter(|(_, it)| it.settings.task.is_leader_selected());

@@ -123,7 +123,7 @@ impl Founded {
     }
 
     fn begin_epoch(&mut self, BeginEpoch { cluster, id }: BeginEpoch) {
-        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&mut self.added.early_epochs);
+        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&mut self.early_epochs);
         if early.is_some() {
             // Partners may have been told as much of the epoch that ends.
             self.timelines.own.note_lanes(self.metadata.placement.lanes().count());
@@ -134,7 +134,7 @@ impl Founded {
     fn hear_testimony(&mut self, HearTestimony { partner, testimony, now }: HearTestimony) {
         let Some(known) = self.metadata.partners.get(&partner).map(|it| it.showed_restore_at) else { return };
         let (own, mut recollection) = self.timeline(ReadTimeline(partner));
-        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&self.added.early_epochs);
+        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&self.early_epochs);
         recollection.hear(&own, early, &testimony, 1);
         if recollection.shows_loss() && known.is_none() {
             self.change_metadata().partners.get_mut(&partner).expect("it was just found").showed_restore_at =
@@ -181,7 +181,7 @@ impl Founded {
     ) -> impl Iterator<Item = (Option<TaskKey>, Time)> {
         let shown =
             partner.and_then(|key| Some((None, self.metadata.partners.get(&key)?.showed_restore_at?)));
-        let accepted = self.added.exposed_copies.values().map(|copy| (copy.last_task, copy.noticed_at));
+        let accepted = self.exposed_copies.values().map(|copy| (copy.last_task, copy.noticed_at));
         accepted.chain(shown).filter(|_| self.metadata.format.has(Capability::LossesByTask))
     }
 
@@ -195,12 +195,10 @@ impl Founded {
         let shown_at = record?.showed_restore_at.take()?;
         self.timelines.partners.entry(partner).and_modify(Recollection::give_up_loss);
         if self.metadata.format.has(Capability::LossesByTask) {
-            let known = &mut self.metadata.added.copy_noticed_at;
+            let known = &mut self.metadata.copy_noticed_at;
             *known = Some(shown_at).max(*known);
             let (epochs, last_task) = (self.timelines.own.epochs(), self.metadata.tasks.last_key_used());
-            self.added
-                .exposed_copies
-                .insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
+            self.exposed_copies.insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
         }
         Some(shown_at)
     }
@@ -214,7 +212,7 @@ impl Founded {
 
     /// Stops a task that moves between partners, if only the new one has exposed an old copy. It will not do so again.
     pub(super) fn stop_if_copy_was_missed(&mut self, task: TaskKey, from: PartnerKey, to: PartnerKey) {
-        let [known, exposed] = [from, to].map(|partner| self.added.exposed_copies.get(&partner));
+        let [known, exposed] = [from, to].map(|partner| self.exposed_copies.get(&partner));
         if let Some(&copy) = exposed.filter(|copy| Some(task) <= copy.last_task && copy.is_news_after(known))
         {
             self.stop_for_copy(task, copy.noticed_at);
@@ -224,10 +222,10 @@ impl Founded {
     /// An operator who drops reports for an old copy confirms it. The tasks of partners that could not tell have lost as much.
     fn stop_all_others(&mut self, copy: ExposedCopy) {
         let unaware = self.metadata.partners.iter().filter(|(key, partner)| {
-            partner.showed_restore_at.is_none() && copy.is_news_after(self.added.exposed_copies.get(key))
+            partner.showed_restore_at.is_none() && copy.is_news_after(self.exposed_copies.get(key))
         });
         for partner in Vec::from_iter(unaware.map(|(&key, _)| key)) {
-            self.added.exposed_copies.insert(partner, copy);
+            self.exposed_copies.insert(partner, copy);
             let older = self.tasks_of(partner).into_iter().filter(|&task| Some(task) <= copy.last_task);
             older.for_each(|task| self.stop_for_copy(task, copy.noticed_at));
         }
@@ -248,7 +246,7 @@ impl Founded {
             dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
             dap => self.drop_before(task, dap.bucket_of(time.plus(TaskSettings::MAX_LEAD_SECS)).next()),
         }
-        let exposed = self.added.exposed_copies.get(&self.metadata.tasks[&task].partner);
+        let exposed = self.exposed_copies.get(&self.metadata.tasks[&task].partner);
         exposed.copied().filter(|copy| copy.noticed_at == time)
     }
 }

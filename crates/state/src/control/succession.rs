@@ -149,12 +149,12 @@ impl ClusterMetadata {
 
     /// What this Leader has been told of a task's move to another.
     pub fn departure(&self, task: TaskKey) -> Option<Departure> {
-        self.added.successions.get(&task)?.departure
+        self.successions.get(&task)?.departure
     }
 
     /// All of a task's successors, the present one last.
     fn successors(&self, task: TaskKey) -> impl DoubleEndedIterator<Item = Successor> {
-        let earlier = self.added.successions.get(&task).into_iter().flat_map(|it| &it.earlier);
+        let earlier = self.successions.get(&task).into_iter().flat_map(|it| &it.earlier);
         earlier.copied().chain(self.successor(task))
     }
 
@@ -183,7 +183,7 @@ impl ClusterMetadata {
 
     /// The Leader that was the first to show `token` after a move.
     pub fn spender(&self, task: TaskKey, token: TokenHash) -> Option<LeaderId> {
-        self.added.successions.get(&task)?.spent_tokens.get(&token).copied()
+        self.successions.get(&task)?.spent_tokens.get(&token).copied()
     }
 
     /// Whether this `leader`'s jobs could pass for another's without its name. It may be given any of the task's tokens at any time,
@@ -200,28 +200,27 @@ impl ClusterMetadata {
 
     /// The task's tokens that are newer than its last move, the newest first.
     fn newer_tokens(&self, task: TaskKey) -> impl Iterator<Item = TokenHash> {
-        let shared = self.added.successions.get(&task).and_then(|it| it.shared_tokens.as_ref());
+        let shared = self.successions.get(&task).and_then(|it| it.shared_tokens.as_ref());
         let tokens = self.tokens(Bearer::Task(task)).iter().rev().copied();
         tokens.filter(move |token| shared.is_some_and(|shared| !shared.contains(token)))
     }
 
     /// Whether `token` is newer than the task's last move, and than any token that its successor has shown.
     pub fn lets_take_over(&self, task: TaskKey, token: TokenHash) -> bool {
-        let Some(Succession { spent_tokens, .. }) = self.added.successions.get(&task) else { return false };
+        let Some(Succession { spent_tokens, .. }) = self.successions.get(&task) else { return false };
         self.newer_tokens(task).take_while(|it| !spent_tokens.contains_key(it)).any(|it| it == token)
     }
 
     /// The time in which others led the task, if its successor has come back by a token, or has come late.
     pub fn absence(&self, task: TaskKey) -> Option<Range<Time>> {
-        Some(self.added.successions.get(&task)?.comeback?.left_at..self.successor(task)?.from)
+        Some(self.successions.get(&task)?.comeback?.left_at..self.successor(task)?.from)
     }
 
     /// Whether a Leader that the task moves from has been `restored` so late that a bucket of its own may have stayed open, and
     /// control has yet to hear of that.
     pub fn awaits_outgoing_restore(&self, task: TaskKey, restored: Generation) -> bool {
         let Some(end) = self.end_for(task, Some(LeaderId(restored.cluster))) else { return false };
-        let heard =
-            self.added.successions.get(&task).and_then(|it| it.outgoing_restores.get(&restored.cluster));
+        let heard = self.successions.get(&task).and_then(|it| it.outgoing_restores.get(&restored.cluster));
         self.format.has(Capability::LossesByTask)
             && self.tasks[&task].handshake.restores.is_news(restored)
             && heard < Some(&restored.since)
@@ -231,12 +230,12 @@ impl ClusterMetadata {
 
     /// Those of a task's resets that have spared some buckets.
     pub fn partial_resets(&self, task: TaskKey) -> Option<&PartialResets> {
-        Some(&self.added.successions.get(&task)?.resets).filter(|it| !it.0.is_empty())
+        Some(&self.successions.get(&task)?.resets).filter(|it| !it.0.is_empty())
     }
 
     /// Whether the `start` that a `leader` names is one that a later move has overtaken.
     pub fn is_overtaken(&self, task: TaskKey, leader: LeaderId, start: Option<Time>) -> bool {
-        let Some(Succession { earlier, comeback, .. }) = self.added.successions.get(&task) else {
+        let Some(Succession { earlier, comeback, .. }) = self.successions.get(&task) else {
             return false;
         };
         match self.end_for(task, Some(leader)) {
@@ -272,7 +271,7 @@ impl Founded {
             && self.metadata.successor(task).is_none_or(|it| it.id != successor.id)
         {
             self.note_successor(NoteSuccessor(task, Some(successor)));
-            let succession = self.change_metadata().added.successions.entry(task).or_default();
+            let succession = self.change_metadata().successions.entry(task).or_default();
             succession.comeback = Some(Comeback { left_at: old_start, old_start });
         }
     }
@@ -283,7 +282,7 @@ impl Founded {
             return;
         }
         let tokens = self.metadata.tokens(Bearer::Task(task)).to_vec();
-        let spent = &mut self.change_metadata().added.successions.entry(task).or_default().spent_tokens;
+        let spent = &mut self.change_metadata().successions.entry(task).or_default().spent_tokens;
         spent.retain(|token, _| tokens.contains(token));
         spent.insert(token, leader);
         let Some((left_at, next_edge)) = self.metadata.end_for(task, Some(leader)).zip(next_edge) else {
@@ -315,7 +314,7 @@ impl Founded {
             // The first one's start still ends the task for the Leader that is forgotten.
             all.remove(1);
         }
-        let successions = &mut self.change_metadata().added.successions;
+        let successions = &mut self.change_metadata().successions;
         let rest = successions.remove(&task).unwrap_or_default();
         let succession = Succession { earlier: all, shared_tokens, comeback, ..rest };
         if succession != Succession::default() {
@@ -331,14 +330,7 @@ impl Founded {
             && self.metadata.format.has(Capability::LossesByTask)
         {
             let reached = Interval { start: first, end: Bucket(u64::MAX) };
-            self.metadata
-                .added
-                .successions
-                .entry(task)
-                .or_default()
-                .resets
-                .0
-                .insert(closed.resets(), reached);
+            self.metadata.successions.entry(task).or_default().resets.0.insert(closed.resets(), reached);
         }
     }
 
@@ -352,14 +344,14 @@ impl Founded {
         let TaskRecord { settings, closed, .. } = self.change_task(task);
         let own = Interval { start: settings.task.bucket_of(start), end: settings.task.bucket_of(end) };
         let reset = (is_news && own.start < own.end && closed.reset()).then(|| (closed.resets(), own));
-        let succession = self.metadata.added.successions.entry(task).or_default();
+        let succession = self.metadata.successions.entry(task).or_default();
         succession.outgoing_restores.insert(restored.cluster, restored.since);
         succession.resets.0.extend(reset);
     }
 
     fn note_departure(&mut self, NoteDeparture(task, departure): NoteDeparture) {
         if self.metadata.tasks.contains_key(&task) && self.metadata.departure(task) != departure {
-            self.change_metadata().added.successions.entry(task).or_default().departure = departure;
+            self.change_metadata().successions.entry(task).or_default().departure = departure;
         }
     }
 
@@ -376,7 +368,7 @@ impl Founded {
         if !self.metadata.format.has(Capability::LossesByTask) {
             self.change_handshake(task, |it| it.successor = None);
         } else if self.metadata.successor(task).is_some() {
-            let succession = self.change_metadata().added.successions.entry(task).or_default();
+            let succession = self.change_metadata().successions.entry(task).or_default();
             succession.shared_tokens.get_or_insert_with(|| older.into());
         }
     }
@@ -388,7 +380,7 @@ impl Founded {
             metadata.tasks.get(&task).is_none_or(|record| record.partner.has_agreement())
                 && !metadata.tokens(Bearer::Task(task)).iter().any(|token| shared.contains(token))
         };
-        let all = metadata.added.successions.iter();
+        let all = metadata.successions.iter();
         let sole = all.filter(|(task, it)| it.shared_tokens.as_ref().is_some_and(|it| is_sole(**task, it)));
         for task in Vec::from_iter(sole.map(|(&task, _)| task)) {
             self.set_successors(task, Vec::new(), None, None);

@@ -479,7 +479,7 @@ impl Founded {
             self.metadata.partners.insert(record.partner, partner);
         }
         if self.metadata.has_settled(old_key) && self.metadata.format.has(Capability::ExactBackups) {
-            self.metadata.added.settled_anew.insert(key);
+            self.metadata.settled_anew.insert(key);
         }
         let mut closed = Closed::default();
         closed.expire_before(record.settings.expired_before(self.metadata.watermark.unwrap_or_default()));

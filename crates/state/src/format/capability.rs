@@ -128,4 +128,6 @@ capabilities! {
     WriteOffs: V7,
     /// Every node tells a lane's leader how much finished log it keeps.
     DeadLogCalls: V7,
+    /// All that release 0.8.0 stores or sends beyond 0.7.0.
+    Format8: V8,
 }

@@ -5,12 +5,14 @@ use std::io;
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    AddedToAggregates, AddedToControl, Format, append, decode,
+    Format, append, decode,
     v1::{aggregates::AggregatesV1, control::ControlV1, lane::LaneV1},
     v2::{aggregates::AggregatesV2, lane::LaneV2},
     v3::control::ControlV3,
     v4::{control::ControlV4, lane::LaneV4, shard::AccountsV4},
     v5::{aggregates::AccountsV5, control::ControlV5, lane::LaneV5},
+    v6::{aggregates::AccountsV6, control::ControlV6, lane::LaneV6},
+    v7::control::ControlV7,
 };
 use crate::{control::Control, lane::Lane, shard::Accounts};
 
@@ -21,8 +23,9 @@ pub fn save(state: &impl Checkpoint) -> Vec<u8> {
         Format::V1 | Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
             encode_as(Format::V5, &state.to_v5())
         }
-        Format::V6 => encode_as(Format::V6, state),
-        Format::V7 => encode_as(Format::V7, &(state, state.added())),
+        Format::V6 => encode_as(Format::V6, &state.to_v6()),
+        Format::V7 => encode_as(Format::V7, &state.to_v7()),
+        Format::V8 => encode_as(Format::V8, state),
     }
 }
 
@@ -47,13 +50,14 @@ pub fn load<T: Checkpoint>(bytes: &[u8]) -> io::Result<T> {
         (Format::V3, rest) => decode(rest).map(T::v3_to_v4),
         (Format::V4, rest) => decode(rest),
         (Format::V5, rest) => return decode(rest).map(T::from_v5),
-        (Format::V6, rest) => return decode(rest),
-        (Format::V7, rest) => return decode(rest).map(|(state, added)| T::with_added(state, added)),
+        (Format::V6, rest) => return decode(rest).map(T::from_v6),
+        (Format::V7, rest) => return decode(rest).map(T::from_v7),
+        (Format::V8, rest) => return decode(rest),
     };
     v4.map(T::v4_to_v5).map(T::from_v5)
 }
 
-/// A state with a layout for each version. That of version 6 is its own fields.
+/// A state with a layout for each version. That of the latest is its own fields.
 pub trait Checkpoint: Serialize + DeserializeOwned {
     /// Its layout in version 1.
     type V1: DeserializeOwned;
@@ -65,13 +69,11 @@ pub trait Checkpoint: Serialize + DeserializeOwned {
     type V4: DeserializeOwned;
     /// Its layout in version 5.
     type V5: Serialize + DeserializeOwned;
-    /// What version 7 stores after the layout of version 6.
-    type Added: Serialize + DeserializeOwned;
+    /// Its layout in version 6.
+    type V6: Serialize + DeserializeOwned;
+    /// Its layout in version 7.
+    type V7: Serialize + DeserializeOwned;
 
-    /// The part of the state that its own fields' layout skips.
-    fn added(&self) -> Self::Added;
-    /// Puts that part back.
-    fn with_added(self, added: Self::Added) -> Self;
     /// The version that the group has switched to.
     fn format(&self) -> Format;
     /// Converts a checkpoint of version 1 to the next layout.
@@ -86,6 +88,14 @@ pub trait Checkpoint: Serialize + DeserializeOwned {
     fn from_v5(stored: Self::V5) -> Self;
     /// The same state in version 5's layout. It is called only before the switch, so nothing is lost.
     fn to_v5(&self) -> Self::V5;
+    /// The state that a checkpoint of version 6 holds.
+    fn from_v6(stored: Self::V6) -> Self;
+    /// The same state in version 6's layout.
+    fn to_v6(&self) -> Self::V6;
+    /// The state that a checkpoint of version 7 holds.
+    fn from_v7(stored: Self::V7) -> Self;
+    /// The same state in version 7's layout.
+    fn to_v7(&self) -> Self::V7;
     /// Drops what its version's own layout has no place for. That depends on which checkpoint it was loaded from.
     fn forget_unstored(&mut self) {}
 }
@@ -96,18 +106,8 @@ impl Checkpoint for Control {
     type V3 = Option<ControlV3>;
     type V4 = Option<ControlV4>;
     type V5 = Option<ControlV5>;
-    type Added = AddedToControl;
-
-    fn added(&self) -> Self::Added {
-        self.0.as_ref().map(|state| state.added.clone()).unwrap_or_default()
-    }
-
-    fn with_added(mut self, added: Self::Added) -> Self {
-        if let Some(state) = &mut self.0 {
-            state.added = added;
-        }
-        self
-    }
+    type V6 = Option<ControlV6>;
+    type V7 = ControlV7;
 
     fn format(&self) -> Format {
         self.0.as_ref().map_or(Format::V1, |state| state.metadata.format)
@@ -137,6 +137,22 @@ impl Checkpoint for Control {
         self.0.clone().map(Into::into)
     }
 
+    fn from_v6(stored: Self::V6) -> Self {
+        Self(stored.map(Into::into))
+    }
+
+    fn to_v6(&self) -> Self::V6 {
+        self.0.clone().map(Into::into)
+    }
+
+    fn from_v7(stored: Self::V7) -> Self {
+        Self(stored.into())
+    }
+
+    fn to_v7(&self) -> Self::V7 {
+        self.0.clone().map(Into::into).unwrap_or_default()
+    }
+
     fn forget_unstored(&mut self) {
         if let Some(state) = self.0.as_mut().filter(|state| state.metadata.format == Format::V1) {
             state.batches.enter_v2();
@@ -150,16 +166,8 @@ impl Checkpoint for Lane {
     type V3 = Self::V4;
     type V4 = LaneV4;
     type V5 = LaneV5;
-    type Added = AddedToAggregates;
-
-    fn added(&self) -> Self::Added {
-        self.aggregates.added.clone()
-    }
-
-    fn with_added(mut self, added: Self::Added) -> Self {
-        self.aggregates.added = added;
-        self
-    }
+    type V6 = LaneV6;
+    type V7 = Self::V6;
 
     fn format(&self) -> Format {
         self.aggregates.format
@@ -188,6 +196,22 @@ impl Checkpoint for Lane {
     fn to_v5(&self) -> Self::V5 {
         self.clone().into()
     }
+
+    fn from_v6(stored: Self::V6) -> Self {
+        stored.into()
+    }
+
+    fn to_v6(&self) -> Self::V6 {
+        self.clone().into()
+    }
+
+    fn from_v7(stored: Self::V7) -> Self {
+        Self::from_v6(stored)
+    }
+
+    fn to_v7(&self) -> Self::V7 {
+        self.to_v6()
+    }
 }
 
 impl Checkpoint for Accounts {
@@ -196,16 +220,8 @@ impl Checkpoint for Accounts {
     type V3 = Self::V4;
     type V4 = AccountsV4;
     type V5 = AccountsV5;
-    type Added = AddedToAggregates;
-
-    fn added(&self) -> Self::Added {
-        self.0.added.clone()
-    }
-
-    fn with_added(mut self, added: Self::Added) -> Self {
-        self.0.added = added;
-        self
-    }
+    type V6 = AccountsV6;
+    type V7 = Self::V6;
 
     fn format(&self) -> Format {
         self.0.format
@@ -234,6 +250,22 @@ impl Checkpoint for Accounts {
     fn to_v5(&self) -> Self::V5 {
         AccountsV5(self.0.clone().into(), self.1.clone())
     }
+
+    fn from_v6(stored: Self::V6) -> Self {
+        Self(stored.0.into(), stored.1)
+    }
+
+    fn to_v6(&self) -> Self::V6 {
+        AccountsV6(self.0.clone().into(), self.1.clone())
+    }
+
+    fn from_v7(stored: Self::V7) -> Self {
+        Self::from_v6(stored)
+    }
+
+    fn to_v7(&self) -> Self::V7 {
+        self.to_v6()
+    }
 }
 
 /// A state, followed by something whose layout is the same in every version.
@@ -243,16 +275,8 @@ impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for 
     type V3 = (T::V3, Extra);
     type V4 = (T::V4, Extra);
     type V5 = (T::V5, Extra);
-    type Added = T::Added;
-
-    fn added(&self) -> Self::Added {
-        self.0.added()
-    }
-
-    fn with_added(mut self, added: Self::Added) -> Self {
-        self.0 = self.0.with_added(added);
-        self
-    }
+    type V6 = (T::V6, Extra);
+    type V7 = (T::V7, Extra);
 
     fn format(&self) -> Format {
         self.0.format()
@@ -280,5 +304,21 @@ impl<T: Checkpoint, Extra: Clone + Serialize + DeserializeOwned> Checkpoint for 
 
     fn to_v5(&self) -> Self::V5 {
         (self.0.to_v5(), self.1.clone())
+    }
+
+    fn from_v6(stored: Self::V6) -> Self {
+        (T::from_v6(stored.0), stored.1)
+    }
+
+    fn to_v6(&self) -> Self::V6 {
+        (self.0.to_v6(), self.1.clone())
+    }
+
+    fn from_v7(stored: Self::V7) -> Self {
+        (T::from_v7(stored.0), stored.1)
+    }
+
+    fn to_v7(&self) -> Self::V7 {
+        (self.0.to_v7(), self.1.clone())
     }
 }

@@ -13,7 +13,7 @@ use serde::{
 
 use super::{
     Format, v1::metadata::MetadataV1, v2::metadata::MetadataV2, v3::metadata::MetadataV3,
-    v4::metadata::MetadataV4, v5::metadata::MetadataV5,
+    v4::metadata::MetadataV4, v5::metadata::MetadataV5, v6::metadata::MetadataV6, v7::metadata::MetadataV7,
 };
 use crate::control::ClusterMetadata;
 
@@ -31,8 +31,9 @@ impl Serialize for ClusterMetadata {
             Format::V1 | Format::V2 | Format::V3 | Format::V4 | Format::V5 => {
                 (0_u64, 0_u64, Format::V5, MetadataV5::from(self.clone())).serialize(to)
             }
-            Format::V6 => (0_u64, 0_u64, Format::V6, LatestRef(self)).serialize(to),
-            Format::V7 => (0_u64, 0_u64, Format::V7, (LatestRef(self), &self.added)).serialize(to),
+            Format::V6 => (0_u64, 0_u64, Format::V6, MetadataV6::from(self.clone())).serialize(to),
+            Format::V7 => (0_u64, 0_u64, Format::V7, MetadataV7::from(self.clone())).serialize(to),
+            Format::V8 => (0_u64, 0_u64, Format::V8, LatestRef(self)).serialize(to),
         }
     }
 }
@@ -64,10 +65,9 @@ impl<'de> Visitor<'de> for AnyLayout {
             Format::V3 => next(&mut parts).map(from_v3),
             Format::V4 => next(&mut parts).map(from_v4),
             Format::V5 => next::<MetadataV5, _>(&mut parts).map(Into::into),
-            Format::V6 => next(&mut parts).map(|Latest(metadata)| metadata),
-            Format::V7 => {
-                next(&mut parts).map(|(Latest(metadata), added)| ClusterMetadata { added, ..metadata })
-            }
+            Format::V6 => next::<MetadataV6, _>(&mut parts).map(Into::into),
+            Format::V7 => next::<MetadataV7, _>(&mut parts).map(Into::into),
+            Format::V8 => next(&mut parts).map(|Latest(metadata)| metadata),
         }
     }
 }

@@ -9,7 +9,6 @@
 //! [`Format::OLDEST_SERVED`] on, which means that it writes them. It only *reads* older ones, and raises such a cluster a step at a
 //! time before it takes any work.
 
-mod added;
 mod capability;
 mod checkpoint;
 mod metadata;
@@ -19,20 +18,18 @@ mod v2;
 mod v3;
 mod v4;
 mod v5;
+mod v6;
+mod v7;
 
 use std::{fmt, io};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-pub(crate) use self::{
-    added::{AddedToAggregates, AddedToControl, AddedToMetadata},
-    stored::StoredLayout,
-    v5::task::AsSettingsV5,
-};
 pub use self::{
     capability::Capability,
     checkpoint::{Checkpoint, comparable, load, save},
 };
+pub(crate) use self::{stored::StoredLayout, v5::task::AsSettingsV5};
 
 /// A format version. It is the first byte of every request and checkpoint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,19 +48,22 @@ pub enum Format {
     V5 = 5,
     /// That of release 0.6.0.
     V6 = 6,
-    /// What this build adds.
+    /// That of release 0.7.0.
     V7 = 7,
+    /// What this build adds.
+    V8 = 8,
 }
 
 impl Format {
     /// The newest version that this build reads.
-    pub const LATEST: Self = Self::V7;
+    pub const LATEST: Self = Self::V8;
     /// The last release's version.
-    pub const PREVIOUS: Self = Self::V6;
+    pub const PREVIOUS: Self = Self::V7;
     /// The oldest version at which a cluster takes work.
     pub const OLDEST_SERVED: Self = Self::V5;
     /// Every version, the oldest first.
-    pub const ALL: [Self; 7] = [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6, Self::V7];
+    pub const ALL: [Self; 8] =
+        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6, Self::V7, Self::V8];
 
     /// Whether a cluster or a group at this version has `capability`.
     pub fn has(self, capability: Capability) -> bool {

@@ -48,27 +48,14 @@ impl From<Founded> for ControlV5 {
 impl From<ControlV5> for Founded {
     fn from(stored: ControlV5) -> Self {
         let mut live = Self {
-            metadata: stored.metadata,
             batches: stored.batches,
-            archive: Default::default(),
-            ages: Default::default(),
-            second_copies: BTreeMap::new(),
             invitations: stored.invitations,
-            invitations_dated: None,
             rotated_at: stored.rotated_at,
             retried: stored.retried,
             last_pause_orders: stored.last_pause_orders,
             key_holders: stored.key_holders,
             holds: stored.holds,
-            sweeps_from: TaskKey(0),
-            demands: BTreeMap::new(),
-            latest_calls: Default::default(),
-            audit: Default::default(),
-            timelines: Default::default(),
-            selections: BTreeMap::new(),
-            restoring: Vec::new(),
-            index: stored.index,
-            added: Default::default(),
+            ..Self::new(stored.metadata, stored.index)
         };
         for (key, batch) in std::mem::take(&mut live.batches.batches) {
             match batch {

@@ -71,27 +71,18 @@ impl From<MetadataV5> for ClusterMetadata {
         Self {
             version: stored.version,
             format: stored.format,
-            identity: stored.identity,
             admin_tokens: stored.admin_tokens,
-            grants: BTreeMap::new(),
             lapsing: stored.lapsing,
-            authority: stored.authority,
             members: stored.members,
             pins: stored.pins,
             last_node: stored.last_node,
-            placement: stored.placement,
-            copies: Default::default(),
             tasks: tasks.into_iter().collect(),
-            deleted: Default::default(),
             partners: partners.into_iter().collect(),
             keys: stored.keys,
-            founded_at: None,
-            backups: Default::default(),
-            losses: Default::default(),
             rotate_keys_every_secs: stored.rotate_keys_every_secs,
             policy: stored.policy,
             watermark: stored.watermark,
-            added: Default::default(),
+            ..Self::empty(stored.identity, stored.authority, stored.placement)
         }
     }
 }
