@@ -54,6 +54,7 @@ def serve(certificate):
     Node.options = lambda node: [*options(node), *certificate(node)]
 
 
+@setting_up()
 def working_pair(issuer, *chain):
     """Two clusters that have counted an hour. The Leader trusts the system's authorities, and knows the Helper's first node."""
     leader = Cluster("leader", 3, shards=1)

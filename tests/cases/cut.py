@@ -5,6 +5,7 @@ from rig import *
 
 def kill_after(file, delay, *args):
     """Runs a command, and kills it `delay` seconds after `file` appears. Returns whether the file is left."""
+    set_up_ends()
     child = spawn(*args)
     while child.poll() is None and not file.exists():
         pass

@@ -8,6 +8,7 @@ FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 
 
 class Disk:
+    @setting_up()
     def __init__(self, node):
         image = WORK / f"{node.name}.img"
         node.kill(signal.SIGINT)
@@ -23,6 +24,7 @@ class Disk:
         node.start()
 
     def hang(self):
+        set_up_ends()
         fcntl.ioctl(self.handle, FIFREEZE, 0)
 
     def thaw(self):

@@ -38,6 +38,7 @@ def problems(cluster, most=3, width=330):
 
 
 def power_off(nodes):
+    set_up_ends()
     for node in nodes:
         if node.is_up():
             node.child.kill()
@@ -99,6 +100,7 @@ class WallClock:
             node.start()
 
     def set_ahead(self, seconds):
+        set_up_ends()
         with open(self.file, "r+b") as file:
             file.write(struct.pack("q", seconds))
 
@@ -106,6 +108,7 @@ class WallClock:
 class Volume:
     """An ext4 file system of its own for a node's data. Call `own_mounts` first. It needs root."""
 
+    @setting_up()
     def __init__(self, node, size="4G"):
         self.node, self.image = node, WORK / f"{node.name}.img"
         node.kill(signal.SIGINT)
@@ -120,6 +123,7 @@ class Volume:
 
     def lose_power(self):
         """What has not been synced is dropped, as at a power cut."""
+        set_up_ends()
         handle = os.open(self.node.data, os.O_RDONLY)
         fcntl.ioctl(handle, 0x8004587D, struct.pack("I", 2))
         os.close(handle)

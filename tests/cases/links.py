@@ -11,6 +11,7 @@ class Relay:
     next bytes for, or None to break the connection.
     """
 
+    @setting_up()
     def __init__(self, node, delay_of=lambda inode: lambda: 0):
         config = pathlib.Path(node["config"])
         text = config.read_text()
@@ -28,6 +29,7 @@ class Relay:
         threading.Thread(target=self.accept, args=(listener,), daemon=True).start()
 
     def close(self):
+        set_up_ends()
         while self.sockets:
             with contextlib.suppress(OSError), self.sockets.pop() as one:
                 one.shutdown(socket.SHUT_RDWR)
