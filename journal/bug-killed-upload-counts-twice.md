@@ -17,3 +17,6 @@ printed, the retry counts once.
 
 **Test.** `tests/cases/killed-upload-counts-twice`, expected to fail. `upload-killed-as-it-ends` shows that kills at the
 earlier calls on files are safe, and so are those options.
+
+**Since [tickets](upload-tickets.md).** With `--ticket`, or the option that a plain run prints, the retry counts once, and the case passes. A plain
+rerun is still a new upload, for the reason above. That is `--plain`, which is expected to fail.

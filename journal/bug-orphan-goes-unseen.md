@@ -1,4 +1,4 @@
-# Partly open: a retry beside a running orphan still counted twice
+# A retry beside a running orphan still counted twice
 
 **Found by** a model tester, who tried to break the fix of `orphaned-upload-counts-twice`.
 
@@ -13,3 +13,5 @@ before the upload had its input, or if `timeout` stood between them.
 script whose terminal has closed.
 
 **Test.** `tests/cases/orphan-goes-unseen`. With `--wrapped` it is expected to fail.
+
+**Fixed by [tickets](upload-tickets.md),** which look at no process. `--wrapped` passes.

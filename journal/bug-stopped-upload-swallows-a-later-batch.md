@@ -17,3 +17,6 @@ A fix to try: when other lines come from that path, keep the state but mark it a
 [the old bug](bug-file-set-aside-counts-twice.md) was worse: it gave a wrong total to a user who retried as advised.
 
 **Test.** The tester's case, expected to fail.
+
+**Fixed by [tickets](upload-tickets.md).** No command is taken for a retry unless it names the ticket. The batches of 50 and 40 are refused, and with
+`--new` all four count.

@@ -1,7 +1,6 @@
 //! Ending a command's work on a signal, so that the command can clean up.
 
 use std::{
-    fs::File,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -39,11 +38,10 @@ pub(crate) fn take_over(kinds: &[SignalKind]) {
     }
 }
 
-/// Sets `flag`, and writes a byte to `file`, on each signal that ends [`interruptible`] work.
-pub(crate) fn note_ending(flag: &Arc<AtomicBool>, file: &File) -> Result<()> {
+/// Sets `flag` on each signal that ends [`interruptible`] work.
+pub(crate) fn note_ending(flag: &Arc<AtomicBool>) -> Result<()> {
     for kind in ENDING.into_iter().filter(|&kind| !is_ignored(kind)) {
         signal_hook::flag::register(kind.as_raw_value(), flag.clone())?;
-        signal_hook::low_level::pipe::register(kind.as_raw_value(), file.try_clone()?)?;
     }
     Ok(())
 }

@@ -3,34 +3,32 @@
 mod input;
 mod lines;
 mod measurement;
-mod process;
+mod released;
 mod resume;
+mod state;
 mod steady;
 mod stream;
 mod tally;
-mod unfinished;
+mod ticket;
+mod unnamed;
 mod value;
 
 use std::{path::PathBuf, time::Duration};
 
 use admin::files::{self, Access};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use client::{Client, Relay, SavedKeys};
 use dap::{Task, Time};
 
-use self::{
-    input::Input,
-    resume::{Origin, Selection},
-    tally::Tally,
-    unfinished::{State, Unfinished},
-};
+use self::{input::Input, lines::Lines, state::State, tally::Tally, ticket::Ticket};
 use super::{Source, StateDir, trusting};
-use crate::{print::say, times};
+use crate::{
+    print::{self, say},
+    times,
+};
 
-/// Upload measurements, one report each. If it fails, run it again: each line counts once.
+/// Upload measurements, one report each. With --ticket it can be run again, and each line counts once.
 #[derive(clap::Args)]
-// To resume, options are added to the command that was stopped.
-#[command(args_override_self = true)]
 pub(crate) struct Args {
     #[command(flatten)]
     source: Source,
@@ -44,15 +42,20 @@ pub(crate) struct Args {
     notation: value::Notation,
     /// Read the measurements from a file, one a line; - is standard input
     #[arg(long, value_name = "FILE")]
-    input: Vec<PathBuf>,
-    /// Send only these lines, such as 3-7,12,500-. An upload says what to give here to resume it without its
-    /// saved state
+    input: Option<PathBuf>,
+    /// Send only these lines, such as 3-7,12,500-
     #[arg(long, value_name = "RANGES", default_value = "1-")]
-    lines: Vec<Selection>,
+    lines: Lines,
     /// When they were measured: RFC 3339, Unix seconds or "2h ago". A resumed upload keeps its time
-    #[arg(long, value_name = "TIME", value_parser = typed_time, default_value = "now")]
-    at: Vec<(Time, String)>,
-    /// How long a request is sent again while it has no outcome
+    #[arg(long, value_name = "TIME", value_parser = typed_time, default_value = state::NOW)]
+    at: (Time, String),
+    /// The file that stands for this upload, which the first run makes. All runs under it together count each line once
+    #[arg(long, value_name = "FILE")]
+    ticket: Option<PathBuf>,
+    /// This is a new upload, even if an unfinished one has the same measurements. --ticket overrides it
+    #[arg(long)]
+    new: bool,
+    /// How long a request is sent again while it has no outcome, and another run under the ticket is awaited
     #[arg(long, value_name = "SPAN", value_parser = files::duration::parse, default_value = "30s")]
     timeout: Duration,
     /// Where the operators' keys are saved between runs [default: D/client-keys with --dir, or ~/.cache/splitsum]
@@ -79,27 +82,7 @@ fn typed_time(text: &str) -> Result<(Time, String), String> {
     Ok((times::parse(text).map_err(|error| error.to_string())?, text.into()))
 }
 
-impl Args {
-    /// The lines to send, and their origin. Only the options for resuming may replace earlier ones, since any other
-    /// repeat would leave measurements out, or in another bucket, without a word.
-    fn selection(&self) -> Result<(&Selection, Origin)> {
-        ensure!(self.input.len() <= 1, "--input takes one file: run the command once for each");
-        let last = self.lines.last().expect("it has a default");
-        let Some(origin) = last.origin else {
-            ensure!(self.lines.len() == 1, "give --lines once, with commas between its ranges");
-            ensure!(self.at.len() == 1, "give --at once: all of an upload's reports have one time");
-            return Ok((last, Origin::fresh(self.at[0].0)));
-        };
-        let is_same = |earlier: &Selection| earlier.origin.is_none_or(|other| other == origin);
-        ensure!(self.lines.iter().all(is_same), "--lines names two uploads: resume one at a time");
-        Ok((last, origin))
-    }
-}
-
 pub(crate) async fn run(args: Args) -> Result<()> {
-    // The parent may go while the input or the keys are awaited.
-    process::Process::own();
-    let (selection, origin) = args.selection()?;
     let mut client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
     client = client.with_leader(args.source.leader_traits()?);
     if let Some(url) = &args.relay {
@@ -111,42 +94,46 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         client = client.through(relay);
     }
     let vdaf = client.task().vdaf;
-    let input = args
-        .input
-        .first()
-        .map_or_else(|| Ok(Input::of_arguments(&args.measurements)), |path| Input::open(path))?;
+    let input =
+        args.input.as_deref().map_or_else(|| Ok(Input::of_arguments(&args.measurements)), Input::open)?;
     let input = input.with_values(args.notation.of(client.task())?);
     // Every line is checked before any is sent, so that a slip does not leave half a file uploaded.
-    let digest = input.digest(vdaf, &selection.lines, u64::MAX)?;
-    ensure!(digest.count > 0, "there is no measurement to upload");
+    let asked = State::new(client.task(), &input, args.lines.clone(), args.at.clone())?;
     let mut cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
-    let left = &mut selection.lines.clone();
-    let upload = async {
+    let what = (client.task(), &input);
+    let mut ticket = match &args.ticket {
+        Some(path) => Ticket::named(path, asked, what, args.timeout).await?,
+        None => unnamed::begin(&args.state.folder(&args.source)?, asked, what, args.new).await?,
+    };
+    let (origin, left, mut total) =
+        (ticket.state.origin, &ticket.state.lines_left(), ticket.state.digest.count);
+    if ticket.is_resumed {
+        say!("resuming the upload for {}", print::time(origin.at));
+        total = input.digest(vdaf, left, u64::MAX)?.count;
+    }
+    if total == 0 {
+        return Tally::new(left, total, ticket, args.json).finish();
+    }
+    let prepared = async {
         if args.relay.is_some() {
             // The Leader can delay any later reply until this run is killed, and the next would ask it for this key again.
             client.fetch_gateway_key().await?;
             cache.save(&client).await;
         }
         client.sharder().await?;
-        cache.save(&client).await;
-        let (selected, mut total) = (selection.lines.clone(), digest.count);
-        let state = State::new(origin, args.at[0].1.clone(), selected, digest);
-        let (folder, is_named) = (args.state.folder(&args.source)?, selection.origin.is_some());
-        let upload = Unfinished::begin(&folder, client.task(), &input, state, is_named).await?;
-        let (origin, left) = (upload.state.origin, left);
-        if let Some(accepted) = &upload.state.accepted {
-            *left = selection.lines.clone().without(accepted);
-            total = input.digest(vdaf, left, u64::MAX)?.count;
-        }
-        let mut tally = Tally::new(left, total, upload, args.json);
-        tally.say_how_to_resume();
-        stream::upload(&client, input.read(vdaf, left).take(total as usize), origin, &mut tally).await?;
-        anyhow::Ok(tally)
+        ticket.begin()
     };
-    let tally = upload.await;
+    let prepared = prepared.await;
     cache.save(&client).await;
-    tally?.finish().await
+    prepared.inspect_err(|_| ticket.note_unsent())?;
+    if !ticket.is_named {
+        say!("if killed, {}", ticket.run_again());
+    }
+    let mut tally = Tally::new(left, total, ticket, args.json);
+    let sent = stream::upload(&client, input.read(vdaf, left).take(total as usize), origin, &mut tally).await;
+    cache.save(&client).await;
+    sent.and_then(|()| tally.finish())
 }
 
 /// The file in which the operators' keys for one task are kept between runs.

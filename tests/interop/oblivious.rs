@@ -251,9 +251,10 @@ async fn upload_goes_through_a_relay_and_fetches_the_gateways_key_anew_only_when
         eventually("the node has closed it", async || gateway.ask_bytes(&[]).await.is_err()).await;
     }
     for name in names {
-        fails(dir, &line(name, " --gateway-keys gateway.keys"), &["none of the gateway's keys"]).await;
-        fails(dir, &line(name, " --timeout 2s"), &["start without saved keys"]).await;
-        succeeds(dir, &line(name, " --key-cache empty")).await;
+        let again = |more: &str| line(name, &format!(" --ticket {name}.ticket {more}"));
+        fails(dir, &again("--gateway-keys gateway.keys"), &["none of the gateway's keys"]).await;
+        fails(dir, &again("--timeout 2s"), &["start without saved keys"]).await;
+        succeeds(dir, &again("--key-cache empty")).await;
         let hour = Interval::of(clusters.local.task(name).unwrap().bucket_of(clusters.time));
         let batch = clusters.local.collector(name).unwrap().collect(hour, PATIENCE).await.unwrap();
         assert_eq!((batch.count, batch.totals[5]), (120, 120));

@@ -29,9 +29,12 @@ fn task(name: &str, draft: u8) -> String {
 }
 
 /// Stops an upload once some of it is stored, with a `signal` or else by killing the whole Leader, and resumes it.
-/// Unless the second run `has_state`, it is given the options that the first has printed.
-async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Option<Signal>, has_state: bool) {
-    let line = format!("upload --dir . {task} --at {} --input lines.txt", clusters.time.0);
+/// Unless both runs name a ticket, the second is given the one that the first has printed.
+async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Option<Signal>, has_ticket: bool) {
+    let mut line = format!("upload --dir . {task} --at {} --input lines.txt", clusters.time.0);
+    if has_ticket {
+        line += &format!(" --ticket {task}.ticket");
+    }
     let patience = if signal.is_some() { "30s" } else { "2s" };
     let mut upload =
         tokio::process::Command::from(command(clusters.dir(), &format!("{line} --timeout {patience}")));
@@ -51,10 +54,11 @@ async fn stop_and_resume(clusters: &Clusters, task: &str, signal: Option<Signal>
             .unwrap();
     }
 
-    let advice = said.lines().last().unwrap();
-    let options =
-        advice.split('`').nth(1).unwrap_or_else(|| panic!("it has not said how to resume:\n{said}"));
-    let again = if has_state { line } else { format!("{line} {options} --state elsewhere") };
+    let option = || {
+        let advice = said.lines().last().and_then(|advice| advice.split('`').nth(1));
+        advice.unwrap_or_else(|| panic!("it has not said how to resume:\n{said}"))
+    };
+    let again = if has_ticket { line } else { format!("{line} {} --state elsewhere", option()) };
     succeeds(clusters.dir(), &again).await;
     assert_eq!(clusters.collect(task).await.totals, [(LINES / BUCKETS) as i128; BUCKETS], "{said}");
 }
@@ -74,8 +78,8 @@ async fn an_upload_that_is_stopped_and_resumed_counts_every_line_once() {
         Clusters::start(&serving(&cases.map(|(name, draft, ..)| task(name, draft)).concat())).await;
     let text: String = (1..=LINES).map(|line| format!("{}\n", bucket_of(line))).collect();
     fs::write(clusters.dir().join("lines.txt"), text).unwrap();
-    for (name, _, signal, has_state) in cases {
-        stop_and_resume(&clusters, name, signal, has_state).await;
+    for (name, _, signal, has_ticket) in cases {
+        stop_and_resume(&clusters, name, signal, has_ticket).await;
     }
 }
 
@@ -85,13 +89,14 @@ async fn an_upload_that_is_stopped_and_resumed_counts_every_line_once() {
 async fn lines_that_are_resumed_without_their_time_do_not_count_again_in_another_bucket() {
     let clusters = Clusters::start(&serving(&task("a", 18))).await;
     fs::write(clusters.dir().join("lines.txt"), "0\n".repeat(LINES / 10)).unwrap();
-    let line = "upload --dir . a --input lines.txt";
-    let first = run(clusters.dir(), &format!("{line} --at {}", clusters.time.0)).await;
-    // Its note covers every line, and is all that an upload leaves if it is killed and loses its state.
-    let said = String::from_utf8(first.stderr).unwrap();
-    let lines = said.split('`').nth(1).unwrap().split(' ').next_back().unwrap();
+    let (line, ticket) =
+        ("upload --dir . a --input lines.txt --ticket ticket", clusters.dir().join("ticket"));
+    succeeds(clusters.dir(), &format!("{line} --at {}", clusters.time.0)).await;
+    // This is all that an upload leaves if it is killed before it has saved its progress.
+    let saved = fs::read_to_string(&ticket).unwrap();
+    fs::write(&ticket, &saved[..saved.find(r#""accepted":""#).unwrap()]).unwrap();
     assert_eq!(clusters.collect("a").await.totals[0], (LINES / 10) as i128);
-    let resumed = run(clusters.dir(), &format!("{line} --lines {lines} --json")).await;
+    let resumed = run(clusters.dir(), &format!("{line} --json")).await;
     let outcomes: Vec<serde_json::Value> = serde_json::from_slice(&resumed.stdout).unwrap();
     assert_eq!((resumed.status.code(), outcomes.len()), (Some(1), LINES / 10));
     let said = String::from_utf8(resumed.stderr).unwrap();
@@ -117,6 +122,6 @@ async fn the_shortest_upload_says_how_to_resume_and_a_full_output_does_not_fail_
     let first = upload.wait_with_output().await.unwrap();
     let said = String::from_utf8(first.stderr).unwrap();
     assert!(first.status.success(), "{said}");
-    succeeds(clusters.dir(), &format!("{line} {}", said.split('`').nth(1).unwrap())).await;
+    fails(clusters.dir(), &format!("{line} {}", said.split('`').nth(1).unwrap()), &["it succeeded"]).await;
     assert_eq!(clusters.collect("a").await.count, 3);
 }

@@ -1,7 +1,6 @@
 //! Where the measurements come from. They are read twice: once to check them all, and once to send them.
 
 use std::{
-    collections::BTreeSet,
     ffi::OsString,
     fs::{File, Metadata},
     io::{BufRead, BufReader, BufWriter, Cursor, Read, Write},
@@ -31,7 +30,7 @@ pub(super) struct Input {
     values: Option<Values>,
 }
 
-/// What a later run of the same command would read again.
+/// Where the measurements come from. [Old tickets' names](super::released) have a hash of it, so its JSON must not change.
 #[derive(Serialize)]
 pub(super) enum Supply {
     /// A regular file, by its absolute path.
@@ -102,22 +101,6 @@ impl Input {
             (count, last_line) = (count + 1, line);
         }
         Ok(Digest { count, last_line, hash: hasher.into_inner()?.finalize().to_string() })
-    }
-
-    /// Whether the first `count` measurements on the `selected` lines differ so much that other events hardly begin alike.
-    pub(super) fn is_varied(&self, vdaf: Vdaf, selected: &Lines, count: u64) -> bool {
-        /// That takes this many different runs of eight values. A short cycle has few.
-        const ENOUGH: usize = 32;
-        let (mut values, mut runs, mut run) = (Vec::new(), BTreeSet::new(), 0u64);
-        self.read(vdaf, selected).take(count as usize).map_while(Result::ok).any(|(_, value)| {
-            let number = values.iter().position(|known| *known == value).unwrap_or(values.len());
-            if number == values.len() {
-                values.push(value);
-            }
-            run = run << 8 | number as u64;
-            runs.insert(run);
-            runs.len() >= ENOUGH
-        })
     }
 
     /// The measurements on the `selected` lines, each with its line's number, from the start of the input.

@@ -5,14 +5,12 @@
 //! nothing of those.
 //!
 //! They forget an ID once its batch is collected, so in another bucket it could count again. A seed is therefore never
-//! given out without its upload's time.
+//! stored without its upload's time.
 
 use std::{fmt, str::FromStr};
 
 use anyhow::Context;
 use dap::{ReportId, Time};
-
-use super::lines::Lines;
 
 /// The seed of one upload's report IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,34 +47,13 @@ impl FromStr for Origin {
             let (at, seed) = text.split_once('-').filter(|(_, seed)| seed.len() == 32)?;
             Some(Self { at: Time(at.parse().ok()?), seed: Seed(u128::from_str_radix(seed, 16).ok()?) })
         };
-        parse().context("what follows the @ must be just as the upload printed it")
+        parse().context("it is no time and seed")
     }
 }
 
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{:032x}", self.at.0, self.seed.0)
-    }
-}
-
-/// The lines to send, written as `3-7,500-`, or as `3-7,500-@TIME-SEED` to resume an upload.
-///
-/// They are one word, so that lines that may be stored are never copied without their origin.
-#[derive(Clone, Debug)]
-pub(super) struct Selection {
-    pub lines: Lines,
-    /// The upload that is resumed, if any.
-    pub origin: Option<Origin>,
-}
-
-impl FromStr for Selection {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> anyhow::Result<Self> {
-        Ok(match text.split_once('@') {
-            Some((lines, origin)) => Self { lines: lines.parse()?, origin: Some(origin.parse()?) },
-            None => Self { lines: text.parse()?, origin: None },
-        })
     }
 }
 
@@ -87,10 +64,10 @@ mod tests {
     #[test]
     fn only_the_same_line_of_the_same_upload_has_the_same_id() {
         let [first, other] = [Time(1_799_161_200); 2].map(Origin::fresh);
-        let text = format!("1-@{first}");
-        assert_eq!(text.parse::<Selection>().unwrap().origin, Some(first));
+        let text = first.to_string();
+        assert_eq!(text.parse::<Origin>().unwrap(), first);
         assert_ne!(first.seed.id_of(7), first.seed.id_of(8));
         assert_ne!(first.seed.id_of(7), other.seed.id_of(7));
-        assert!(text[..text.len() - 1].parse::<Selection>().is_err());
+        assert!(text[..text.len() - 1].parse::<Origin>().is_err());
     }
 }

@@ -48,10 +48,10 @@ pub(super) async fn upload(
     let mut stop = None;
     let mut is_interrupted = false;
     // The flag also catches a signal that comes after this loop.
-    let (is_told_to_stop, signal_file) = (tally.is_told_to_stop.clone(), tally.upload.signal_file()?);
+    let is_told_to_stop = tally.is_told_to_stop.clone();
     let next_signal = || {
         interruptible(async {
-            signals::note_ending(&is_told_to_stop, &signal_file)?;
+            signals::note_ending(&is_told_to_stop)?;
             pending::<Result<()>>().await
         })
     };

@@ -2,7 +2,7 @@
 
 use std::{
     io::{BufWriter, Stdout, Write, stdout},
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, atomic::{AtomicBool, Ordering::SeqCst}},
     time::{Duration, Instant},
 };
 
@@ -12,10 +12,7 @@ use dap::ReportId;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 
-use super::{
-    lines::Lines,
-    unfinished::{Ending, Unfinished},
-};
+use super::{lines::Lines, ticket::Ticket};
 use crate::print::{self, say};
 
 /// How often the accepted lines are saved. That only spares the next run work, after a kill.
@@ -24,7 +21,7 @@ const SAVE_EVERY: Duration = Duration::from_secs(5);
 /// Takes each line's outcome, in the order of the lines.
 pub(super) struct Tally<'a> {
     selected: &'a Lines,
-    pub upload: Unfinished,
+    ticket: Ticket,
     saved_at: Instant,
     /// Whether this run or an earlier one may have stored any line.
     may_be_stored: bool,
@@ -47,13 +44,13 @@ pub(super) struct Tally<'a> {
 
 impl<'a> Tally<'a> {
     /// For `total` measurements on the `selected` lines.
-    pub(super) fn new(selected: &'a Lines, total: u64, upload: Unfinished, json: bool) -> Self {
+    pub(super) fn new(selected: &'a Lines, total: u64, ticket: Ticket, json: bool) -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {human_pos} of {human_len}, {eta} left\n{msg}");
         let bar = ProgressBar::new(total).with_style(style.expect("the template is sound"));
         Self {
             selected,
-            may_be_stored: upload.is_resumed,
-            upload,
+            may_be_stored: ticket.is_resumed,
+            ticket,
             saved_at: Instant::now(),
             total,
             accepted: 0,
@@ -68,16 +65,6 @@ impl<'a> Tally<'a> {
         }
     }
 
-    /// Says how to resume if the saved state is lost too, as with a container.
-    pub(super) fn say_how_to_resume(&self) {
-        if !self.upload.is_resumed {
-            self.say(&format!(
-                "if killed, run it again; on another machine, add `{}`",
-                self.options(self.selected)
-            ));
-        }
-    }
-
     /// Saves the accepted lines, unless that has only just been done.
     pub(super) fn save_progress(&mut self) {
         if self.saved_at.elapsed() >= SAVE_EVERY {
@@ -87,7 +74,7 @@ impl<'a> Tally<'a> {
 
     fn save(&mut self) {
         self.saved_at = Instant::now();
-        if let Err(error) = self.upload.save() {
+        if let Err(error) = self.ticket.save() {
             self.say(&format!("warning: the next run will repeat some work: {error:#}"));
         }
     }
@@ -99,10 +86,10 @@ impl<'a> Tally<'a> {
 
     pub(super) fn record(&mut self, line: u64, outcome: Result<ReportId, Error>) {
         let lines = match &outcome {
-            Ok(_) => self.upload.state.accepted.get_or_insert_default(),
+            Ok(_) => self.ticket.state.accepted.get_or_insert_default(),
             Err(error) if error.is_transient() => &mut self.left,
             Err(Error::Unknown { .. }) => &mut self.untold,
-            Err(_) if self.upload.is_resumed => &mut self.untold,
+            Err(_) if self.ticket.is_resumed => &mut self.untold,
             Err(_) => &mut self.refused,
         };
         // Blank lines between two of one kind are taken in, which keeps the ranges few.
@@ -111,7 +98,7 @@ impl<'a> Tally<'a> {
         self.may_be_stored |= matches!(outcome, Ok(_) | Err(Error::Unknown { .. }));
         let outcome = outcome.map_err(|error| match error {
             Error::Unknown { .. } => error,
-            _ if self.upload.is_resumed => {
+            _ if self.ticket.is_resumed => {
                 Error::unknown(format!("an earlier run may have stored it, and this one ended in: {error}"))
             }
             _ => error,
@@ -149,11 +136,13 @@ impl<'a> Tally<'a> {
         self.first_failure.get_or_insert((self.settled + 1, error));
     }
 
-    /// Prints the summary, and keeps the state if another run needs it. It fails just if a report was not accepted, or it was
-    /// told to stop, since a failure invites another run. A success ends the process.
-    pub(super) async fn finish(mut self) -> Result<()> {
+    /// Prints the summary, and saves what another run needs to know. A success may end the process.
+    pub(super) fn finish(mut self) -> Result<()> {
         self.bar.finish_and_clear();
-        let summary = format!("{} of {} reports accepted", self.accepted, self.total);
+        let mut summary = format!("{} of {} reports accepted", self.accepted, self.total);
+        if let earlier @ 1.. = self.ticket.state.digest.count - self.total {
+            summary += &format!(", besides {earlier} in earlier runs");
+        }
         let printed = match self.json.take() {
             Some(mut out) => writeln!(out, "{}]", if self.settled == 0 { "[" } else { "" })
                 .and_then(|()| out.flush())
@@ -163,17 +152,7 @@ impl<'a> Tally<'a> {
         if let Err(error) = printed {
             say!("warning: cannot write to standard output: {error}\n{summary}");
         }
-        let Some((line, error)) = &self.first_failure else {
-            match self.upload.succeed(&self.is_told_to_stop).await {
-                Ok(Ending::Stopped) => {
-                    bail!(
-                        "it was told to stop, though every line was accepted: run it again to finish it, which sends nothing"
-                    )
-                }
-                ending => warn_if_kept(ending.map(drop)),
-            }
-            return Ok(());
-        };
+        let Some((line, error)) = &self.first_failure else { return self.succeed() };
         let mut text = format!("{} failed; the first was number {line}: {error}", self.total - self.accepted);
         if !self.refused.is_empty() {
             text += &format!("\nrefused: lines {}", self.refused);
@@ -184,35 +163,38 @@ impl<'a> Tally<'a> {
                 self.untold
             );
         }
-        if !self.left.is_empty() && !self.may_be_stored {
-            // The next run draws a seed of its own, and lines that were sent under both would count twice.
-            text += "\nnothing was stored, so run it again as a new upload, without the options above";
-        } else if !self.left.is_empty() {
-            text += &format!(
-                "\nto send the rest, run it again; on another machine, add `{}`",
-                self.options(&self.left)
-            );
-        } else if self.upload.is_resumed {
-            text += &format!("\nrunning it again cannot help: {}", self.upload.how_to_forget());
+        if !self.may_be_stored {
+            self.ticket.note_unsent();
+            text += "\nnothing was stored, so the same command can be run again as it is";
+            bail!(text);
         }
-        if self.may_be_stored {
-            self.upload.state.is_settled = self.left.is_empty();
-            self.save();
-        } else {
-            warn_if_kept(self.upload.forget().await);
+        if !self.left.is_empty() {
+            text += &format!("\nto send the rest, {}", self.ticket.run_again());
         }
+        self.ticket.state.is_settled = self.left.is_empty();
+        self.save();
         bail!(text)
     }
 
-    /// The options that send `lines` to the same bucket, under the same report IDs.
-    fn options(&self, lines: &Lines) -> String {
-        let origin = self.upload.state.origin;
-        format!("--at {} --lines {lines}@{origin}", origin.at.0)
-    }
-}
-
-fn warn_if_kept(deletion: Result<()>) {
-    if let Err(error) = deletion {
-        say!("warning: the next upload from this input will be taken for this one: {error:#}");
+    fn succeed(mut self) -> Result<()> {
+        if self.ticket.is_named {
+            if !std::mem::replace(&mut self.ticket.state.is_finished, true) {
+                self.save();
+            }
+            return Ok(());
+        }
+        // Whoever has stopped it takes it for a failure, and a retry without its ticket would be a new upload.
+        if self.is_told_to_stop.load(SeqCst) {
+            self.save();
+            bail!(
+                "it was told to stop, though every line was accepted: to finish it, which sends nothing, {}",
+                self.ticket.run_again()
+            );
+        }
+        if let Err(error) = self.ticket.delete() {
+            say!("warning: the next upload of these lines will need --new: {error:#}");
+        }
+        // For the same reason, as little as possible comes between the deletion and the exit.
+        signal_hook::low_level::exit(0)
     }
 }

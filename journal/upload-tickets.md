@@ -1,0 +1,47 @@
+# An upload is told whether it is a retry
+
+## The problem
+0.7.0 decided whether a command was a retry from its path, its file's name, how varied its lines were, the words of its time, the boot
+ID and whether an earlier run's parent was alive. That took 661 lines, and each sharper guess had brought a new case. Run again on 0.7.0:
+
+| Case | Result |
+|---|---|
+| `stopped-upload-swallows-a-later-batch` | A new batch passed for a retry: 50 of 90 confirmed lines counted. |
+| `orphan-goes-unseen --wrapped` | A retry passed for a new batch: 150 lines counted as 300. |
+| `upload-run-again --rate-limited` | After a proxy had delivered the lines and answered 429, it said "nothing was stored". |
+
+A retry and a new batch can be the same bytes, from the same command, at the same second. Only the caller knows.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Derive IDs from the measurements | Two devices that both send `1` count once, and the Leader can test guesses against an ID. |
+| A key that the user types, as `--lines 1-@TIME-SEED` was | Other lines under the same key exit with 0 and count nothing. Removed. |
+| A file that holds the seed, the time and a hash of the input | Chosen: `--ticket`. The hash refuses other lines. |
+| Demand `--ticket` or `--new` of every run | It ends the last double count, but `upload TASK 850` would no longer work. Not built. |
+| Keep the tickets of plain runs after a success, and refuse the same lines | The same harm for anyone who sends one value twice, and hashes of measurements stay on the disk unasked. Not built. |
+
+So a plain run still makes a ticket, and deletes it on success. **One fault stays:** a plain run that succeeded unseen, and is run again
+plainly, is a new upload. Every disk and server is then as after a success that was seen
+([the argument](bug-killed-upload-counts-twice.md)). `killed-upload-counts-twice --plain` and `orphaned-upload-counts-twice --late` show it.
+
+## What the first design missed
+
+| Situation | The trap | What is done |
+|---|---|---|
+| A plain run prints its ticket, succeeds unseen and deletes it. The retry names that path. | `--ticket` would make the file afresh, and count twice. | Such tickets have their own extension, and are never made by name. |
+| The first run has a clock that is a year ahead, or meets an outage. | The ticket would hold a useless time for good. | Until a request may have been stored, a ticket says so, and the next run gives its own time. That is undone durably before the first request. |
+| A retry reads a longer copy, or works out `--at "$(date +%s)"` again. | It is not "the same input". | A plain run is refused if its input begins with an unfinished upload's lines, whatever its name or time. |
+| A count's upload was refused for good. | Every later input of a count begins like it, and would be refused for ever. | With no line known to be accepted and none left to send, it only stands in the way of the same lines and time. |
+| Two runs share a ticket. | Both could send, since the IDs are the same, but neither could then know that nothing was stored. | The second waits for the lock, up to `--timeout`. |
+| `--ticket` names the input, or `/dev/null`. | A file is spoilt, or nothing is remembered. | Only a regular file that is empty, or begins like a ticket, is taken. |
+| The task's file changes. | Accepted lines would be skipped for another task. | The ID, draft, vdaf and precision must match. URLs may change. |
+| 0.7.0's files name no task. | The same. | Their file names have a hash of it, which is checked. |
+
+The hash lets a reader of the ticket test guesses, and a salt in the same file would not stop that. Any file that can refuse other input can.
+So the ticket is private. The seed is no longer printed, and IDs follow from it and the line's number alone.
+
+## What it costs
+Equal plain uploads that overlap are now refused, where 0.7.0 let single events through. They need `--new`. The estimate was 120 new lines
+for the 661. It took about 490 besides tests, most of them for the table above and for its messages.

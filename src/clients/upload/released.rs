@@ -1,0 +1,31 @@
+//! The names that releases up to 0.7.0 gave the files of unfinished uploads. Those serve as tickets, but only their names
+//! say which task they are for.
+//!
+//! A name is `uploads/SHELF/REST.RANDOM.jsonl`, where the shelf and the rest are a hash of the task and the [`Supply`]. In
+//! 0.7.0 that of an upload from a file also has a hash of the task alone, before `.jsonl`.
+
+use std::path::Path;
+
+use dap::Task;
+
+use super::input::{Input, Supply};
+
+/// The length of a shelf's name.
+const SHELF_CHARS: usize = 2;
+
+/// Whether this entry of `uploads` may hold such files.
+pub(super) fn is_shelf(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.len() == SHELF_CHARS) && path.is_dir()
+}
+
+/// Whether the name shows an upload to `task`: from a file, from a pipe, or with the arguments in `input`.
+pub(super) fn is_for(path: &Path, task: &Task, input: &Input) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let is_from = |supply: &Supply| {
+        let hash = blake3::hash(&serde_json::to_vec(&(task.id, supply)).expect("it is plain data"));
+        name.starts_with(&hash.to_hex()[SHELF_CHARS..32])
+    };
+    name.contains(&blake3::hash(&task.id.0).to_hex()[..16])
+        || is_from(&Supply::Stream)
+        || is_from(&input.supply)
+}
