@@ -119,12 +119,17 @@ impl Input {
             .build(bytes);
         let lines = split_lines(BufReader::new(decoder));
         let mut parser = measurement::Parser::new(vdaf);
+        if self.values.as_ref().is_some_and(Values::has_decimal_comma) {
+            parser.spare_commas();
+        }
+        let mut is_first = !matches!(self.supply, Supply::Arguments(_));
+        let mut lines = (1..).zip(lines).peekable();
+        lines.next_if(|(_, line)| is_first && line.as_ref().is_ok_and(|line| parser.take_separator(line)));
         // A read that fails would fail for every later line too.
         let is_wanted = |(number, line): &(u64, Result<String>)| {
             selected.contains(*number) || line.as_ref().is_err_and(|error| error.is::<std::io::Error>())
         };
-        let mut is_first = !matches!(self.supply, Supply::Arguments(_));
-        (1..).zip(lines).filter(is_wanted).filter_map(move |(number, line)| {
+        lines.filter(is_wanted).filter_map(move |(number, line)| {
             let has_words = is_first && line.as_deref().is_ok_and(may_be_heading);
             let parse = |line: String| match &self.values {
                 Some(values) => values.parse(&mut parser, &line),
@@ -197,6 +202,16 @@ mod tests {
         for bytes in [typed.into(), Vec::from_iter(typed.encode_utf16().flat_map(u16::to_le_bytes))] {
             assert_eq!(read(&bytes, "1-").unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn a_first_line_that_names_the_separator_is_heeded_even_if_it_is_left_out() {
+        for text in ["sep=;\r\n1;2,0;3\r\n", "\u{feff}\"SEP=|\"\n1|2|3", "sep=,\n1,2,3", "sep=\t\n1\t2\t3"] {
+            for lines in ["1-", "2-"] {
+                assert_eq!(read(text.as_bytes(), lines).unwrap(), [(2, Measurement::SumVec(vec![1, 2, 3]))]);
+            }
+        }
+        assert!(read(b"sep=;\n1,2,3", "1-").is_err() && read(b"1,2,3\nsep=;", "1-").is_err());
     }
 
     #[test]

@@ -10,14 +10,42 @@ use dap::Vdaf;
 /// Parses the lines of one task.
 pub(super) struct Parser {
     vdaf: Vdaf,
-    /// One for each separator. A line has one kind, so that the decimal comma in `1,5;2` splits nothing.
-    readers: [(char, Reader); 3],
+    /// One for each separator that a line may have. A line has one kind, so that the decimal comma in `1,5;2` splits nothing.
+    readers: Vec<(char, Reader)>,
+}
+
+fn reader(separator: u8) -> (char, Reader) {
+    (separator.into(), ReaderBuilder::new().delimiter(separator).build())
 }
 
 impl Parser {
     pub(super) fn new(vdaf: Vdaf) -> Self {
-        let reader = |separator: u8| (separator.into(), ReaderBuilder::new().delimiter(separator).build());
-        Self { vdaf, readers: [b';', b',', b'\t'].map(reader) }
+        Self { vdaf, readers: [b';', b',', b'\t'].map(reader).into() }
+    }
+
+    /// Takes no comma for a separator, unless the file says so.
+    pub(super) fn spare_commas(&mut self) {
+        self.readers.retain(|&(mark, _)| mark != ',');
+    }
+
+    /// Heeds a file's first line if it names the separator, as `sep=;` does for Excel. Returns whether it does.
+    pub(super) fn take_separator(&mut self, line: &str) -> bool {
+        let line = line.trim_matches(['"', ' ']).to_ascii_lowercase();
+        let &[b's', b'e', b'p', b'=', mark @ (b';' | b',' | b'\t' | b'|')] = line.as_bytes() else {
+            return false;
+        };
+        self.readers = vec![reader(mark)];
+        true
+    }
+
+    /// Which reader splits `line`: that of the first kind of separator that stands outside quotes. Between tabs, commas
+    /// that all stand between digits are parts of numbers.
+    fn kind(&self, line: &str) -> Option<usize> {
+        let is_used = |mark: char| line.split('"').step_by(2).any(|unquoted| unquoted.contains(mark));
+        let is_in_number = |it: &[u8]| it[1] != b',' || it[0].is_ascii_digit() && it[2].is_ascii_digit();
+        let has_tabs =
+            self.readers.len() > 1 && is_used('\t') && line.as_bytes().windows(3).all(is_in_number);
+        self.readers.iter().position(|&(mark, _)| is_used(mark) && !(mark == ',' && has_tabs))
     }
 
     /// The measurement on `line`, or `None` if it has only empty cells.
@@ -46,11 +74,10 @@ impl Parser {
         Ok(Some(measurement))
     }
 
-    /// The cells of a line that may hold any text. Its separator is the first kind that stands outside quotes.
+    /// The cells of a line that may hold any text.
     pub(super) fn texts(&mut self, line: &str) -> Result<Vec<String>> {
-        let is_used = |mark: char| line.split('"').step_by(2).any(|unquoted| unquoted.contains(mark));
-        let kind = self.readers.iter().position(|&(mark, _)| is_used(mark));
-        cells(&mut self.readers[kind.unwrap_or(0)].1, line)
+        let kind = self.kind(line).unwrap_or(0);
+        cells(&mut self.readers[kind].1, line)
     }
 
     pub(super) fn values(&mut self, line: &str) -> Result<Vec<u64>> {
@@ -64,7 +91,7 @@ impl Parser {
                 .context("its [ is not closed at its end: it may have been cut short")?,
             None => list,
         };
-        let Some((separator, reader)) = self.readers.iter_mut().find(|(mark, _)| list.contains(*mark)) else {
+        let Some((separator, reader)) = self.kind(list).map(|kind| &mut self.readers[kind]) else {
             return list.split_ascii_whitespace().map(number).collect();
         };
         let cells = cells(reader, list)?;
@@ -131,10 +158,16 @@ fn is_thousands(word: &str) -> bool {
 
 /// Whether `number` is like `1.200`.
 pub(super) fn may_have_thousands_point(number: &str) -> bool {
-    let parts = number.split_once('.');
+    let parts = number.trim_start_matches(['-', '+']).split_once('.');
     parts.is_some_and(|(whole, fraction)| {
         is_thousands(fraction) && (1..=3).contains(&whole.len()) && whole != "0"
     })
+}
+
+/// The number in one cell, with a point for its comma if that cannot separate thousands: in `0,5`, but not in `1,200`.
+pub(super) fn with_point(number: &str) -> String {
+    let pointed = number.replacen(',', ".", 1);
+    if may_have_thousands_point(&pointed) { number.into() } else { pointed }
 }
 
 /// A whole number, which may be written as `1200`, `1_200`, `1200.0` or `1.200e+03`, or a truth value.
@@ -144,7 +177,7 @@ pub(super) fn number(cell: &str) -> Result<u64> {
     }
     let word = cell.trim();
     let word = word.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(word);
-    let text = word.to_ascii_lowercase().replace('_', "");
+    let text = with_point(&word.to_ascii_lowercase().replace('_', ""));
     if let Ok(flag) = text.parse::<bool>() {
         return Ok(flag.into());
     }
@@ -178,6 +211,9 @@ mod tests {
             "1.200000e+03 0.0e+00 1.000e+00",
             "1_200\tFALSE\ttrue\t\t",
             "\"1200,0,1\"",
+            "1200,000;0,000;1,0",
+            "1200,0\t0,0\t1,00",
+            "\"1200,0\",\"0,0\",1",
             "\"[1200, 0, 1]\"",
             "\"1200\", \"0\", \"1\",",
         ];
@@ -205,6 +241,8 @@ mod tests {
             ("1 200\t3", "one number or several"),
             ("1\u{a0}200 3", "whole"),
             ("1.000;2;3", "thousands"),
+            ("1,000;2;3", "\"1,000\""),
+            ("1.000,0;2;3", "whole"),
             ("1.2E+03,2,3", "rounded"),
         ] {
             let message = format!("{:#}", Parser::new(COUNTERS).parse(bad).unwrap_err());

@@ -8,7 +8,7 @@ use client::{
 };
 use dap::{Task, Vdaf};
 
-use super::measurement::{Parser, may_have_thousands_point, number, shown};
+use super::measurement::{Parser, may_have_thousands_point, number, shown, with_point};
 
 /// The options that say how values are written.
 #[derive(Clone, Default, clap::Args)]
@@ -19,8 +19,11 @@ pub(super) struct Notation {
     /// Read 1.250 as a fraction, and do not suspect its point of separating thousands
     #[arg(long)]
     decimal_point: bool,
+    /// Read 850,5 and 1,250 as fractions, and take no comma for a separator
+    #[arg(long, conflicts_with = "decimal_point")]
+    decimal_comma: bool,
     /// Take measurements of the task's vdaf, such as the number of a bucket, in place of values
-    #[arg(long, conflicts_with_all = ["by", "decimal_point"])]
+    #[arg(long, conflicts_with_all = ["by", "decimal_point", "decimal_comma"])]
     raw: bool,
 }
 
@@ -55,6 +58,10 @@ fn named(text: &str) -> Option<(&str, &str)> {
 }
 
 impl Values {
+    pub(super) fn has_decimal_comma(&self) -> bool {
+        self.notation.decimal_comma
+    }
+
     /// The measurement on `line`, or `None` if it has only empty cells.
     pub(super) fn parse(&self, parser: &mut Parser, line: &str) -> Result<Option<Measurement>> {
         let accented = (!line.is_ascii()).then(|| composed(line));
@@ -85,7 +92,7 @@ impl Values {
         ensure!(
             cells.len() <= width + open,
             "it has {} cells, where the task takes {width} for the value and {open} for dimensions; write a number with \
-             a decimal point, and no other separator",
+             no separator of thousands, and give --decimal-comma if it has one",
             cells.len()
         );
         let (value, labels) = cells.split_at(width.min(cells.len()));
@@ -106,12 +113,20 @@ impl Values {
     /// A number that may have a sign and a fraction, and the task's own unit.
     fn real(&self, cell: &str, unit: Option<&str>) -> Result<f64> {
         let text = without_unit(cell, unit);
-        let value = text.replace('_', "").parse().ok().with_context(|| {
+        let Notation { decimal_point, decimal_comma, .. } = self.notation;
+        let plain = text.replace('_', "");
+        let pointed = if decimal_comma { plain.replacen(',', ".", 1) } else { with_point(&plain) };
+        let value = pointed.parse().ok().with_context(|| {
             let unit = unit.map(|unit| format!(" of {unit}")).unwrap_or_default();
-            format!("{} is not a number{unit}, with no separator but a decimal point", shown(text))
+            let advice = if may_have_thousands_point(&plain.replacen(',', ".", 1)) {
+                ": its comma may separate thousands, so leave it out, or give --decimal-comma"
+            } else {
+                ", with no separator but a decimal point or comma"
+            };
+            format!("{} is not a number{unit}{advice}", shown(text))
         })?;
         ensure!(
-            self.notation.decimal_point || !may_have_thousands_point(text.trim_start_matches(['-', '+'])),
+            decimal_point || !may_have_thousands_point(text),
             "the point in {text:?} may separate thousands: write the number without it, or give --decimal-point"
         );
         Ok(value)
@@ -179,6 +194,9 @@ mod tests {
             (&["arm=b", "os=x; y"][..], "850"),
             (&["arm=b", "os=x; y"], " 850.5 ms,,"),
             (&["arm=b", "os=x; y"], "\"8.5e2\""),
+            (&["arm=b", "os=x; y"], "\"850,5\""),
+            (&["os=x; y"], "850,25;b"),
+            (&["os=x; y"], "850,5\tb"),
             (&["os=x; y"], "850ms b"),
             (&["os=x; y"], "1_000\tarm = B"),
             (&[], "850,\"x; y\",b"),
@@ -207,7 +225,9 @@ mod tests {
         let both = &["arm=a", "os=other"][..];
         for (by, line, cause) in [
             (both, "1,200", "2 cells"),
-            (both, "\"0,5\"", "decimal point"),
+            (both, "0,5", "--decimal-comma"),
+            (both, "\"1,200\"", "--decimal-comma"),
+            (both, "1.200,5;", "not a number"),
             (both, "1 200", "not a number"),
             (both, "1.200", "--decimal-point"),
             (both, "2s", "not a number of ms"),
