@@ -7,6 +7,7 @@ use std::{
 };
 
 use tokio::task::spawn_blocking;
+use transport::random;
 
 use super::{Item, Queue, Store, lock::Lock, turn::Turn};
 
@@ -66,10 +67,15 @@ impl Folder {
     fn reserve_for(&self, queue_bytes: u64) -> io::Result<()> {
         let wanted = (2 * queue_bytes + 1).next_multiple_of(RESERVE_STEP);
         let mut file = self.open("reserve")?;
-        match wanted.checked_sub(file.metadata()?.len()) {
-            Some(missing) => io::copy(&mut io::repeat(1).take(missing), &mut file).map(drop),
-            None => file.set_len(wanted),
+        // Release 0.7.0 repeated one byte, which takes no room on a disk that compresses.
+        let mut start = [0; 16];
+        if file.read_exact(&mut start).is_ok() && start == [1; 16] {
+            file.set_len(0)?;
         }
+        while file.metadata()?.len() < wanted {
+            file.write_all(&random::bytes::<{ RESERVE_STEP as usize }>())?;
+        }
+        if file.metadata()?.len() > wanted { file.set_len(wanted) } else { Ok(()) }
     }
 
     pub(super) fn read(&self) -> io::Result<Queue> {
@@ -155,6 +161,18 @@ mod tests {
     use dap::{Measurement, ReportId};
 
     use super::*;
+
+    #[test]
+    fn the_reserve_cannot_be_compressed_even_if_0_7_0_began_it() {
+        for old in [0, RESERVE_STEP as usize] {
+            let dir = tempfile::tempdir().unwrap();
+            fs::write(dir.path().join("reserve"), vec![1; old]).unwrap();
+            Folder::create(dir.path()).unwrap().reserve_for(2 * RESERVE_STEP).unwrap();
+            let reserve = fs::read(dir.path().join("reserve")).unwrap();
+            let pieces = std::collections::HashSet::<&[u8]>::from_iter(reserve.chunks(16));
+            assert_eq!(pieces.len() as u64 * 16, 5 * RESERVE_STEP);
+        }
+    }
 
     #[test]
     fn an_item_whose_sync_fails_is_not_queued() {
