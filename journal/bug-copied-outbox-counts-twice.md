@@ -18,3 +18,9 @@ manual allows, on devices that nobody attends.
 **Test.** `tests/cases/copied-outbox-counts-twice`, which is expected to fail. It shows the two dates, and with
 `--days-later` the count. An unfinished `upload` is now remembered at
 any age: `an_unfinished_upload_is_remembered_however_old`.
+
+**Read again after 0.7.0: it cannot be fixed.** Take two histories. In one a device copies its folder, flushes, and is later restored from the copy. In the
+other it copies the folder, is lost before any flush, and is restored. The device has the same bytes in both, and must send in only the second. So somebody else
+must remember, and once the operators have forgotten the IDs nobody does. A counter for each device at the Leader would remember, but it links a device's
+reports, never expires, and no other Leader has it. A marker such as `CACHEDIR.TAG` keeps the folder out of some backups, which only chooses the loss of the
+second history for the user, and invites cleaners to delete confirmed values.

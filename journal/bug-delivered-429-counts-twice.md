@@ -17,3 +17,11 @@ A fix to try: after a 429, keep the date but mark it. Give a new one only if the
 [the old bug](bug-rate-limit-costs-an-outbox-its-queue.md) was worse: 429s alone cost a whole queue.
 
 **Test.** The tester's case, expected to fail.
+
+**Fixed after 0.7.0.** Only a request that found no connection is unsent. A 408 or a 429 is an unknown outcome for every uploader, since `upload` and
+the library had the same fault: they said that nothing was stored, and that a new report was safe. To keep the old bug small, a flush now sends one
+value alone, at any Leader, and dates the rest once that is accepted. That costs one round trip in each flush.
+
+`rate-limit-costs-an-outbox-its-queue` therefore counts 299 of 300, and reports the other. No client can save that one: it sees the same 429s as in this
+case, where a new date counts twice. Dating it anew "while its ID is still remembered" would rest on the Leader's settings and software. A first request
+that holds no value would save it, but would fill operators' ledgers with refusals, and a limit can begin one request later anyway.

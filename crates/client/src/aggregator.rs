@@ -94,9 +94,9 @@ impl Aggregator {
     ) -> Result<Response<Bytes>, Failure> {
         let path = PathAndQuery::try_from(path).map_err(Error::input)?;
         let (current, result) = self.reach(&head.uri(path).body(body).map_err(Error::input)?, timeout).await;
-        let result = result.map_err(|error| Failure {
-            is_unavailable: matches!(error, crate::http::Error::Connect(_)),
-            ..Error::from(error).into()
+        let result = result.map_err(|error| {
+            let is_unsent = matches!(error, crate::http::Error::Connect(_));
+            Failure { is_unavailable: is_unsent, is_unsent, ..Error::from(error).into() }
         });
         let result = result.inspect(|response| inspect(response.headers()));
         let result = result.and_then(|response| check_status(&response).map(|()| response));

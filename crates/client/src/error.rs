@@ -181,6 +181,8 @@ impl From<crate::http::Error> for Error {
     fn from(error: crate::http::Error) -> Self {
         let cause = error.to_string();
         match error {
+            // Waiting brings no other password, and a directory may lock the account.
+            _ if error.is_refused_by_proxy() => Self::Input(cause),
             crate::http::Error::Connect(_) => Self::Retry { cause, after: None },
             _ if error.may_have_arrived() => Self::unknown(cause),
             _ => Self::Input(cause),
@@ -199,6 +201,8 @@ pub(crate) struct Failure {
     pub is_bare: bool,
     /// No connection was made, or the reply was 429 or 503, so a smaller request would have failed too.
     pub is_unavailable: bool,
+    /// No connection was made.
+    pub is_unsent: bool,
 }
 
 impl Failure {
@@ -217,21 +221,20 @@ impl Failure {
     }
 
     /// The outcome of an upload that failed like this. A proxy that has passed a request on can answer with any status,
-    /// as when its error page is missing or is a redirect. Only a refusal of the size comes before that.
+    /// as when its error page is missing, or it tries a second server, which limits its rate. Only a refusal of the size
+    /// comes before that.
     pub(crate) fn of_upload(self) -> Error {
-        let may_be_stored = !self.is_dap && !self.is(StatusCode::PAYLOAD_TOO_LARGE);
-        match (matches!(self.error, Error::Refused(_)), self.into()) {
-            (true, Error::Retry { cause, after }) if may_be_stored => {
-                Error::Unknown { cause, after, report: None }
-            }
-            (_, error) => error,
+        let may_be_stored = !self.is_unsent && !self.is(StatusCode::PAYLOAD_TOO_LARGE);
+        match self.into() {
+            Error::Retry { cause, after } if may_be_stored => Error::Unknown { cause, after, report: None },
+            error => error,
         }
     }
 }
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, is_dap: false, is_bare: false, is_unavailable: false }
+        Self { error, is_dap: false, is_bare: false, is_unavailable: false, is_unsent: false }
     }
 }
 
@@ -271,7 +274,7 @@ pub(crate) fn check_status(response: &Response<Bytes>) -> Result<(), Failure> {
         _ => Error::Refused(Box::new(problem)),
     };
     let is_unavailable = matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
-    Err(Failure { error, is_dap, is_bare: response.body().is_empty(), is_unavailable })
+    Err(Failure { error, is_dap, is_bare: response.body().is_empty(), is_unavailable, is_unsent: false })
 }
 
 /// Whether a reply says that it holds this message of DAP's. It is `None` if the reply names no media type.

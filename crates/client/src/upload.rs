@@ -60,7 +60,7 @@ struct Keys {
 struct Attempt {
     /// The Leader is down or busy, so a smaller request would have failed too.
     is_unavailable: bool,
-    /// No connection was made, or the reply was 429, so nothing has reached the Leader.
+    /// No connection was made, so nothing has left this machine.
     is_unsent: bool,
 }
 
@@ -435,7 +435,7 @@ impl Client {
             Some(route) => {
                 let result = route.send(head.uri(relay::url_of(&self.task, &path)), body).await;
                 // Once the relay has had the request, a failure is an unknown outcome.
-                attempt.is_unsent = matches!(result, Err(Error::Retry { .. }));
+                attempt.is_unsent = matches!(result, Err(Error::Retry { .. } | Error::Input(_)));
                 result
             }
             None => {
@@ -443,8 +443,7 @@ impl Client {
                 let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, |_| {}).await;
                 result.map_err(|failure| {
                     attempt.is_unavailable = failure.is_unavailable;
-                    attempt.is_unsent =
-                        failure.is_unavailable && matches!(failure.error, Error::Retry { .. });
+                    attempt.is_unsent = failure.is_unsent;
                     if failure.is(StatusCode::PAYLOAD_TOO_LARGE) {
                         self.bulk_size.note_too_large(body.len());
                     }
@@ -539,6 +538,13 @@ impl Client {
                             delivery.outcome(if place < sent.len() { &reply } else { &unsent }, report.id)
                         },
                     ));
+                    return (outcomes, true);
+                }
+                // It is about the way to the Leader, so every later request would fail alike.
+                Err(Error::Input(_)) => {
+                    outcomes.extend(
+                        rest.iter().zip(deliveries).map(|(report, it)| it.outcome(&reply, report.id)),
+                    );
                     return (outcomes, true);
                 }
                 Err(Error::Refused(problem))

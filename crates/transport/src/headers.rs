@@ -29,11 +29,12 @@ pub fn retry_after(headers: &HeaderMap) -> Option<Duration> {
     Some(wait.min(MAX_RETRY_AFTER))
 }
 
-/// The time by the clock of the server, or of a cache before it, from `Date` and `Age`.
-pub fn server_time(headers: &HeaderMap) -> Option<Time> {
+/// The bounds of the time by the clock of the server, or of a cache before it. One cache keeps a reply's `Date` and counts
+/// its `Age` from there, while another gives the present `Date` beside that `Age`.
+pub fn server_time(headers: &HeaderMap) -> Option<std::ops::RangeInclusive<Time>> {
     let text = |name| headers.get(name)?.to_str().ok();
-    let date = httpdate::parse_http_date(text(DATE)?).ok()?.duration_since(UNIX_EPOCH).ok()?;
-    Some(Time(date.as_secs()).plus(text(AGE).and_then(|age| age.parse().ok()).unwrap_or(0)))
+    let date = Time(httpdate::parse_http_date(text(DATE)?).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs());
+    Some(date..=date.plus(text(AGE).and_then(|age| age.parse().ok()).unwrap_or(0)))
 }
 
 /// The path that a `Location` names. Its host is left out, so that the token goes only to the server that was asked.

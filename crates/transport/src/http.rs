@@ -26,6 +26,9 @@ pub const UNTRUSTED: &str = "no trusted authority has signed the server's certif
 /// What it holds if the certificate cannot serve for this URL, whatever the time and the authorities.
 pub const UNFIT: &str = "the server's certificate cannot be accepted";
 
+/// What it begins with if a forward proxy has answered 407.
+const PROXY_REFUSAL: &str = "the proxy refuses this user and password, or wants some";
+
 /// What it is if a [hurried](Http::hurried) request was given up.
 const SLOW: &str = "the handshake got no prompt answer";
 
@@ -56,6 +59,11 @@ impl Error {
     /// Whether the server may have acted on the request.
     pub fn may_have_arrived(&self) -> bool {
         matches!(self, Self::Timeout(_) | Self::Broken(_) | Self::TooLarge)
+    }
+
+    /// Whether a forward proxy has refused the account in its URL, or the lack of one.
+    pub fn is_refused_by_proxy(&self) -> bool {
+        matches!(self, Self::Connect(cause) if cause.starts_with(PROXY_REFUSAL))
     }
 
     /// Whether the request was given up, unsent, only because it was [hurried](Http::hurried).

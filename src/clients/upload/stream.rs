@@ -18,7 +18,10 @@ use dap::{Shape, Uploads};
 use futures::{StreamExt, stream::FuturesOrdered};
 use tokio::sync::Mutex;
 
-use super::{resume::Origin, tally::Tally};
+use super::{
+    resume::Origin,
+    tally::{Tally, leaves_line_open},
+};
 use crate::signals::{self, interruptible};
 
 /// The most chunks that are under way at once.
@@ -85,7 +88,7 @@ pub(super) async fn upload(
             outcomes = chunks.next() => {
                 let Some(((outcomes, took), lines)) = outcomes.zip(lines_under_way.pop_front()) else { break };
                 window = if took < CHUNK_TIME { window + 1 } else { window - 1 }.clamp(1, CHUNKS_AT_ONCE);
-                if outcomes.iter().any(|outcome| outcome.as_ref().is_err_and(Error::is_transient)) {
+                if outcomes.iter().any(|outcome| outcome.as_ref().is_err_and(leaves_line_open)) {
                     stop.get_or_insert_with(|| "an earlier request failed".into());
                 }
                 lines.into_iter().zip(outcomes).for_each(|(line, outcome)| tally.record(line, outcome));

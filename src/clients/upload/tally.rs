@@ -2,7 +2,10 @@
 
 use std::{
     io::{BufWriter, Stdout, Write, stdout},
-    sync::{Arc, atomic::{AtomicBool, Ordering::SeqCst}},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::{Duration, Instant},
 };
 
@@ -17,6 +20,11 @@ use crate::print::{self, say};
 
 /// How often the accepted lines are saved. That only spares the next run work, after a kill.
 const SAVE_EVERY: Duration = Duration::from_secs(5);
+
+/// Whether a line that has failed like this is left for another run. The user can mend such a thing as a proxy's password.
+pub(super) fn leaves_line_open(error: &Error) -> bool {
+    error.is_transient() || matches!(error, Error::Input(_))
+}
 
 /// Takes each line's outcome, in the order of the lines.
 pub(super) struct Tally<'a> {
@@ -87,7 +95,7 @@ impl<'a> Tally<'a> {
     pub(super) fn record(&mut self, line: u64, outcome: Result<ReportId, Error>) {
         let lines = match &outcome {
             Ok(_) => self.ticket.state.accepted.get_or_insert_default(),
-            Err(error) if error.is_transient() => &mut self.left,
+            Err(error) if leaves_line_open(error) => &mut self.left,
             Err(Error::Unknown { .. }) => &mut self.untold,
             Err(_) if self.ticket.is_resumed => &mut self.untold,
             Err(_) => &mut self.refused,
@@ -106,7 +114,7 @@ impl<'a> Tally<'a> {
         let name = match &outcome {
             Ok(_) => "accepted",
             Err(Error::Unknown { .. }) => "unknown",
-            Err(Error::Retry { .. }) => "retry",
+            Err(Error::Retry { .. } | Error::Input(_)) => "retry",
             Err(_) => "refused",
         };
         if let Some(out) = &mut self.json {

@@ -2,6 +2,8 @@
 //!
 //! The date is always the device's own. A Leader that gave it could put one device in a bucket of its own.
 
+use std::ops::RangeInclusive;
+
 use dap::{HpkeConfig, Time};
 use transport::{probe::Probe, server_time};
 
@@ -11,20 +13,12 @@ use crate::{Client, Error};
 /// How far the device's clock may be from that of a Leader which answers no [`Probe`].
 const MAX_SKEW_SECS: u64 = 300;
 
-/// A date against which nothing is known.
-#[derive(Clone, Copy)]
-pub(super) struct Clearance {
-    pub date: Time,
-    /// The Leader has said that it would store such a report. Otherwise something has only answered at its address.
-    pub is_promised: bool,
-}
-
-/// Asks the Leader about the present bucket, for as long as the client's patience lasts.
-pub(super) async fn clear(client: &Client) -> Result<Clearance, Error> {
+/// The present bucket's date, if the Leader has nothing against it. It asks for as long as the client's patience lasts.
+pub(super) async fn clear(client: &Client) -> Result<Time, Error> {
     let mut backoff = client.backoff();
     loop {
         match ask(client).await {
-            Ok(clearance) => return Ok(clearance),
+            Ok(date) => return Ok(date),
             Err(error) if backoff.wait(&error).await => {}
             Err(Error::Unknown { cause, after, .. } | Error::Retry { cause, after }) => {
                 return Err(Error::Retry { cause, after }.context("the Leader cannot store reports now"));
@@ -36,7 +30,7 @@ pub(super) async fn clear(client: &Client) -> Result<Clearance, Error> {
     }
 }
 
-async fn ask(client: &Client) -> Result<Clearance, Error> {
+async fn ask(client: &Client) -> Result<Time, Error> {
     let task = client.task();
     let date = rounded(task, crate::now());
     let probe = Probe::new(date);
@@ -47,15 +41,15 @@ async fn ask(client: &Client) -> Result<Clearance, Error> {
     };
     let reply = client.get(&resource).await?;
     if probe.receipt().is_in(reply.headers()) {
-        return Ok(Clearance { date, is_promised: true });
+        return Ok(date);
     }
     HpkeConfig::decode_list(reply.body()).map_err(|_| Error::page("keys"))?;
-    let allows =
-        |time: &Time| (rounded(task, time.minus(MAX_SKEW_SECS))..=time.plus(MAX_SKEW_SECS)).contains(&date);
-    match server_time(reply.headers()).filter(|time| !allows(time)) {
-        Some(time) => {
-            Err(Error::input(format!("their clocks differ by {} s", time.0.abs_diff(crate::now().0))))
-        }
-        None => Ok(Clearance { date, is_promised: false }),
+    let Some((earliest, latest)) = server_time(reply.headers()).map(RangeInclusive::into_inner) else {
+        return Ok(date);
+    };
+    if (rounded(task, earliest.minus(MAX_SKEW_SECS))..=latest.plus(MAX_SKEW_SECS)).contains(&date) {
+        return Ok(date);
     }
+    let now = crate::now();
+    Err(Error::input(format!("their clocks differ by {} s", now.clamp(earliest, latest).0.abs_diff(now.0))))
 }

@@ -9,8 +9,7 @@ use dap::{ReportId, Shape, Time};
 use transport::random;
 
 use super::{
-    Flush, Queue, Store,
-    dating::{self, Clearance},
+    Flush, Queue, Store, dating,
     gate::{DateGate, Passage},
     queue::{Round, RoundEnd},
     rounded,
@@ -96,7 +95,8 @@ struct Flusher<'a> {
     client: &'a Client,
     /// The items that it has yet to try, oldest first, and whether each has a date.
     left: Vec<(ReportId, bool)>,
-    clearance: Option<Clearance>,
+    /// The date that the Leader has last cleared.
+    date: Option<Time>,
     round_bytes: usize,
     /// The Leader has accepted a value that this flush dated.
     has_proof: bool,
@@ -117,7 +117,7 @@ impl<'a> Flusher<'a> {
         Self {
             client,
             left,
-            clearance: None,
+            date: None,
             round_bytes: FIRST_ROUND_BYTES,
             has_proof: false,
             lateness_secs: 0,
@@ -139,15 +139,15 @@ impl<'a> Flusher<'a> {
             // What an earlier flush could not deliver goes first, so that no more is dated while that still fails.
             most = first;
         } else if first_undated.is_some() {
-            if self.clearance.is_none_or(|it| it.date != rounded(task, crate::now())) {
+            if self.date != Some(rounded(task, crate::now())) {
                 let cleared = dating::clear(self.client).await;
                 let fail = |cause: Error| {
                     if cause.is_transient() { self.stop(cause) } else { self.stop_dating(cause) }
                 };
-                self.clearance = cleared.map_err(fail).ok();
+                self.date = cleared.map_err(fail).ok();
             }
-            // With nothing else to go by, one value finds out whether the Leader takes this date.
-            if self.clearance.is_some_and(|it| !it.is_promised) && !self.has_proof {
+            // Any request that leaves fixes its date. So one value finds out whether uploads of this date get through.
+            if self.date.is_some() && !self.has_proof {
                 most = 1;
             }
         }
@@ -155,14 +155,12 @@ impl<'a> Flusher<'a> {
             self.round_bytes = ROUND_BYTES.min(4 * self.round_bytes);
         }
         let ids = HashSet::from_iter(self.left.drain(..most.min(self.left.len())).map(|(id, _)| id));
-        let date = self.clearance.map(|clearance| clearance.date);
-        (!ids.is_empty()).then(|| Round { mark: random::number(), ids, date })
+        (!ids.is_empty()).then(|| Round { mark: random::number(), ids, date: self.date })
     }
 
     fn gate(&self, newly_dated: HashSet<ReportId>) -> DateGate {
-        let date = self.clearance.map(|clearance| clearance.date);
-        let bucket_end = date.unwrap_or_default().plus(self.client.task().time_precision_secs);
-        DateGate::new(newly_dated, bucket_end.plus(self.lateness_secs), self.refused_date != date)
+        let bucket_end = self.date.unwrap_or_default().plus(self.client.task().time_precision_secs);
+        DateGate::new(newly_dated, bucket_end.plus(self.lateness_secs), self.refused_date != self.date)
     }
 
     /// Has the items that a round has `withheld` tried again, after a new question to the Leader.
@@ -171,7 +169,7 @@ impl<'a> Flusher<'a> {
         if withheld.is_empty() || self.cause.as_ref().is_some_and(Error::is_transient) {
             return;
         }
-        let date = self.clearance.take().map(|clearance| clearance.date);
+        let date = self.date.take();
         if passage.was_refused {
             (self.refused_date, self.has_proof) = (date, false);
         }

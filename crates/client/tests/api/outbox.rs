@@ -2,7 +2,7 @@ use std::{io::ErrorKind, path::Path, time::Duration};
 
 use dap::{Draft, ProblemType, Report, ReportId, Task, Time};
 use splitsum_client::{
-    Aggregator, Client, Measurement, Outbox, now,
+    Aggregator, Client, LeaderSoftware, LeaderTraits, Measurement, Outbox, now,
     outbox::{Flush, Item, Queue},
 };
 
@@ -143,9 +143,11 @@ async fn a_report_that_is_too_early_after_a_lost_reply_stays_too() {
 
 #[tokio::test]
 async fn a_leader_that_answers_no_probe_gets_one_value_until_it_has_taken_that() {
-    for (answer, dated, left) in
-        [(reply(503, ""), 1, 5), (problem(Draft::V09, ProblemType::ReportRejected), 0, 4)]
-    {
+    for (answer, dated, left) in [
+        (reply(503, ""), 1, 5),
+        (reply(429, ""), 1, 5),
+        (problem(Draft::V09, ProblemType::ReportRejected), 0, 4),
+    ] {
         let server = StandIn::start(move |_, _| answer.clone()).await;
         let folder = tempfile::tempdir().unwrap();
         let outbox = open(folder.path(), &server, [&server.url; 2]);
@@ -153,6 +155,37 @@ async fn a_leader_that_answers_no_probe_gets_one_value_until_it_has_taken_that()
         assert!(matches!(flush(&outbox).await.0, Flush::Paused { .. }));
         let items = end_pause(folder.path(), &server);
         assert_eq!((items.iter().filter(|item| item.time.is_some()).count(), items.len()), (dated, left));
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_has_cleared_the_date_gets_one_value_first_too_and_a_429_fixes_its_date() {
+    let server = StandIn::start(|_, _| reply(429, "")).await;
+    server.seen.lock().unwrap().clears_dates = true;
+    let folder = tempfile::tempdir().unwrap();
+    let leader = LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..LeaderTraits::default() };
+    let task = Task { id: task(&server).id, ..server.task(Draft::V18) };
+    let client = Client::new(task, http(), http()).unwrap();
+    let client = client.with_leader(leader).with_patience(Duration::ZERO);
+    let outbox = Outbox::open(folder.path(), client).unwrap();
+    (0..5).for_each(|_| _ = outbox.record_measurement(SLOW_PAGE, None).unwrap());
+    assert!(matches!(flush(&outbox).await.0, Flush::Paused { .. }));
+    let is_dated = Vec::from_iter(end_pause(folder.path(), &server).iter().map(|item| item.time.is_some()));
+    assert_eq!(is_dated, [true, false, false, false, false]);
+}
+
+#[tokio::test]
+async fn a_cache_s_age_does_not_stop_a_right_clock_whether_or_not_it_renews_the_date() {
+    for (date_age, is_sent) in [(0, true), (7200, true), (-7200, false), (14_400, false)] {
+        let server = StandIn::start(|_, _| reply(201, "")).await;
+        let date = std::time::UNIX_EPOCH + Duration::from_secs(now().0.strict_sub_signed(date_age));
+        for (name, value) in [("date", httpdate::fmt_http_date(date)), ("age", "7200".into())] {
+            server.seen.lock().unwrap().key_headers.insert(name, value.parse().unwrap());
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let outbox = open(folder.path(), &server, [&server.url; 2]);
+        outbox.record_measurement(SLOW_PAGE, None).unwrap();
+        assert_eq!(flush(&outbox).await.0 == Flush::Done, is_sent, "{date_age}");
     }
 }
 

@@ -4,13 +4,14 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Task, TaskId, Vdaf};
-use http::{Request, Response};
+use http::{Request, Response, header::CONTENT_TYPE};
 use http_body_util::{BodyExt, Full};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
 };
 use tokio::net::TcpListener;
+use transport::probe::Probe;
 
 /// No response closes the connection without one.
 pub(super) type Scripted = Option<Response<Bytes>>;
@@ -29,6 +30,8 @@ pub(super) struct Seen {
     pub only_key: Option<crypto::hpke::PrivateKey>,
     /// The headers of each reply with keys.
     pub key_headers: http::HeaderMap,
+    /// Whether it says yes to each probe.
+    pub clears_dates: bool,
     /// All other requests.
     pub requests: Vec<Request<Bytes>>,
 }
@@ -97,6 +100,8 @@ impl Seen {
             let foreign = HpkeConfig { id: 0, kem_id: 0x10, ..usable.clone() };
             let mut response = Response::new(HpkeConfig::encode_list(&[foreign, usable]).into());
             *response.headers_mut() = self.key_headers.clone();
+            let probe = request.uri().query().and_then(Probe::in_query).filter(|_| self.clears_dates);
+            response.headers_mut().extend(probe.map(|it| (CONTENT_TYPE, it.receipt().content_type())));
             return Some(response);
         }
         let response = script(self.requests.len(), &request);

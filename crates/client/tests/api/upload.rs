@@ -185,7 +185,9 @@ async fn a_filter_s_page_neither_refuses_nor_accepts_a_report() {
 
 #[tokio::test]
 async fn a_proxy_s_page_does_not_show_that_a_report_was_not_stored() {
-    for (status, may_be_stored) in [(302, true), (403, true), (404, true), (413, false), (429, false)] {
+    for (status, may_be_stored) in
+        [(302, true), (403, true), (404, true), (408, true), (413, false), (429, true)]
+    {
         let server = StandIn::start(move |_, _| reply(status, "<h1>Sorry</h1>")).await;
         let outcome = client(&server, Draft::V18).with_patience(Duration::ZERO).upload(&SLOW_PAGE).await;
         match outcome {

@@ -20,8 +20,8 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::time::Instant;
 
 use super::{
-    Error, SLOW, UNFIT, UNTRUSTED, authorities::NO_AUTHORITIES, check_url, handshakes::SlowHandshakes,
-    literal_address, tls_config_rereading,
+    Error, PROXY_REFUSAL, SLOW, UNFIT, UNTRUSTED, authorities::NO_AUTHORITIES, check_url,
+    handshakes::SlowHandshakes, literal_address, tls_config_rereading,
 };
 use crate::{
     dial::{Dialer, system_resolver},
@@ -274,6 +274,8 @@ fn cause(error: &(dyn std::error::Error + 'static)) -> String {
                 "{UNFIT}: it must name the URL's host, and must not be an authority's, with CA:TRUE ({error})"
             )
         }
+        // `hyper-util` does not export this error's type.
+        None if error.to_string().ends_with("proxy authorization required") => PROXY_REFUSAL.into(),
         _ => error.to_string(),
     }
 }

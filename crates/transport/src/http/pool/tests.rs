@@ -174,6 +174,24 @@ async fn a_certificate_for_another_name_is_called_unfit() {
 }
 
 #[tokio::test]
+async fn only_a_forward_proxys_407_is_a_refusal_of_the_account() {
+    let (direct, _nodes) = start().await;
+    for status in [407, 502] {
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxies =
+            ProxySettings::new("HTTPS_PROXY", &format!("u:old@{}", proxy.local_addr().unwrap()), "");
+        let dialer = Dialer { proxies: Some(proxies.into()), ..direct.0.dialer.clone() };
+        tokio::spawn(async move {
+            let mut head = BufReader::new(proxy.accept().await?.0).lines();
+            while head.next_line().await?.is_some_and(|line| !line.is_empty()) {}
+            head.get_mut().write_all(format!("HTTP/1.1 {status} No\r\n\r\n").as_bytes()).await
+        });
+        let error = get(&Http::with_dialer(dialer), PATIENCE).await.unwrap_err();
+        assert_eq!(error.is_refused_by_proxy(), status == 407, "{error}");
+    }
+}
+
+#[tokio::test]
 async fn a_forward_proxy_carries_the_connection_and_is_named_without_its_password() {
     let (direct, _nodes) = start().await;
     let server = (direct.0.dialer.resolve)(NAME.into()).await.unwrap()[2];
