@@ -11,6 +11,11 @@ pub(crate) const REPORTS_A_PART: usize = 64;
 /// How many threads make one call's reports.
 pub(crate) const PARTS_AT_ONCE: usize = 8;
 
+/// The URL of the page or worker that runs this code, and a client for it. Only a browser has one.
+pub(crate) fn own_site() -> Option<(crate::http::Http, String)> {
+    None
+}
+
 /// Whether the device is known to have no network. Only a browser tells.
 pub(crate) fn is_offline() -> bool {
     false

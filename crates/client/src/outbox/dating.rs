@@ -4,11 +4,13 @@
 
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
 use dap::{HpkeConfig, Time};
+use http::Request;
 use transport::{probe::Probe, server_time};
 
 use super::rounded;
-use crate::{Client, Error};
+use crate::{Client, Error, aggregator::REQUEST_TIMEOUT, runtime::own_site};
 
 /// How far the device's clock may be from that of a Leader which answers no [`Probe`].
 const MAX_SKEW_SECS: u64 = 300;
@@ -44,12 +46,22 @@ async fn ask(client: &Client) -> Result<Time, Error> {
         return Ok(date);
     }
     HpkeConfig::decode_list(reply.body()).map_err(|_| Error::page("keys"))?;
-    let Some((earliest, latest)) = server_time(reply.headers()).map(RangeInclusive::into_inner) else {
-        return Ok(date);
+    let time = match server_time(reply.headers()) {
+        None => time_of_own_site().await,
+        time => time,
     };
+    let Some((earliest, latest)) = time.map(RangeInclusive::into_inner) else { return Ok(date) };
     if (rounded(task, earliest.minus(MAX_SKEW_SECS))..=latest.plus(MAX_SKEW_SECS)).contains(&date) {
         return Ok(date);
     }
     let now = crate::now();
     Err(Error::input(format!("their clocks differ by {} s", now.clamp(earliest, latest).0.abs_diff(now.0))))
+}
+
+/// A browser hides the Leader's `Date` from a page unless the Leader exposes it, but never that of the page's own site.
+/// That only shows how late it is at least, since a service worker may answer with an old reply.
+async fn time_of_own_site() -> Option<RangeInclusive<Time>> {
+    let (http, url) = own_site()?;
+    let reply = http.send(Request::head(url).body(Bytes::new()).ok()?, REQUEST_TIMEOUT).await;
+    Some(*server_time(reply.ok()?.headers())?.start()..=Time(u64::MAX))
 }

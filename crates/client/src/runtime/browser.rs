@@ -15,6 +15,13 @@ pub(crate) const PARTS_AT_ONCE: usize = 1;
 /// How long a page is kept waiting: half a frame.
 const BUDGET: Duration = Duration::from_millis(8);
 
+pub(crate) fn own_site() -> Option<(crate::http::Http, String)> {
+    let location = Reflect::get(&js_sys::global(), &"location".into()).ok()?;
+    let [origin, path] =
+        ["origin", "pathname"].map(|part| Reflect::get(&location, &part.into()).ok()?.as_string());
+    Some((crate::http::Http::UNCACHED, origin? + &path?))
+}
+
 pub(crate) fn is_offline() -> bool {
     let navigator = Reflect::get(&js_sys::global(), &"navigator".into());
     navigator.and_then(|navigator| Reflect::get(&navigator, &"onLine".into())) == Ok(false.into())
