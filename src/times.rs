@@ -87,12 +87,12 @@ pub(crate) fn last(task: &Task, span: Duration, now: Time) -> anyhow::Result<Int
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
 
     const TWO_PM: Time = Time(1_799_157_600);
 
-    fn hourly() -> Task {
+    pub(crate) fn hourly() -> Task {
         Task {
             id: dap::TaskId([0; 32]),
             name: "hourly".into(),

@@ -32,7 +32,10 @@ class Group(TypedDict):
 
 
 class Batch(TypedDict):
-    """A result, with its times in Unix seconds. Only a task with a meaning has `groups`."""
+    """A result, with its times in Unix seconds. Only a task with a meaning has `groups`.
+
+    `start` and `end` bound the buckets that were collected, and `reports_start` and `reports_end` those that had reports.
+    """
 
     task: str
     batch: NotRequired[int]
@@ -40,6 +43,8 @@ class Batch(TypedDict):
     end: int
     count: int
     totals: list[int]
+    reports_start: int
+    reports_end: int
     noise_stddev: NotRequired[float]
     unit: NotRequired[str]
     groups: NotRequired[list[Group]]

@@ -27,12 +27,29 @@ pub(crate) enum Format {
     Csv,
 }
 
+/// Which fields a batch is written with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fields {
+    All,
+    /// For a file of CSV that has the heading of release 0.7.0 or earlier, and for a batch that such a release began to write.
+    OfRelease0_7,
+}
+
+/// The columns of CSV that release 0.7.0 lacked. They come last, so that the others keep their places.
+const ADDED_COLUMNS: &str = ",reports_start,reports_end";
+
+/// Whether a line is a heading of CSV, of any task and release.
+pub(super) fn is_heading(line: &[u8]) -> bool {
+    line.strip_prefix(b"batch,").unwrap_or(line).starts_with(b"start,end,count,")
+}
+
 /// Writes one task's results.
 #[derive(Clone, Copy)]
 pub(super) struct Printer<'a> {
     pub task: &'a Task,
     pub format: Format,
     pub quantiles: &'a [Percent],
+    pub fields: Fields,
 }
 
 /// How a message names an interval.
@@ -71,7 +88,8 @@ impl<'a> Printer<'a> {
     }
 
     fn row(&self, interval: Interval, result: Result<&'a Batch, &Gap>) -> Row<'a> {
-        Row::new(self.task, interval, result, self.quantiles)
+        let row = Row::new(self.task, interval, result, self.quantiles);
+        if self.fields == Fields::All { row } else { row.as_in_release_0_7() }
     }
 
     fn groups(&self, batch: &Batch) -> Vec<Group<'a>> {
@@ -84,8 +102,12 @@ impl<'a> Printer<'a> {
 
     /// What comes before the first batch.
     pub(super) fn header(&self) -> String {
-        let has_number = self.format == Format::Csv && self.task.is_leader_selected();
-        format!("{}{}", if has_number { "batch," } else { "" }, self.columns())
+        if self.format != Format::Csv {
+            return String::new();
+        }
+        let number = if self.task.is_leader_selected() { "batch," } else { "" };
+        let added = if self.fields == Fields::All { ADDED_COLUMNS } else { "" };
+        format!("{number}start,end,count,{}{added}\n", self.columns())
     }
 
     /// The times that a batch covers, and its number between `around` if it has one.
@@ -96,16 +118,13 @@ impl<'a> Printer<'a> {
         }
     }
 
+    /// The columns that depend on the task and the quantiles.
     fn columns(&self) -> String {
-        let meaning = match (self.format, &self.task.options.meaning) {
-            (Format::Csv, Some(meaning)) => meaning,
-            (Format::Csv, None) => return "start,end,count,index,total\n".into(),
-            _ => return String::new(),
-        };
+        let Some(meaning) = &self.task.options.meaning else { return "index,total".into() };
         let by = String::from_iter(meaning.by.keys().map(|name| format!("by_{name},")));
         match self.quantiles {
-            [] => format!("start,end,count,index,total,task,{by}reports,label,low,high,unit,mean\n"),
-            _ => format!("start,end,count,task,{by}reports,percent,low,high,unit\n"),
+            [] => format!("index,total,task,{by}reports,label,low,high,unit,mean"),
+            _ => format!("task,{by}reports,percent,low,high,unit"),
         }
     }
 
@@ -123,10 +142,14 @@ impl<'a> Printer<'a> {
     fn csv(&self, out: &mut impl Write, query: Interval, batch: &Batch) -> io::Result<()> {
         let (number, [start, end]) = self.extent(query, batch, ["", ","]);
         let head = format!("{number}{start},{end},{}", batch.count);
+        let added = match self.fields {
+            Fields::All => format!(",{}", edges(self.task, batch.span).join(",")),
+            Fields::OfRelease0_7 => String::new(),
+        };
         if self.task.options.meaning.is_none() {
             return (0..)
                 .zip(&batch.totals)
-                .try_for_each(|(index, total)| writeln!(out, "{head},{index},{total}"));
+                .try_for_each(|(index, total)| writeln!(out, "{head},{index},{total}{added}"));
         }
         let unit = csv_text(self.unit().unwrap_or_default());
         let ends = |range: Option<Range>| {
@@ -139,14 +162,14 @@ impl<'a> Printer<'a> {
             for &percent in self.quantiles {
                 writeln!(
                     out,
-                    "{head},{whose},{percent},{}",
+                    "{head},{whose},{percent},{}{added}",
                     ends(group.quantile(percent).map(|it| it.range))
                 )?;
             }
             if self.quantiles.is_empty() {
                 for Cell { index, label, range, total, mean } in group.cells {
                     let (label, mean) = (csv_text(&label), or_empty(mean));
-                    writeln!(out, "{head},{index},{total},{whose},{label},{},{mean}", ends(range))?;
+                    writeln!(out, "{head},{index},{total},{whose},{label},{},{mean}{added}", ends(range))?;
                 }
             }
         }
@@ -161,6 +184,9 @@ impl<'a> Printer<'a> {
             task.name.escape_debug(),
             HumanCount(batch.count)
         )?;
+        if self.fields == Fields::All && !task.is_leader_selected() && batch.span != query {
+            writeln!(out, "They are all from {}.", edges(task, batch.span).join(" to "))?;
+        }
         if let Some(stddev) = task.noise_scale().map(NoiseScale::stddev) {
             writeln!(out, "Each total has noise, with a standard deviation of {stddev:.1}.")?;
         }
@@ -229,6 +255,24 @@ pub(crate) fn cells(totals: &[i128], columns: usize) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    #[test]
+    fn every_format_gives_the_hours_that_had_reports() {
+        let task = crate::times::tests::hourly();
+        let (query, span) = (Interval { start: Bucket(0), end: Bucket(23) }, Interval::of(Bucket(22)));
+        let batch = Batch { count: 5, span, totals: vec![4] };
+        for (format, shown) in [
+            (Format::Json, r#""reports_start":79200,"reports_end":82800"#),
+            (Format::Csv, ",5,0,4,1970-01-01T22:00:00Z,1970-01-01T23:00:00Z"),
+            (Format::Table, "all from 1970-01-01T22:00:00Z to 1970-01-01T23:00:00Z"),
+        ] {
+            let printer = Printer { task: &task, format, quantiles: &[], fields: Fields::All };
+            let text = String::from_utf8(printer.batch(query, &batch).unwrap()).unwrap();
+            assert!(text.contains(shown), "{text}");
+        }
+    }
+
     #[test]
     fn a_negative_total_is_aligned_and_has_no_bar() {
         assert_eq!(super::cells(&[-12, 4], 1), ["-12  ", "  4 █"]);

@@ -22,13 +22,17 @@ use dap::TaskId;
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 use super::{
-    output::{self, Printer},
+    heading::Heading,
+    output::{self, Fields, Format, Printer},
     sink::{Sink, missing},
 };
 use crate::print::say;
 
-/// The version of the file's layout. The first had no [`Contents::unwritten`], and is read too.
-const VERSION: u32 = 2;
+/// The version of the file's layout. The earlier ones are read too.
+const VERSION: u32 = 3;
+/// That of release 0.7.0. A file keeps it until a batch that was begun with that release's fields is written. The first version had
+/// no [`Contents::unwritten`].
+const OLD_FIELDS_VERSION: u32 = 2;
 
 /// How long a follower waits for another on the same file to end. One that was just stopped takes a few seconds.
 const LOCK_PATIENCE: Duration = Duration::from_secs(8);
@@ -55,6 +59,9 @@ struct Contents {
     /// The length of standard output before it, if that is a regular file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     printing_at: Option<u64>,
+    /// The heading of CSV that was last printed under.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    heading: String,
 }
 
 /// A follower's position file.
@@ -62,6 +69,8 @@ pub(super) struct PositionFile<'a> {
     path: &'a Path,
     printer: Printer<'a>,
     saved: Contents,
+    output: Sink,
+    heading: Heading,
     /// Keeps a second follower away. It is a file of its own, since the position's is replaced at every step.
     _lock: File,
 }
@@ -76,11 +85,10 @@ impl<'a> PositionFile<'a> {
     ) -> Result<Self> {
         let _lock = lock(path).await?;
         let saved = if path.try_exists()? {
-            read(path, printer.task.id)?
+            read(path, printer)?
         } else {
             let position = first()?;
-            Sink::standard()?.append_unless_last(printer.header().as_bytes())?;
-            let (unwritten, quantiles, recording_at, printing_at) = Default::default();
+            let (unwritten, quantiles, recording_at, printing_at, heading) = Default::default();
             Contents {
                 version: VERSION,
                 task: printer.task.id,
@@ -90,14 +98,21 @@ impl<'a> PositionFile<'a> {
                 recording_at,
                 is_in_new_record: false,
                 printing_at,
+                heading,
             }
         };
-        let mut file = Self { path, printer, saved, _lock };
+        let output = Sink::standard()?;
+        let heading = Heading::new(&output, &saved.heading)?;
+        let mut file = Self { path, printer, saved, output, heading, _lock };
         // A record that cannot be written shows now, and not after a batch has been closed.
         if file.open_record()?.is_none() && file.saved.unwritten.is_none() {
             files::rename(&file.new_record(b"")?, &file.record_path())?;
         }
         file.finish_entry()?;
+        if file.head(printer)? == Fields::OfRelease0_7 {
+            say!("warning: standard output keeps the columns of its heading: a new file would get more");
+        }
+        file.write()?;
         Ok(file)
     }
 
@@ -117,8 +132,6 @@ impl<'a> PositionFile<'a> {
     /// Records and prints an entry, and moves on to `next`.
     pub(super) fn record(&mut self, entry: Entry, next: &Position) -> Result<()> {
         self.saved.recording_at = None;
-        // A file of the first layout may say where this very batch was being printed.
-        self.saved.printing_at = self.saved.printing_at.or(Sink::standard()?.len()?);
         (self.saved.position, self.saved.unwritten) = (next.clone(), Some(entry));
         self.saved.quantiles = self.printer.quantiles.into();
         self.finish_entry()
@@ -127,23 +140,46 @@ impl<'a> PositionFile<'a> {
     fn finish_entry(&mut self) -> Result<()> {
         if let Some(entry) = self.saved.unwritten.clone() {
             let quantiles = &self.saved.quantiles.clone();
-            let printer = Printer { quantiles, ..self.printer };
+            let is_old = self.saved.version == OLD_FIELDS_VERSION;
+            let fields = if is_old { Fields::OfRelease0_7 } else { Fields::All };
+            let printer = Printer { quantiles, fields, ..self.printer };
+            let printed = Printer { fields: self.head(printer)?, ..printer };
+            // Only a follower that was killed has noted where this very batch was being printed.
+            self.saved.printing_at = self.saved.printing_at.or(self.output.len()?);
             let (line, mut text) = (printer.entry(&entry).line(), Vec::new());
             let recorded = self.record_once(line.as_bytes());
             recorded.with_context(|| format!("cannot write the record beside {}", self.path.display()))?;
             match &entry.result {
-                Ok(batch) => text = printer.batch(entry.interval, batch)?,
+                Ok(batch) => text = printed.batch(entry.interval, batch)?,
                 Err(gap) => say!("skipped: {} {gap}", output::name(self.printer.task, entry.interval)),
             }
-            Sink::standard()?.append_once(&text, self.saved.printing_at.take())?;
+            self.output.append_once(&text, self.saved.printing_at.take())?;
             (self.saved.unwritten, self.saved.quantiles, self.saved.recording_at) = Default::default();
             self.saved.is_in_new_record = false;
+        }
+        if self.saved.printing_at.is_none() {
+            self.saved.version = VERSION;
         }
         self.write()?;
         if self.second_name().try_exists()? {
             fs::remove_file(self.second_name())?;
         }
         Ok(())
+    }
+
+    /// Sees that standard output has a heading for `printer`, if it needs one. Returns the fields to print with.
+    fn head(&mut self, printer: Printer<'_>) -> Result<Fields> {
+        if printer.format != Format::Csv {
+            return Ok(printer.fields);
+        }
+        let len = self.output.len()?;
+        let fields = self.heading.ensure(&self.output, printer, true)?;
+        self.saved.heading = self.heading.text().into();
+        if self.output.len()? != len {
+            // No row under a new heading is there already.
+            self.saved.printing_at = None;
+        }
+        Ok(fields)
     }
 
     /// Stores the position with the place of the unwritten entry's `line`, and sees that exactly one record has that line.
@@ -266,7 +302,7 @@ pub(super) async fn lock(path: &Path) -> Result<File> {
     }
 }
 
-fn read(path: &Path, task: TaskId) -> Result<Contents> {
+fn read(path: &Path, printer: Printer<'_>) -> Result<Contents> {
     #[derive(Deserialize)]
     struct Layout {
         version: u32,
@@ -283,7 +319,11 @@ fn read(path: &Path, task: TaskId) -> Result<Contents> {
         ahead.is_none(),
         "{file} holds an unprinted batch under \"ahead\": copy it, and delete that member"
     );
-    let contents: Contents = files::read_json(path)?;
-    ensure!(contents.task == task, "{file} follows another task, {}", contents.task);
-    Ok(Contents { version: VERSION, ..contents })
+    let mut contents: Contents = files::read_json(path)?;
+    ensure!(contents.task == printer.task.id, "{file} follows another task, {}", contents.task);
+    if version < VERSION {
+        contents.version = OLD_FIELDS_VERSION;
+        contents.heading = Printer { fields: Fields::OfRelease0_7, ..printer }.header();
+    }
+    Ok(contents)
 }

@@ -59,9 +59,13 @@ impl Sink {
         self.len()?.map_or(Ok(()), |_| self.0.sync_data())
     }
 
-    /// The file is open only for writing, so it is opened again.
+    /// The file, for reading. It is open only for writing, so it is opened again.
+    pub(super) fn reopen(&self) -> io::Result<File> {
+        File::open(format!("/proc/self/fd/{}", self.0.as_raw_fd()))
+    }
+
     pub(super) fn read_from(&self, offset: u64) -> io::Result<Vec<u8>> {
-        let mut file = File::open(format!("/proc/self/fd/{}", self.0.as_raw_fd()))?;
+        let mut file = self.reopen()?;
         let mut tail = Vec::new();
         file.seek(SeekFrom::Start(offset))?;
         file.read_to_end(&mut tail)?;

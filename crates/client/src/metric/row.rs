@@ -29,12 +29,23 @@ pub struct Row<'a> {
 struct Totals<'a> {
     count: u64,
     totals: &'a [i128],
+    #[serde(flatten)]
+    added: Option<Added>,
     #[serde(skip_serializing_if = "Option::is_none")]
     noise_stddev: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     unit: Option<&'a str>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     groups: Vec<GroupRow<'a>>,
+}
+
+/// The fields that release 0.7.0 lacked.
+#[derive(Serialize)]
+struct Added {
+    /// The start of the first bucket that has reports. Empty ones may have been joined to it.
+    reports_start: u64,
+    /// The end of the last such bucket.
+    reports_end: u64,
 }
 
 #[derive(Serialize)]
@@ -65,6 +76,10 @@ impl<'a> Row<'a> {
         let totals = result.ok().map(|batch| Totals {
             count: batch.count,
             totals: &batch.totals,
+            added: Some(Added {
+                reports_start: task.start_of(batch.span.start).0,
+                reports_end: task.start_of(batch.span.end).0,
+            }),
             noise_stddev: task.noise_scale().map(NoiseScale::stddev),
             unit: metric.and_then(|metric| metric.meaning().unit.as_deref()),
             groups: metric.iter().flat_map(|metric| metric.groups(batch)).map(with_quantiles).collect(),
@@ -78,6 +93,11 @@ impl<'a> Row<'a> {
             result: totals,
             skipped: result.err().copied(),
         }
+    }
+
+    /// The row as release 0.7.0 wrote it, to finish a line that it had begun.
+    pub fn as_in_release_0_7(self) -> Self {
+        Self { result: self.result.map(|totals| Totals { added: None, ..totals }), ..self }
     }
 
     /// As a line of JSON.

@@ -11,17 +11,14 @@ use anyhow::Result;
 use client::{
     Aggregator, Collector, Stage,
     follow::{Answer, Entry, Follower, Gap, Step},
-    metric::Percent,
+    metric::{Percent, Row},
 };
 use dap::{Bucket, ProblemType, Time};
 use tokio::sync::Semaphore;
 
 use super::store::{Journal, Standing};
 use crate::{
-    clients::collect::{
-        output::{self, Format, Printer},
-        seen::SeenResults,
-    },
+    clients::collect::{output, seen::SeenResults},
     print::say,
 };
 
@@ -280,8 +277,7 @@ impl Worker {
                         output::name(task, entry.interval)
                     );
                 }
-                let mut row =
-                    Printer { task, format: Format::Json, quantiles: &self.shared.quantiles }.entry(&entry);
+                let mut row = Row::new(task, entry.interval, entry.result.as_ref(), &self.shared.quantiles);
                 row.task_id = Some(task.id);
                 row.line()
             }
