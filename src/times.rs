@@ -25,7 +25,7 @@ fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
     if let Some((span, ago)) = text.split_at_checked(text.len().saturating_sub(3))
         && ago.eq_ignore_ascii_case("ago")
     {
-        return Ok(now.minus(duration::parse(span).map_err(anyhow::Error::msg)?.as_secs()));
+        return Ok(now.minus(duration::parse_exact(span).map_err(anyhow::Error::msg)?.as_secs()));
     }
     let timestamp = if let Ok(secs) = text.parse() {
         ensure!(
@@ -129,6 +129,9 @@ pub(crate) mod tests {
             "yesterday-ish",
             "2027-13-01",
             "3M ago",
+            "1month ago",
+            "2 Years ago",
+            "1y3d ago",
             "",
             "2027-01-05T09:00[America/Bogota]",
             "2027-01-05[Asia/Tokyo]",

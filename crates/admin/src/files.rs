@@ -322,20 +322,50 @@ pub mod duration {
 
     /// Reads a string with [`parse`]. A bare number is refused, since its unit would be a guess.
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
-        from.deserialize_str(Text)
+        from.deserialize_str(Text(parse))
     }
 
     /// Parses a duration, in either case. The error is a message for the user.
     pub fn parse(text: &str) -> Result<Duration, String> {
         // To `humantime` a capital M is a month, and to most people who type `60M` it is a minute.
-        if text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M") {
+        if units(text).any(|unit| unit == "M") {
             return Err(format!("{text:?} is ambiguous: write `m` for minutes or `months`"));
         }
         humantime::parse_duration(text.trim().to_lowercase().as_str())
             .map_err(|error| format!("{text:?} is not a duration such as \"90s\", \"1h\" or \"7d\": {error}"))
     }
 
-    struct Text;
+    /// Like [`parse`], for a span that sets the edges of batches. It refuses months and years, which `humantime` takes for
+    /// 30.44 and 365.25 days, so that no edge would be the calendar's.
+    pub fn parse_exact(text: &str) -> Result<Duration, String> {
+        let span = parse(text)?;
+        if units(&text.to_lowercase()).any(|unit| unit.starts_with("mo") || unit.starts_with('y')) {
+            return Err(format!(
+                "{text:?} has no fixed length, since months and years vary: write days, or a date for a time \
+                 (release 0.7.0 took it for \"{}s\")",
+                span.as_secs()
+            ));
+        }
+        Ok(span)
+    }
+
+    /// Reads the length of a task's buckets. DAP counts them from 1970, which began on a Thursday.
+    pub fn deserialize_bucket<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
+        from.deserialize_str(Text(|text| match parse_exact(text)? {
+            span if units(&text.to_lowercase()).any(|unit| unit.starts_with('w')) => Err(format!(
+                "buckets of {text:?} would begin on Thursdays: write \"{}h\" to have those, or else \"1d\", and \
+                 collect with `--align 1w --week-begins DAY`",
+                span.as_secs() / 3600
+            )),
+            span => Ok(span),
+        }))
+    }
+
+    fn units(text: &str) -> impl Iterator<Item = &str> {
+        text.split(|c: char| !c.is_alphabetic())
+    }
+
+    struct Text(fn(&str) -> Result<Duration, String>);
 
     impl de::Visitor<'_> for Text {
         type Value = Duration;
@@ -345,7 +375,7 @@ pub mod duration {
         }
 
         fn visit_str<E: de::Error>(self, text: &str) -> Result<Duration, E> {
-            parse(text).map_err(E::custom)
+            self.0(text).map_err(E::custom)
         }
     }
 }

@@ -37,14 +37,22 @@ pub struct Settings {
     /// The age at which a Leader of other software lets reports expire. Janus then hides any batch that starts with
     /// them, although it may have closed its later buckets.
     pub leader_expiry: Option<Duration>,
-    /// Batches end only at multiples of this span from 1970, such as midnight in UTC. A span is asked for whole, since a short
+    /// Batches end only at multiples of this span from [`Self::align_from`], such as midnight in UTC. A span is asked for whole, since a short
     /// last bucket could not be joined to buckets that are collected already. One that is short is joined to the whole next one.
     pub align: Option<Duration>,
+    /// A time at which such a span begins. The default is the start of 1970, so **weeks begin on Thursday** unless this is set.
+    pub align_from: Time,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { lag: Duration::ZERO, patience: Duration::from_secs(600), leader_expiry: None, align: None }
+        Self {
+            lag: Duration::ZERO,
+            patience: Duration::from_secs(600),
+            leader_expiry: None,
+            align: None,
+            align_from: Time(0),
+        }
     }
 }
 
@@ -54,7 +62,11 @@ impl Settings {
     pub fn start_of_span(&self, task: &Task, bucket: Bucket) -> Bucket {
         let Some(secs) = self.span_secs(task) else { return bucket };
         let time = task.start_of(bucket);
-        task.bucket_of(time.minus(time.0 % secs).plus(task.time_precision_secs - 1))
+        task.bucket_of(time.minus(self.secs_into_span(time, secs)).plus(task.time_precision_secs - 1))
+    }
+
+    fn secs_into_span(&self, time: Time, span_secs: u64) -> u64 {
+        (i128::from(time.0) - i128::from(self.align_from.0)).rem_euclid(span_secs.into()) as u64
     }
 
     fn span_secs(&self, task: &Task) -> Option<u64> {
@@ -361,7 +373,7 @@ impl Follower {
     fn end_after(&self, edge: Bucket) -> Bucket {
         let Some(secs) = self.settings.span_secs(&self.task) else { return edge.next() };
         let time = self.task.start_of(edge);
-        self.task.bucket_of(time.plus(secs - 1 - time.0 % secs)).next()
+        self.task.bucket_of(time.plus(secs - 1 - self.settings.secs_into_span(time, secs))).next()
     }
 
     /// Joins the next bucket to a request that gives no batch, for this `cause`. It is `None` until that bucket is due, since

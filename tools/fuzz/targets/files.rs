@@ -7,7 +7,7 @@ use lab::scenario::Scenario;
 const ORIGIN: &str = "typed.toml";
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
-    drop(admin::files::duration::parse(text));
+    drop(admin::files::duration::parse_exact(text));
     for error in
         [TaskSpec::parse(text, ORIGIN).err(), Scenario::parse(text, ORIGIN).err()].into_iter().flatten()
     {

@@ -49,7 +49,7 @@ pub struct TaskSpec {
     #[serde(default)]
     by: BTreeMap<String, Vec<String>>,
     /// The length of a time bucket. Reports' times are rounded to it.
-    #[serde(with = "files::duration")]
+    #[serde(deserialize_with = "files::duration::deserialize_bucket")]
     pub time_precision: Duration,
     /// The fewest reports whose total may be collected.
     pub min_batch_size: u64,
