@@ -438,7 +438,7 @@ impl Collector {
                 let target = if job.is_attended() { &format!("{jobs}?{}", attended::QUERY) } else { &jobs };
                 let response = self.create(Method::POST, target, job).await?;
                 if let Some(location) = response.headers().get(LOCATION) {
-                    let path = resolve_location(&jobs, location);
+                    let path = transport::resolve_job_location(&self.task, &jobs, location);
                     job.path = Some(path.map_err(|_| Error::page("a collection job"))?);
                 }
                 response

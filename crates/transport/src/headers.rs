@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use dap::{Interval, JobId, Time};
+use dap::{Dialect, Interval, JobId, Task, Time};
 use http::{
     HeaderMap, HeaderValue, Uri,
     header::{AGE, DATE, RETRY_AFTER},
@@ -45,6 +45,20 @@ pub fn resolve_location(request_path: &str, location: &HeaderValue) -> Result<St
     let url = if is_relative { format!("{folder}/{text}") } else { text.into() };
     let url: Uri = url.parse().map_err(|_| BadLocation("the job's location is not a URL".into()))?;
     Ok(url.path_and_query().map_or("/", |path| path.as_str()).into())
+}
+
+/// The same for a job of `task`. Janus knows of no path that an ingress strips, and its own requesters poll below its URL.
+pub fn resolve_job_location(
+    task: &Task,
+    request_path: &str,
+    location: &HeaderValue,
+) -> Result<String, BadLocation> {
+    let (path, of_task) = (resolve_location(request_path, location)?, format!("/tasks/{}/", task.id));
+    let is_stripped = task.options.dialect == Some(Dialect::Janus09) && path.starts_with(&of_task);
+    Ok(match request_path.split_once(&of_task) {
+        Some((prefix, _)) if is_stripped => format!("{prefix}{path}"),
+        _ => path,
+    })
 }
 
 /// The ID that a splitsum server gives a collection job or an aggregate share. It follows from the interval, so that a

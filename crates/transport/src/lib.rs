@@ -23,7 +23,7 @@ mod stage;
 pub use self::{
     clock::since_epoch,
     credential::CollectorCredential,
-    headers::{BadLocation, interval_name, resolve_location, retry_after, server_time},
+    headers::{BadLocation, interval_name, resolve_job_location, resolve_location, retry_after, server_time},
     secrecy::{shown_name, without_secrets},
     stage::Stage,
 };
