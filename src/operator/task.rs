@@ -350,7 +350,6 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
     let terms = Terms { floor, never_ran_elsewhere, accept_risk, group, ..Terms::default() };
     let folder = file.parent().unwrap_or(&file);
     let admin = operator.admin()?;
-    let role = admin.describe(api::TaskFilter::none()).await?.role;
     let mut ids = Vec::new();
     for spec in TaskSpec::read(&file)? {
         setup::check_import_files(&admin, &spec, &out).await?;
@@ -361,12 +360,12 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
             && let Some(held) = cluster.tasks.iter().find(|held| spec.has_parameters_of(&held.task))
             && let Some(collector) = &held.collector
         {
-            let public = setup::write_task_file(&out, &spec, &held.task, collector, role)?;
+            let public = setup::write_task_file(&admin, &out, &spec, &held.task, collector).await?;
             print::say!("the cluster already has {}, and {} is up to date", spec.name, public.display());
         }
         let Offer { task, collector, .. } =
             imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
-        let public = setup::write_task_file(&out, &spec, &task, &collector, role)?;
+        let public = setup::write_task_file(&admin, &out, &spec, &task, &collector).await?;
         print::say!("imported {}, and wrote {} for its clients and collector", task.name, public.display());
         spec.set_keep_results(&admin, task.id).await?;
         ids.push(task.id);

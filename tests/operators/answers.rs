@@ -164,19 +164,23 @@ async fn one_process_writes_each_batch_of_every_task_once_however_often_it_is_ki
     fails(dir, &format!("{line} --once"), &["cut.task.json is not followed", "1 of 4 tasks"]).await;
     assert_eq!(published(&results, first), all);
 
-    // With no --from, a task loses none of the hours since a scheduler's last run.
+    // With no --from, a task loses none of the hours since it was added.
     let path = results.join(".state/positions");
-    let mut state: Value = read_json(&path).unwrap();
-    state["scanned_at"] = json!(first + HOUR);
-    fs::write(&path, state.to_string()).unwrap();
     fs::remove_file(dir.join("followed/cut.task.json")).unwrap();
     let line = line.replace(&format!("--from {first}"), "--once");
     // Nor after a run that has seen its file, but has stored no position for it, as when it is killed just then.
-    let mut changed: Value = read_json(&clusters.local.tasks[3].task_file).unwrap();
+    let mut last: Value = read_json(&clusters.local.tasks[3].task_file).unwrap();
+    let put = |public: &Value| fs::write(dir.join("followed/last.task.json"), public.to_string()).unwrap();
+    let mut changed = last.clone();
     changed["min_batch_size"] = json!(4);
-    fs::write(dir.join("followed/last.task.json"), changed.to_string()).unwrap();
+    put(&changed);
     fails(dir, &line, &["hash of other parameters"]).await;
-    add(3);
+    // A file of release 0.7.0 gives no start.
+    last.as_object_mut().unwrap().remove("added_at").unwrap();
+    put(&last);
+    fails(dir, &line, &["last.task.json is not followed", "--from TIME", "1 of 4 tasks"]).await;
+    last["added_at"] = json!(first + HOUR);
+    put(&last);
     eventually("the task that has ended is noted", async || {
         succeeds(dir, &line).await;
         read_json::<Value>(&path).unwrap()["tasks"][clusters.local.tasks[0].id.to_string()]["ended"]

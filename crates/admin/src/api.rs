@@ -261,6 +261,8 @@ pub struct TaskInfo {
     pub max_report_age_secs: u64,
     /// How long after its end a bucket expires, if it has not been collected.
     pub expire_after_secs: u64,
+    /// The cluster added it at this time or later. A node of 0.7.0 does not say, nor does a task from before format 7.
+    pub added_at: Option<Time>,
     /// When it starts, if it may have run elsewhere. A Leader that knows the Helper's start gives the later of the two.
     pub starts_at: Option<Time>,
     /// The time that [`EndTask`] set, if any.

@@ -13,6 +13,8 @@ pub struct LeaderTraits {
     pub expiry_secs: Option<u64>,
     /// How long splitsum keeps a bucket that has no result. Files from before release 0.6.0 do not say.
     pub expire_after_secs: Option<u64>,
+    /// The task was added at this time or later, by its operator's clocks. Files of release 0.7.0 and earlier do not say.
+    pub added_at: Option<dap::Time>,
 }
 
 impl LeaderTraits {

@@ -17,8 +17,8 @@ use std::{
 
 use admin::files;
 use anyhow::{Context, Result, ensure};
-use client::{Aggregator, follow::Follower, http::Http};
-use dap::{Bucket, Task, TaskId, Time};
+use client::{Aggregator, LeaderTraits, follow::Follower, http::Http};
+use dap::{Bucket, Task, TaskId};
 use tokio::task::JoinHandle;
 
 pub(super) use self::store::followed_until;
@@ -55,8 +55,6 @@ struct Pipeline<'a> {
     files: BTreeMap<PathBuf, (Stamp, Option<TaskId>)>,
     /// Each task's file and worker. A task that has two files has one worker.
     workers: HashMap<TaskId, (PathBuf, JoinHandle<bool>)>,
-    /// When the whole folder was last read.
-    scanned_at: Option<Time>,
 }
 
 pub(super) async fn run(args: &Args) -> Result<()> {
@@ -77,11 +75,10 @@ pub(super) async fn run(args: &Args) -> Result<()> {
         patience: args.patience(),
     });
     let (leaders, files, workers) = Default::default();
-    let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers, scanned_at: None };
+    let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers };
     let outcome = interruptible_despite_output(pipeline.follow(tasks)).await;
     // After a failed write, only the next start can tell what is on the disk.
     if pipeline.store.is_sound() {
-        pipeline.note_scan();
         pipeline.store.commit()?;
         pipeline.publish()?;
     }
@@ -119,8 +116,7 @@ impl Pipeline<'_> {
 
     /// Stops the workers of files that have changed or gone, and starts those of files that are new.
     async fn scan(&mut self, tasks: &Path) -> Result<()> {
-        self.note_scan();
-        let now = client::now();
+        let is_first_scan = self.shared.journal.is_empty();
         let found = list(tasks)?;
         self.files.retain(|path, (stamp, _)| found.get(path) == Some(stamp));
         for (_, (_, worker)) in self.workers.extract_if(|_, (path, _)| !self.files.contains_key(path)) {
@@ -131,7 +127,7 @@ impl Pipeline<'_> {
         for (path, stamp) in found {
             let known = self.files.get(&path).map(|&(_, id)| id);
             if known.flatten().is_none_or(|id| !self.workers.contains_key(&id)) {
-                let started = self.start(&path, now).inspect_err(|error| {
+                let started = self.start(&path, is_first_scan).inspect_err(|error| {
                     if known != Some(None) {
                         say!("{} is not followed: {error:#}", path.display());
                     }
@@ -139,28 +135,22 @@ impl Pipeline<'_> {
                 self.files.insert(path, (stamp, started.ok()));
             }
         }
-        self.scanned_at = tasks.is_dir().then_some(now);
         Ok(())
     }
 
-    /// Lets later tasks start from the last scan, once each task of that has its position. Until then, a kill must not move its start.
-    fn note_scan(&self) {
-        let journal = &self.shared.journal;
-        if let Some(time) = self.scanned_at
-            && self.files.values().all(|(_, id)| id.is_some_and(|id| journal.standing(id).is_some()))
-        {
-            journal.note_scan(time);
-        }
-    }
-
-    fn start(&mut self, path: &Path, now: Time) -> Result<TaskId> {
+    fn start(&mut self, path: &Path, is_first_scan: bool) -> Result<TaskId> {
         let task: Task = files::read_json(path)?;
         task.check().map_err(anyhow::Error::msg)?;
-        let (id, settings) = (task.id, self.args.settings(&task, files::read_json(path)?)?);
+        let traits = files::read_json(path)?;
+        let (id, settings) = (task.id, self.args.settings(&task, traits)?);
         let position = match self.shared.journal.standing(id) {
             _ if self.workers.contains_key(&id) => return Ok(id),
             Some(Standing::At(position) | Standing::Ended(position)) => position,
-            None => self.args.first_position(&task, &settings, self.first_bucket(&task, now))?,
+            None => self.args.first_position(
+                &task,
+                &settings,
+                self.first_bucket(&task, traits, is_first_scan)?,
+            )?,
         };
         let aggregator = Aggregator::new(self.http.clone(), [&task.leader_url])?;
         let leader =
@@ -173,14 +163,23 @@ impl Pipeline<'_> {
         Ok(id)
     }
 
-    /// Where a task starts that has no position. Its file may have come just after the folder was last read.
-    fn first_bucket(&self, task: &Task, now: Time) -> Bucket {
+    /// Where a task starts that has no position. This machine's clock may be wrong, and the file may have waited for any time. So
+    /// only the user's options, or the file itself, can say where.
+    fn first_bucket(&self, task: &Task, leader: LeaderTraits, is_first_scan: bool) -> Result<Bucket> {
         if task.is_leader_selected() {
-            return Bucket(1);
+            return Ok(Bucket(1));
         }
-        let since = self.shared.journal.scanned_by(now);
-        let span = self.args.last.map_or(task.time_precision_secs, |span| span.as_secs());
-        task.bucket_of(self.args.from.or(self.args.at).unwrap_or(since.minus(span)))
+        let back = self.args.last.map(|span| client::now().minus(span.as_secs()));
+        if let Some(time) = self.args.from.or(self.args.at).or(back.filter(|_| is_first_scan)) {
+            return Ok(task.bucket_of(time));
+        }
+        let added_at = leader.added_at.context(
+            "its file does not say when the task was added: have its operator write the file again, or run once with this \
+             file in place of the folder, and with `--once --from TIME`",
+        )?;
+        // A client's clock may be a little slow.
+        let first = added_at.minus(task.time_precision_secs);
+        Ok(task.bucket_of(back.map_or(first, |back| back.min(first))))
     }
 }
 

@@ -122,6 +122,8 @@ pub struct PartnerTask {
     pub ends_in_secs: Option<u64>,
     /// How long each of its results is kept, unless that is for good.
     pub keep_results_secs: Option<u64>,
+    /// See [`TaskInfo::added_at`](super::TaskInfo::added_at).
+    pub added_at: Option<Time>,
     /// The later of their starts, if that is still to come.
     pub starts_at: Option<Time>,
     /// The fingerprint of its collector's key. A node of 0.6.0 gives neither this nor what follows.

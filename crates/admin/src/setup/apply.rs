@@ -181,11 +181,13 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
     let mut launch = async |tasks: Vec<(&TaskSpec, Launch)>| {
         let (specs, launches): (Vec<_>, Vec<_>) = tasks.into_iter().unzip();
         let (verdicts, _) = run.launch(&launches, false).await?;
+        let held = run.tasks().await?;
         for ((spec, mut launch), verdict) in specs.into_iter().zip(launches).zip(verdicts) {
             match verdict {
                 Verdict::New(Some(id)) | Verdict::Known(id) => {
                     launch.task.id = id;
-                    refresh_task_file(&plan.out, spec, &launch.task, collector)?;
+                    let added_at = held.get(&spec.name).filter(|it| it.id == id).and_then(|it| it.added_at);
+                    refresh_task_file(&plan.out, spec, &launch.task, collector, added_at)?;
                     taken.insert(spec.name.clone());
                 }
                 Verdict::Refused(cause) => _ = report.refused.insert(spec.name.clone(), cause),

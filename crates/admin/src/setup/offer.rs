@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
-use dap::{HpkeConfig, Role, Secret, Task, TaskId};
+use dap::{HpkeConfig, Role, Secret, Task, TaskId, Time};
 use serde::{Deserialize, Serialize};
 use state::{
     Capability,
@@ -305,7 +305,7 @@ pub async fn propose(
     if let Some(Offer { task: Task { id, .. }, .. }) = outdated {
         files::rename(&offer_file, &aside(id))?;
     }
-    let task_file = write_task_file(out, spec, &offer.task, &offer.collector, Role::Leader)?;
+    let task_file = write_task_file(admin, out, spec, &offer.task, &offer.collector).await?;
     files::rename(&staged_file, &offer_file)?;
     Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
 }
@@ -369,14 +369,16 @@ pub(super) fn check_files_are_free(out: &Path, spec: &TaskSpec, cluster: &api::C
 
 /// Writes the public file of `task` in `out`, and returns its path. Another task's file of that name is set aside, with
 /// its ID added to the name.
-pub fn write_task_file(
+pub async fn write_task_file(
+    admin: &Admin,
     out: &Path,
     spec: &TaskSpec,
     task: &Task,
     collector: &HpkeConfig,
-    role: Role,
 ) -> Result<PathBuf> {
-    let (file, text) = prepare_task_file(out, spec, task, collector, role)?;
+    let cluster = admin.describe(api::TaskFilter::word(&task.id.to_string())).await?;
+    let added_at = cluster.tasks.iter().find(|held| held.task.id == task.id).and_then(|held| held.added_at);
+    let (file, text) = prepare_task_file(out, spec, task, collector, cluster.role, added_at)?;
     files::write(&file, text, Access::Public).map(|()| file)
 }
 
@@ -386,8 +388,9 @@ pub(super) fn refresh_task_file(
     spec: &TaskSpec,
     task: &Task,
     collector: &HpkeConfig,
+    added_at: Option<Time>,
 ) -> Result<()> {
-    let (file, text) = prepare_task_file(out, spec, task, collector, Role::Leader)?;
+    let (file, text) = prepare_task_file(out, spec, task, collector, Role::Leader, added_at)?;
     files::write_one_of_many(&file, text.as_bytes(), Access::Public)
 }
 
@@ -398,7 +401,12 @@ fn prepare_task_file(
     task: &Task,
     collector: &HpkeConfig,
     role: Role,
+    added_at: Option<Time>,
 ) -> Result<(PathBuf, String)> {
+    #[derive(Deserialize)]
+    struct Earlier {
+        added_at: Time,
+    }
     #[derive(Serialize)]
     struct Public<'a> {
         #[serde(flatten)]
@@ -406,6 +414,9 @@ fn prepare_task_file(
         /// See [`check_collector`](super::check_collector).
         collector_key: String,
         expire_after_secs: u64,
+        /// Where `collect --all` starts.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        added_at: Option<Time>,
         #[serde(skip_serializing_if = "Option::is_none")]
         leader_software: Option<&'a str>,
         /// See [`check_keeps_collect_early`].
@@ -419,7 +430,10 @@ fn prepare_task_file(
     {
         files::rename(&file, &file.with_added_extension(id.to_string()))?;
     }
+    // A task that a restore has lost, or that has moved, is added a second time.
+    let earlier = files::read_json(&file).ok().map(|it: Earlier| it.added_at);
     let public = Public {
+        added_at: added_at.into_iter().chain(earlier).min(),
         task,
         collector_key: super::collector_fingerprint(collector),
         expire_after_secs: spec.expire_after.as_secs(),

@@ -287,6 +287,11 @@ pub struct TaskRecord {
 }
 
 impl TaskRecord {
+    /// Control added it at this time or later. Formats before 7 did not note that.
+    pub fn added_at(&self) -> Option<Time> {
+        Some(self.handshake.restores.past.added_at).filter(|&time| time > Time(0))
+    }
+
     /// The earlier of the two operators' ends.
     pub fn first_end(&self) -> Option<Time> {
         self.ends_at.into_iter().chain(self.helper_ends_at).min()

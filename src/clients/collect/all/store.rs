@@ -17,18 +17,14 @@ use std::{
 use admin::files::{self, Access};
 use anyhow::{Context, Result, ensure};
 use client::follow::Position;
-use dap::{Bucket, Task, TaskId, Time};
+use dap::{Bucket, Task, TaskId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-/// The version of the layout of the positions' file.
-const VERSION: u32 = 1;
+/// The version of the layout of the positions' file. The first also had the times of scans, and is read too.
+const VERSION: u32 = 2;
 /// How long a row waits for others, so that an hour makes few files.
 const GATHERING: Duration = Duration::from_secs(10);
-/// How often the positions are written while nothing else changes.
-const SCAN_NOTED_EVERY_SECS: u64 = 60;
-/// How far a scan may set back the time of the first, which has no earlier one to bound it. That covers any wrong time zone.
-const FIRST_STEP_BACK_SECS: u64 = 2 * 86_400;
 /// The folder, inside that of the results, with everything else.
 pub(super) const HIDDEN: &str = ".state";
 
@@ -48,11 +44,6 @@ struct Positions {
     published: u64,
     /// The length of the rows that wait to be the next.
     waiting_bytes: u64,
-    /// A time at which every task file had a position, or else that of the first run.
-    scanned_at: Time,
-    /// Some earlier such times, the oldest first, in case the later ones are from a clock that was ahead.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    earlier_scans: Vec<Time>,
     tasks: BTreeMap<TaskId, Standing>,
 }
 
@@ -78,25 +69,9 @@ impl Journal {
         self.draft().positions.tasks.get(&task).cloned()
     }
 
-    /// The last scan that is not after `now`.
-    pub(super) fn scanned_by(&self, now: Time) -> Time {
-        let Positions { scanned_at, earlier_scans, .. } = &self.draft().positions;
-        earlier_scans.iter().chain([scanned_at]).copied().rfind(|&time| time <= now).unwrap_or(now)
-    }
-
-    /// An earlier time loses nothing, so this alone makes a commit only now and then.
-    pub(super) fn note_scan(&self, time: Time) {
-        let mut draft = self.draft();
-        let Positions { scanned_at, earlier_scans, .. } = &mut draft.positions;
-        // This clock may be the wrong one, so it can overrule only the last scan.
-        let earliest = earlier_scans.last().copied().unwrap_or(scanned_at.minus(FIRST_STEP_BACK_SECS));
-        if time >= earliest && !(*scanned_at..scanned_at.plus(SCAN_NOTED_EVERY_SECS)).contains(&time) {
-            earlier_scans.push(std::mem::replace(scanned_at, time));
-            earlier_scans.retain(|&earlier| earlier < time);
-            // One stays for each doubling of the age.
-            earlier_scans.dedup_by_key(|earlier| (time.0 - earlier.0).ilog2());
-            draft.changes += 1;
-        }
+    /// Whether no task has been followed yet.
+    pub(super) fn is_empty(&self) -> bool {
+        self.draft().positions.tasks.is_empty()
     }
 
     /// Moves a task on, past the buckets that `rows` tell of. The future ends once both are on the disk.
@@ -144,12 +119,11 @@ impl Store {
         let path = positions_path(folder);
         let context = || format!("cannot read {}", path.display());
         let mut positions: Positions = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                Positions { version: VERSION, scanned_at: client::now(), ..Positions::default() }
-            }
+            Err(error) if error.kind() == ErrorKind::NotFound => Positions::default(),
             read => serde_json::from_slice(&read.with_context(context)?).with_context(context)?,
         };
-        ensure!(positions.version == VERSION, "{} is of a later release of splitsum", path.display());
+        ensure!(positions.version <= VERSION, "{} is of a later release of splitsum", path.display());
+        positions.version = VERSION;
         let waiting = waiting_path(folder, positions.published);
         if positions.waiting_bytes > 0 && !waiting.try_exists()? {
             (positions.published, positions.waiting_bytes) = (positions.published + 1, 0);
@@ -307,19 +281,6 @@ mod tests {
             let expected = String::from_iter((0..next(&store)).map(|bucket| format!("{bucket}\n")));
             assert_eq!(String::from_iter(read.into_values()), expected, "{series:08b}");
         }
-    }
-
-    #[test]
-    fn scans_on_a_clock_that_was_ahead_give_way_to_an_earlier_one() {
-        let folder = tempfile::tempdir().unwrap();
-        let journal = Store::open(folder.path()).unwrap().journal();
-        let start = client::now();
-        let hour = |number: u64| start.plus(3600 * number);
-        (1..=1000).chain([1024, 1025]).for_each(|number| journal.note_scan(hour(number)));
-        assert!((hour(900)..=hour(1000)).contains(&journal.scanned_by(hour(1003))));
-        [1030, 1050, 1031, 500].into_iter().for_each(|number| journal.note_scan(hour(number)));
-        assert_eq!(journal.scanned_by(hour(1060)), hour(1031));
-        assert!(journal.draft().positions.earlier_scans.len() < 20);
     }
 
     #[test]
