@@ -56,8 +56,12 @@ impl Source {
         let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
         let entry = &LocalTask::find_any(&tasks, &self.task)?;
         let task = entry.task(&leader.url, &helper.url)?;
-        let credential = credential.unwrap_or(&entry.collector_credential);
-        Ok(Collector::via(task, leader.aggregator(entry)?, read_json(credential)?)?)
+        let is_own = credential.is_none_or(|path| *path == entry.collector_credential);
+        let credential = read_json(credential.unwrap_or(&entry.collector_credential))?;
+        if !is_own {
+            admin::setup::check_collector(&entry.task_file, &credential)?;
+        }
+        Ok(Collector::via(task, leader.aggregator(entry)?, credential)?)
     }
 
     /// The folder of `local up`, if the task comes from one.

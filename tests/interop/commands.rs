@@ -92,11 +92,22 @@ fn a_public_task_file_is_enough(clusters: &Clusters, hour: u64) {
     std::fs::write(clusters.dir().join("errors.json"), task).unwrap();
     let source = format!("errors.json --ca leader/ca.pem --at {hour}");
     clusters.run(&format!("upload {source} --helper-ca helper/ca.pem 1,2,3 255,0,0 255,0,1")).unwrap();
-    let batch = clusters.json(&format!("collect {source} --credential collector/errors.json --timeout 90s"));
+    let collect = format!("collect {source} --credential collector/errors.json --timeout 90s");
+    assert!(clusters.run(&collect).unwrap_err().contains("names no collector's key"));
+    std::fs::copy(clusters.dir().join("leader/tasks/errors.task.json"), clusters.dir().join("errors.json"))
+        .unwrap();
+    let batch = clusters.json(&collect);
     assert_eq!(batch["totals"], json!([511, 2, 4]));
-    let stranger =
-        clusters.run(&format!("collect {source} --credential collector/page-load.json --timeout 90s"));
-    assert!(stranger.unwrap_err().contains("refused"));
+    for source in [source, format!("--dir . errors --at {hour}")] {
+        let stranger =
+            clusters.run(&format!("collect {source} --credential collector/page-load.json --timeout 90s"));
+        assert!(stranger.unwrap_err().contains("could read no result"));
+    }
+    let read = |name: &str| admin::files::read_json::<Value>(&clusters.dir().join(name)).unwrap();
+    let mut impostor = read("collector/errors.json");
+    impostor["token"] = read("collector/page-load.json")["token"].take();
+    std::fs::write(clusters.dir().join("impostor.json"), impostor.to_string()).unwrap();
+    assert!(clusters.run(&collect.replace("collector/errors", "impostor")).unwrap_err().contains("refused"));
 }
 
 fn following_resumes_after_a_crash(clusters: &Clusters, hours: [u64; 3]) {

@@ -101,9 +101,7 @@ async fn options_that_would_be_ignored_and_a_wrong_authority_are_refused() {
         let refusal = timeout(PATIENCE, run(clusters.dir(), &format!("collect --dir . t {options}"))).await;
         assert_eq!(refusal.expect(options).status.code(), Some(2), "{options}");
     }
-    std::fs::write(clusters.dir().join("t.json"), serde_json::to_vec(&clusters.task("t").0).unwrap())
-        .unwrap();
-    let line = "collect t.json --credential collector/t.json --ca helper/ca.pem --last 10s";
+    let line = "collect leader/tasks/t.task.json --credential collector/t.json --ca helper/ca.pem --last 10s";
     timeout(PATIENCE, fails(clusters.dir(), line, &["no trusted authority"])).await.expect("it ends");
 }
 

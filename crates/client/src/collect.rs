@@ -236,7 +236,7 @@ impl Collector {
         Self::via(task, leader, credential)
     }
 
-    /// Like [`Self::new`], from a task's public file and a credential's. It refuses a key other than the one that the task names.
+    /// Like [`Self::new`], from a task's public file and a credential's. It refuses a key that the file does not name, as its `collector_key`.
     pub fn from_json(task: &[u8], http: Http, credential: &[u8]) -> Result<Self, Error> {
         let credential = serde_json::from_slice(credential).map_err(|error| {
             Error::input(format!(

@@ -25,7 +25,7 @@ pub struct NamedCollector {
 }
 
 impl NamedCollector {
-    /// Refuses a `credential` with another key. A result is made only once, so a batch that is asked for with the wrong key
+    /// Refuses a `credential` unless the file names its key. A result is made only once, so a batch that is asked for with the wrong key
     /// could never be read. The message calls the file `file`.
     pub fn check(
         &self,
@@ -38,7 +38,12 @@ impl NamedCollector {
                 "{file} names the collector's key {named}, but the credential has {own} and could read no result, so none is asked \
                  for. Use the right credential, or have both operators correct collector_hpke_config with `splitsum task repair`"
             )),
-            _ => Ok(()),
+            Some(_) => Ok(()),
+            None => Err(format!(
+                "{file} names no collector's key, and a result under another key could never be read, so none is asked for. \
+                 Have an operator write the file again. Or, once both operators have confirmed that the task has this \
+                 credential's public key, add \"collector_key\": \"{own}\" to it"
+            )),
         }
     }
 }
