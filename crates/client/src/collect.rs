@@ -117,8 +117,9 @@ pub struct CollectionJob {
     /// The path got a 404 that may have been a proxy's. So the job is made again, and is not forgotten.
     #[serde(skip)]
     is_in_doubt: bool,
+    /// Why a Leader of other software must not be asked to make the job, if it must not.
     #[serde(skip)]
-    is_repeated: bool,
+    repeat: Option<Repeat>,
     #[serde(skip)]
     was_denied: bool,
     #[serde(skip)]
@@ -130,6 +131,13 @@ pub struct CollectionJob {
     replaced: Option<Box<Self>>,
 }
 
+/// Whether the caller has had a numbered batch before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Repeat {
+    Known,
+    Possible,
+}
+
 impl CollectionJob {
     /// A request for the reports in `query`. Nothing is sent until the job is polled.
     pub fn new(query: Interval) -> Self {
@@ -139,7 +147,7 @@ impl CollectionJob {
             path: None,
             stands: None,
             is_in_doubt: false,
-            is_repeated: false,
+            repeat: None,
             was_denied: false,
             has_overflowed: false,
             stage: None,
@@ -168,7 +176,12 @@ impl CollectionJob {
     /// The same job, for a numbered batch that the caller has had. A Leader of other software forgets a job in time, and
     /// would then give its number to a new batch. So there this job is only polled, and never made.
     pub fn repeated(self) -> Self {
-        Self { is_repeated: true, ..self }
+        Self { repeat: Some(Repeat::Known), ..self }
+    }
+
+    /// The same for a caller that has no record of the numbers that it has had.
+    pub fn perhaps_repeated(self) -> Self {
+        Self { repeat: Some(Repeat::Possible), ..self }
     }
 
     fn is_attended(&self) -> bool {
@@ -297,14 +310,38 @@ impl Collector {
 
     /// The same for a task that has a `batch_size`. Its batches are numbered from 1, and are to be asked for in that order.
     ///
-    /// A Leader of other software gives a new batch to a number that it has forgotten. For a number that this collector has had,
-    /// the call then fails. For one that an earlier program had, [wait](Self::wait) for its [repeated](CollectionJob::repeated) job.
+    /// A Leader of other software gives a new batch to a number that it has forgotten. So there this call fails, unless the Leader
+    /// still has the batch's job: use [`Self::collect_batch_after`].
     pub async fn collect_batch(&self, number: u64, patience: Duration) -> Result<Batch, Error> {
+        self.collect_numbered(number, None, patience).await
+    }
+
+    /// Like [`Self::collect_batch`], at any Leader. `last_had` is the highest number that the caller has had, or 0, and it must store
+    /// that across restarts. Only a higher number can take a new batch.
+    pub async fn collect_batch_after(
+        &self,
+        number: u64,
+        last_had: u64,
+        patience: Duration,
+    ) -> Result<Batch, Error> {
+        self.collect_numbered(number, Some(last_had), patience).await
+    }
+
+    async fn collect_numbered(
+        &self,
+        number: u64,
+        last_had: Option<u64>,
+        patience: Duration,
+    ) -> Result<Batch, Error> {
         if !self.task.is_leader_selected() {
             return Err(Error::input("the task has no batch_size, so ask for an interval of time"));
         }
-        let had = || self.had.lock().expect("no holder panics");
-        let mut job = had().get(&number).cloned().unwrap_or_else(|| CollectionJob::numbered(number));
+        let (had, new) = (|| self.had.lock().expect("no holder panics"), CollectionJob::numbered(number));
+        let mut job = had().get(&number).cloned().unwrap_or_else(|| match last_had {
+            Some(last) if number > last => new,
+            Some(_) => new.repeated(),
+            None => new.perhaps_repeated(),
+        });
         let batch = self.wait(&mut job, patience, |_| {}).await?;
         had().insert(number, job.repeated());
         Ok(batch)
@@ -408,7 +445,7 @@ impl Collector {
             let reason = Some("the interval has not ended".into());
             return Ok(Progress::Waiting { reason, retry_after: Some(wait) });
         }
-        if job.is_repeated {
+        if job.repeat.is_some() {
             if !self.finds_leader_splitsum().await? {
                 return self.ask_again(job).await.map(Progress::Ready);
             }
@@ -479,12 +516,14 @@ impl Collector {
 
     /// Fetches the result of a finished job from a Leader of other software.
     async fn ask_again(&self, job: &mut CollectionJob) -> Result<Batch, Error> {
-        let forgotten = || {
-            Error::input(
-                "this batch was collected before, and its job is not found: \
-                 asking anew would give its number to another batch",
-            )
+        let cause = if job.repeat == Some(Repeat::Possible) {
+            "the Leader is not splitsum, and gives a new batch to a number that it has forgotten, so the numbers that you have \
+             had must be stored: give `collect` a lasting --state folder, give `last_had` in Python, or call \
+             `collect_batch_after` in Rust"
+        } else {
+            "this batch was collected before, and its job is not found: asking anew would give its number to another batch"
         };
+        let forgotten = || Error::input(cause);
         match self.fetch(self.poll_method(), &self.known_path(job).ok_or_else(forgotten)?, &mut None).await {
             Ok(response) => self.decrypt_result(
                 job,

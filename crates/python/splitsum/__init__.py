@@ -112,14 +112,22 @@ class Collector:
         batch: Batch = json.loads(self._core.collect(seconds(start), last, list(quantiles), timeout))
         return batch
 
-    def batch(self, number: int, *, quantiles: Iterable[float] = (), timeout: float = 600) -> Batch:
+    def batch(
+        self, number: int, *, last_had: int | None = None, quantiles: Iterable[float] = (), timeout: float = 600
+    ) -> Batch:
         """A batch of a task that has a `batch_size`. Ask for them in order, from 1 on.
 
         It waits until the batch is full, as `collect` does. Asking for it again gives the same result.
+
+        A Leader that is not splitsum forgets batches in time, and would give a new one to an old number. There
+        `last_had` is needed: the highest number that you have had, or 0, which you must store across restarts. A batch
+        up to that number that the Leader has forgotten raises `ValueError`.
         """
         if not 1 <= number < 1 << 64:
             raise ValueError("batches are numbered from 1")
-        batch: Batch = json.loads(self._core.batch(number, list(quantiles), timeout))
+        if last_had is not None and not 0 <= last_had < 1 << 64:
+            raise ValueError("last_had is a batch's number, or 0")
+        batch: Batch = json.loads(self._core.batch(number, last_had, list(quantiles), timeout))
         return batch
 
 

@@ -52,10 +52,21 @@ impl Collector {
         Ok(Row::new(task, query, Ok(&batch), &quantiles).line())
     }
 
-    fn batch(&self, py: Python<'_>, number: u64, quantiles: Vec<f64>, timeout: f64) -> PyResult<String> {
+    fn batch(
+        &self,
+        py: Python<'_>,
+        number: u64,
+        last_had: Option<u64>,
+        quantiles: Vec<f64>,
+        timeout: f64,
+    ) -> PyResult<String> {
         let collector = self.0.get(py)?;
         let quantiles = percents(collector.task(), quantiles)?;
-        let batch = run(py, collector.collect_batch(number, seconds(timeout)?))?.map_err(raised)?;
+        let batch = match last_had {
+            Some(last) => run(py, collector.collect_batch_after(number, last, seconds(timeout)?)),
+            None => run(py, collector.collect_batch(number, seconds(timeout)?)),
+        }?
+        .map_err(raised)?;
         Ok(Row::new(collector.task(), CollectionJob::numbered(number).query, Ok(&batch), &quantiles).line())
     }
 }

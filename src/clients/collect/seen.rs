@@ -42,6 +42,11 @@ impl SeenResults {
         Self(path.inspect_err(warn).ok())
     }
 
+    /// Whether a later run will find what this one notes: the user `has_chosen` the folder, or it has outlasted an earlier result.
+    pub(super) fn is_lasting(&self, has_chosen: bool) -> bool {
+        self.0.as_ref().is_some_and(|path| has_chosen || path.metadata().is_ok_and(|file| file.len() > 0))
+    }
+
     /// The number of the first selected batch that has had no result, and has not been passed.
     /// Another run that asks for it is refused, for as long as the returned lock is held.
     pub(super) async fn claim_next(&self, task: &Task) -> Result<(Bucket, File)> {
