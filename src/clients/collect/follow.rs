@@ -20,7 +20,7 @@ const BLOCKED_GAP: Duration = Duration::from_secs(3);
 pub(super) async fn run(
     args: &Args,
     collector: Collector,
-    seen: SeenResults,
+    mut seen: SeenResults,
     path: &Path,
     first: Option<Bucket>,
     kept: &mut Option<Follower>,

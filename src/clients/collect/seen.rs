@@ -2,19 +2,22 @@
 //!
 //! The operators release a bucket once. If both are restored from backups they forget that, and only the collector can tell.
 
+mod history;
+
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeSet, HashSet},
     fs::File,
-    io::{BufRead, BufReader, Write},
+    io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
 use admin::files;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use client::{Batch, CollectionJob};
 use dap::{Bucket, Interval, Task, Time};
 
+use self::history::{History, Note};
 use crate::print::say;
 
 /// Where the files are, inside the folder of `--state`.
@@ -24,7 +27,11 @@ const FOLDER: &str = "results";
 ///
 /// A selected batch may also have a line with the job that fetched it. It then counts as had only once a line with its bare
 /// edges follows, as one does for a batch that will never have a result.
-pub(super) struct SeenResults(Option<PathBuf>);
+#[derive(Default)]
+pub(super) struct SeenResults {
+    path: Option<PathBuf>,
+    history: History,
+}
 
 impl SeenResults {
     /// The task's file in the folder `root`. Without one, results are still right unless both operators have gone back in
@@ -39,35 +46,57 @@ impl SeenResults {
         });
         let warn =
             |error: &_| say!("warning: results are not compared with earlier ones: {error:#}: see --state");
-        Self(path.inspect_err(warn).ok())
+        Self { path: path.inspect_err(warn).ok(), ..Self::default() }
+    }
+
+    /// The same for `--all`, which keeps no such file, but whose folder other commands may have been given.
+    pub(super) fn of_others(root: &Path, task: &Task) -> Self {
+        Self { path: Some(root.join(FOLDER).join(task.id.to_string())), ..Self::default() }
+    }
+
+    /// Whether the file is there.
+    pub(super) fn exists(&self) -> bool {
+        self.path.as_ref().is_some_and(|path| path.exists())
     }
 
     /// Whether a later run will find what this one notes: the user `has_chosen` the folder, or it has outlasted an earlier result.
     pub(super) fn is_lasting(&self, has_chosen: bool) -> bool {
-        self.0.as_ref().is_some_and(|path| has_chosen || path.metadata().is_ok_and(|file| file.len() > 0))
+        self.path.as_ref().is_some_and(|path| has_chosen || path.metadata().is_ok_and(|file| file.len() > 0))
     }
 
     /// The number of the first selected batch that has had no result, and has not been passed.
     /// Another run that asks for it is refused, for as long as the returned lock is held.
     pub(super) async fn claim_next(&self, task: &Task) -> Result<(Bucket, File)> {
         let path = self
-            .0
+            .path
             .as_ref()
             .context("--next needs a folder to remember batches in: see --state, or use --batch")?;
         let lock = super::position::lock(path).await.context("only one --next runs at a time")?;
-        let pass = |next: u64, (start, end)| if start <= next { next.max(end) } else { next };
-        let next = self.had(task)?.into_keys().fold(task.start_of(Bucket(1)).0, pass);
+        let (mut next, mut ahead, mut begun) = (task.start_of(Bucket(1)).0, BTreeSet::new(), HashSet::new());
+        history::read(path, task, 0, |note| {
+            match note {
+                Note::Job(edges, _) => _ = begun.insert(edges),
+                Note::Result((start, end, _)) if begun.contains(&(start, end)) => {}
+                Note::Result((start, end, _)) | Note::Passed((start, end)) => {
+                    begun.remove(&(start, end));
+                    ahead.insert((start, end));
+                }
+            }
+            while let Some(&(_, end)) = ahead.first().filter(|&&(start, _)| start <= next) {
+                next = next.max(end);
+                ahead.pop_first();
+            }
+        })?;
         Ok((task.bucket_of(Time(next)), lock))
     }
 
     /// Keeps the job of a selected batch that has been had from taking a new one.
-    pub(super) fn guard(&self, task: &Task, job: &mut CollectionJob) -> Result<()> {
-        if !task.is_leader_selected() {
-            return Ok(());
-        }
-        if let Some(earlier) = self.had(task)?.remove(&edges(task, job.query)) {
-            *job = earlier.unwrap_or_else(|| job.clone()).repeated();
-        } else if let Some(root) = self.0.as_ref().and_then(|path| path.ancestors().nth(2))
+    pub(super) fn guard(&mut self, task: &Task, job: &mut CollectionJob) -> Result<()> {
+        let Some(path) = self.path.as_ref().filter(|_| task.is_leader_selected()) else { return Ok(()) };
+        let edges = edges(task, job.query);
+        if let Some(earlier) = self.history.around(path, task, edges)?.had(edges) {
+            *job = earlier.unwrap_or(job).clone().repeated();
+        } else if let Some(root) = path.ancestors().nth(2)
             && Some(job.query.start) < super::all::followed_until(root, task)?
         {
             *job = super::all::jobs::find(root, task, job.query)?.unwrap_or_else(|| job.clone()).repeated();
@@ -75,41 +104,16 @@ impl SeenResults {
         Ok(())
     }
 
-    /// The same for `--all`, which keeps no such file, but whose folder other commands may have been given.
-    pub(super) fn guard_follower(root: &Path, task: &Task, job: &mut CollectionJob) -> Result<()> {
-        let path = root.join(FOLDER).join(task.id.to_string());
-        Self(Some(path).filter(|path| task.is_leader_selected() && path.exists())).guard(task, job)
-    }
-
-    /// The edges of all that has been had or passed, each with its job if that is known.
-    fn had(&self, task: &Task) -> Result<BTreeMap<Edges, Option<CollectionJob>>> {
-        let (mut had, mut jobs) = (BTreeMap::new(), BTreeMap::new());
-        let Some(path) = &self.0 else { return Ok(had) };
-        for line in BufReader::new(open(path)?).lines() {
-            let line = line.with_context(|| format!("cannot read {}", path.display()))?;
-            if let Ok((start, end, _)) = serde_json::from_str::<Line>(&line) {
-                if !jobs.contains_key(&(start, end)) {
-                    had.insert((start, end), None);
-                }
-            } else if let Ok(edges) = serde_json::from_str::<Edges>(&line) {
-                had.insert(edges, jobs.get(&edges).cloned());
-            } else if let Ok(job) = serde_json::from_str::<CollectionJob>(&line) {
-                jobs.insert(edges(task, job.query), job);
-            }
-        }
-        Ok(had)
-    }
-
     /// [Checks](Self::check) the result of `job`, and has it printed. A selected batch counts as had only after that.
     pub(super) fn show(
-        &self,
+        &mut self,
         task: &Task,
         job: &CollectionJob,
         batch: &Batch,
         print: impl FnOnce() -> Result<()>,
     ) -> Result<()> {
-        let path = self.0.as_ref().filter(|_| task.is_leader_selected());
-        path.map_or(Ok(()), |path| append(&mut open(path)?, path, job))?;
+        let path = self.path.clone().filter(|_| task.is_leader_selected());
+        path.as_ref().map_or(Ok(()), |path| append(&mut open(path)?, path, job))?;
         self.check(task, job.query, batch)?;
         print()?;
         path.map_or(Ok(()), |_| self.pass(task, job.query))
@@ -117,16 +121,32 @@ impl SeenResults {
 
     /// Has `--next` go past these selected batches.
     pub(super) fn pass(&self, task: &Task, batches: Interval) -> Result<()> {
-        let Some(path) = &self.0 else { return Ok(()) };
+        let Some(path) = &self.path else { return Ok(()) };
         append(&mut open(path)?, path, &edges(task, batches))
     }
 
     /// Remembers the result for `query`, and fails if any of its buckets has had another.
-    fn check(&self, task: &Task, query: Interval, batch: &Batch) -> Result<()> {
-        let Some(path) = &self.0 else { return Ok(()) };
-        let (start, end) = edges(task, query);
+    fn check(&mut self, task: &Task, query: Interval, batch: &Batch) -> Result<()> {
         let hash = blake3::hash(&serde_json::to_vec(&(batch.count, &batch.totals))?).to_hex();
-        remember(path, (start, end, hash[..32].into())).with_context(|| super::output::name(task, query))
+        self.remember(task, edges(task, query), hash[..32].into())
+            .with_context(|| super::output::name(task, query))
+    }
+
+    fn remember(&mut self, task: &Task, (start, end): Edges, hash: String) -> Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        let (mut file, new) = (open(path)?, (start, end, hash));
+        file.lock()?;
+        let earlier = self.history.around(path, task, (start, end))?.results();
+        match earlier.filter(|old| start < old.1 && old.0 < end).min_by_key(|&old| *old != new) {
+            None => append(&mut file, path, &new),
+            Some(old) if *old == new => Ok(()),
+            Some(old) => bail!(
+                "the result differs from an earlier one for the same buckets, so the operators have lost data, as by restoring \
+                 backups: tell them both\nto take it all the same, delete the line {} from {}",
+                serde_json::to_string(old)?,
+                path.display()
+            ),
+        }
     }
 }
 
@@ -135,26 +155,6 @@ type Edges = (u64, u64);
 
 fn edges(task: &Task, interval: Interval) -> Edges {
     (task.start_of(interval.start).0, task.start_of(interval.end).0)
-}
-
-fn remember(path: &Path, new: Line) -> Result<()> {
-    let mut file = open(path)?;
-    file.lock()?;
-    for line in BufReader::new(&file).lines() {
-        let line = line.with_context(|| format!("cannot read {}", path.display()))?;
-        // A line that a crash has cut short is of a result that was never shown.
-        let Ok(old) = serde_json::from_str::<Line>(&line) else { continue };
-        if old == new {
-            return Ok(());
-        }
-        ensure!(
-            old.1 <= new.0 || new.1 <= old.0,
-            "the result differs from an earlier one for the same buckets, so the operators have lost data, as by restoring \
-             backups: tell them both\nto take it all the same, delete the line {line} from {}",
-            path.display()
-        );
-    }
-    append(&mut file, path, &new)
 }
 
 fn append(file: &mut File, path: &Path, line: &impl serde::Serialize) -> Result<()> {
@@ -174,15 +174,20 @@ mod tests {
     fn a_bucket_takes_no_second_result_with_other_totals_or_other_edges() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "\n[10,30,\"cut").unwrap();
+        let mut seen = super::SeenResults { path: Some(file.path().into()), ..Default::default() };
         let results = [
             (10, 30, "a", true),
             (10, 30, "b", false),
             (20, 30, "a", false),
             (30, 40, "b", true),
             (10, 30, "a", true),
+            // These lie beyond the part of the file that is in memory.
+            (1 << 30, 1 << 31, "c", true),
+            (30, 40, "c", false),
+            (1 << 30, 1 << 32, "c", false),
         ];
         for (start, end, hash, is_taken) in results {
-            let outcome = super::remember(file.path(), (start, end, hash.into()));
+            let outcome = seen.remember(&crate::times::tests::hourly(), (start, end), hash.into());
             assert_eq!(outcome.is_ok(), is_taken, "{start} to {end}, {hash}");
         }
     }

@@ -73,6 +73,7 @@ pub(super) struct Worker {
     shared: Arc<Shared>,
     leader: Arc<Leader>,
     follower: Follower,
+    seen: SeenResults,
     task_file: PathBuf,
     credential: PathBuf,
     /// With a hash of the credential's file. It is made for the first poll, since checking a task's ID takes a millisecond.
@@ -96,6 +97,7 @@ impl Worker {
         let has_ended = matches!(shared.journal.standing(follower.task().id), Some(Standing::Ended(_)));
         let (said, ended) = (String::new(), has_ended.then(|| follower.clone().into()));
         Self {
+            seen: SeenResults::of_others(&shared.folder, follower.task()),
             shared,
             leader,
             follower,
@@ -293,7 +295,9 @@ impl Worker {
         anyhow::ensure!(self.shared.horizon.is_none() || !is_down, "its Leader is failing");
         let (collector, long_poll) = (self.collector()?, leader.long_polls.try_acquire());
         let collector = if long_poll.is_ok() { collector } else { collector.without_long_polls() };
-        SeenResults::guard_follower(&self.shared.folder, collector.task(), self.follower.job())?;
+        if collector.task().is_leader_selected() && self.seen.exists() {
+            self.seen.guard(collector.task(), self.follower.job())?;
+        }
         let outcome = Box::pin(collector.poll(self.follower.job())).await;
         let answer = Answer::of(outcome, self.follower.job());
         match (&answer, &mut *leader.failing_since()) {
