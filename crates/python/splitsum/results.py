@@ -34,7 +34,7 @@ class Group(TypedDict):
 class Batch(TypedDict):
     """A result, with its times in Unix seconds. Only a task with a meaning has `groups`.
 
-    `start` and `end` bound the buckets that were collected, and `reports_start` and `reports_end` those that had reports.
+    `start` and `end` bound the collected buckets, and `reports_start` and `reports_end` those that had reports.
     """
 
     task: str
