@@ -9,7 +9,7 @@ use client::{
 };
 use dap::{Bucket, ProblemType};
 
-use super::{Args, Narrator, output, position::PositionFile, seen::SeenResults, wait_until};
+use super::{Args, Narrator, output, position::PositionFile, seen::SeenResults, sink::Sink, wait_until};
 use crate::print::say;
 
 /// The least wait between polls while the follower is blocked, which may last for days.
@@ -31,7 +31,7 @@ pub(super) async fn run(
     let settings = args.settings(task, args.source.leader_traits()?)?;
     let usual = Bucket(if task.is_leader_selected() { 1 } else { present.0.saturating_sub(1) });
     let first = || args.first_position(task, &settings, first.unwrap_or(usual));
-    let mut file = PositionFile::open(path, args.printer(task), first).await?;
+    let mut file = PositionFile::open(path, args.printer(task), Sink::standard()?, first).await?;
     let follower = kept.insert(Follower::new(task.clone(), settings, file.position().clone()));
     if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
         file.record(entry, follower.position())?;

@@ -81,6 +81,7 @@ impl<'a> PositionFile<'a> {
     pub(super) async fn open(
         path: &'a Path,
         printer: Printer<'a>,
+        output: Sink,
         first: impl FnOnce() -> Result<Position>,
     ) -> Result<Self> {
         let _lock = lock(path).await?;
@@ -101,7 +102,6 @@ impl<'a> PositionFile<'a> {
                 heading,
             }
         };
-        let output = Sink::standard()?;
         let heading = Heading::new(&output, &saved.heading)?;
         let mut file = Self { path, printer, saved, output, heading, _lock };
         // A record that cannot be written shows now, and not after a batch has been closed.

@@ -236,6 +236,7 @@ mod tests {
     use dap::Bucket;
 
     use super::*;
+    use crate::clients::collect::released;
 
     const TASK: TaskId = TaskId([1; 32]);
 
@@ -281,6 +282,17 @@ mod tests {
             let expected = String::from_iter((0..next(&store)).map(|bucket| format!("{bucket}\n")));
             assert_eq!(String::from_iter(read.into_values()), expected, "{series:08b}");
         }
+    }
+
+    #[test]
+    fn a_folder_of_release_0_7_0_goes_on_with_its_positions_and_its_numbering() {
+        let folder = released::unpack();
+        let (results, task) = (folder.path().join("results"), |name| released::task(folder.path(), name));
+        let mut store = Store::open(&results).unwrap();
+        advance(&mut store);
+        assert_eq!(store.publish().unwrap(), Some(results.join("batches-000000002.jsonl")));
+        let starts = ["t", "sized"].map(|name| followed_until(&results, &task(name)).unwrap());
+        assert_eq!(starts, [released::NEXT, Bucket(3)].map(Some));
     }
 
     #[test]

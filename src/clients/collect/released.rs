@@ -1,0 +1,73 @@
+//! Tests that go on from the files which release 0.7.0's collectors left.
+
+use std::{fs, path::Path, process::Command};
+
+use client::{
+    Batch,
+    follow::{Entry, Position},
+};
+use dap::{Bucket, Interval, Task};
+use tempfile::TempDir;
+
+use super::{
+    output::{Fields, Format, Printer},
+    position::PositionFile,
+    seen::SeenResults,
+    sink::Sink,
+};
+
+/// The first hour that neither follower has had.
+pub(super) const NEXT: Bucket = Bucket(499_868);
+
+pub(super) fn unpack() -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/followers-0.7.0.tar.gz");
+    let tar = Command::new("tar").args(["--no-same-owner", "-xzf", archive]).current_dir(&folder).status();
+    assert!(tar.unwrap().success());
+    folder
+}
+
+pub(super) fn task(folder: &Path, name: &str) -> Task {
+    admin::files::read_json(&folder.join(format!("{name}.task.json"))).unwrap()
+}
+
+#[tokio::test]
+async fn a_batch_that_was_half_written_is_finished_once_and_its_file_keeps_its_columns() {
+    for (name, rows) in [("totals.csv", 12), ("new.csv", 8)] {
+        let folder = unpack();
+        let (task, file) = (task(folder.path(), "t"), |name| folder.path().join(name));
+        fs::write(file("new.csv"), "").unwrap();
+        let read = |name| fs::read_to_string(file(name)).unwrap();
+        let (record, printed, path) = (read("position.record.jsonl"), read(name), file("position"));
+        let printer = Printer { task: &task, format: Format::Csv, quantiles: &[], fields: Fields::All };
+        let open = || PositionFile::open(&path, printer, Sink::open(&file(name)).unwrap(), || unreachable!());
+
+        assert_eq!(open().await.unwrap().position().start(), NEXT);
+        assert_eq!(read("position.record.jsonl"), record);
+        let interval = Interval::of(NEXT);
+        let entry =
+            Entry { interval, result: Ok(Batch { count: 9, span: interval, totals: vec![9, 0, 0, 0] }) };
+        open().await.unwrap().record(entry, &Position::at(interval.end)).unwrap();
+
+        let added = read("position.record.jsonl").strip_prefix(&record).unwrap().to_owned();
+        assert_eq!(added.parse::<serde_json::Value>().unwrap()["reports_start"], NEXT.0 * 3600);
+        let csv = read(name);
+        let lines = Vec::from_iter(csv.lines().filter(|line| !line.starts_with('#')));
+        assert!(csv.starts_with(&printed) && lines.len() == 1 + rows, "{csv}");
+        assert_eq!(lines[0].contains("reports_start"), name == "new.csv");
+        assert!(lines.iter().all(|line| line.split(',').count() == lines[0].split(',').count()), "{csv}");
+    }
+}
+
+#[tokio::test]
+async fn numbers_and_results_that_were_had_are_still_known() {
+    let folder = unpack();
+    let task = task(folder.path(), "sized");
+    let mut seen = SeenResults::new(Ok(folder.path().join("results")), &task);
+    assert_eq!(seen.claim_next(&task).await.unwrap().0, Bucket(3));
+    let job = client::CollectionJob::numbered(2);
+    for (total, is_same) in [(2, true), (1, false)] {
+        let batch = Batch { count: 2, span: job.query, totals: vec![total] };
+        assert_eq!(seen.show(&task, &job, &batch, || Ok(())).is_ok(), is_same);
+    }
+}
