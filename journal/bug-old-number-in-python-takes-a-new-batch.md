@@ -9,13 +9,16 @@ elsewhere.
 **Fix.** A `Collector` remembers the job of each number that it has had. `--batch`, `--next` and `--follow` read the
 positions of `--all` in their `--state`, and `--all` reads their file.
 
-**Still open:** a collector with no memory of the number, such as a restarted Python program. A Leader that has forgotten
-every job is in the same state as one that never had any, so no request tells them apart, and a first `batch(1)` must make
-the job. Polling later numbers would show only those that are not yet forgotten. The library would need a folder to remember
-in, which is a new option.
+**After 0.7.0:** a collector with no memory of the number, such as a restarted Python program. A Leader that has forgotten
+every job is in the same state as one that never had any, so no request tells them apart. So the caller must say: at other
+software, a job is made only for a number above `last_had`. Without that, the job is only polled. A folder for the library to
+remember in would have been a second store beside the program's own, and the two could disagree after a crash.
+
+The command had the same fault in a container, whose default folder is new at each run. So the default serves there only once
+it holds a result.
 
 **Cost.** A collector holds one job in memory for each batch. Under DAP-18 and later, a batch that `--all` had from other
 software cannot be fetched again with that `--state`.
 
-**Test.** `tests/cases/old-number-in-python-takes-a-new-batch` with and without `--all`. With `--restart` it is expected to
-fail.
+**Test.** `tests/cases/old-number-in-python-takes-a-new-batch` with and without `--all`. With `--restart`, only the caller's
+position remembers.

@@ -14,6 +14,19 @@ A fix to try: always note a scan that is earlier than every known one, and bound
 
 **How often:** 2 of 2, one for each variant. **Ruled out:** `--control` (one run, a day ahead) gives 40 of 40.
 
-**Open. No fix was tried,** since no time was left for a run of CI.
+**Fixed after 0.7.0,** by deleting the history of scans. Three fixes had each sharpened a guess at when a task's file had come.
+The file now says when the task was added, by the cluster's clocks, which control had stored since format 7.
 
-**Test.** The tester's case, expected to fail.
+| Other starts | Why not |
+|---|---|
+| The clock of whoever writes the file | `task apply` into a fresh folder would date an old task today. |
+| The earliest time that a report may have | A follower joins empty buckets one request at a time: 168 for a week of hours, and 120,960 with buckets of 5 s. |
+| For a file of 0.7.0, the last scan as before | It keeps the guess. Such a file is refused until it has `--from`, which loses nothing. |
+
+`--last` also reads this machine's clock. It is obeyed as typed on the very first run, where it keeps old hours open. For a
+later task it can only move the start back.
+
+**Cost.** Adding an old task closes all its hours, unless `--from` is given. If the first run is killed before every task has
+a position, the rest count as later tasks.
+
+**Test.** The tester's case, which gave 10 of 40 reports on 0.7.0, and now gives 40.
