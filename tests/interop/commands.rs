@@ -111,7 +111,8 @@ fn a_public_task_file_is_enough(clusters: &Clusters, hour: u64) {
 }
 
 fn following_resumes_after_a_crash(clusters: &Clusters, hours: [u64; 3]) {
-    let upload = |hour: u64| clusters.run(&format!("upload --dir . page-load --at {hour} 0 1 2")).unwrap();
+    let upload =
+        |hour: u64| clusters.run(&format!("upload --dir . page-load --new --at {hour} 0 1 2")).unwrap();
     let follow_until = |last: u64| {
         let line = format!(
             "collect --dir . page-load --from {} --follow follow.json --json --timeout 90s",
@@ -165,7 +166,7 @@ fn a_collector_outlasts_a_hangup_and_another_that_gives_up(clusters: &Clusters, 
     let patient = start_waiting(nohup);
     kill_process(Pid::from_child(&patient), Signal::HUP).unwrap();
     clusters.run(&format!("{collect} 1s")).unwrap_err();
-    clusters.run(&format!("upload --dir . page-load --at {hour} 0 1 2")).unwrap();
+    clusters.run(&format!("upload --dir . page-load --new --at {hour} 0 1 2")).unwrap();
     let output = patient.wait_with_output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
