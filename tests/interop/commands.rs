@@ -173,7 +173,7 @@ fn a_collector_outlasts_a_hangup_and_another_that_gives_up(clusters: &Clusters, 
 
 fn each_goes_on_past_a_short_bucket(clusters: &Clusters, hour: u64) {
     let (second, end) = (hour + 3600, hour + 7200);
-    clusters.run(&format!("upload --dir . page-load --at {second} 0 1 2")).unwrap();
+    clusters.run(&format!("upload --dir . page-load --new --at {second} 0 1 2")).unwrap();
     let batch = clusters.json(&format!("collect --dir . page-load --at {second} --timeout 90s"));
     let each = format!("collect --dir . page-load --from {hour} --to {end} --each --json --timeout 3s");
     let output = command(clusters.dir(), &each).output().unwrap();
