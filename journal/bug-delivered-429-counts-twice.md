@@ -25,3 +25,6 @@ value alone, at any Leader, and dates the rest once that is accepted. That costs
 `rate-limit-costs-an-outbox-its-queue` therefore counts 299 of 300, and reports the other. No client can save that one: it sees the same 429s as in this
 case, where a new date counts twice. Dating it anew "while its ID is still remembered" would rest on the Leader's settings and software. A first request
 that holds no value would save it, but would fill operators' ledgers with refusals, and a limit can begin one request later anyway.
+
+**A wrong first version** stopped at the lone value's refusal, so an ended task refused one value in each flush, and `outbox-outlives-the-task-interval` failed.
+A Leader that answers probes is now asked again, and if it clears the same date the rest follow at once.

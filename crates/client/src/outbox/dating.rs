@@ -15,12 +15,20 @@ use crate::{Client, Error, aggregator::REQUEST_TIMEOUT, runtime::own_site};
 /// How far the device's clock may be from that of a Leader which answers no [`Probe`].
 const MAX_SKEW_SECS: u64 = 300;
 
-/// The present bucket's date, if the Leader has nothing against it. It asks for as long as the client's patience lasts.
-pub(super) async fn clear(client: &Client) -> Result<Time, Error> {
+/// A date against which nothing is known.
+#[derive(Clone, Copy)]
+pub(super) struct Clearance {
+    pub date: Time,
+    /// The Leader has said that it would store such a report. Otherwise something has only answered at its address.
+    pub is_promised: bool,
+}
+
+/// Asks the Leader about the present bucket, for as long as the client's patience lasts.
+pub(super) async fn clear(client: &Client) -> Result<Clearance, Error> {
     let mut backoff = client.backoff();
     loop {
         match ask(client).await {
-            Ok(date) => return Ok(date),
+            Ok(clearance) => return Ok(clearance),
             Err(error) if backoff.wait(&error).await => {}
             Err(Error::Unknown { cause, after, .. } | Error::Retry { cause, after }) => {
                 return Err(Error::Retry { cause, after }.context("the Leader cannot store reports now"));
@@ -32,7 +40,7 @@ pub(super) async fn clear(client: &Client) -> Result<Time, Error> {
     }
 }
 
-async fn ask(client: &Client) -> Result<Time, Error> {
+async fn ask(client: &Client) -> Result<Clearance, Error> {
     let task = client.task();
     let date = rounded(task, crate::now());
     let probe = Probe::new(date);
@@ -43,16 +51,17 @@ async fn ask(client: &Client) -> Result<Time, Error> {
     };
     let reply = client.get(&resource).await?;
     if probe.receipt().is_in(reply.headers()) {
-        return Ok(date);
+        return Ok(Clearance { date, is_promised: true });
     }
     HpkeConfig::decode_list(reply.body()).map_err(|_| Error::page("keys"))?;
     let time = match server_time(reply.headers()) {
         None => time_of_own_site().await,
         time => time,
     };
-    let Some((earliest, latest)) = time.map(RangeInclusive::into_inner) else { return Ok(date) };
+    let unopposed = Ok(Clearance { date, is_promised: false });
+    let Some((earliest, latest)) = time.map(RangeInclusive::into_inner) else { return unopposed };
     if (rounded(task, earliest.minus(MAX_SKEW_SECS))..=latest.plus(MAX_SKEW_SECS)).contains(&date) {
-        return Ok(date);
+        return unopposed;
     }
     let now = crate::now();
     Err(Error::input(format!("their clocks differ by {} s", now.clamp(earliest, latest).0.abs_diff(now.0))))

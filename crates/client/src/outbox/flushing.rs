@@ -9,7 +9,8 @@ use dap::{ReportId, Shape, Time};
 use transport::random;
 
 use super::{
-    Flush, Queue, Store, dating,
+    Flush, Queue, Store,
+    dating::{self, Clearance},
     gate::{DateGate, Passage},
     queue::{Round, RoundEnd},
     rounded,
@@ -95,8 +96,7 @@ struct Flusher<'a> {
     client: &'a Client,
     /// The items that it has yet to try, oldest first, and whether each has a date.
     left: Vec<(ReportId, bool)>,
-    /// The date that the Leader has last cleared.
-    date: Option<Time>,
+    clearance: Option<Clearance>,
     round_bytes: usize,
     /// The Leader has accepted a value that this flush dated.
     has_proof: bool,
@@ -117,7 +117,7 @@ impl<'a> Flusher<'a> {
         Self {
             client,
             left,
-            date: None,
+            clearance: None,
             round_bytes: FIRST_ROUND_BYTES,
             has_proof: false,
             lateness_secs: 0,
@@ -139,15 +139,16 @@ impl<'a> Flusher<'a> {
             // What an earlier flush could not deliver goes first, so that no more is dated while that still fails.
             most = first;
         } else if first_undated.is_some() {
-            if self.date != Some(rounded(task, crate::now())) {
+            if self.clearance.is_none_or(|it| it.date != rounded(task, crate::now())) {
                 let cleared = dating::clear(self.client).await;
                 let fail = |cause: Error| {
                     if cause.is_transient() { self.stop(cause) } else { self.stop_dating(cause) }
                 };
-                self.date = cleared.map_err(fail).ok();
+                self.clearance = cleared.map_err(fail).ok();
             }
             // Any request that leaves fixes its date. So one value finds out whether uploads of this date get through.
-            if self.date.is_some() && !self.has_proof {
+            let has_ended = |it: Clearance| it.is_promised && self.refused_date == Some(it.date);
+            if self.clearance.is_some_and(|it| !has_ended(it)) && !self.has_proof {
                 most = 1;
             }
         }
@@ -155,12 +156,14 @@ impl<'a> Flusher<'a> {
             self.round_bytes = ROUND_BYTES.min(4 * self.round_bytes);
         }
         let ids = HashSet::from_iter(self.left.drain(..most.min(self.left.len())).map(|(id, _)| id));
-        (!ids.is_empty()).then(|| Round { mark: random::number(), ids, date: self.date })
+        let date = self.clearance.map(|clearance| clearance.date);
+        (!ids.is_empty()).then(|| Round { mark: random::number(), ids, date })
     }
 
     fn gate(&self, newly_dated: HashSet<ReportId>) -> DateGate {
-        let bucket_end = self.date.unwrap_or_default().plus(self.client.task().time_precision_secs);
-        DateGate::new(newly_dated, bucket_end.plus(self.lateness_secs), self.refused_date != self.date)
+        let date = self.clearance.map(|clearance| clearance.date);
+        let bucket_end = date.unwrap_or_default().plus(self.client.task().time_precision_secs);
+        DateGate::new(newly_dated, bucket_end.plus(self.lateness_secs), self.refused_date != date)
     }
 
     /// Has the items that a round has `withheld` tried again, after a new question to the Leader.
@@ -169,7 +172,7 @@ impl<'a> Flusher<'a> {
         if withheld.is_empty() || self.cause.as_ref().is_some_and(Error::is_transient) {
             return;
         }
-        let date = self.date.take();
+        let date = self.clearance.take().map(|clearance| clearance.date);
         if passage.was_refused {
             (self.refused_date, self.has_proof) = (date, false);
         }
@@ -189,6 +192,12 @@ impl<'a> Flusher<'a> {
             self.end.has_success = true;
             return;
         };
+        let was_promised = self.clearance.is_some_and(|it| it.is_promised);
+        if is_newly_dated && is_final && was_promised && !self.has_proof && self.refused_date.is_none() {
+            // The value that went alone has been refused. A new question tells a closed bucket from the task's end.
+            (self.refused_date, self.clearance) = (Some(date), None);
+            return;
+        }
         // If a date that has come is too early, so is the present one.
         if is_newly_dated || error.is_too_early() && date <= crate::now() {
             self.stop_dating(error.clone());

@@ -158,17 +158,31 @@ async fn a_leader_that_answers_no_probe_gets_one_value_until_it_has_taken_that()
     }
 }
 
+/// An outbox of five undated values, whose Leader says yes to each probe.
+fn at_a_splitsum_leader(folder: &Path, server: &StandIn) -> Outbox {
+    server.seen.lock().unwrap().clears_dates = true;
+    let leader = LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..LeaderTraits::default() };
+    // Its bucket cannot end during a test.
+    let task = Task { time_precision_secs: 1 << 40, ..task(server) };
+    let client = Client::new(task, http(), http()).unwrap().with_leader(leader);
+    let outbox = Outbox::open(folder, client.with_patience(Duration::ZERO)).unwrap();
+    (0..5).for_each(|_| _ = outbox.record_measurement(SLOW_PAGE, None).unwrap());
+    outbox
+}
+
+#[tokio::test]
+async fn one_flush_refuses_every_value_if_the_leader_clears_a_refused_date_again() {
+    let server = StandIn::start(|_, _| problem(Draft::V09, ProblemType::ReportRejected)).await;
+    let folder = tempfile::tempdir().unwrap();
+    let (_, settled) = flush(&at_a_splitsum_leader(folder.path(), &server)).await;
+    assert_eq!(Vec::from_iter(settled.iter().map(|&(_, is_accepted)| is_accepted)), [false; 5]);
+}
+
 #[tokio::test]
 async fn a_leader_that_has_cleared_the_date_gets_one_value_first_too_and_a_429_fixes_its_date() {
     let server = StandIn::start(|_, _| reply(429, "")).await;
-    server.seen.lock().unwrap().clears_dates = true;
     let folder = tempfile::tempdir().unwrap();
-    let leader = LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..LeaderTraits::default() };
-    let task = Task { id: task(&server).id, ..server.task(Draft::V18) };
-    let client = Client::new(task, http(), http()).unwrap();
-    let client = client.with_leader(leader).with_patience(Duration::ZERO);
-    let outbox = Outbox::open(folder.path(), client).unwrap();
-    (0..5).for_each(|_| _ = outbox.record_measurement(SLOW_PAGE, None).unwrap());
+    let outbox = at_a_splitsum_leader(folder.path(), &server);
     assert!(matches!(flush(&outbox).await.0, Flush::Paused { .. }));
     let is_dated = Vec::from_iter(end_pause(folder.path(), &server).iter().map(|item| item.time.is_some()));
     assert_eq!(is_dated, [true, false, false, false, false]);
