@@ -20,3 +20,6 @@ after most recoveries.
 **Still open.** If no splitsum partner was in touch while those lanes existed, nothing that runs knows of them, so no fix is possible.
 
 **Tests.** `recover-keeps-new-lanes --stopped --for-good`, which is expected to fail with `--unheard`, and `a_recovery_is_a_loss_if_it_leaves_out_lanes`.
+
+**Since format 8.** Where no partner has heard of the missing nodes, the survivors look the same whether or not those ever joined, so the
+short total cannot be prevented. It is [marked as incomplete](incomplete-results.md).

@@ -16,7 +16,7 @@ names.
 
 **Cost.** One reading of the lane's late runs after such a recovery.
 
-**Test.** The case passes with `--leave-old-hour`. Without that it still fails, for the withheld hour's alarm.
+**Test.** The case passes with `--leave-old-hour`. Without that it failed at times, for the withheld hour's alarm.
 See `tests/cases/recover-while-catching-up`, and two tests of `WriteOff` in `state/tests/machines/late.rs`.
 
 **Why the withheld hour stays open.** The Leader's shares of those reports were only on the lost disks, so no exact total exists, and the alarm is true. What could
@@ -26,3 +26,6 @@ No build can release that hour. The survivor is down for all 60,000 uploads, and
 snapshot is from before they were counted, so it has neither shares nor sums. The Helper's sums are uniformly random without them. Nor can
 `recover` usefully refuse, since the other disks are gone before it runs. A survivor that has every report and lacks only jobs does hold
 an exact total. To reach it, the Helper would have to take those jobs back, which was [turned down](bug-recover-under-load-withholds-hours.md).
+
+**Since format 8.** The hour is [called lost](incomplete-results.md), to its collector and in the ledger, and raises no alarm. The case had
+passed whenever the survivor kept less than the minimum, since the hour then only looked short. It now demands that verdict in either event.

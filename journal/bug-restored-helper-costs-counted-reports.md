@@ -10,4 +10,6 @@
 - **Also open, with no attempt.** Each `--accept-risk` can lose a bucket or count twice. A valid lone report is given up after
   eight refusals. [A `batch_size` task's loss](bug-restore-costs-a-sized-task.md) has its own file.
 - **Fixed beside it.** [Uploads for buckets that a Helper has dropped](bug-leader-takes-uploads-for-dropped-buckets.md).
+- **Made visible.** The running bucket's result, and any that an `--accept-risk` may have shortened, is
+  [marked as incomplete](incomplete-results.md).
 - **Test.** `tests/cases/restored-helper-costs-counted-reports`, expected to fail.

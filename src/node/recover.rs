@@ -166,10 +166,10 @@ fn risk(kind: GroupKind) -> &'static str {
             "tasks, keys and members may vanish, and a batch may be released a second time with another total"
         }
         GroupKind::Lane => {
-            "acknowledged reports may vanish, and a batch may never be released because the two sides disagree"
+            "acknowledged reports may vanish, and a bucket may be lost because the two sides disagree"
         }
         GroupKind::Shard => {
-            "a repeated report may count twice, and a batch may never be released because the two sides disagree"
+            "a repeated report may count twice, and a bucket may be lost because the two sides disagree"
         }
     }
 }

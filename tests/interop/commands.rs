@@ -76,13 +76,13 @@ fn a_short_batch_is_withheld_then_collected_in_every_format(clusters: &Clusters,
     let collect = format!("{collect} --timeout 90s");
     let expected = json!({
         "task": "page-load", "start": hour, "end": hour + 3600, "count": 3, "totals": [0, 1, 0, 2],
-        "reports_start": hour, "reports_end": hour + 3600,
+        "reports_start": hour, "reports_end": hour + 3600, "incomplete": false,
     });
     assert_eq!(clusters.json(&collect), expected);
     let csv = clusters.run(&format!("{collect} --format csv")).unwrap();
     let edges = Vec::from_iter(csv.lines().last().unwrap().split(',').take(2)).join(",");
-    assert!(csv.starts_with("start,end,count,index,total,reports_start,reports_end\n"), "{csv}");
-    assert!(csv.ends_with(&format!(",3,3,2,{edges}\n")), "{csv}");
+    assert!(csv.starts_with("start,end,count,index,total,reports_start,reports_end,incomplete\n"), "{csv}");
+    assert!(csv.ends_with(&format!(",3,3,2,{edges},false\n")), "{csv}");
     assert!(clusters.run(&collect).unwrap().contains("3  2 █"));
     assert!(clusters.run(&format!("{upload} 1")).unwrap_err().contains("refused"));
 }

@@ -8,9 +8,9 @@ use dap::{BatchNumber, Bucket, Role, Time};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use state::{
-    BucketState, TaskKey,
+    BucketState, Capability, GroupId, TaskKey,
     aggregates::{Counts, Outcomes, ReadLedger, ReadOutcomes},
-    control::{Blank, TaskRestores},
+    control::{Blank, ReadLostBuckets, TaskRestores},
     lane::ReadAccepted,
     refusals::ReadRefusals,
 };
@@ -33,7 +33,7 @@ pub struct LedgerRow {
     /// The uploads that the Leader turned away, by reason. They are no part of `stored`.
     #[serde(default)]
     pub refused: BTreeMap<String, u64>,
-    /// The bucket can give no result, because either cluster has been restored or has forgotten the task.
+    /// The bucket can give no result, because either cluster has been restored or recovered, or has forgotten the task.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
     /// This cluster has been restored, and the counts lack whatever the lost one had stored or refused.
@@ -58,10 +58,7 @@ pub struct BatchPart {
 /// The task's ledger, in the order of its buckets.
 pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, TransientError> {
     let cache = core.refresh().await?;
-    let groups = match cache.role() {
-        Role::Leader => cache.metadata.placement.lanes().collect(),
-        Role::Helper => cache.shards()?.to_vec(),
-    };
+    let groups = cache.groups_with_sums()?;
     // A bucket's counts are final only once it is collected, so its state is read before them.
     let before = core.task(task).await?;
     let query = ReadLedger { task };
@@ -82,6 +79,13 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
             buckets.entry(bucket).or_default();
             *refused.entry(bucket).or_default().entry(reason.name().into()).or_default() += count;
         }
+    }
+    let differing = match core.can(Capability::Format8) {
+        true => core.read(GroupId::CONTROL, &ReadLostBuckets(task)).await?,
+        false => Vec::new(),
+    };
+    for bucket in differing.iter().flat_map(|it| it.start.0..it.end.0) {
+        buckets.entry(Bucket(bucket)).or_default();
     }
     let task = core.task(task).await?;
     let restored = cache.metadata.losses.restored;
@@ -118,7 +122,8 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         }
         let refused = refused.remove(&bucket).unwrap_or_default();
         let lost = state == BucketState::Expired && lost.is_some_and(|it| it.contains(bucket))
-            || state != BucketState::Collected && past.has_lost(bucket);
+            || state != BucketState::Collected
+                && (past.has_lost(bucket) || differing.iter().any(|it| it.contains(bucket)));
         LedgerRow {
             start: task.dap().start_of(bucket),
             state,

@@ -183,7 +183,7 @@ pub(crate) async fn watch(core: Arc<Core>) {
             all_well = partners.clone();
             names_of(recovered.iter().map(|key| &tasks[key])).map(|names| {
                 format!(
-                    "`recover`, or old copies of the disks, may have lost the record of some reports, which could then count in a second batch. \
+                    "`recover`, or old copies of the disks, may have lost the record of some reports or batches, which could then be released again. \
                      See `splitsum task recover --help`. These tasks are stopped: {names}"
                 )
             })

@@ -74,6 +74,9 @@ impl Remark {
     /// From a Helper: when another Leader has taken the task over from this one.
     pub(crate) const MOVED_AT: Self = Self("moved_at");
 
+    /// From a Helper: when it last went on from a control that may have forgotten releases of the task.
+    pub(crate) const FORGOT_AT: Self = Self("forgot_at");
+
     /// Adds the remark to a `description`, if there is a `time`.
     pub(crate) fn add(self, description: &mut Vec<u8>, time: Option<Time>) {
         description.extend(time.iter().flat_map(|Time(secs)| format!(", {}={secs}", self.0).into_bytes()));

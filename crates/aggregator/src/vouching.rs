@@ -129,6 +129,24 @@ pub enum Inquiry {
     /// Asks which reports in this request for a job are invalid, of a task whose batches the Leader selects. Nothing is counted.
     /// A job would show as much, as often, since an invalid report does not use up its ID. 0.6.0 refuses it.
     Sift(Bytes),
+    /// Asks for a [`Comparison`] with this request for a share. Nothing is released or closed. 0.7.0 refuses it.
+    Compare(Bytes),
+    /// Says that the Helper has granted these requests for shares, which it may have forgotten. The answer is empty.
+    Released(Vec<Bytes>),
+}
+
+/// The outer rider of an [`Inquiry::Share`], from a Leader that can read an encoded [`ResultBody`](state::control::ResultBody) in
+/// place of the bare share. 0.7.0 neither sends it nor looks for it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct KnowsMark;
+
+/// How a Helper's reports of some buckets compare with the Leader's.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Comparison {
+    /// Their count and checksum are the same.
+    pub is_same: bool,
+    /// At the Helper, their result would be [incomplete](state::control::IsIncomplete).
+    pub is_incomplete: bool,
 }
 
 impl Inquiry {
@@ -151,6 +169,19 @@ impl Inquiry {
         test_job::of_junk(&settings.task, ReportId(nonce), Time(0), &share)
     }
 
+    /// The same with an `outer` rider before the other.
+    pub(crate) fn encode_with_riders(
+        &self,
+        settings: &TaskSettings,
+        nonce: [u8; 16],
+        outer: &impl Serialize,
+        rider: &impl Serialize,
+    ) -> Vec<u8> {
+        let frames =
+            [Self::frame(settings, outer), Self::frame(settings, rider), Self::frame(settings, self)];
+        test_job::of_junk(&settings.task, ReportId(nonce), Time(0), &frames.concat())
+    }
+
     fn frame(settings: &TaskSettings, content: &impl Serialize) -> Vec<u8> {
         let content = format::append(content, Vec::new());
         let length = (content.len() as u32).to_be_bytes();
@@ -159,9 +190,18 @@ impl Inquiry {
 
     /// The rider in `body`, if it has a genuine one.
     pub(crate) fn rider<T: DeserializeOwned>(settings: &TaskSettings, body: &[u8]) -> Option<T> {
-        let framed = Self::parts(body)?.0.len() + size_of::<u32>() + INQUIRY_MAC_BYTES + INQUIRY_MARK.len();
-        let rest = Some(&body[..body.len() - framed]).filter(|rest| Self::is_genuine(settings, rest))?;
+        let rest = Self::before_last_frame(body).filter(|rest| Self::is_genuine(settings, rest))?;
         format::decode(Self::parts(rest)?.0).ok()
+    }
+
+    /// The same for its outer rider.
+    pub(crate) fn outer_rider<T: DeserializeOwned>(settings: &TaskSettings, body: &[u8]) -> Option<T> {
+        Self::rider(settings, Self::before_last_frame(body)?)
+    }
+
+    fn before_last_frame(body: &[u8]) -> Option<&[u8]> {
+        let framed = Self::parts(body)?.0.len() + size_of::<u32>() + INQUIRY_MAC_BYTES + INQUIRY_MARK.len();
+        Some(&body[..body.len() - framed])
     }
 
     /// Whether `body` is one that the Leader has made, and is undamaged. A client can choose how a real job ends, so the

@@ -16,12 +16,12 @@ use dap::{
     selected::{self, Query, Selector},
 };
 use http::{
-    HeaderValue, Method, Request, Response, StatusCode,
+    HeaderMap, HeaderValue, Method, Request, Response, StatusCode,
     header::{AUTHORIZATION, CONTENT_TYPE, LOCATION},
     request,
 };
 use serde::{Deserialize, Serialize};
-use transport::{attended, fingerprint::NamedCollector, receipt::PROMISE_HEADER};
+use transport::{attended, fingerprint::NamedCollector, incomplete, receipt::PROMISE_HEADER};
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
@@ -226,6 +226,10 @@ pub struct Batch {
     pub span: Interval,
     /// One total for a count or a sum, and one for each position otherwise. With [noise](Task::noise_scale) they may be negative.
     pub totals: Vec<i128>,
+    /// The batch may lack reports that were acknowledged, because an operator has recovered or restored its cluster. The totals
+    /// are still those of `count` reports. Only a splitsum Leader says so.
+    #[serde(default)]
+    pub incomplete: bool,
 }
 
 /// The outcome of one poll of a [`CollectionJob`].
@@ -507,7 +511,7 @@ impl Collector {
             let is_claimed = is_labelled(&response, self.task.draft, Media::Collection) == Some(true);
             let collection = Collection::decode(&self.task, response.body())
                 .map_err(|fault| if is_claimed { Error::reply(fault) } else { Error::page("the result") })?;
-            return self.decrypt_result(job, collection).map(Progress::Ready);
+            return self.decrypt_result(job, collection, response.headers()).map(Progress::Ready);
         }
         self.trust.is_splitsum.fetch_and(job.stage.is_some(), Relaxed);
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
@@ -528,6 +532,7 @@ impl Collector {
             Ok(response) => self.decrypt_result(
                 job,
                 Collection::decode(&self.task, response.body()).map_err(|_| forgotten())?,
+                response.headers(),
             ),
             Err(failure) if failure.is(StatusCode::NOT_FOUND) => Err(forgotten()),
             Err(failure) => Err(judge(failure)),
@@ -738,10 +743,15 @@ impl Collector {
     }
 
     fn head(&self, method: Method) -> request::Builder {
-        Request::builder().method(method).header(AUTHORIZATION, &self.authorization)
+        incomplete::accept(Request::builder()).method(method).header(AUTHORIZATION, &self.authorization)
     }
 
-    fn decrypt_result(&self, job: &mut CollectionJob, collection: Collection<'_>) -> Result<Batch, Error> {
+    fn decrypt_result(
+        &self,
+        job: &mut CollectionJob,
+        collection: Collection<'_>,
+        headers: &HeaderMap,
+    ) -> Result<Batch, Error> {
         let query = job.query;
         let Collection { batch, count, span, leader_share, helper_share } = collection;
         if count < self.task.min_batch_size {
@@ -775,7 +785,12 @@ impl Collector {
             .map_err(ShareError::from)
             .and_then(|prio3| prio3.unshard([&shares[0], &shares[1]], count));
         job.has_overflowed = matches!(totals, Err(ShareError::Wrapped(_)));
-        Ok(Batch { count, span, totals: totals.map_err(Error::reply)? })
+        Ok(Batch {
+            count,
+            span,
+            totals: totals.map_err(Error::reply)?,
+            incomplete: incomplete::is_marked(headers),
+        })
     }
 }
 

@@ -35,6 +35,7 @@ class Batch(TypedDict):
     """A result, with its times in Unix seconds. Only a task with a meaning has `groups`.
 
     `start` and `end` bound the collected buckets, and `reports_start` and `reports_end` those that had reports.
+    `incomplete` says that reports may be missing, because an operator has recovered or restored its cluster.
     """
 
     task: str
@@ -45,6 +46,7 @@ class Batch(TypedDict):
     totals: list[int]
     reports_start: int
     reports_end: int
+    incomplete: bool
     noise_stddev: NotRequired[float]
     unit: NotRequired[str]
     groups: NotRequired[list[Group]]

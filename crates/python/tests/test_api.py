@@ -70,6 +70,7 @@ class Api(OnClusters):
         outbox.flush()
         batch = collector("sized").batch(1)
         self.assertEqual((batch["batch"], batch["count"], batch["totals"]), (1, 2, [2]))
+        self.assertIs(batch["incomplete"], False)
         self.assertEqual(collector("sized").batch(1), batch)
         self.assertRaises(TimeoutError, collector("sized").batch, 2, timeout=0.3)
         self.assertRaisesRegex(ValueError, "by its number", collector("sized").collect, NOW)

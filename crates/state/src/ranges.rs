@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use dap::Bucket;
+use dap::{Bucket, Interval};
 use serde::{Deserialize, Serialize};
 
 /// The start and the end of each range. No two touch.
@@ -19,6 +19,10 @@ impl Ranges {
 
     pub(crate) fn overlaps(&self, range: &Range<Bucket>) -> bool {
         self.first_overlapping(range).is_some()
+    }
+
+    pub(crate) fn intervals(&self) -> impl Iterator<Item = Interval> {
+        self.0.iter().map(|&(start, end)| Interval { start, end })
     }
 
     pub(crate) fn insert(&mut self, range: Range<Bucket>) {

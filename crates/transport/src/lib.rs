@@ -10,6 +10,7 @@ mod dial;
 pub mod fingerprint;
 mod headers;
 pub mod http;
+pub mod incomplete;
 pub mod long_poll;
 pub mod oblivious;
 pub mod probe;

@@ -36,7 +36,7 @@ pub(super) enum Fields {
 }
 
 /// The columns of CSV that release 0.7.0 lacked. They come last, so that the others keep their places.
-const ADDED_COLUMNS: &str = ",reports_start,reports_end";
+const ADDED_COLUMNS: &str = ",reports_start,reports_end,incomplete";
 
 /// Whether a line is a heading of CSV, of any task and release.
 pub(super) fn is_heading(line: &[u8]) -> bool {
@@ -143,7 +143,7 @@ impl<'a> Printer<'a> {
         let (number, [start, end]) = self.extent(query, batch, ["", ","]);
         let head = format!("{number}{start},{end},{}", batch.count);
         let added = match self.fields {
-            Fields::All => format!(",{}", edges(self.task, batch.span).join(",")),
+            Fields::All => format!(",{},{}", edges(self.task, batch.span).join(","), batch.incomplete),
             Fields::OfRelease0_7 => String::new(),
         };
         if self.task.options.meaning.is_none() {
@@ -184,6 +184,12 @@ impl<'a> Printer<'a> {
             task.name.escape_debug(),
             HumanCount(batch.count)
         )?;
+        if batch.incomplete {
+            writeln!(
+                out,
+                "INCOMPLETE: an operator has recovered or restored its cluster, so reports may be missing."
+            )?;
+        }
         if self.fields == Fields::All && !task.is_leader_selected() && batch.span != query {
             writeln!(out, "They are all from {}.", edges(task, batch.span).join(" to "))?;
         }
@@ -261,7 +267,7 @@ mod tests {
     fn every_format_gives_the_hours_that_had_reports() {
         let task = crate::times::tests::hourly();
         let (query, span) = (Interval { start: Bucket(0), end: Bucket(23) }, Interval::of(Bucket(22)));
-        let batch = Batch { count: 5, span, totals: vec![4] };
+        let batch = Batch { count: 5, span, totals: vec![4], incomplete: false };
         for (format, shown) in [
             (Format::Json, r#""reports_start":79200,"reports_end":82800"#),
             (Format::Csv, ",5,0,4,1970-01-01T22:00:00Z,1970-01-01T23:00:00Z"),
@@ -270,6 +276,21 @@ mod tests {
             let printer = Printer { task: &task, format, quantiles: &[], fields: Fields::All };
             let text = String::from_utf8(printer.batch(query, &batch).unwrap()).unwrap();
             assert!(text.contains(shown), "{text}");
+        }
+    }
+
+    #[test]
+    fn every_format_says_whether_a_batch_is_incomplete() {
+        let (task, span) = (crate::times::tests::hourly(), Interval::of(Bucket(22)));
+        for (format, mark) in
+            [(Format::Json, r#""incomplete":true"#), (Format::Csv, ",true\n"), (Format::Table, "INCOMPLETE")]
+        {
+            for incomplete in [false, true] {
+                let batch = Batch { count: 5, span, totals: vec![4], incomplete };
+                let printer = Printer { task: &task, format, quantiles: &[], fields: Fields::All };
+                let text = String::from_utf8(printer.batch(span, &batch).unwrap()).unwrap();
+                assert_eq!(text.contains(mark), incomplete, "{text}");
+            }
         }
     }
 

@@ -173,7 +173,10 @@ impl<'a> PositionFile<'a> {
             return Ok(printer.fields);
         }
         let len = self.output.len()?;
-        let fields = self.heading.ensure(&self.output, printer, true)?;
+        // An old heading has no column for the mark.
+        let has_mark =
+            matches!(&self.saved.unwritten, Some(Entry { result: Ok(batch), .. }) if batch.incomplete);
+        let fields = self.heading.ensure(&self.output, printer, !has_mark)?;
         self.saved.heading = self.heading.text().into();
         if self.output.len()? != len {
             // No row under a new heading is there already.

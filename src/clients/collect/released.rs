@@ -45,8 +45,10 @@ async fn a_batch_that_was_half_written_is_finished_once_and_its_file_keeps_its_c
         assert_eq!(open().await.unwrap().position().start(), NEXT);
         assert_eq!(read("position.record.jsonl"), record);
         let interval = Interval::of(NEXT);
-        let entry =
-            Entry { interval, result: Ok(Batch { count: 9, span: interval, totals: vec![9, 0, 0, 0] }) };
+        let entry = Entry {
+            interval,
+            result: Ok(Batch { count: 9, span: interval, totals: vec![9, 0, 0, 0], incomplete: false }),
+        };
         open().await.unwrap().record(entry, &Position::at(interval.end)).unwrap();
 
         let added = read("position.record.jsonl").strip_prefix(&record).unwrap().to_owned();
@@ -56,6 +58,12 @@ async fn a_batch_that_was_half_written_is_finished_once_and_its_file_keeps_its_c
         assert!(csv.starts_with(&printed) && lines.len() == 1 + rows, "{csv}");
         assert_eq!(lines[0].contains("reports_start"), name == "new.csv");
         assert!(lines.iter().all(|line| line.split(',').count() == lines[0].split(',').count()), "{csv}");
+
+        // Only a new heading can show the mark.
+        let interval = Interval::of(interval.end);
+        let result = Ok(Batch { count: 9, span: interval, totals: vec![9, 0, 0, 0], incomplete: true });
+        open().await.unwrap().record(Entry { interval, result }, &Position::at(interval.end)).unwrap();
+        assert!(read(name).contains(",incomplete\n") && read(name).ends_with(",true\n"), "{}", read(name));
     }
 }
 
@@ -67,7 +75,7 @@ async fn numbers_and_results_that_were_had_are_still_known() {
     assert_eq!(seen.claim_next(&task).await.unwrap().0, Bucket(3));
     let job = client::CollectionJob::numbered(2);
     for (total, is_same) in [(2, true), (1, false)] {
-        let batch = Batch { count: 2, span: job.query, totals: vec![total] };
+        let batch = Batch { count: 2, span: job.query, totals: vec![total], incomplete: false };
         assert_eq!(seen.show(&task, &job, &batch, || Ok(())).is_ok(), is_same);
     }
 }

@@ -106,7 +106,7 @@ pub(crate) enum Command {
     ///
     /// What it took or released after that copy is lost. If the newest disks still exist, put them back instead.
     ///
-    /// `splitsum recover` stops only tasks with a batch_size. If you know that it lost nothing, --accept-risk risks nothing.
+    /// `splitsum recover` stops tasks with a batch_size and, if used on a Helper's control, all tasks. If you know that it lost nothing, --accept-risk risks nothing.
     #[command(group = clap::ArgGroup::new("choice").required(true))]
     Recover {
         /// The task's name or ID [default: every task that has stopped]
@@ -114,7 +114,7 @@ pub(crate) enum Command {
         /// Let every uncollected bucket expire, up to the one in which the restore was noticed. With a batch_size, up to a day later
         #[arg(long, group = "choice")]
         drop_reports: bool,
-        /// Keep those buckets. Their totals may lack reports, and a batch or a report may be released a second time
+        /// Keep those buckets. Their results are marked as incomplete, and a batch or a report may be released a second time
         #[arg(long, group = "choice")]
         accept_risk: bool,
     },

@@ -11,6 +11,7 @@
 //! 6. `status` tells it how the task stands here, and hears how it stands there.
 //! 7. `partner` admits tasks under an agreement, and answers for many of them at once. `taskprov` admits those of other software.
 //! 8. `bundle` takes the small jobs of many tasks.
+//! 9. `rollbacks` finds with the Leader what either of them has lost.
 
 mod abandoned;
 mod aggregate_share;
@@ -21,6 +22,7 @@ mod job_body;
 mod keys;
 mod partner;
 mod release;
+mod rollbacks;
 mod selected;
 mod status;
 mod taskprov;
@@ -44,7 +46,7 @@ use crate::{
     generations::Generations,
     readiness::{Readiness, ShardProbes},
     test_job::Description,
-    vouching::{Digest, Inquiry, UNSOUND_INQUIRY, seal},
+    vouching::{Digest, Inquiry, KnowsMark, UNSOUND_INQUIRY, seal},
 };
 
 pub use self::{
@@ -181,8 +183,17 @@ impl Helper {
                     Err(RequestError::Batch(BatchError::Forgotten | BatchError::Deleted)) => {
                         seal(settings, name, &Bytes::new())
                     }
-                    share => seal(settings, name, &share?.body),
+                    share => match Inquiry::outer_rider(settings, body) {
+                        Some(KnowsMark) => seal(settings, name, &share?.body.encode()),
+                        None => seal(settings, name, &share?.body.message),
+                    },
                 }
+            }
+            Inquiry::Released(requests) => {
+                seal(settings, name, &rollbacks::recall(&self.core, task, &requests).await?)
+            }
+            Inquiry::Compare(request) => {
+                seal(settings, name, &rollbacks::compare(&self.core, task, &request).await?)
             }
             Inquiry::Sift(request) => seal(settings, name, &self.aggregation_jobs.sift(task, request).await?),
             Inquiry::Keys(seen) => {

@@ -160,6 +160,7 @@ pub(super) fn describe(
     });
     Remark::RESUMES_AT.add(&mut description.parameters, resumes_at);
     Remark::MOVED_AT.add(&mut description.parameters, metadata.end_for(task, Some(ask.leader)));
+    Remark::FORGOT_AT.add(&mut description.parameters, metadata.forgot_releases_at(task));
     let lead_secs = core.now().zip(ask.time).map(|(own, leaders)| own.minus(leaders.0).0);
     let status = Status {
         time: core.time_for_job(ask.time),

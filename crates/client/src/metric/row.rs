@@ -46,6 +46,7 @@ struct Added {
     reports_start: u64,
     /// The end of the last such bucket.
     reports_end: u64,
+    incomplete: bool,
 }
 
 #[derive(Serialize)]
@@ -79,6 +80,7 @@ impl<'a> Row<'a> {
             added: Some(Added {
                 reports_start: task.start_of(batch.span.start).0,
                 reports_end: task.start_of(batch.span.end).0,
+                incomplete: batch.incomplete,
             }),
             noise_stddev: task.noise_scale().map(NoiseScale::stddev),
             unit: metric.and_then(|metric| metric.meaning().unit.as_deref()),

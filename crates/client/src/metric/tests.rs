@@ -17,7 +17,7 @@ fn task(draft: Draft, meaning: serde_json::Value) -> Task {
 }
 
 fn batch(count: u64, totals: Vec<i128>) -> Batch {
-    Batch { count, totals, span: Interval::of(Bucket(0)) }
+    Batch { count, totals, span: Interval::of(Bucket(0)), incomplete: false }
 }
 
 /// What the operators would make of these measurements.

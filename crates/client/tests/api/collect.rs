@@ -60,7 +60,7 @@ async fn dap09_puts_a_job_then_polls_it_with_post_and_says_why_it_waits() {
     let mut reasons = Vec::new();
     let batch =
         collector.wait(&mut CollectionJob::new(HOUR), PATIENCE, |why| reasons.push(why.to_owned())).await;
-    assert_eq!(batch, Ok(Batch { count: 10, span: HOUR, totals: vec![1, 2, 3, 4] }));
+    assert_eq!(batch, Ok(Batch { count: 10, span: HOUR, totals: vec![1, 2, 3, 4], incomplete: false }));
     assert_eq!(reasons[0], "9 of 10 reports");
     let lines = request_lines(&server);
     assert_eq!(lines[1..], vec![lines[0].replace("PUT", "POST"); 3]);

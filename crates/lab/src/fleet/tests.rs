@@ -195,6 +195,7 @@ async fn waiting_for_a_connection_does_not_use_up_the_time_for_a_reply() {
 fn the_check_fails_on_a_wrong_count_a_wrong_total_or_an_unknown_outcome() {
     let truth = BucketTruth { valid: 3, totals: vec![1, 2], ..BucketTruth::default() };
     let batch = |count, totals: [i128; 2]| client::Batch {
+        incomplete: false,
         count,
         span: dap::Interval::of(Bucket(0)),
         totals: totals.into(),

@@ -186,7 +186,7 @@ impl Collectors {
             false => collector.collect(interval, patience).right_future(),
         };
         let reply = match stop.run_until_cancelled(request).await {
-            Some(Ok(client::Batch { count, span, totals })) => {
+            Some(Ok(client::Batch { count, span, totals, .. })) => {
                 Reply::Released(Released { count, span, totals })
             }
             Some(Err(Error::Reply(cause))) => Reply::Unusable(cause),

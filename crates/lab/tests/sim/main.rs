@@ -23,6 +23,7 @@ mod harness;
 mod helper;
 mod hourly;
 mod ids;
+mod incomplete;
 mod isolation;
 mod jobs;
 mod keyless;

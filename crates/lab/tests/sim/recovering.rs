@@ -18,12 +18,12 @@ use crate::{
 };
 
 /// How far each group of this kind has come.
-fn lengths(cluster: &Cluster, kind: GroupKind) -> Vec<(GroupId, usize)> {
+pub fn lengths(cluster: &Cluster, kind: GroupKind) -> Vec<(GroupId, usize)> {
     let groups = cluster.group_ids().into_iter().filter(|id| id.kind() == kind);
     groups.map(|id| (id, cluster.group(id, |group| group.length()))).collect()
 }
 
-async fn recover(cluster: &Arc<Cluster>, kept: &[(GroupId, usize)]) {
+pub async fn recover(cluster: &Arc<Cluster>, kept: &[(GroupId, usize)]) {
     cluster.destroy();
     kept.iter().for_each(|&(id, kept)| cluster.group(id, |group| group.recover(&cluster.env, kept)));
     cluster.heal();
@@ -31,7 +31,7 @@ async fn recover(cluster: &Arc<Cluster>, kept: &[(GroupId, usize)]) {
 }
 
 /// Does what `task recover` does.
-async fn go_on(cluster: &Cluster, task: &TaskInfo, expires: bool) {
+pub async fn go_on(cluster: &Cluster, task: &TaskInfo, expires: bool) {
     until("the operator is called", async || cluster.has_alarm(AlarmKind::ClusterRestored)).await;
     let partners = vec![cluster.metadata().tasks[&task.key].partner];
     cluster.order(&AcceptRestore { partners, expires }).await;

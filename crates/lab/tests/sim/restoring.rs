@@ -15,25 +15,25 @@ use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
 
-const BUCKET_SECS: u64 = 600;
+pub const BUCKET_SECS: u64 = 600;
 
-fn long_buckets(task: &mut TaskSpec) {
+pub fn long_buckets(task: &mut TaskSpec) {
     task.precision_secs = BUCKET_SECS;
 }
 
 /// Waits until a bucket has just begun, and returns the time and that bucket.
-async fn next_bucket(sim: &Sim, task: &TaskInfo) -> (Time, Interval) {
+pub async fn next_bucket(sim: &Sim, task: &TaskInfo) -> (Time, Interval) {
     sim.skip(secs(BUCKET_SECS - sim.leader.time().0 % BUCKET_SECS)).await;
     (sim.leader.time(), Interval::of(task.dap.bucket_of(sim.leader.time())))
 }
 
-async fn counted(sim: &Sim, task: &Arc<TaskInfo>, time: Time, count: usize) -> Vec<Arc<Report>> {
+pub async fn counted(sim: &Sim, task: &Arc<TaskInfo>, time: Time, count: usize) -> Vec<Arc<Report>> {
     let reports = sim.store(task, time, count).await;
     sim.drain(task).await;
     reports
 }
 
-fn assert_lost<T: std::fmt::Debug>(outcome: Result<T, Problem>) {
+pub fn assert_lost<T: std::fmt::Debug>(outcome: Result<T, Problem>) {
     let problem = outcome.unwrap_err();
     assert!(problem.status == 410 && !problem.is_dap() && problem.detail.contains("has lost"), "{problem}");
 }

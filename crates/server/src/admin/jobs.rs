@@ -8,7 +8,7 @@ use aggregator::{
 use dap::JobId;
 use futures::future::try_join_all;
 use http::StatusCode;
-use state::{GroupId, TaskKey, lane};
+use state::{Capability, GroupId, TaskKey, control::NoteRisk, lane};
 
 use super::{ApiError, Outcome, Session};
 
@@ -54,9 +54,20 @@ impl Session<'_> {
         Ok(found.into_iter().flatten().find(|(of, _)| *of == task).map(|(_, info)| info))
     }
 
+    /// Has the results of a job's buckets marked as incomplete, before its reports are put at risk.
+    async fn note_risk(&self, lane: GroupId, id: JobId) -> Outcome<()> {
+        let job = self.leader()?.lanes().open_job(Replica::Current, lane, id).await?;
+        if let Some(job) = job.filter(|_| self.cache.metadata.format.has(Capability::Format8)) {
+            let buckets = job.stretches.iter().map(|stretch| stretch.buckets).collect();
+            self.propose_as_admin(&NoteRisk(job.task, buckets)).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn settle(&self, api::SettleJob { task, job }: api::SettleJob) -> Outcome<bool> {
         let (task, _) = self.led_task(&task)?;
         let Some(info) = self.find_job(task, job).await? else { return Ok(false) };
+        self.note_risk(info.lane, job).await?;
         let revision =
             super::tasks::record_of(&self.confirm_admin().await?.metadata, task)?.closed.revision();
         let is_open = self.node.propose(info.lane, &lane::WaiveProof { id: job, task, revision }).await?;
@@ -83,6 +94,9 @@ impl Session<'_> {
         }
         if info.reports < 2 {
             return Err(ApiError(StatusCode::CONFLICT, format!("job {job} has only one report")));
+        }
+        if accept_risk && info.in_doubt {
+            self.note_risk(info.lane, job).await?;
         }
         let halves = [(); 2].map(|()| JobId(rand::random()));
         let split = lane::SplitJob { id: job, halves, even_in_doubt: accept_risk };

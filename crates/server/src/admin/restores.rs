@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 
 use admin::api;
+use aggregator::TransientError;
+use dap::Role;
 use state::{
     Capability,
     control::{AcceptRestore, AcceptRestoreOf, Declined, TaskRecord},
@@ -14,6 +16,12 @@ impl Session<'_> {
     pub(super) async fn recover_tasks(&self, call: api::RecoverTasks) -> Outcome<Vec<String>> {
         self.require_fresh()?;
         let (metadata, expires) = (&self.cache.metadata, call.drop_reports);
+        if metadata.identity.role == Role::Helper && metadata.is_era_undated() {
+            return Err(TransientError::Busy(
+                "control has just been recovered, and is about to stop the tasks",
+            )
+            .into());
+        }
         let is_stopped = |task: &&TaskRecord| {
             let shown_at = metadata.partners[&task.partner].showed_restore_at;
             shown_at.or(task.handshake.restores.recovery_noticed_at).is_some()

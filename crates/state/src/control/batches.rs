@@ -213,7 +213,7 @@ pub struct Finished {
     /// The Leader's request for the Helper's share: the interval, the count and the checksum.
     #[serde(with = "As::<StoredLayout>")]
     pub request: ShareRequest,
-    /// The body of every reply. Its shares are encrypted to the collector.
+    /// An encoded [`ResultBody`](super::ResultBody).
     pub body: Bytes,
 }
 
@@ -246,7 +246,7 @@ pub enum Progress {
     Waiting,
     /// Its batch is sealed, and has no result yet.
     Sealed,
-    /// Its batch has a result, and this is the body of the reply.
+    /// Its batch has a result, and this is its encoded [`ResultBody`](super::ResultBody).
     Finished(Bytes),
 }
 
@@ -399,6 +399,9 @@ impl Founded {
             return Some((interval, Err(BatchError::TooSmall)));
         }
         let progress = self.batch(ReadBatch { task, interval }).and_then(|batch| match batch {
+            None if state == JobState::Answered && self.has_lost_bucket(task, interval) => {
+                Err(BatchError::Forgotten)
+            }
             // The batch that it overlapped has since been refused, but nothing is done for a job that has its answer.
             None if state == JobState::Answered => Err(BatchError::Overlap),
             None => Ok(Progress::Waiting),

@@ -162,6 +162,7 @@ impl Founded {
         // The dates of its selected batches stay, for the bill.
         self.selections.entry(task).and_modify(|it| it.forget_jobs());
         self.ages.forget(task);
+        self.incomplete.forget(task);
         self.archive.delete_before(task, Kind::Body, u64::MAX);
         self.second_copies.retain(|&(of, _), _| of != task);
         Some(())

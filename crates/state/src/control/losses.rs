@@ -322,6 +322,7 @@ impl Founded {
             return;
         }
         self.record_loss(now);
+        self.note_rollback();
         for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
             self.skip_numbers(task, now.plus(TaskSettings::MAX_LEAD_SECS));
         }
@@ -329,7 +330,9 @@ impl Founded {
         let earlier = losses.dated.map(|(_, at)| at.plus(1)).max(losses.restored.map(|it| it.backed_up_at));
         let now = now.max(earlier.max(*watermark).unwrap_or_default());
         losses.dated = Some((era, now));
-        let Some(Restored { lost_at, at: at @ None, .. }) = &mut losses.restored else { return };
+        let Some(Restored { lost_at, at: at @ None, .. }) = &mut losses.restored else {
+            return self.stop_releases(now);
+        };
         *at = Some(now);
         let lost_at = *lost_at;
         for task in Vec::from_iter(tasks.keys().copied()) {

@@ -28,6 +28,7 @@ mod groups;
 mod guard;
 mod handshake;
 mod helper_keys;
+mod incomplete;
 mod keys;
 mod launches;
 mod losses;
@@ -103,6 +104,7 @@ pub use self::{
     helper_keys::{
         AbandonKeys, HelperConfig, HelperKey, KeyName, NoteHelperConfigs, NoteHelperKeys, ReadHelperConfigs,
     },
+    incomplete::{IsIncomplete, LoseBuckets, NoteRisk, ReadLostBuckets, UnknownRecovery},
     keys::{
         CloseKey, HoldKey, ImportKey, ImportXWingKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt,
         NumberFirstKey, ReopenKey, RotateKey, RotateKeyAvoiding, RotateKeyPair, ScheduleKeys,
@@ -121,10 +123,10 @@ pub use self::{
     },
     policy::{ChangePolicy, DemandNoise, Policy},
     put::{Put, PutTask},
-    recoveries::{HearOfLoss, NoteRecoveries},
+    recoveries::{HearOfLoss, NoteRecoveries, RecallReleases},
     requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
     restores::{AcceptRestore, AcceptRestoreOf, BeginEpoch, HearTestimony, ReadTimeline},
-    results::{ListResults, ReadFirstResult, ReadResultAges},
+    results::{ListReleasesOf, ListResults, ReadFirstResult, ReadResultAges, Release, ResultBody},
     second_copies::{FindResult, SetSecondCopy},
     selection::{
         AbandonBatch, AssignBatch, FindBatch, FindSuccessor, MayHaveExpired, NumberBatch, Occupancy, Places,
@@ -179,6 +181,7 @@ const HANDLERS: &[Handler] = &[
     groups::HANDLER,
     handshake::HANDLER,
     helper_keys::HANDLER,
+    incomplete::HANDLER,
     own_reports::HANDLER,
     keys::HANDLER,
     launches::HANDLER,
@@ -386,6 +389,7 @@ pub(crate) struct Founded {
     pub exposed_copies: BTreeMap<PartnerKey, ExposedCopy>,
     /// The latest restore of each cluster for which a task's sums were reset, before the one in the task's record.
     pub generations: BTreeMap<TaskKey, BTreeMap<[u8; 8], Time>>,
+    pub incomplete: incomplete::Incomplete,
 }
 
 impl Machine for Control {
@@ -472,6 +476,15 @@ impl Machine for Control {
             ReadSnapshot::TAG => message.answer(|query| state.map(|state| state.snapshot(query))),
             ListResults::TAG => {
                 message.answer(|query| state.map(|state| state.list_results(query)).unwrap_or_default())
+            }
+            ListReleasesOf::TAG => {
+                message.answer(|query| state.map(|state| state.list_releases_of(query)).unwrap_or_default())
+            }
+            IsIncomplete::TAG => {
+                message.answer(|query| state.map_or(Err(UnknownRecovery), |state| state.is_incomplete(query)))
+            }
+            ReadLostBuckets::TAG => {
+                message.answer(|query| state.map(|state| state.lost_buckets(query)).unwrap_or_default())
             }
             ReadResultAges::TAG => {
                 message.answer(|query| state.map(|state| state.result_ages(query)).unwrap_or_default())
@@ -601,6 +614,7 @@ impl Founded {
             early_epochs: Default::default(),
             exposed_copies: Default::default(),
             generations: Default::default(),
+            incomplete: Default::default(),
         }
     }
 

@@ -1,16 +1,19 @@
-//! What control does when `recover` has been used on a lane or a shard.
+//! What control does when `recover` has been used, so that no report is released twice.
 //!
-//! The group may have forgotten a report's ID, or that its job was finished. A closed bucket keeps most reports out of a second
+//! A lane or a shard may have forgotten a report's ID, or that its job was finished. A closed bucket keeps most reports out of a second
 //! batch, but nothing else does so if the Leader [selects](super::selection) the batches. The difference between two of those
 //! could then be a measurement. Only the operator can know that nothing was forgotten, so such tasks stop until it
 //! [chooses](super::AcceptRestore) between that risk and refusing every timestamp that may have counted.
+//!
+//! A Helper's control may have forgotten a release, so all of its tasks stop in the same way. Its Leader
+//! [tells it](RecallReleases) of the batches that have results, but could leave one out.
 
 use std::collections::BTreeMap;
 
 use dap::{Bucket, Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMetadata, Founded, Loss};
+use super::{ClusterMetadata, Founded, Loss, Release, TaskRecord, TaskSettings};
 use crate::{Capability, GroupId, TaskKey, message::requests};
 
 requests! {
@@ -19,7 +22,13 @@ requests! {
     Command HearOfLoss => ();
 }
 
+requests! {
+    since V8;
+    Command RecallReleases => ();
+}
+
 handlers! {
+    recall_releases,
     note_recoveries,
     hear_of_loss,
 }
@@ -37,11 +46,27 @@ pub struct NoteRecoveries {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HearOfLoss(pub TaskKey, pub Bucket);
 
+/// Tells a Helper that [may have forgotten releases](ClusterMetadata::forgot_releases_at) what its Leader has had. It closes and
+/// lists those batches, whose shares it cannot give again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RecallReleases(pub TaskKey, pub Vec<Release>);
+
 impl ClusterMetadata {
+    /// When this Helper went on from a recovered control or an old copy, while buckets of the task from before that last. A restore
+    /// closes such buckets by itself.
+    pub fn forgot_releases_at(&self, task: TaskKey) -> Option<Time> {
+        let record = self.tasks.get(&task).filter(|_| self.format.has(Capability::Format8))?;
+        let recovered_at =
+            self.losses.dated.filter(|&(era, _)| era > self.losses.first_era).map(|(_, at)| at);
+        recovered_at.max(self.copy_noticed_at).filter(|&at| {
+            let last = record.settings.task.bucket_of(at.plus(TaskSettings::MAX_LEAD_SECS));
+            self.identity.role == Role::Helper && Some(record.settings.expires_at(last)) > self.watermark
+        })
+    }
+
     /// Whether the cluster is known to have gone on without some of its past, at `time` or later.
     pub fn has_gone_back_since(&self, time: Time) -> bool {
-        let of_control = self.losses.dated.filter(|_| self.era() > 0).map(|(_, at)| at);
-        of_control.max(self.copy_noticed_at).max(self.recovery_noticed_at) >= Some(time)
+        self.rolled_back_at() >= Some(time)
     }
 }
 
@@ -58,10 +83,37 @@ impl Founded {
             let latest = &mut self.change_metadata().recovery_noticed_at;
             *latest = Some(now).max(*latest);
         }
-        let selected = self.metadata.tasks.iter().filter(|(_, it)| it.settings.task.is_leader_selected());
-        for task in Vec::from_iter(selected.map(|(&key, _)| key)) {
+        self.note_rollback();
+        self.stop_tasks(now, dap::Task::is_leader_selected);
+    }
+
+    /// Follows a recovery of control.
+    pub(super) fn stop_releases(&mut self, now: Time) {
+        if self.metadata.identity.role == Role::Helper && self.metadata.format.has(Capability::Format8) {
+            self.stop_tasks(now, |_| true);
+        }
+    }
+
+    fn stop_tasks(&mut self, now: Time, is_at_risk: impl Fn(&dap::Task) -> bool) {
+        let at_risk = self.metadata.tasks.iter().filter(|(_, it)| is_at_risk(&it.settings.task));
+        for task in Vec::from_iter(at_risk.map(|(&key, _)| key)) {
             let noticed = &mut self.change_task(task).handshake.restores.recovery_noticed_at;
             *noticed = Some(now).max(*noticed);
+        }
+    }
+
+    fn recall_releases(&mut self, RecallReleases(task, releases): RecallReleases) {
+        let Some(forgot_at) = self.metadata.forgot_releases_at(task) else { return };
+        for Release(request) in releases {
+            let TaskRecord { settings: TaskSettings { task: dap, .. }, closed, .. } =
+                &self.metadata.tasks[&task];
+            let last = dap.bucket_of(forgot_at.plus(TaskSettings::MAX_LEAD_SECS));
+            let may_have_been_released = request.count >= dap.min_batch_size
+                && (dap.is_leader_selected() || request.batch.start <= last);
+            if may_have_been_released && !closed.any_collected(request.batch) {
+                self.store_result(task, request, None);
+                self.change_task(task).closed.collect(request.batch);
+            }
         }
     }
 

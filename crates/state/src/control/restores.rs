@@ -197,6 +197,7 @@ impl Founded {
         if self.metadata.format.has(Capability::LossesByTask) {
             let known = &mut self.metadata.copy_noticed_at;
             *known = Some(shown_at).max(*known);
+            self.note_rollback();
             let (epochs, last_task) = (self.timelines.own.epochs(), self.metadata.tasks.last_key_used());
             self.exposed_copies.insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
         }

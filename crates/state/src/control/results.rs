@@ -28,6 +28,11 @@ requests! {
     Query ReadResultAges => Vec<u64>;
 }
 
+requests! {
+    since V8;
+    Query ListReleasesOf => Vec<Release>;
+}
+
 /// Asks for the earliest batch that has been released and overlaps an interval.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadFirstResult {
@@ -50,6 +55,37 @@ pub struct ListResults {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadResultAges(pub Vec<ResultKey>);
 
+/// What a result holds. The mark is part of the stored bytes, so that no copy of a result, and no backup, can be without it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResultBody {
+    /// The body of every reply. Its shares are encrypted to the collector.
+    pub message: Bytes,
+    /// The batch [may lack reports](super::IsIncomplete).
+    pub is_incomplete: bool,
+}
+
+impl ResultBody {
+    /// Comes before an incomplete result's message, from format 8 on. No message begins so. A Leader's begins with a batch mode
+    /// or a count's highest byte, and in a Helper's the second and third bytes are the length of an encapsulated key.
+    const MARK: &[u8] = b"\xff\xff\xffincomplete";
+
+    /// One without the mark.
+    pub fn complete(message: Bytes) -> Self {
+        Self { message, is_incomplete: false }
+    }
+
+    /// The bytes that are stored. Those of a complete result are its message alone.
+    pub fn encode(&self) -> Bytes {
+        if self.is_incomplete { [Self::MARK, &self.message].concat().into() } else { self.message.clone() }
+    }
+
+    /// Reads what [`Self::encode`] made.
+    pub fn decode(stored: Bytes) -> Self {
+        let is_incomplete = stored.starts_with(Self::MARK);
+        Self { message: stored.slice(if is_incomplete { Self::MARK.len() } else { 0 }..), is_incomplete }
+    }
+}
+
 impl ListResults {
     /// The most batches in one reply.
     const MOST: usize = 4096;
@@ -57,8 +93,23 @@ impl ListResults {
     const ENOUGH_BYTES: usize = 4 << 20;
 }
 
-#[derive(Serialize, Deserialize)]
-struct Release(#[serde(with = "As::<StoredLayout>")] ShareRequest);
+/// The interval, count and checksum of a batch that has been released.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Release(#[serde(with = "As::<StoredLayout>")] pub ShareRequest);
+
+/// Asks for the next few of one task's releases, in order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListReleasesOf {
+    /// The task.
+    pub task: TaskKey,
+    /// The end of the last that the asker has.
+    pub from: Bucket,
+}
+
+impl ListReleasesOf {
+    /// The most in one reply. They fit in a request that any proxy passes.
+    pub const MOST: usize = 256;
+}
 
 impl Key {
     /// The key of a body that was stored before format 6.
@@ -109,8 +160,15 @@ impl Founded {
 
     /// The task's released batches that hold `bucket` or a later one, in order.
     pub(super) fn released_from(&self, task: TaskKey, bucket: Bucket) -> impl Iterator<Item = Interval> {
-        let releases = self.archive.read_from(task, Kind::Release, bucket.0.saturating_add(1));
-        releases.map(|(_, Release(request))| request.batch)
+        self.releases_from(task, bucket).map(|Release(request)| request.batch)
+    }
+
+    fn releases_from(&self, task: TaskKey, bucket: Bucket) -> impl Iterator<Item = Release> {
+        self.archive.read_from(task, Kind::Release, bucket.0.saturating_add(1)).map(|(_, release)| release)
+    }
+
+    pub(super) fn list_releases_of(&self, ListReleasesOf { task, from }: ListReleasesOf) -> Vec<Release> {
+        self.releases_from(task, from).take(ListReleasesOf::MOST).collect()
     }
 
     /// The results that follow one, each with the first copy of its body.

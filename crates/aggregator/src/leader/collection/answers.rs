@@ -15,7 +15,7 @@ use crate::{core::metadata::KnownTask, leader::peer::client::PeerError};
 /// How long the Helper must have given the same refusal before collectors hear of it.
 const REFUSAL_LASTS: Duration = Duration::from_secs(10);
 /// The wait before a Helper is asked for its share again, if it was unavailable or its refusal has not lasted yet.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+pub(super) const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The wait before a Helper that has refused the batch is asked again.
 pub(super) const ASK_REFUSED_AFTER: Duration = Duration::from_secs(10);
 
@@ -62,6 +62,12 @@ fn batch_error(problem: &Problem) -> Option<BatchError> {
         (ProblemType::BatchInvalid, BatchError::Expired),
     ];
     errors.into_iter().find(|(kind, _)| problem.is(*kind)).map(|(_, error)| error)
+}
+
+/// Whether the Helper would answer so if it held other reports of the batch.
+pub(super) fn may_show_difference(answer: &NoShare) -> bool {
+    let NoShare::Peer(PeerError::Refused(problem)) = answer else { return false };
+    matches!(batch_error(problem), Some(BatchError::Mismatch | BatchError::TooSmall))
 }
 
 /// Whether a refusal is final: the Helper has vouched for it, or the Leader can see the reason itself. A first bucket from

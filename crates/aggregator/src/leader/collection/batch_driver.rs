@@ -12,7 +12,7 @@ use dap::{
 use state::{
     GroupId, TaskKey,
     aggregates::{Gone, Sums},
-    control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, ReadBatch, Seal},
+    control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, ReadBatch, ResultBody, Seal},
 };
 use tokio::{
     sync::Semaphore,
@@ -20,8 +20,9 @@ use tokio::{
 };
 
 use super::{
-    answers::{ASK_REFUSED_AFTER, Refusals, is_borne_out},
+    answers::{ASK_AGAIN_AFTER, ASK_REFUSED_AFTER, Refusals, is_borne_out, may_show_difference},
     census::Censuses,
+    comparison::lose_differing,
     helper_share::{NoShare, ShareFetcher, Source},
     offsets::Offsets,
 };
@@ -235,7 +236,7 @@ impl BatchDriver {
         if let Ok(Some(Batch::Asked { share: Some(share), .. })) = &batch
             && !core.task(task).await?.partner.is_splitsum()
         {
-            self.fetcher.copy.get_or_insert(share.clone());
+            self.fetcher.copy.get_or_insert(ResultBody::complete(share.clone()));
         }
         let Ok(Some(Batch::Sealed { lanes, .. } | Batch::Asked { lanes, .. })) = batch else {
             return Ok(None);
@@ -344,6 +345,8 @@ impl BatchDriver {
             checksum: sums.aggregation.checksum,
         };
         crate::restores::check_sums(&self.context.core, task, &sums).await?;
+        let is_incomplete =
+            crate::incomplete::is_incomplete(&self.context.core, task, interval, &sums).await?;
         let named = NamedRequest::of(&self.context.core, task, request).await?;
         // A splitsum Helper has such a report only if it was once taken for other software, and then refuses at first.
         if self.fetcher.copy.is_none() && (!task.partner.is_splitsum() || self.alarm.is_some()) {
@@ -359,6 +362,12 @@ impl BatchDriver {
         let helper_share = match fetched {
             Ok(share) => share,
             Err(error) => {
+                if may_show_difference(&error)
+                    && lose_differing(&self.context.helper, self.task, interval).await.unwrap_or(false)
+                {
+                    // This driver is about to be stopped, unless the batch is asked for again first.
+                    return Ok(Step::HelperFailed(ASK_AGAIN_AFTER));
+                }
                 self.report(task, &error);
                 let is_final = |cause| is_borne_out(task, interval, cause);
                 let (cause, wait) = self.refusals.on(&error, is_final, Instant::now());
@@ -379,9 +388,11 @@ impl BatchDriver {
             count: request.count,
             span: sums.span.map_or(interval, Interval::dated),
             leader_share: Ciphertext::decode(&leader_share).map_err(TransientError::local)?,
-            helper_share: Ciphertext::decode(&helper_share).map_err(TransientError::local)?,
+            helper_share: Ciphertext::decode(&helper_share.message).map_err(TransientError::local)?,
         };
-        let result = Finished { request, body: collection.encode(task.dap()).into() };
+        let (message, is_incomplete) =
+            (collection.encode(task.dap()).into(), is_incomplete || helper_share.is_incomplete);
+        let result = Finished { request, body: ResultBody { message, is_incomplete }.encode() };
         if core.propose(GroupId::CONTROL, &Finish { task: self.task, result }).await?.is_err() {
             return Ok(Step::Stalled);
         }

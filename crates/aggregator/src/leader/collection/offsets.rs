@@ -57,7 +57,8 @@ impl Offsets {
         Ok(offsets)
     }
 
-    fn move_on(&mut self) -> bool {
+    /// Moves on to another offset, if there is one.
+    pub(super) fn move_on(&mut self) -> bool {
         let Some(set) = self.untried.pop() else { return false };
         self.likely = BatchAggregation::default();
         (0..)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dap::{Ciphertext, collect::Collection};
-use state::control::Finished;
+use state::control::{Finished, ResultBody};
 
 use super::{
     helper_share::{NoShare, Source},
@@ -25,7 +25,8 @@ pub async fn refetch(
     result: &Finished,
     timeout: Duration,
 ) -> Result<Bytes, NoShare> {
-    let stored = Collection::decode(task.dap(), &result.body).map_err(PeerError::unavailable)?;
+    let first = ResultBody::decode(result.body.clone());
+    let stored = Collection::decode(task.dap(), &first.message).map_err(PeerError::unavailable)?;
     let request =
         &NamedRequest::of(&helper.core, task, result.request).await.map_err(PeerError::unavailable)?;
     let mut offsets =
@@ -36,6 +37,7 @@ pub async fn refetch(
             outcome => break outcome?,
         }
     };
-    let helper_share = Ciphertext::decode(&share).map_err(PeerError::unavailable)?;
-    Ok(Collection { helper_share, ..stored }.encode(task.dap()).into())
+    let helper_share = Ciphertext::decode(&share.message).map_err(PeerError::unavailable)?;
+    let message = Collection { helper_share, ..stored }.encode(task.dap()).into();
+    Ok(ResultBody { message, ..first }.encode())
 }

@@ -12,7 +12,7 @@ use state::{
 };
 
 use super::{
-    client::{CallResult, PeerError, link_of},
+    client::{CallResult, HelperClient, PeerError, link_of},
     finding::{Agreement, Finding},
     prober::Prober,
 };
@@ -111,7 +111,7 @@ impl Prober<'_> {
             let note = NoteHelperVouches { task, urls: link_of(self.task).urls.clone() };
             core.propose_idempotent(GroupId::CONTROL, &note).await?;
         }
-        record(core, task, self.task.into(), finding).await
+        record(self.client, task, self.task.into(), finding).await
     }
 }
 
@@ -182,6 +182,7 @@ pub(super) fn finding_of(
         status: Some(status),
         resumes_at: Remark::RESUMES_AT.read(&description.parameters),
         moved_at: Remark::MOVED_AT.read(&description.parameters),
+        forgot_at: Remark::FORGOT_AT.read(&description.parameters),
         ..Finding::of(Agreement::of(description.compare(settings).ok_or_else(unreadable)?))
     })
 }
@@ -244,12 +245,12 @@ async fn record_departure(
 
 /// Tells control what the Helper has shown of a task, unless it knows.
 pub(super) async fn record(
-    core: &Core,
+    client: &HelperClient,
     task: TaskKey,
     held: Held<'_>,
     finding: &Finding,
 ) -> Result<(), TransientError> {
-    let Held { settings, standing, handshake, starts_at, helper_ends_at, .. } = held;
+    let (core, Held { settings, standing, handshake, starts_at, helper_ends_at, .. }) = (&*client.core, held);
     // The name and the start come first, since a lifted end lets uploads in, and a restore that is heard lets jobs go on.
     if let Some(status) = finding.status.filter(|status| status.names_leader != handshake.is_named)
         && core.format().has(Capability::Partners)
@@ -306,6 +307,10 @@ pub(super) async fn record(
     };
     if standing.after(&note) != standing {
         core.propose_idempotent(GroupId::CONTROL, &note).await?;
+    }
+    if let Some(forgot_at) = finding.forgot_at {
+        // If this fails, the next exchange tries again.
+        _ = super::releases::tell(client, task, forgot_at).await;
     }
     Ok(())
 }

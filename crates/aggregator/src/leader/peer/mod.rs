@@ -26,6 +26,7 @@ mod own_report;
 mod partner_watch;
 pub(crate) mod prober;
 mod public_url;
+mod releases;
 mod remedy;
 pub(crate) mod watch;
 mod ways;

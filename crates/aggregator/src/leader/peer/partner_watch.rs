@@ -189,8 +189,8 @@ impl PartnerWatcher {
             findings.push((key, record, answer.map(read).transpose()?));
         }
         let answered = || findings.iter().filter_map(|(key, record, it)| Some((*key, *record, it.as_ref()?)));
-        let notes =
-            answered().map(|(key, record, finding)| exchange::record(core, key, record.into(), finding));
+        let notes = answered()
+            .map(|(key, record, finding)| exchange::record(&self.client, key, record.into(), finding));
         try_join_all(Vec::from_iter(notes)).await?;
         // Until the Helper has left the ID of a lost key, a new task would take uploads for that key.
         let agreed = answered().filter(|(_, record, finding)| {

@@ -192,7 +192,7 @@ impl Sim {
         let grace_ends = task.dap.start_of(interval.end).plus(task.dap.time_precision_secs / 60);
         assert!(task.settings.collect_early || self.latest_time() >= grace_ends, "R11: a batch closed early");
 
-        let mut truth = Batch { count: 0, span: batch.span, totals: vec![0; task.counters()] };
+        let mut truth = Batch { count: 0, totals: vec![0; task.counters()], ..batch };
         let mut buckets = BTreeSet::new();
         for fate in record.fates_in(task.key, interval) {
             self.check_not_lost(&record, fate);

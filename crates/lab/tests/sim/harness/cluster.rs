@@ -275,6 +275,11 @@ impl Cluster {
         Time(self.env.true_time().as_secs().saturating_add_signed(self.machines.lock().clock_error_secs))
     }
 
+    pub fn is_founded(&self) -> bool {
+        self.group_ids().contains(&GroupId::CONTROL)
+            && self.group(GroupId::CONTROL, |control| control.ask(&ReadMetadata { known: 0 })).is_some()
+    }
+
     /// The cluster metadata, as control has it at its commit point.
     pub fn metadata(&self) -> ClusterMetadata {
         self.group(GroupId::CONTROL, |control| control.ask(&ReadMetadata { known: 0 }))

@@ -396,7 +396,7 @@ impl History {
         let digest = Digest::of(request.body());
         let name = match Inquiry::decode(request.body()).expect("the Leader's inquiries decode") {
             Inquiry::Job(name, _) => name,
-            Inquiry::Task | Inquiry::Keys(_) => return,
+            Inquiry::Task | Inquiry::Keys(_) | Inquiry::Compare(_) | Inquiry::Released(_) => return,
             Inquiry::Sift(job) => {
                 let Some(Decided::Rejected(rejected)) = vouching::open(&task.settings, digest, reply.body())
                 else {
@@ -413,6 +413,7 @@ impl History {
             Inquiry::Share(asked) => {
                 let share = vouching::open::<Bytes>(&task.settings, digest, reply.body());
                 assert_eq!(share.is_some(), reply.status().is_success(), "a share comes unsealed: {reply:?}");
+                let share = share.map(|it| state::control::ResultBody::decode(it).message);
                 return self.share_answered(task, &asked, now, share.ok_or(reply));
             }
         };

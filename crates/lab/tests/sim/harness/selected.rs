@@ -74,7 +74,8 @@ impl Sim {
             let may_be_deleted = || self.is_rightly_deleted(task, Asked::Key(key), &problem(&reply));
             return (!has_had_result || may_be_deleted()).then(|| Err(problem(&reply)));
         }
-        (!reply.body().is_empty()).then(|| Ok(self.check_selected(task, key, reply.body())))
+        (!reply.body().is_empty())
+            .then(|| Ok(self.with_mark(self.check_selected(task, key, reply.body()), &reply)))
     }
 
     /// The first definite answer for the batch with this number.
@@ -115,9 +116,14 @@ impl Sim {
             count: members.len() as u64,
             span: spans.reduce(Interval::spanning).unwrap(),
             totals: vec![0; task.counters()],
+            incomplete: false,
         };
         members.iter().for_each(|report| truth.totals[report.counter] += 1);
-        assert_eq!(Batch { count, span, totals }, truth, "P2: a result is not the sum of its reports");
+        assert_eq!(
+            Batch { count, span, totals, incomplete: false },
+            truth,
+            "P2: a result is not the sum of its reports"
+        );
         truth
     }
 

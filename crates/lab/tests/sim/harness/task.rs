@@ -226,6 +226,6 @@ impl TaskInfo {
         let leader = self.open_share(Role::Leader, interval, &leader_share);
         let helper = self.open_share(Role::Helper, interval, &helper_share);
         let totals = crypto::unshard(&self.dap, [&leader, &helper], count).expect("P2: the shares add up");
-        client::Batch { count, span, totals }
+        client::Batch { count, span, totals, incomplete: false }
     }
 }

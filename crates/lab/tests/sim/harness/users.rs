@@ -233,7 +233,21 @@ impl Sim {
         }
         let named = reply.headers().get("location").and_then(|path| path.to_str().ok()?.rsplit('/').next());
         job.resource.get_or_insert(format!("collection_jobs/{}", named.unwrap_or(&job.id.to_string())));
-        (!reply.body().is_empty()).then(|| Ok(self.check_result(task, interval, reply.body())))
+        (!reply.body().is_empty())
+            .then(|| Ok(self.with_mark(self.check_result(task, interval, reply.body()), &reply)))
+    }
+
+    /// Adds the mark of the `reply`, which needs a cause.
+    pub(super) fn with_mark(&self, batch: Batch, reply: &Response<Bytes>) -> Batch {
+        let incomplete = transport::incomplete::is_marked(reply.headers());
+        let has_cause = |cluster: &Arc<super::Cluster>| {
+            cluster.metadata().rolled_back_at().is_some() || cluster.entries::<state::control::NoteRisk>() > 0
+        };
+        assert!(
+            !incomplete || has_cause(&self.leader) || has_cause(&self.helper),
+            "a result is marked without cause"
+        );
+        Batch { incomplete, ..batch }
     }
 
     pub async fn wait(&self, job: &mut Collection) -> Result<Batch, Problem> {

@@ -477,6 +477,8 @@ impl Wire {
 
     async fn deliver(self: Arc<Self>, to: NodeId, sent: Arc<Sent>) -> Reply {
         self.helper.env.transit().await.then_some(()).ok_or_else(broken)?;
+        // A restore may have begun meanwhile, and no real node runs before its control is founded.
+        self.helper.is_founded().then_some(()).ok_or_else(broken)?;
         let mut request = sent.request.clone();
         if self.is_foreign.load(Relaxed) {
             request.headers_mut().remove(TEST_HEADER);

@@ -4,9 +4,9 @@
 
 use aggregator::{KnownTask, leader::CollectionState};
 use dap::{JobNaming, Media, Obstacle};
-use http::{HeaderValue, StatusCode, header::RETRY_AFTER};
+use http::{HeaderMap, HeaderValue, StatusCode, header::RETRY_AFTER};
 use state::control::BatchError;
-use transport::Stage;
+use transport::{Stage, incomplete};
 
 use super::reply::{Refusal, Reply, batch_problem, empty, message};
 
@@ -14,9 +14,15 @@ use super::reply::{Refusal, Reply, batch_problem, empty, message};
 const MAX_RETRY_AFTER_SECS: u64 = 60;
 
 /// The reply to a poll that found the job in `state`.
-pub(super) fn answer(task: &KnownTask, state: CollectionState) -> Reply {
+pub(super) fn answer(task: &KnownTask, state: CollectionState, asked_with: &HeaderMap) -> Reply {
     match state {
-        CollectionState::Finished(body) => message(StatusCode::OK, task.dap().draft, Media::Collection, body),
+        CollectionState::Finished(body) => {
+            let mut reply = message(StatusCode::OK, task.dap().draft, Media::Collection, body.message);
+            if body.is_incomplete {
+                incomplete::mark(reply.headers_mut(), incomplete::is_accepted(asked_with));
+            }
+            reply
+        }
         CollectionState::Waiting { stage, poll_in_secs } => not_yet(task, stage, poll_in_secs),
         CollectionState::TooSmall(obstacle) => refusal(
             task,

@@ -242,7 +242,7 @@ impl DapEndpoint {
                 ))
                 .await
                 .map_err(refusal)?;
-                Ok(collection::answer(task, state))
+                Ok(collection::answer(task, state, headers))
             }
             Action::Abandon(job) => {
                 Box::pin(leader().collection_jobs.delete(task, job)).await?;
@@ -299,7 +299,8 @@ impl DapEndpoint {
         is_attended: bool,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
-        let (task, may_hold) = (request.task, transport::long_poll::is_wanted(request.headers));
+        let (task, headers) = (request.task, request.headers);
+        let may_hold = transport::long_poll::is_wanted(headers);
         let refusal = |error| Refusal::of(task.dap().draft, error);
         let (body, _memory) = self
             .read(request, Media::CollectionRequest, SMALL_BODY_BYTES, Sender::Authorized(task.owner_key))
@@ -307,11 +308,13 @@ impl DapEndpoint {
         if let Some(id) = id {
             let state =
                 leader.collection_jobs.create_named(task, id, &body, may_hold).await.map_err(refusal)?;
-            return Ok(state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state)));
+            return Ok(
+                state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state, headers))
+            );
         }
         let (id, state) =
             leader.collection_jobs.create(task, &body, is_attended, may_hold).await.map_err(refusal)?;
-        let reply = collection::answer(task, state);
+        let reply = collection::answer(task, state, headers);
         let Some(id) = id else { return Ok(reply) };
         Ok(located(reply, task.dap(), Role::Leader, format!("collection_jobs/{id}")))
     }
@@ -408,7 +411,11 @@ impl DapEndpoint {
             }
             outcome => outcome.map_err(|error| Refusal::of(draft, error))?,
         };
-        let reply = self.with_receipt(task, digest, message(StatusCode::OK, draft, Media::Share, share.body));
+        let mut reply = message(StatusCode::OK, draft, Media::Share, share.body.message);
+        // A receipt cannot cover the mark. Without one, a splitsum Leader asks again in an inquiry, whose answer has it.
+        if !share.body.is_incomplete {
+            reply = self.with_receipt(task, digest, reply);
+        }
         Ok(match draft.rules().job_naming {
             JobNaming::ByRequester => reply,
             JobNaming::ByServer => {
@@ -510,7 +517,7 @@ async fn inquiry_reply(
     body: &[u8],
     digest: Digest,
 ) -> Result<Reply, Refusal> {
-    if let Some(Inquiry::Job(..) | Inquiry::Sift(_)) = Inquiry::decode(body) {
+    if let Some(Inquiry::Job(..) | Inquiry::Sift(_) | Inquiry::Compare(_)) = Inquiry::decode(body) {
         helper.check_generations(task, headers, named_leader(headers), agreed_token(headers)).await?;
     }
     let draft = task.dap().draft;

@@ -1,0 +1,129 @@
+//! Finds whether a batch [may lack reports](state::control::IsIncomplete) that were acknowledged, in either role.
+
+use std::{
+    collections::BTreeMap,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    time::Duration,
+};
+
+use dap::{Bucket, Interval};
+use futures::future::try_join_all;
+use state::{
+    Capability, GroupId,
+    aggregates::{Counts, Sums},
+    control::{IsIncomplete, NoteRecoveries, UnknownRecovery},
+    usage::ReadUsage,
+};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+    settings::FULL_RATE_POLLERS,
+};
+
+/// How long a group's replicas have to say how often it has been recovered. A quorum is enough, but one that hangs is waited for.
+/// So the first try is brief.
+const ANSWER_WITHIN: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
+/// While callers keep coming, a node asks the groups no more often than this.
+const SURVEY_GAP: Duration = Duration::from_millis(50);
+
+/// How often each group has been recovered, if at all.
+type Recoveries = BTreeMap<GroupId, u16>;
+
+/// Lets the batches that finish at about the same time share one survey of the groups (single flight).
+#[derive(Default)]
+pub(crate) struct Surveys {
+    /// How many have begun.
+    started: AtomicU64,
+    /// It is locked during the next.
+    last: Mutex<Option<Survey>>,
+}
+
+struct Survey {
+    number: u64,
+    began_at: Instant,
+    outcome: Result<Recoveries, TransientError>,
+}
+
+impl Surveys {
+    /// The outcome of one that began after this call did.
+    async fn take(&self, core: &Core) -> Result<Recoveries, TransientError> {
+        let too_early = self.started.load(SeqCst);
+        let mut last = self.last.lock().await;
+        match &*last {
+            Some(last) if last.number > too_early => return last.outcome.clone(),
+            Some(last) => sleep_until(last.began_at + core.spaced(SURVEY_GAP, FULL_RATE_POLLERS)).await,
+            None => {}
+        }
+        let (number, began_at) = (self.started.fetch_add(1, SeqCst) + 1, Instant::now());
+        last.insert(Survey { number, began_at, outcome: survey(core).await }).outcome.clone()
+    }
+}
+
+/// Asks control, and the groups that hold sums.
+async fn survey(core: &Core) -> Result<Recoveries, TransientError> {
+    let ask = async |group| {
+        for timeout in ANSWER_WITHIN {
+            if let Some(count) = core.env.groups.recoveries(group, timeout).await {
+                return Ok((group, count));
+            }
+        }
+        Err(TransientError::Busy("too few of a group's voters answer"))
+    };
+    let groups = [groups_with_sums(core)?, vec![GroupId::CONTROL]].concat();
+    let counts = try_join_all(groups.into_iter().map(ask)).await?;
+    Ok(counts.into_iter().filter(|&(_, count)| count > 0).collect())
+}
+
+fn groups_with_sums(core: &Core) -> Result<Vec<GroupId>, TransientError> {
+    core.cache().ok_or(TransientError::Starting)?.groups_with_sums()
+}
+
+/// What has become of the reports of `batch`, over all groups.
+pub(crate) async fn counts(core: &Core, task: &KnownTask, batch: Interval) -> Result<Counts, TransientError> {
+    let (query, mut total) = (ReadUsage(vec![(task.key, batch)]), Counts::default());
+    let parts =
+        try_join_all(groups_with_sums(core)?.into_iter().map(|group| core.read(group, &query))).await?;
+    parts.iter().flatten().for_each(|part| total.add(part));
+    Ok(total)
+}
+
+/// Whether these `sums` of `batch`, which have just been read, may lack reports. No result has the mark before format 8.
+///
+/// It fails while a rollback awaits its operator, who may yet put the newest disks back.
+pub(crate) async fn is_incomplete(
+    core: &Core,
+    task: &KnownTask,
+    batch: Interval,
+    sums: &Sums,
+) -> Result<bool, TransientError> {
+    if !core.can(Capability::Format8) {
+        return Ok(false);
+    }
+    let dated = match task.dap().is_leader_selected() {
+        true => sums.span.map_or(Interval { start: Bucket(0), end: Bucket(u64::MAX) }, Interval::dated),
+        false => batch,
+    };
+    let query = IsIncomplete { task: task.key, dated, recoveries: core.surveys.take(core).await? };
+    match core.read(GroupId::CONTROL, &query).await? {
+        Ok(true) => {
+            // The rollback may only just have stopped the task.
+            core.refresh().await?;
+            crate::restores::check(&*core.task(task.key).await?).map(|()| true)
+        }
+        // A restored partner's clocks have dated its restore, and may have been behind. What a reset has dropped is known here.
+        Ok(false) => Ok(task.closed.resets() > 0 && counts(core, task, batch).await?.expired > 0),
+        Err(UnknownRecovery) => {
+            let mut note = NoteRecoveries { counts: query.recoveries, now: core.time_bounds()?.trusted };
+            note.counts.remove(&GroupId::CONTROL);
+            if !note.counts.is_empty() {
+                core.propose_idempotent(GroupId::CONTROL, &note).await?;
+            }
+            Err(TransientError::Busy("a group has just been recovered"))
+        }
+    }
+}
