@@ -93,6 +93,11 @@ class Verdicts(Fakes):
             self.assertFalse(self.outcome(body, "fails")[0])
             self.assertNotIn("tried again", self.said)
 
+    def test_a_run_that_the_case_does_not_list_can_be_demanded_to_pass(self):
+        self.case("a-case", "return sys.argv[2:] == ['released'], ''", "needs the last release")
+        self.assertTrue(self.run_all("--passing", "a-case", "released"))
+        self.assertFalse(self.run_all("--passing", "a-case", "other"))
+
     def test_a_fault_that_always_misses_fails_the_run(self):
         self.assertEqual(self.outcome("raise Missed('too late')"), (False, 5))
 

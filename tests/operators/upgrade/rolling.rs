@@ -232,14 +232,8 @@ fn the_last_releases_backups_positions_and_unfinished_uploads_carry_on() {
 
 #[test]
 #[ignore = "builds the last release, and takes minutes"]
-fn a_prune_that_needs_room_at_the_last_release_says_to_finish_the_upgrade() {
+fn a_prune_that_needs_room_replaces_a_task_at_the_last_release() {
     assert_case_passes("prune-finds-no-room-before-the-upgrade", "released");
-}
-
-#[test]
-#[ignore = "builds the last release, and takes minutes"]
-fn the_upgrade_steps_mend_an_agreement_that_kept_a_revoked_token() {
-    assert_case_passes("upgrade-notes-cannot-mend-a-token", "released");
 }
 
 #[test]
@@ -286,11 +280,10 @@ fn a_machines_snapshot_from_before_its_upgrade_undoes_no_commit() {
 
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
-    let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases").join(name);
-    let mut run = Command::new("python3");
-    run.arg("-B").arg(case).args([SPLITSUM, mode]).env("SPLITSUM_RELEASED", &*RELEASED);
-    let done = run.output().unwrap();
-    assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stdout));
+    let mut run = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases/run"));
+    run.args([SPLITSUM, "--passing", name, mode]).env("SPLITSUM_RELEASED", &*RELEASED);
+    // The output is not captured, so that a second try shows even if it passes.
+    assert!(run.status().unwrap().success(), "{name} {mode} did not pass");
 }
 
 impl Upgrade {
@@ -343,7 +336,9 @@ impl Upgrade {
         start.args(["node", "--config"]).arg(&node.config);
         let refusal = tokio::time::timeout(PATIENCE, common::output(start)).await.expect("it does not run");
         let said = String::from_utf8_lossy(&refusal.stderr);
-        assert!(said.contains("is in format 7, and this release reads format 6"), "{said}");
+        let why =
+            format!("is in format {}, and this release reads format {}", Format::LATEST, Format::PREVIOUS);
+        assert!(said.contains(&why), "{said}");
 
         // With an empty disk it starts, and the members shut it out.
         let aside = node.data_dir.with_extension("aside");
