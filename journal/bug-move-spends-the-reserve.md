@@ -20,3 +20,4 @@ Stopping at the reserve itself would never let a lost disk be rebuilt beside equ
 
 **Test.** `tests/cases/move-spends-the-reserve`. The receivers kept 47 MB free, where they had 5.
 Its disks now have 320 MB and not 300. On a busy machine few reports count before the Helper stops, and the rest did not fit, with or without the fix.
+The case has since [changed again](one-outcome-for-each-run.md).

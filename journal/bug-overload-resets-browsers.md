@@ -11,7 +11,7 @@ node has no time for overflow the kernel's queue, or are closed after 5 s.
 **No fix was tried.** A node that could answer them all could nearly store them all. Nothing is acknowledged, so nothing that
 was promised is lost.
 
-**Test.** `tests/cases/overload-resets-browsers`, which may fail.
+**Test.** `tests/cases/overload-resets-browsers --all-answered`, which [is expected to fail](one-outcome-for-each-run.md).
 
 ## Stalled strangers keep bulk uploads out
 
@@ -42,5 +42,5 @@ that rule covers, no upload failed.
 
 **No test is kept,** since whether a second is enough depends on how busy the machine is.
 
-**Still open.** `overload-resets-browsers --all-answered` demands success or 503 for each browser, as the case first did. It may fail:
+**Still open.** `overload-resets-browsers --all-answered` demands success or 503 for each browser, as the case first did. It fails:
 a model saw about 3,500 of 144,000 reset.

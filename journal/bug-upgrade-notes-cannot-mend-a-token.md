@@ -13,3 +13,5 @@ Found by a model tester, before 0.7.0. Its report:
 **Fix.** The changelog gives the rotation first.
 
 **Test.** `tests/cases/upgrade-notes-cannot-mend-a-token` follows the new order, which was the tester's control.
+
+The case was deleted after 0.7.0. It needed 0.6.0's own bug, and that release no longer runs beside this one.
