@@ -162,8 +162,8 @@ async fn a_leader_that_answers_no_probe_gets_one_value_until_it_has_taken_that()
 fn at_a_splitsum_leader(folder: &Path, server: &StandIn) -> Outbox {
     server.seen.lock().unwrap().clears_dates = true;
     let leader = LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..LeaderTraits::default() };
-    // Its bucket cannot end during a test.
-    let task = Task { time_precision_secs: 1 << 40, ..task(server) };
+    // The longest bucket, so that none ends during a test.
+    let task = Task { time_precision_secs: 365 * 86_400, ..task(server) };
     let client = Client::new(task, http(), http()).unwrap().with_leader(leader);
     let outbox = Outbox::open(folder, client.with_patience(Duration::ZERO)).unwrap();
     (0..5).for_each(|_| _ = outbox.record_measurement(SLOW_PAGE, None).unwrap());
