@@ -14,7 +14,7 @@ use state::{
     format,
 };
 
-use crate::{core::Core, error::TransientError, v5::PARAMETERS_HEADER, vouching::DIGEST_PARAMETER};
+use crate::{core::Core, error::TransientError, test_job::PARAMETERS_HEADER, vouching::DIGEST_PARAMETER};
 
 /// Its value is in hexadecimal. It is left out while neither cluster has been restored.
 const PARAMETER: &str = "generations=";

@@ -19,6 +19,8 @@ use state::{
 
 /// On a request, marks a test job. On the reply, holds the Helper's [description](describe) of the task.
 pub const TEST_HEADER: &str = "splitsum-test";
+/// On a real job, the Leader's own description. A Helper that has been repaired since the last test can then refuse it.
+pub const PARAMETERS_HEADER: &str = "splitsum-parameters";
 /// On any job, and on a Helper's reply to it, the sender's cluster time in seconds. `Date` is only one machine's clock, or a proxy's.
 pub const TIME_HEADER: &str = "splitsum-time";
 /// On the reply to a test job, when the task starts at the Helper, in seconds. It is absent if the task has no start.
@@ -120,6 +122,13 @@ fn options(task: &dap::Task) -> [(&'static str, Option<String>); 6] {
 pub(crate) fn digest(name: &str, value: &impl Serialize) -> String {
     let encoded = postcard::to_stdvec(&(name, value)).expect("a task is plain data");
     hex::encode(&blake3::derive_key("splitsum test job, format 1", &encoded)[..8])
+}
+
+/// Whether a job's request shows that the Leader holds the task so differently that nothing could come of it.
+pub fn is_hopeless(settings: &TaskSettings, request: &HeaderMap) -> bool {
+    let comparison =
+        request.get(PARAMETERS_HEADER).and_then(|it| compare_description(settings, it.as_bytes()));
+    comparison.is_some_and(|comparison| comparison.harm() == Harm::Total)
 }
 
 /// The value of the [`TEST_HEADER`]: `name=value` for each parameter.

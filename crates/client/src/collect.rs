@@ -21,7 +21,7 @@ use http::{
     request,
 };
 use serde::{Deserialize, Serialize};
-use transport::{attended, fingerprint::NamedCollector, incomplete, receipt::PROMISE_HEADER};
+use transport::{fingerprint::NamedCollector, incomplete, receipt::PROMISE_HEADER};
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
@@ -167,12 +167,6 @@ impl CollectionJob {
         Self::new(Interval::of(Bucket(batch)))
     }
 
-    /// Like [`Self::new`], but a splitsum Leader at format 5 drops the request a few seconds after its last poll. At a later
-    /// format, every job closes its interval only while it is polled.
-    pub fn attended(query: Interval) -> Self {
-        Self { id: attended::marked(transport::random::bytes()), ..Self::new(query) }
-    }
-
     /// The same job, for a numbered batch that the caller has had. A Leader of other software forgets a job in time, and
     /// would then give its number to a new batch. So there this job is only polled, and never made.
     pub fn repeated(self) -> Self {
@@ -182,10 +176,6 @@ impl CollectionJob {
     /// The same for a caller that has no record of the numbers that it has had.
     pub fn perhaps_repeated(self) -> Self {
         Self { repeat: Some(Repeat::Possible), ..self }
-    }
-
-    fn is_attended(&self) -> bool {
-        attended::IDS.contains(&self.id)
     }
 
     /// What the job waits for, if the Leader said so in its reply to the last poll. With `invalidBatchSize`,
@@ -211,8 +201,7 @@ impl CollectionJob {
 
     /// Makes the next poll ask afresh.
     fn start_again(&mut self, reason: String) -> Progress {
-        let fresh = if self.is_attended() { Self::attended } else { Self::new };
-        *self = Self { stands: Some(false), ..fresh(self.query) };
+        *self = Self { stands: Some(false), ..Self::new(self.query) };
         Progress::Waiting { reason: Some(reason), retry_after: None }
     }
 }
@@ -302,7 +291,7 @@ impl Collector {
             return Err(Error::input(BY_NUMBER));
         }
         let mut own = OwnJob(self, None);
-        let job = own.1.insert(CollectionJob::attended(query));
+        let job = own.1.insert(CollectionJob::new(query));
         let outcome = self.wait(job, patience, |_| {}).await;
         let withdrawal = self.give_up(job).await;
         own.1 = None;
@@ -476,8 +465,7 @@ impl Collector {
             }
             (JobNaming::ByServer, None) => {
                 let jobs = self.jobs_path();
-                let target = if job.is_attended() { &format!("{jobs}?{}", attended::QUERY) } else { &jobs };
-                let response = self.create(Method::POST, target, job).await?;
+                let response = self.create(Method::POST, &jobs, job).await?;
                 if let Some(location) = response.headers().get(LOCATION) {
                     let path = transport::resolve_job_location(&self.task, &jobs, location);
                     job.path = Some(path.map_err(|_| Error::page("a collection job"))?);
@@ -613,16 +601,11 @@ impl Collector {
         let is_guess = job.path.is_none() && self.task.draft.rules().job_naming == JobNaming::ByServer;
         // The Leader may have made the job although its reply never came.
         let path = job.path.clone().unwrap_or_else(|| self.usual_path(job));
-        // It is not known whether the Leader has made it as an attended one.
-        let other = attended::name(job.query).filter(|_| is_guess && job.is_attended());
-        for path in other.map(|id| format!("{}/{id}", self.jobs_path())).into_iter().chain([path]) {
-            match self.fetch(Method::DELETE, &path, &mut job.stage).await {
-                Ok(response) if response.body().is_empty() => {}
-                Ok(_) => return Err(Error::page("the Leader's reply")),
-                Err(failure)
-                    if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
-                Err(failure) => return Err(judge(failure)),
-            }
+        match self.fetch(Method::DELETE, &path, &mut job.stage).await {
+            Ok(response) if response.body().is_empty() => {}
+            Ok(_) => return Err(Error::page("the Leader's reply")),
+            Err(failure) if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
+            Err(failure) => return Err(judge(failure)),
         }
         // Only now is the path forgotten, so that a withdrawal that failed can be tried again.
         (job.path, job.stands) = (None, Some(false));

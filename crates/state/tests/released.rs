@@ -84,7 +84,7 @@ fn replay<M: Machine, S: Checkpoint>(
                 let (ours, theirs) = (saved_part(&mut machine), load(checkpoint).unwrap());
                 if checkpoint[0] == u8::from(Format::V1) {
                     assert_eq!(comparable(ours), comparable(&theirs), "the state at step {at}");
-                } else if checkpoint[0] < u8::from(Format::OLDEST_SERVED) {
+                } else if checkpoint[0] < u8::from(Format::V5) {
                     assert_eq!(save(ours), save(&theirs), "the state at step {at}");
                 } else {
                     assert_eq!(save(ours), checkpoint, "the checkpoint at step {at}");
@@ -146,7 +146,7 @@ fn a_group_saves_the_last_releases_layout_until_its_first_new_command() {
         if format > Format::V1 {
             lane.apply(1, &Switch.encode_for(format)).unwrap();
         }
-        assert_eq!(save(&lane)[0], u8::from(format.max(Format::OLDEST_SERVED)));
+        assert_eq!(save(&lane)[0], u8::from(format.max(Format::V5)));
         assert_eq!(load::<Lane>(&save(&lane)).unwrap().format(), format);
     }
 }

@@ -1,7 +1,6 @@
 #![doc = include_str!("../README.md")]
 #![warn(missing_docs, unreachable_pub)]
 
-pub mod attended;
 mod clock;
 mod credential;
 #[cfg(not(target_family = "wasm"))]

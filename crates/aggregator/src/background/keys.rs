@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use dap::Secret;
 use state::{
-    Capability, GroupId,
+    GroupId,
     control::{
         Declined, HoldKey, Key, KeyState, NoteKeyUseAt, RotateKey, RotateKeyAvoiding, RotateKeyOnSchedule,
         RotateKeyPair,
@@ -73,14 +73,11 @@ pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
                 || core.time_bounds().is_ok_and(|it| cache.metadata.is_schedule_ahead_of(it.latest)))
         {
             let (after, has_x_wing) = (cache.metadata.newest_key().id, cache.metadata.offers_x_wing());
-            let awaiting_backup = async {
+            let outcome = async {
                 let (rotation, x_wing) = draw_keys(&core, after, has_x_wing, Vec::new()).await?;
                 core.propose(GroupId::CONTROL, &RotateKeyOnSchedule { rotation, x_wing }).await
-            };
-            let outcome = match core.can(Capability::Backups) {
-                true => awaiting_backup.await,
-                false => rotate_key(&core, after, has_x_wing, Vec::new()).await,
-            };
+            }
+            .await;
             tracing::info!(?outcome, "rotating the HPKE key, as scheduled");
             watch.note(
                 outcome.and_then(|answer| answer.map_err(|Declined(cause)| TransientError::Local(cause))),

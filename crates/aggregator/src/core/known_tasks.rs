@@ -19,7 +19,7 @@ use state::{
 };
 
 use super::metadata::KnownTask;
-use crate::{error::TransientError, v5::lone_watch::UnrecordedEnd};
+use crate::error::TransientError;
 
 /// A place for each task of one version of the metadata. The next version shares those that have not changed.
 #[derive(Clone, Default)]
@@ -32,15 +32,9 @@ pub(super) struct KnownTasks {
 #[derive(Default)]
 struct Place {
     task: OnceLock<Arc<KnownTask>>,
-    kept: OnceLock<Kept>,
+    /// One version of a task hands it on to the next.
+    verifier: OnceLock<Arc<LazyVerifier>>,
     is_used: AtomicBool,
-}
-
-/// What one version of a task hands on to the next.
-#[derive(Clone)]
-pub(super) struct Kept {
-    pub verifier: Arc<LazyVerifier>,
-    pub unrecorded_end: UnrecordedEnd,
 }
 
 /// A task's [`Verifier`], whose tables are computed when it is first used.
@@ -105,11 +99,9 @@ impl KnownTasks {
             let settings = &record.settings;
             Verifier::check(&settings.task, &settings.verify_key).map_err(TransientError::local)?;
             let mut place = Place::default();
-            if let Some(mut kept) = places.get(&key).and_then(|old| old.kept.get()).cloned() {
-                if !kept.verifier.record.settings.has_same_parameters(settings) {
-                    kept.verifier = LazyVerifier::of(record);
-                }
-                place.kept = kept.into();
+            if let Some(old) = places.get(&key).and_then(|old| old.verifier.get()) {
+                let is_same = old.record.settings.has_same_parameters(settings);
+                place.verifier = if is_same { old.clone() } else { LazyVerifier::of(record) }.into();
             }
             places.insert(key, place.into());
         }
@@ -125,8 +117,8 @@ impl KnownTasks {
         Some(place.task.get_or_init(|| {
             let record = metadata.tasks.shared(&key).expect("only a task has a place");
             self.ready.lock().extend(record.partner.has_agreement().then_some(key));
-            let first = || Kept { verifier: LazyVerifier::of(record), unrecorded_end: Default::default() };
-            KnownTask::new(metadata, key, place.kept.get_or_init(first).clone()).into()
+            let verifier = place.verifier.get_or_init(|| LazyVerifier::of(record));
+            KnownTask::new(metadata, key, verifier.clone()).into()
         }))
     }
 }

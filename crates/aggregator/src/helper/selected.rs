@@ -6,7 +6,7 @@ use dap::{
     selected::{Query, Selector},
 };
 use state::{
-    Capability, GroupId,
+    GroupId,
     aggregates::CountSelectedSums,
     control::{FindBatch, NumberBatch},
 };
@@ -36,8 +36,7 @@ pub(super) async fn admit(
     let buckets = task.settings.expire_after_secs.div_ceil(task.dap().time_precision_secs);
     let slowest = buckets.min(task.dap().options.batch_size.unwrap_or(1));
     let most = most.saturating_add(number.map_or(0, |_| slowest.max(most / 2)));
-    let is_full =
-        core.can(Capability::CountedSums) && core.read(home, &CountSelectedSums(task.key)).await? >= most;
+    let is_full = core.read(home, &CountSelectedSums(task.key)).await? >= most;
     if is_full { Err(TOO_MANY) } else { Ok(number) }
 }
 

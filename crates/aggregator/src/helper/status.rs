@@ -227,7 +227,6 @@ pub(super) async fn heed(
         _ => generation,
     };
     generation.flatten().map(|heard| generations::check_date(core, heard.since)).transpose()?;
-    let is_raised = cache.metadata.format.has(Capability::Partners);
 
     let _turn = core.partners_in_control.take(record.owner()).await;
     let freezes = freezes && record.standing.is_open_to_repair();
@@ -235,12 +234,12 @@ pub(super) async fn heed(
     if freezes && !core.propose_idempotent(GroupId::CONTROL, &fix).await? {
         return Err(JUST_REPAIRED);
     }
-    let declares = is_raised && !cache.metadata.partners[&record.partner].is_splitsum();
+    let declares = !cache.metadata.partners[&record.partner].is_splitsum();
     if declares {
         let declare = DeclareSoftware { partner: record.partner, software: Software::Splitsum };
         _ = core.propose_idempotent(GroupId::CONTROL, &declare).await?;
     }
-    let succeeds = is_raised && successor != record.handshake.successor;
+    let succeeds = successor != record.handshake.successor;
     // A restored successor names its backup's start. Its sums are reset by the one under which it had counted.
     let succeeds_last = record.handshake.successor.is_some_and(|it| it.id == ask.leader);
     if succeeds && !succeeds_last {
@@ -249,12 +248,7 @@ pub(super) async fn heed(
     if let Some(at) = ends_at {
         core.propose_idempotent(GroupId::CONTROL, &AgreeToEnd(EndTask { task, at })).await?;
     }
-    // Until control keeps each cluster's generation, one that it sets aside would be news again, and reset the sums.
-    let is_kept = cache.metadata.format.has(Capability::LossesByTask);
-    let is_own = record.handshake.restores.partners.is_some_and(|it| it.cluster == ask.leader.0);
-    let is_needed =
-        |heard: &Option<_>| heard.is_some() || is_kept || ask.is_new && (successor.is_none() || is_own);
-    if let Some(generation) = generation.filter(|it| is_raised && is_needed(it)) {
+    if let Some(generation) = generation {
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before: None })
             .await?;
     }

@@ -72,7 +72,6 @@ impl Leader {
         let helper = Arc::new(HelperClient::new(core));
         core.spawn(peer::greeting::greet_helpers(helper.clone()));
         core.spawn(witness::ask_while_in_doubt(helper.clone()));
-        core.spawn(crate::v5::lone_watch::watch_without_control(helper.clone()));
         let censuses = Arc::new(Censuses::new(core));
         Self {
             uploads: Uploads::new(core, &throttles),
@@ -97,8 +96,9 @@ impl Leader {
         self.jobs.claims.rounds()
     }
 
-    /// Adds to `tasks` the drivers that run while this node leads `group`.
-    pub(crate) fn drive(&self, group: GroupId, tasks: &mut JoinSet<()>) {
+    /// Starts the drivers that run while this node leads `group`. They end when the set is dropped.
+    pub(crate) fn drive(&self, group: GroupId) -> JoinSet<()> {
+        let mut tasks = JoinSet::new();
         match group.kind() {
             GroupKind::Control => {
                 tasks.spawn(drive_batches(self.batches.clone()));
@@ -113,5 +113,6 @@ impl Leader {
             }
             GroupKind::Shard => {}
         }
+        tasks
     }
 }

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::RwLock;
-use state::{Capability, GroupId, TaskKey, format, lane::ReadBacklogBytes};
+use state::{GroupId, TaskKey, format, lane::ReadBacklogBytes};
 
 use super::{backlog_memory, job_memory::Holder};
 use crate::{
@@ -116,9 +116,7 @@ pub(crate) async fn watch(core: Arc<Core>) {
         core.rest(JUDGE_EVERY).await;
         let Some(cache) = core.cache().filter(|cache| cache.role() == dap::Role::Leader) else { continue };
         let mut over = BTreeSet::new();
-        if core.can(Capability::Partners)
-            && (cache.has_several_partners() || backlog_memory::may_be_short(&core, &cache).await)
-        {
+        if cache.has_several_partners() || backlog_memory::may_be_short(&core, &cache).await {
             let nodes = BTreeSet::from_iter(
                 cache.lanes.iter().flat_map(|&lane| cache.metadata.placement.nodes(lane)),
             );

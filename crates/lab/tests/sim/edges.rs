@@ -59,7 +59,7 @@ fn an_expiry_that_the_helper_vouches_for_is_final_although_its_start_was_lifted(
 
 #[test]
 fn a_start_that_cuts_a_sealed_batch_expires_only_its_earlier_buckets_also_before_the_raise() {
-    for format in [Format::V5, Format::V6, Format::LATEST] {
+    for format in [Format::PREVIOUS, Format::LATEST] {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
             let task = &sim.task(0);
             let [wide, new] = two_buckets(sim, task, 9000).await;

@@ -1,20 +1,12 @@
 //! Acknowledged reports for a key that the Helper has lost.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
-};
+use std::sync::Arc;
 
-use aggregator::{
-    AlarmKind,
-    lost_keys::name_of,
-    test_job::Description,
-    vouching::{self, Digest, Inquiry},
-};
+use aggregator::{AlarmKind, lost_keys::name_of, vouching::Inquiry};
 use crypto::{Forgery, hpke::PrivateKey};
-use dap::{Draft, KeyKind, Problem, Reason, Secret, Time};
+use dap::{Draft, KeyKind, Problem, Secret, Time};
 use state::{
-    control::{AbandonKeys, HelperKey, ImportKey, ImportXWingKey, KeyName, NoteHelperKeys, StartTask},
+    control::{AbandonKeys, HelperKey, ImportKey, ImportXWingKey, NoteHelperKeys, StartTask},
     shard::Commit,
 };
 use tokio::time::sleep;
@@ -209,163 +201,6 @@ fn so_do_those_whose_two_sends_overlap_across_the_import() {
         sim.wire.heal();
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
     });
-}
-
-/// Makes the answers to inquiries those of 0.5.0, which sees no rider.
-fn answer_as_the_last_release(sent: &Sent) -> Act {
-    answer_as_v5(sent, false)
-}
-
-/// With `has_every_key`, they are those of the cluster that is about to be lost.
-fn answer_as_v5(sent: &Sent, has_every_key: bool) -> Act {
-    let (task, body) = (sent.task.clone(), sent.request.body());
-    let Some(inquiry) = Inquiry::decode(body) else { return Act::Pass };
-    let name = (Digest::of(body), dap::job::decode_request(&task.dap, body).unwrap()[0].share.metadata.id);
-    Act::Rewrite(Box::new(move |reply| match inquiry {
-        Inquiry::Task => {
-            // The description is the shortest start of the answer that decodes.
-            let [(_, dap::job::Answer::Continue(message))] =
-                dap::job::decode_response(&task.dap, &reply).unwrap()[..]
-            else {
-                panic!("an inquiry has one answer");
-            };
-            let read = |end| state::format::decode::<Description>(&message[5..end]).ok();
-            vouching::seal(&task.settings, name, &(5..message.len()).find_map(read).unwrap()).into()
-        }
-        Inquiry::Keys(_) => {
-            let (mut lost, mut advertised): (Vec<KeyName>, Vec<KeyName>) =
-                vouching::open(&task.settings, name.0, &reply).unwrap();
-            lost.retain(|_| !has_every_key);
-            advertised.drain(..advertised.len() - 1);
-            vouching::seal(&task.settings, name, &(lost, advertised)).into()
-        }
-        _ => reply,
-    }))
-}
-
-async fn meet_the_last_release(sim: &Sim) {
-    sim.wire.proxy(answer_as_the_last_release);
-    // They have already met today's Helper.
-    sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
-    sleep(secs(10)).await;
-}
-
-/// A proxy repeats every job just after the import. 0.5.0 then owns the IDs that it had rejected, and calls them replays for good.
-#[test]
-fn so_do_those_whose_job_a_proxy_would_repeat_to_a_helper_of_the_last_release() {
-    for (sound, is_recorded) in [(2, true), (2, false), (0, false)] {
-        each_draft(async |sim, task| {
-            meet_the_last_release(sim).await;
-            let (time, batch) = sim.past(task);
-            let key = lose_a_key(sim, task, time, sound).await;
-            let _record = (!is_recorded).then(|| sim.leader.hold::<NoteHelperKeys>(Leg::Request, None));
-            let (keyless, import) =
-                (sim.history.record.lock().keyless.clone(), Arc::new(AtomicBool::new(false)));
-            let (is_imported, mut are_spoiled) = (import.clone(), false);
-            sim.wire.proxy(move |sent| {
-                if sent.reports.iter().any(|id| keyless.contains(id)) {
-                    if !is_imported.load(Relaxed) {
-                        are_spoiled = true;
-                    } else if are_spoiled {
-                        return Act::RejectAs(Reason::ReportReplayed);
-                    }
-                }
-                answer_as_the_last_release(sent)
-            });
-            sleep(secs(600)).await;
-            assert!(!is_recorded || sim.leader.has_alarm(AlarmKind::ReportsHeld));
-            restore(sim, task, &key).await;
-            import.store(true, Relaxed);
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 6 + sound as u64);
-        });
-    }
-}
-
-#[test]
-fn sound_reports_that_wait_with_them_at_the_last_release_go_before_they_expire() {
-    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
-        let task = &sim.task(0);
-        meet_the_last_release(sim).await;
-        let (time, batch) = sim.past(task);
-        let key = lose_a_key(sim, task, time, 2).await;
-        sleep(secs(60)).await;
-        assert_eq!(sim.counts(&sim.leader, task).await.pending, 5);
-        let end = task.settings.admits_until(task.dap.bucket_of(time));
-        sim.skip(secs(end.0 - sim.leader.time().0 + 3600)).await;
-        sleep(secs(300)).await;
-        assert_eq!(sim.counts(&sim.leader, task).await.pending, 3);
-        restore(sim, task, &key).await;
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 8);
-    });
-}
-
-/// Their job leaves just as the Helper is replaced, or because its other reports would expire. A proxy holds back the reply,
-/// and repeats the job after the import. 0.5.0 then calls them replays in every later job.
-#[test]
-fn those_that_the_last_release_spoils_are_in_the_ledger_and_the_others_total_is_exact() {
-    for is_replaced_late in [true, false] {
-        each_draft_with(short_lived, async |sim, task| {
-            meet_the_last_release(sim).await;
-            let (time, batch) = sim.past(task);
-            let key = lose_a_key(sim, task, time, 2).await;
-            let record = is_replaced_late.then(|| sim.leader.hold::<NoteHelperKeys>(Leg::Request, None));
-            let mut is_judged = false;
-            sim.wire.proxy(move |sent| {
-                is_judged |= sent.reports.len() == 5;
-                match sent.reports.len() {
-                    3 => Act::VouchForRejection(Reason::ReportReplayed),
-                    _ => answer_as_v5(sent, is_replaced_late && !is_judged),
-                }
-            });
-            if !is_replaced_late {
-                sleep(secs(60)).await;
-                assert_eq!(sim.counts(&sim.leader, task).await.pending, 5);
-                // A skip could fall within the send.
-                sleep(secs(task.settings.max_report_age_secs)).await;
-            }
-            until_helper_rejects(sim, task, 3).await;
-            restore(sim, task, &key).await;
-            drop(record);
-            sim.history.record.lock().abandons_keyless = true;
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 5);
-            let counts = sim.counts(&sim.leader, task).await;
-            assert_eq!(
-                (counts.stored, counts.pending, counts.rejected.values().sum()),
-                (8, 0, 3),
-                "{counts:?}"
-            );
-        });
-    }
-}
-
-/// The Helper is replaced just as their job leaves. It would claim their IDs at a send after the import, and never release them.
-/// So there must be no second send.
-#[test]
-fn so_do_those_that_a_helper_of_the_last_release_rejected_before_the_import() {
-    for is_judged in [true, false] {
-        each_draft(async |sim, task| {
-            meet_the_last_release(sim).await;
-            let (time, batch) = sim.past(task);
-            let key = lose_a_key(sim, task, time, 2).await;
-            let _record = sim.leader.hold::<NoteHelperKeys>(Leg::Request, None);
-            let (sends, is_imported) = (Arc::new(AtomicU32::new(0)), Arc::new(AtomicBool::new(false)));
-            let shared = (sends.clone(), is_imported.clone());
-            sim.wire.proxy(move |sent| {
-                let (sends, is_imported) = &shared;
-                if sent.reports.len() == 5 && sends.fetch_add(1, Relaxed) == 0 {
-                    return if is_judged { Act::LoseReply } else { Act::Close };
-                }
-                let is_cut = sends.load(Relaxed) > 0 && is_judged && !is_imported.load(Relaxed);
-                if is_cut { Act::Close } else { answer_as_v5(sent, sends.load(Relaxed) == 0) }
-            });
-            sleep(secs(60)).await;
-            assert!(sends.load(Relaxed) > 0);
-            restore(sim, task, &key).await;
-            is_imported.store(true, Relaxed);
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 8, "a report is lost");
-            assert_eq!(sends.load(Relaxed), 1);
-        });
-    }
 }
 
 #[test]

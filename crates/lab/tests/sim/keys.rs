@@ -148,22 +148,22 @@ fn a_leader_of_any_age_refuses_an_earlier_leaders_key() {
 }
 
 #[test]
-fn a_tried_report_is_stored_with_its_cipher_only_once_every_node_can_read_that() {
+fn a_tried_report_is_stored_with_its_cipher_before_and_after_the_raise() {
     use aggregator::leader::{CheckedUpload, Uploads};
-    scenario(Setup { format: Format::V5, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
+    scenario(Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
         let task = &sim.task(0);
         let (settings, now) = (task.leader_settings(&sim.helper), sim.leader.time());
         let start = StartTask { settings, at: now.minus(DAY_SECS), may_expire: true, now };
         sim.leader.order(&start).await.unwrap();
         let (time, batch) = sim.past(task);
-        for is_raised in [false, true] {
+        for _ in 0..2 {
             sleep(secs(10)).await;
             let (node, report) = (sim.leader.any_node().unwrap(), sim.reports(task, time, 1).remove(0));
             let (cache, mut body) = (node.cache().unwrap(), report.bytes.to_vec());
             let (known, bounds) = (cache.task(&task.dap.id).unwrap(), node.time_bounds().unwrap());
             let mut upload = Uploads::check_quickly(&cache, known, bounds, &body).unwrap();
             CheckedUpload::try_keys(&cache, [(&mut upload, &mut body[..])]);
-            assert_eq!(body != report.bytes[..], is_raised);
+            assert_ne!(body, report.bytes[..]);
             sim.store(task, time, 20).await;
             sim.raise_formats().await;
         }

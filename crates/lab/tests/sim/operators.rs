@@ -87,7 +87,7 @@ fn an_admin_call_changes_nothing_once_another_has_come_and_batches_do_not_hold_i
         Format,
         control::{AdminCall, Guard, Unmet},
     };
-    for format in [Format::V5, Format::LATEST] {
+    for format in [Format::PREVIOUS, Format::LATEST] {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
             let (task, node) = (sim.task(0), sim.leader.any_node().unwrap());
             let begin = async |id| Guard {
@@ -109,11 +109,9 @@ fn an_admin_call_changes_nothing_once_another_has_come_and_batches_do_not_hold_i
                 pause(Guard { token: Some(TokenHash([9; 32])), ..live }, true).await,
                 Err(Unmet::Token)
             );
-            if format > Format::V5 {
-                sim.collect(&task, batch).await.unwrap();
-                assert_eq!(pause(Guard { version: Some(1), ..live }, true).await, Err(Unmet::Version));
-                assert_eq!(pause(live, true).await, Ok(()), "a call can take several commands");
-            }
+            sim.collect(&task, batch).await.unwrap();
+            assert_eq!(pause(Guard { version: Some(1), ..live }, true).await, Err(Unmet::Version));
+            assert_eq!(pause(live, true).await, Ok(()), "a call can take several commands");
             assert_eq!(pause(live, false).await, Ok(()));
             assert_eq!(pause(late, true).await, Err(Unmet::Revision));
             assert_eq!(pause(begin(3).await, false).await, Ok(()));

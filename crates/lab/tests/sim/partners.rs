@@ -9,7 +9,7 @@ use crate::harness::*;
 
 #[test]
 fn the_raise_keeps_what_each_task_knew_of_its_partner() {
-    scenario(Setup { format: Format::V5, ..Setup::new(DRAFTS.map(TaskSpec::new)) }, async |sim| {
+    scenario(Setup { format: Format::PREVIOUS, ..Setup::new(DRAFTS.map(TaskSpec::new)) }, async |sim| {
         let are_known = || {
             sim.leader.metadata().partners.values().all(|it| it.is_splitsum() && !it.helper_keys.is_empty())
         };

@@ -67,7 +67,7 @@ fn a_collector_that_leaves_during_a_rush_closes_nothing_when_it_has_passed() {
 #[test]
 fn a_collector_that_polls_every_five_minutes_has_its_result_by_the_third_request() {
     for (draft, format) in
-        [(Draft::V09, Format::LATEST), (Draft::V18, Format::LATEST), (Draft::V18, Format::V5)]
+        [(Draft::V09, Format::LATEST), (Draft::V18, Format::LATEST), (Draft::V18, Format::PREVIOUS)]
     {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
             let task = &sim.task(0);

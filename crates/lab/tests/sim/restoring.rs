@@ -505,20 +505,6 @@ fn one_clock_that_is_weeks_ahead_dates_the_discovery_of_old_disks_at_most_a_day_
     });
 }
 
-/// Replicas of 0.6.0 apply the same entry, and nodes fetch the tasks by their revisions from either kind.
-#[test]
-fn going_on_from_an_old_copy_gives_an_unchanged_task_no_revision() {
-    let setup = Setup { format: state::Format::V6, ..Setup::new([TaskSpec::new(Draft::V18)]) };
-    scenario(setup, async |sim| {
-        let (helper, partner) = (&sim.helper, sim.helper.metadata().tasks[&sim.task(0).key].partner);
-        expose_old_copy(sim, partner).await;
-        let before = helper.metadata().tasks.revision();
-        helper.order(&state::control::AcceptRestore { partners: vec![partner], expires: false }).await;
-        assert_eq!(helper.metadata().partners[&partner].showed_restore_at, None);
-        assert_eq!(helper.metadata().tasks.revision(), before);
-    });
-}
-
 /// Has the Leader remember an epoch that the Helper's disks lack. Returns when the Helper is shown that.
 async fn expose_old_copy(sim: &Sim, partner: state::control::PartnerKey) -> Time {
     let helper = &sim.helper;

@@ -22,7 +22,7 @@ async fn answer_jobs(sim: &Arc<Sim>, time: Time, nodes: &[NodeId]) {
 
 #[test]
 fn the_claims_of_all_nodes_share_one_entry_in_each_shard() {
-    for format in [Format::V5, Format::V6, Format::LATEST] {
+    for format in [Format::PREVIOUS, Format::LATEST] {
         scenario(Setup { format, nodes: [3, 6], ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
             let time = sim.past(&sim.task(0)).0;
             answer_jobs(sim, time, &[NodeId(1)]).await;

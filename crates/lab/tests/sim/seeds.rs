@@ -48,7 +48,7 @@ fn draw_setup(env: &Env) -> Setup {
         nodes: [(); 2].map(|()| env.one_of([3, 3, 3, 4, 6])),
         clock_error_secs: env.one_of([[0, 0], [0, 0], [0, 0], [0, 0], [0, 600], [600, 0]]),
         founder_error_secs: [(); 2].map(|()| if env.chance(0.15) { clock_error(env) } else { 0 }),
-        format: env.one_of([Format::V5, Format::V5, Format::LATEST, Format::LATEST]),
+        format: env.one_of([Format::PREVIOUS, Format::PREVIOUS, Format::LATEST, Format::LATEST]),
         settings: Settings {
             cores: 2,
             job_kb: env.one_of([0, 0, 6, 2048]),
@@ -515,7 +515,7 @@ fn random_faults_leave_each_selected_batch_with_exactly_its_size() {
 
 /// Draws what [`story`] leaves out. It is a story of its own, so that the seeds of that one keep their meaning.
 async fn story_of_options(env: Arc<Env>) {
-    let mut setup = Setup { format: env.one_of([Format::V6, Format::LATEST]), ..draw_setup(&env) };
+    let mut setup = Setup { format: env.one_of([Format::PREVIOUS, Format::LATEST]), ..draw_setup(&env) };
     let is_sized = env.chance(0.3);
     for task in &mut setup.tasks {
         task.draft = env.one_of([task.draft, Draft::V21]);
@@ -524,7 +524,7 @@ async fn story_of_options(env: Arc<Env>) {
         }
     }
     setup.shards = Setup::new(setup.tasks.clone()).shards;
-    let (is_agreed, is_restored) = (env.chance(0.4), setup.format == Format::LATEST && env.chance(0.4));
+    let (is_agreed, is_restored) = (env.chance(0.4), env.chance(0.4));
     let (kept, is_stormy) = (env.one_of([None, Some(120), Some(3000)]), env.chance(0.25));
     tracing::info!(is_sized, is_agreed, is_restored, kept, is_stormy, "{setup:?}");
     let sim = Sim::found(&env, &setup).await;
@@ -536,8 +536,7 @@ async fn story_of_options(env: Arc<Env>) {
             sim.add_task(spec).await;
         }
     }
-    // Until format 7, a Helper may delete a share that its Leader has not had.
-    for (cluster, kept) in [(&sim.leader, kept), (&sim.helper, kept.filter(|_| setup.format > Format::V6))] {
+    for cluster in [&sim.leader, &sim.helper] {
         for task in sim.tasks() {
             cluster.order(&KeepResults(task.key, kept)).await.unwrap();
         }

@@ -144,7 +144,7 @@ fn a_share_that_a_slow_helper_must_vouch_for_is_waited_for() {
 
 #[test]
 fn a_foreign_helper_is_asked_for_its_share_only_once_though_storing_the_result_fails_at_first() {
-    for format in [Format::V5, Format::V6, Format::LATEST] {
+    for format in [Format::PREVIOUS, Format::LATEST] {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
             let task = &sim.task(0);
             sim.make_helper_foreign().await;
@@ -161,7 +161,7 @@ fn a_foreign_helper_is_asked_for_its_share_only_once_though_storing_the_result_f
 }
 
 #[test]
-fn a_copy_that_the_last_release_has_kept_is_used_if_the_helper_gives_no_second() {
+fn a_copy_that_an_earlier_release_has_kept_is_used_if_the_helper_gives_no_second() {
     each_draft(async |sim, task| {
         sim.make_helper_foreign().await;
         let ((time, interval), copy) = (sim.past(task), Arc::new(OnceLock::new()));

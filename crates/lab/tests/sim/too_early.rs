@@ -121,9 +121,9 @@ fn neither_side_stores_a_job_while_the_helpers_clock_is_twenty_minutes_behind() 
 #[test]
 fn no_report_is_lost_while_the_helpers_clock_is_behind_and_an_alarm_says_so() {
     // A job of one report cannot differ from the last by its order or its members. The Helper may run either format.
-    for (count, helpers_format) in [(1, Format::LATEST), (5, Format::V5)] {
+    for (count, helpers_format) in [(1, Format::LATEST), (5, Format::PREVIOUS)] {
         for draft in DRAFTS {
-            scenario(Setup { format: Format::V5, ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
+            scenario(Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(draft)]) }, async |sim| {
                 let task = sim.task(0);
                 sim.leader.raise_format().await;
                 if helpers_format == Format::LATEST {

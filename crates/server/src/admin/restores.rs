@@ -5,10 +5,7 @@ use std::collections::BTreeSet;
 use admin::api;
 use aggregator::TransientError;
 use dap::Role;
-use state::{
-    Capability,
-    control::{AcceptRestore, AcceptRestoreOf, Declined, TaskRecord},
-};
+use state::control::{AcceptRestore, AcceptRestoreOf, TaskRecord};
 
 use super::{Outcome, Session};
 
@@ -26,20 +23,12 @@ impl Session<'_> {
             let shown_at = metadata.partners[&task.partner].showed_restore_at;
             shown_at.or(task.handshake.restores.recovery_noticed_at).is_some()
         };
-        let stopped = match call.task.map(|word| self.task(&word)).transpose()? {
+        let stopped: Vec<_> = match call.task.map(|word| self.task(&word)).transpose()? {
             None => metadata.tasks.values().filter(is_stopped).collect(),
             Some((_, record)) if !is_stopped(&record) => Vec::new(),
-            Some((task, record)) if metadata.format.has(Capability::LossesByTask) => {
+            Some((task, record)) => {
                 self.propose_as_admin(&AcceptRestoreOf { task, expires }).await?;
                 return Ok(vec![record.settings.task.name.clone()]);
-            }
-            Some((_, record)) => {
-                Declined::unless(
-                    metadata.tasks.of_partner(record.partner).map(|(_, it)| it).filter(is_stopped).count()
-                        == 1,
-                    "until the upgrade is finished, all of a partner's tasks go on together: finish it, or name no task",
-                )?;
-                vec![record]
             }
         };
         let (partners, names): (BTreeSet<_>, _) =

@@ -44,10 +44,6 @@ capabilities! {
     HelperKeys: V5,
     /// A task that moves to another partner takes along every key that is known of its Helper.
     AllHelperKeys: V7,
-    /// A Leader can test its Helper with a report that counts there, and take it out of its batch again.
-    OwnReports: V7,
-    /// Control knows which full batches a collector still polls, and no other is sealed.
-    Demands: V6,
     /// Tasks have revisions, and nodes and groups are told only of those that have changed.
     TaskTable: V6,
     /// Groups keep their history in an archive, which leaves memory and can be deleted.
@@ -80,17 +76,13 @@ capabilities! {
     FirmEnds: V5,
     /// A sealed batch that cannot be released leaves its buckets to other intervals.
     LooseEdges: V5,
-    /// Control can name the result that an interval overlaps.
-    ResultEdges: V6,
     /// A key's use, and its wait for silent members, go by cluster time and not by the watermark.
     KeyTimes: V5,
-    /// A stored report may hold a wrapped cipher in place of the Leader's encapsulated key.
-    WrappedCiphers: V6,
     /// Control knows when a new cluster could first take tasks.
     FoundingTime: V6,
     /// The collector's key can be repaired while its task is in use.
     CollectorRepairs: V6,
-    /// what a recovery made it forget, and its voters share their timers.
+    /// Control can be told what a recovery made it forget, and its voters share their timers.
     Mending: V5,
     /// A shard keeps report IDs after their batch is collected.
     CollectedIds: V5,
@@ -110,24 +102,12 @@ capabilities! {
     ExactBackups: V7,
     /// A partner's software is declared, and a task is confirmed and ended by agreement with it.
     Partners: V6,
-    /// No node takes a send out of doubt because it was refused.
-    LastingDoubt: V6,
     /// A Helper limits the sums that selected batches have, and not those that they could have.
     CountedSums: V7,
     /// A job's places can be dated by the latest report that it keeps, and none is taken or kept in a batch that has expired.
     RedatedPlaces: V7,
-    /// Control says when a task's next batch may begin.
-    DueNumbers: V7,
     /// Control remembers when it last heard that a lane or a shard was recovered.
     DatedRecoveries: V7,
-    /// Invalid reports can be taken out of a job before it is sent.
-    Sifting: V7,
-    /// Control keeps a Helper's public keys, and not only their names.
-    HelperConfigs: V7,
-    /// A lane can give up the reports that a recovery has lost.
-    WriteOffs: V7,
-    /// Every node tells a lane's leader how much finished log it keeps.
-    DeadLogCalls: V7,
     /// All that release 0.8.0 stores or sends beyond 0.7.0.
     Format8: V8,
 }

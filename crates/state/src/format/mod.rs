@@ -5,9 +5,8 @@
 //! their old meaning and writes its checkpoints in the old layout, so that a node can still go back.
 //!
 //! The requests of a released version never change, nor do the types inside them. The machines' own types do, so
-//! each released version has a folder here with a frozen copy of its layouts. A build *serves* the versions from
-//! [`Format::OLDEST_SERVED`] on, which means that it writes them. It only *reads* older ones, and raises such a cluster a step at a
-//! time before it takes any work.
+//! each released version has a folder here with a frozen copy of its layouts. A build *serves* its own version and the last
+//! release's. It raises an older cluster a step at a time before it takes any work.
 
 mod capability;
 mod checkpoint;
@@ -59,8 +58,6 @@ impl Format {
     pub const LATEST: Self = Self::V8;
     /// The last release's version.
     pub const PREVIOUS: Self = Self::V7;
-    /// The oldest version at which a cluster takes work.
-    pub const OLDEST_SERVED: Self = Self::V5;
     /// Every version, the oldest first.
     pub const ALL: [Self; 8] =
         [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6, Self::V7, Self::V8];
@@ -72,7 +69,7 @@ impl Format {
 
     /// Whether a cluster at this version takes work. An older one only raises its version.
     pub fn is_served(self) -> bool {
-        self >= Self::OLDEST_SERVED
+        self >= Self::PREVIOUS
     }
 
     /// The version that this one is raised to, unless it is the latest.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use state::{Capability, GroupId, format};
+use state::{GroupId, format};
 use tokio::time::Instant;
 
 use crate::core::Core;
@@ -27,8 +27,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1800);
 /// The most log that any voter which answers keeps before the entry `first`.
 pub(super) async fn measure(core: &Core, lane: GroupId, first: u64) -> u64 {
     let (groups, call) = (&core.env.groups, Bytes::from(format::append(&(lane, first), vec![CALL_TAG])));
-    let others =
-        groups.voters(lane).into_iter().filter(|&id| id != core.id && core.can(Capability::DeadLogCalls));
+    let others = groups.voters(lane).into_iter().filter(|&id| id != core.id);
     let answers = join_all(others.map(|voter| groups.call(voter, call.clone(), ANSWER_WITHIN))).await;
     let sizes = answers.into_iter().flatten().filter_map(|answer| format::decode(&answer).ok());
     sizes.fold(groups.log_bytes_before(lane, first), u64::max)

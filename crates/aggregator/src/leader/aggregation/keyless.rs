@@ -3,7 +3,7 @@
 //! A job of such reports is not sent. It waits until the key is back or abandoned, or its IDs expire. A loss takes a moment to
 //! be recorded, and a job may have other reports too. So a splitsum Helper's verdict on a report for a lost key is not final,
 //! and that report goes into a [successor](super::retry). Other software may never judge a report again, so there the whole
-//! job waits. So it does at a Helper of 0.5.0, but only until one of its other reports is about to expire.
+//! job waits.
 //!
 //! Nor does it help that the Helper holds the key when its verdict arrives, since it may have imported it just before. So the
 //! verdict is final only if the Helper made that key itself, or said that it held it before the job's only send.
@@ -39,20 +39,17 @@ pub(super) struct Wait {
 
 impl Wait {
     /// The wait of a job, given the ID of each report's key and its timestamp. Its end may have passed.
-    pub(super) fn of(
+    fn of(
         task: &KnownTask,
         is_awaited: impl Fn(u8) -> bool,
         reports: impl Iterator<Item = (u8, Time)> + Clone,
-        is_v5: bool,
     ) -> Option<Self> {
         let (key, last) =
             reports.clone().filter(|&(key, _)| is_awaited(key)).max_by_key(|&(_, time)| time)?;
-        let first_other = reports.filter(|&(key, _)| !is_awaited(key)).map(|(_, time)| time).min();
-        let until = match first_other.filter(|_| task.partner.is_splitsum()) {
-            None => task.settings.remembers_until(task.dap().bucket_of(last)),
-            Some(first) if is_v5 => task.takes_uploads_until(task.dap().bucket_of(first)),
-            Some(_) => return None,
-        };
+        if task.partner.is_splitsum() && reports.into_iter().any(|(key, _)| !is_awaited(key)) {
+            return None;
+        }
+        let until = task.settings.remembers_until(task.dap().bucket_of(last));
         Some(Self { key, until })
     }
 
@@ -74,9 +71,8 @@ pub(super) fn wait_of<'a>(
     awaited.retain(|&id| {
         task.partner.key_replaced_at(id).is_none_or(|at| stretches.iter().any(|it| it.run.since.time <= at))
     });
-    let is_v5 = attempt.context.contacts.of(task).is_v5() == Some(true);
     let reports = reports.map(|head| (head.helper_key_id, head.time));
-    Wait::of(task, |key| awaited.contains(&key), reports, is_v5).filter(|wait| !wait.is_over(&cache))
+    Wait::of(task, |key| awaited.contains(&key), reports).filter(|wait| !wait.is_over(&cache))
 }
 
 /// Asks a splitsum Helper which keys it lacks. The answer's `advertised` keys are ones that it has never lacked.

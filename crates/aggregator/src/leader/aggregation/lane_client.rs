@@ -5,10 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use dap::JobId;
 use state::{
-    Capability, Command, GroupId, Several, Stamped, TaskKey,
+    Command, GroupId, Several, Stamped, TaskKey,
     lane::{
-        CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldest, ReadOldestMany, ReadWork, Source,
-        TaskWork,
+        CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldestMany, ReadWork, Source, TaskWork,
     },
 };
 
@@ -66,12 +65,9 @@ impl LaneClient {
         self.ask_replica(replica, lane, &ReadJob(id)).await
     }
 
-    /// The `count` runs and jobs that lie furthest back in the log of this node's replica. Format 5 can name only one.
+    /// The `count` runs and jobs that lie furthest back in the log of this node's replica.
     pub(super) async fn oldest_in(&self, lane: GroupId, count: usize) -> Result<Vec<Source>, TransientError> {
-        match self.core.format().has(Capability::Partners) {
-            true => self.core.read_stale(lane, &ReadOldestMany(count)).await,
-            false => self.core.read_stale(lane, &ReadOldest).await.map(Vec::from_iter),
-        }
+        self.core.read_stale(lane, &ReadOldestMany(count)).await
     }
 
     /// Makes a job. The lane counts its first send only with `counts_send`.

@@ -17,7 +17,7 @@ use dap::{BatchId, JobId, Time};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use state::{
-    BucketState, Capability, GroupId, TaskKey,
+    BucketState, GroupId, TaskKey,
     control::{
         MayHaveExpired, Occupancy, Places, ReadNumberDue, ReadPlaces, ReturnPlaces, TakePlaces,
         TakeTimelyPlaces,
@@ -139,7 +139,7 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
     let now = core.clock.not_seen_to_step_forward().ok_or(TransientError::Starting)?;
     let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch, now };
     let Some(mut places) = ask(attempt, command).await? else {
-        if core.can(Capability::DueNumbers) && core.cache().is_some_and(|it| it.metadata.has_gone_back()) {
+        if core.cache().is_some_and(|it| it.metadata.has_gone_back()) {
             let due = core.read(GroupId::CONTROL, &ReadNumberDue(task)).await?;
             context.places.delays.lock().insert(task, Delay::NumberDue(due));
         }
@@ -154,7 +154,7 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
         loaded.job = job;
     }
     let latest = loaded.job.members().map(|at| buckets[at as usize]).fold(first, Ord::max);
-    if latest > places.first && core.can(Capability::RedatedPlaces) {
+    if latest > places.first {
         let command = TakePlaces { count: places.count, first: latest, ..command };
         places = ask(attempt, command).await?.ok_or(Failure::NoPlace)?;
     }
@@ -168,9 +168,6 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
 }
 
 async fn ask(Attempt { core, context, .. }: &Attempt, take: TakePlaces) -> Result<Option<Places>, Failure> {
-    if !core.can(Capability::RedatedPlaces) {
-        return Ok(core.propose_idempotent(GroupId::CONTROL, &take).await?);
-    }
     let (proven, shown) = core.clock.proven().zip(core.now()).ok_or(TransientError::Starting)?;
     // An outage was no step of the clocks if the Helper's have gone on as far.
     let helper_time = context.contacts.of(&core.task(take.task).await?).helper_time();
@@ -198,9 +195,7 @@ pub(crate) async fn settle_after_jobs(context: Arc<JobContext>, lane: GroupId) {
             let settle_own = async {
                 let mut places = known.read(core, task).await?;
                 places.held.retain(|_, held| held.lane == lane);
-                // Format 6 keeps the places of an expired batch until another begins.
-                let are_kept = places.batch.0 == 0 && !core.can(Capability::RedatedPlaces);
-                settle(core, task, &places).await.map(|_| places.held.is_empty() || are_kept)
+                settle(core, task, &places).await.map(|_| places.held.is_empty())
             };
             if !settle_own.await.unwrap_or(false) {
                 known.note_unsettled(lane, task);

@@ -14,7 +14,7 @@ use std::{
 use dap::{JobId, Reason};
 use parking_lot::Mutex;
 use state::{
-    Capability, TaskKey,
+    TaskKey,
     lane::{FinishJob, SiftJob},
     shard::Decided,
 };
@@ -86,9 +86,7 @@ pub(super) fn is_due(attempt: &Attempt, task: &KnownTask) -> bool {
             && junk.rests_until <= Some(Instant::now())
             && !junk.sifted.contains(&attempt.id)
     };
-    attempt.context.sieve.0.lock().get(&task.key).is_some_and(is_due)
-        && attempt.core.can(Capability::Sifting)
-        && !task.standing.is_open_to_repair()
+    attempt.context.sieve.0.lock().get(&task.key).is_some_and(is_due) && !task.standing.is_open_to_repair()
 }
 
 /// Rejects the job's invalid reports. Returns whether it had any, in which case the others go on in a new job.

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use dap::Bucket;
 use state::{
-    Capability, GroupId, TaskKey,
+    GroupId, TaskKey,
     lane::{Filter, ReadBacklogBytes, ReadPending, Run, Stamp, Stretch, Waiting, WriteOff},
 };
 
@@ -30,8 +30,8 @@ pub(crate) async fn write_off_missing(core: Arc<Core>, lane: GroupId) {
 async fn write_off_all(core: &Core, lane: GroupId) -> Result<bool, TransientError> {
     match core.env.groups.recoveries(lane, RETRY_EVERY).await {
         Some(0) => return Ok(true),
-        Some(_) if core.can(Capability::WriteOffs) => {}
-        _ => return Ok(false),
+        Some(_) => {}
+        None => return Ok(false),
     }
     // This is read first, since entries that are deleted later were needed by nothing.
     let start = core.env.groups.log_start(lane);

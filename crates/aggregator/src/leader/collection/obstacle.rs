@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dap::{Bucket, Interval, Obstacle};
 use state::{
-    Capability, GroupId,
+    GroupId,
     control::{BatchError, Phase, ReadFirstResult},
 };
 use tokio::time::timeout;
@@ -40,7 +40,7 @@ async fn find(
 ) -> Result<Option<Obstacle>, TransientError> {
     let time = |edge| task.dap().start_of(edge);
     Ok(match cause {
-        BatchError::Overlap if core.can(Capability::ResultEdges) => {
+        BatchError::Overlap => {
             let batch = core.read(GroupId::CONTROL, &ReadFirstResult { task: task.key, interval }).await?;
             batch.map(|batch| Obstacle::Collected { start: time(batch.start), end: time(batch.end) })
         }

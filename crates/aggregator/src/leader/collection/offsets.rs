@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use crypto::BatchAggregation;
 use dap::{Interval, ProblemType, collect::ShareRequest};
-use state::{Capability, GroupId, control::ReadOwnReport};
+use state::{GroupId, control::ReadOwnReport};
 
 use super::helper_share::NoShare;
 use crate::{
@@ -33,7 +33,7 @@ pub(super) struct Offsets {
 impl Offsets {
     pub(super) async fn of(core: &Core, task: &KnownTask, batch: Interval) -> Result<Self, TransientError> {
         // With selected batches, a test's is never collected.
-        if !core.can(Capability::OwnReports) || task.dap().is_leader_selected() {
+        if task.dap().is_leader_selected() {
             return Ok(Self::default());
         }
         let Some(own) = core.read(GroupId::CONTROL, &ReadOwnReport(task.key)).await? else {

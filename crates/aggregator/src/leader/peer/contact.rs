@@ -72,8 +72,6 @@ struct Knowledge {
     /// Which side to mend, once the waiting reports have shown it.
     remedy: Remedy,
     is_clock_wrong: bool,
-    /// Whether the Helper's last status lacked its time, as that of 0.5.0 does.
-    is_v5: Option<bool>,
     /// A task is running that tests again until the alarms end.
     is_watched: bool,
 }
@@ -203,11 +201,6 @@ impl Contact {
         self.knowledge.lock().tested.as_ref()?.0.as_ref().ok()?.helper_time
     }
 
-    /// Whether a splitsum Helper runs 0.5.0, if this node has heard from it.
-    pub(crate) fn is_v5(&self) -> Option<bool> {
-        self.knowledge.lock().is_v5
-    }
-
     /// Whether this node knows that the Helper has accepted a report, and so can no longer be repaired.
     pub(crate) fn is_working(&self) -> bool {
         self.knowledge.lock().is_working
@@ -231,9 +224,6 @@ impl Contact {
     }
 
     fn record(self: &Arc<Self>, outcome: Result<Finding, PeerError>) {
-        if let Ok(Finding { status: Some(status), .. }) = &outcome {
-            self.knowledge.lock().is_v5 = Some(status.time.is_none());
-        }
         let alarm = match &outcome {
             Ok(Finding { agreement: Agreement::Differs(difference), .. }) if self.pauses_for(difference) => {
                 let remedy = self.knowledge.lock().remedy;

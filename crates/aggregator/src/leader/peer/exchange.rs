@@ -23,7 +23,6 @@ use crate::{
     restores::{self, Hearing},
     status::{Remark, Status, StatusAsk},
     test_job::{self, Description},
-    v5,
     vouching::Inquiry,
 };
 
@@ -77,8 +76,7 @@ impl Prober<'_> {
             }
             answer => answer?,
         };
-        let (description, status, testimony) =
-            format::decode(&answer).ok().or_else(|| v5::read_status(&answer)).ok_or_else(unreadable)?;
+        let (description, status, testimony) = format::decode(&answer).ok().ok_or_else(unreadable)?;
         if let Some(hearing) = hearing {
             // If control cannot be told, the next exchange tries again.
             _ = hearing.end(core, testimony).await;
@@ -252,9 +250,7 @@ pub(super) async fn record(
 ) -> Result<(), TransientError> {
     let (core, Held { settings, standing, handshake, starts_at, helper_ends_at, .. }) = (&*client.core, held);
     // The name and the start come first, since a lifted end lets uploads in, and a restore that is heard lets jobs go on.
-    if let Some(status) = finding.status.filter(|status| status.names_leader != handshake.is_named)
-        && core.format().has(Capability::Partners)
-    {
+    if let Some(status) = finding.status.filter(|status| status.names_leader != handshake.is_named) {
         core.propose_idempotent(GroupId::CONTROL, &NoteNamed(task, status.names_leader)).await?;
     }
     if let Some(at) =
@@ -279,18 +275,16 @@ pub(super) async fn record(
         core.propose_idempotent(GroupId::CONTROL, &HearOfLoss(task, edge)).await?;
     }
     let differs = finding.agreement.differs();
-    if core.format().has(Capability::Partners) {
-        if let Some(status) = finding.status {
-            // A Helper that the task moves to later knows nothing of its past.
-            let is_new = status.is_after_blank && handshake.awaits_helper;
-            let heard = HearOfPast { task, is_new, forgotten_by_helper: status.forgotten };
-            if handshake.restores.past.after(&heard) != handshake.restores.past {
-                core.propose_idempotent(GroupId::CONTROL, &heard).await?;
-            }
+    if let Some(status) = finding.status {
+        // A Helper that the task moves to later knows nothing of its past.
+        let is_new = status.is_after_blank && handshake.awaits_helper;
+        let heard = HearOfPast { task, is_new, forgotten_by_helper: status.forgotten };
+        if handshake.restores.past.after(&heard) != handshake.restores.past {
+            core.propose_idempotent(GroupId::CONTROL, &heard).await?;
         }
-        if let Some(differs) = differs.filter(|&differs| differs != handshake.helper_differs) {
-            core.propose_idempotent(GroupId::CONTROL, &NoteDifference(task, differs)).await?;
-        }
+    }
+    if let Some(differs) = differs.filter(|&differs| differs != handshake.helper_differs) {
+        core.propose_idempotent(GroupId::CONTROL, &NoteDifference(task, differs)).await?;
     }
     // What the Helper has not said under its MAC stays as it is known.
     let described = finding.status.and(finding.agreement.description());

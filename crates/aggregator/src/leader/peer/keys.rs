@@ -6,7 +6,7 @@ use crypto::hpke::Recipient;
 use dap::{Dialect, HpkeConfig, Reason, Task, Time};
 use futures::future::join_all;
 use state::{
-    Capability, GroupId,
+    GroupId,
     control::{
         ClusterMetadata, HelperConfig, HelperKey, KeyName, NoteHelperConfigs, NoteHelperKeys, Partner,
         ReadHelperConfigs,
@@ -130,8 +130,6 @@ impl KeyTests {
         let core = &client.core;
         if names_unknown_keys(task.dap()) {
             return Ok(Self(None));
-        } else if !core.can(Capability::HelperConfigs) {
-            return Ok(Self(Some(Vec::new())));
         }
         let kept = core.read(GroupId::CONTROL, &ReadHelperConfigs(task.key)).await?;
         let given =
@@ -159,9 +157,6 @@ pub(super) async fn review_before_jobs(
     matters: impl Fn(u8) -> bool,
 ) -> Result<(), PeerError> {
     let Prober { client, timeout, .. } = prober;
-    if !names_unknown_keys(prober.task.dap()) && !client.core.can(Capability::HelperConfigs) {
-        return Ok(());
-    }
     let (core, given) = (&client.core, names_in(reply));
     let task = &*core.task(prober.task.key).await.map_err(PeerError::unavailable)?;
     let is_missing = |key: &&HelperKey| {
@@ -183,7 +178,7 @@ pub(super) async fn review_before_jobs(
     }
     let mut polled = Polled::default();
     polled.note(&task.dap().hpke_config_resource(), reply, true, (client, task, timeout)).await;
-    if polled.is_confirmed && core.can(Capability::HelperConfigs) {
+    if polled.is_confirmed {
         let displaced = task.helper_keys.iter().filter(|key| is_displaced(key, &given, &task.helper_keys));
         lost.extend(displaced.map(|key| key.name));
     }
@@ -254,7 +249,7 @@ impl Review {
         };
         let now = client.core.now()?;
         let (mut new, is_blocked) = revise(known, &answer, now);
-        if !self.vouches && client.core.can(Capability::HelperConfigs) {
+        if !self.vouches {
             // Once a key is back under its ID, the one that had displaced it is forgotten, and so is new if it comes again.
             let given = &answer.advertised;
             new.retain(|key| {
@@ -316,8 +311,7 @@ impl Review {
             }
             None => polled.is_confirmed && self.known.contains(key) && is_displaced(key, &polled.keys, known),
         };
-        let replaced =
-            known.iter().filter(is_replaced).filter(|_| client.core.can(Capability::HelperConfigs));
+        let replaced = known.iter().filter(is_replaced);
         let mut lost = Vec::from_iter(replaced.map(|key| key.name));
         let retired =
             Vec::from_iter(known.iter().filter(|key| polled.keys.iter().all(|name| name.id != key.name.id)));

@@ -7,7 +7,7 @@
 
 use dap::{HpkeConfig, Reason, ReportId, Time};
 use state::{
-    BucketState, Capability, GroupId,
+    BucketState, GroupId,
     control::{DoubtOwnReport, NoteOwnReport, OwnReport, ReadOwnReport},
 };
 
@@ -21,10 +21,7 @@ impl Prober<'_> {
     /// Whether the Helper calls a valid report invalid, unless no test has shown that either way.
     pub(super) async fn rejects_valid_reports(self) -> Result<Option<bool>, TransientError> {
         let core = &self.client.core;
-        let last = match core.can(Capability::OwnReports) {
-            true => core.read(GroupId::CONTROL, &ReadOwnReport(self.task.key)).await?,
-            false => None,
-        };
+        let last = core.read(GroupId::CONTROL, &ReadOwnReport(self.task.key)).await?;
         let last = last.as_ref();
         if last.is_some_and(|it| it.is_counted == Some(true)) {
             return Ok(Some(false));
@@ -43,7 +40,6 @@ impl Prober<'_> {
         match self.try_old_valid_report(base, &key).await {
             Ok(Ok(())) => return Ok(Some(false)),
             Ok(Err(Reason::VdafVerifyError)) => return Ok(Some(true)),
-            _ if !self.client.core.can(Capability::OwnReports) => return Ok(None),
             _ => {}
         }
         let mut own = match last.filter(|it| it.is_counted.is_none()) {

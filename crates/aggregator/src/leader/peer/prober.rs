@@ -17,10 +17,7 @@ use dap::{
     job::{Answer, Init},
 };
 use http::Response;
-use state::{
-    BucketState, Capability,
-    control::{Phase, TaskSettings},
-};
+use state::{BucketState, control::TaskSettings};
 
 use super::{
     client::{Call, CallResult, HelperClient, PeerError, Purpose, Receipt},
@@ -213,7 +210,7 @@ impl Prober<'_> {
             // A description without a MAC can name a difference, but never confirm the task.
             Some(differs @ Agreement::Differs(_)) => differs,
             _ if has_key => Agreement::of_broken_proof(verdict, task.draft),
-            _ => Agreement::without_key(self.was_differing()),
+            _ => Agreement::without_key(self.task.handshake.helper_differs),
         };
         let bucket_start = task.start_of(task.bucket_of(self.now));
         let span = match verdict {
@@ -226,13 +223,6 @@ impl Prober<'_> {
             _ => None,
         };
         Finding { span, ..Finding::of(agreement) }
-    }
-
-    fn was_differing(self) -> bool {
-        match self.client.core.format().has(Capability::Partners) {
-            true => self.task.handshake.helper_differs,
-            false => self.task.standing.is_disputed && self.task.standing.phase == Phase::Unused,
-        }
     }
 
     /// The reply from the Helper's `hpke_config`. It may have no key that this build can encrypt to.

@@ -13,7 +13,7 @@ use crypto::Verifier;
 use dap::{Bucket, Dialect, Malformed, Reason, Report, ReportId, Time};
 use smallvec::SmallVec;
 use state::{
-    BucketState, Capability, TaskKey,
+    BucketState, TaskKey,
     control::{Phase, TaskSettings},
     lane::QueueKey,
     refusals::RefusalReason,
@@ -132,13 +132,12 @@ impl CheckedUpload {
             }
         }
         let mut tried = Verifier::try_keys(&cache.keys, &shares).into_iter().zip(offsets);
-        let may_wrap = cache.metadata.format.has(Capability::WrappedCiphers);
         for (upload, body) in &mut uploads {
             let mut start = 0;
             for (report, (wrapped, offset)) in upload.reports.iter_mut().zip(&mut tried) {
                 match (report.fate, wrapped) {
                     (Ok(queue), None) => report.fate = Err((Reason::OutdatedConfig, queue.bucket)),
-                    (Ok(_), Some(wrapped)) if may_wrap => {
+                    (Ok(_), Some(wrapped)) => {
                         body[start + offset..][..wrapped.len()].copy_from_slice(&wrapped)
                     }
                     _ => {}
@@ -495,9 +494,6 @@ fn check_doubts(
     match latest_admitted {
         Some(_) if task.ends_at.is_some_and(|end| end <= bounds.likely) => {
             Err(TransientError::Busy("the task may have ended, but the time is in doubt"))
-        }
-        Some(time) if task.unrecorded_end.is_reached_by(time.max(bounds.likely)) => {
-            Err(TransientError::Busy("the Helper has ended the task, and control has yet to record that"))
         }
         Some(_) if task.handshake.awaits_helper => {
             Err(TransientError::Busy("the Helper has yet to confirm the task"))

@@ -48,7 +48,7 @@ fn a_backlog_drains_however_a_proxy_turns_large_bodies_away() {
 
 #[test]
 fn a_backlog_drains_through_a_tiny_limit_before_the_format_is_raised_too() {
-    for format in [Format::V5, Format::V6, Format::LATEST] {
+    for format in [Format::PREVIOUS, Format::LATEST] {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
             drains_by_itself(sim, &sim.task(0), || limit_bodies(sim, 4000, too_large)).await;
         });
@@ -57,7 +57,7 @@ fn a_backlog_drains_through_a_tiny_limit_before_the_format_is_raised_too() {
 
 #[test]
 fn a_job_that_is_too_large_drains_although_its_driver_stopped_as_it_was_fixed() {
-    for format in [Format::V5, Format::V6, Format::LATEST] {
+    for format in [Format::PREVIOUS, Format::LATEST] {
         scenario(Setup { format, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
             let task = sim.task(0);
             let (time, batch) = sim.past(&task);

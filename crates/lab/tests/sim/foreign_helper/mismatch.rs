@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use aggregator::{AlarmKind, test_job::describe, v5::PARAMETERS_HEADER};
+use aggregator::{
+    AlarmKind,
+    test_job::{PARAMETERS_HEADER, describe},
+};
 use crypto::{Forgery, Measurement, Sharder};
 use dap::{Draft, Reason, ReportId, Role, Secret, Task, Time, Vdaf};
 use state::{
@@ -129,7 +132,7 @@ fn a_foreign_helper_that_cannot_decrypt_the_test_report_pauses_the_task() {
 
 #[test]
 fn a_task_pauses_before_the_format_is_raised_too() {
-    scenario(Setup { format: Format::V5, ..Setup::new([]) }, async |sim| {
+    scenario(Setup { format: Format::PREVIOUS, ..Setup::new([]) }, async |sim| {
         let task = add_task(sim, Draft::V18, &[Role::Helper], SLASH).await;
         sim.store(&task, sim.past(&task).0, 4).await;
         sleep(secs(60)).await;

@@ -62,37 +62,41 @@ fn no_refusal_takes_a_send_out_of_doubt() {
 }
 
 #[test]
-fn a_send_that_the_last_release_took_back_is_in_doubt_after_the_upgrade() {
+fn a_send_that_an_earlier_release_took_back_is_in_doubt_after_the_upgrade() {
     for is_raised in [false, true] {
-        scenario(Setup { format: Format::V5, ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
-            let (task, lane, node) = (&sim.task(0), sim.leader.lanes()[0], || sim.leader.any_node().unwrap());
-            let pause = async |is_paused| {
-                let pause = PauseTask { task: task.key, is_paused };
-                node().propose(GroupId::CONTROL, &pause).await.unwrap().unwrap();
-            };
-            sim.make_helper_foreign().await;
+        scenario(
+            Setup { format: Format::PREVIOUS, ..Setup::new([TaskSpec::new(Draft::V18)]) },
+            async |sim| {
+                let (task, lane, node) =
+                    (&sim.task(0), sim.leader.lanes()[0], || sim.leader.any_node().unwrap());
+                let pause = async |is_paused| {
+                    let pause = PauseTask { task: task.key, is_paused };
+                    node().propose(GroupId::CONTROL, &pause).await.unwrap().unwrap();
+                };
+                sim.make_helper_foreign().await;
 
-            let (time, batch) = sim.past(task);
-            _ = sim.wire.always(|| Act::Overrule(Problem::plain(403, "no")));
-            sim.upload(sim.leader.leader_of(lane), &sim.reports(task, time, 4)).await;
-            until("it is refused twice", async || sim.leader.committed::<NoteRefusal>().len() == 2).await;
-            pause(true).await;
-            let id = sim.leader.committed::<CreateJob>()[0].0.id;
-            for _ in 0..2 {
-                node().propose(lane, &NoteRefusal { id, may_have_acted: false }).await.unwrap();
-            }
-            sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
-            sleep(secs(10)).await;
-            if is_raised {
-                sim.raise_formats().await;
-            }
+                let (time, batch) = sim.past(task);
+                _ = sim.wire.always(|| Act::Overrule(Problem::plain(403, "no")));
+                sim.upload(sim.leader.leader_of(lane), &sim.reports(task, time, 4)).await;
+                until("it is refused twice", async || sim.leader.committed::<NoteRefusal>().len() == 2).await;
+                pause(true).await;
+                let id = sim.leader.committed::<CreateJob>()[0].0.id;
+                for _ in 0..2 {
+                    node().propose(lane, &NoteRefusal { id, may_have_acted: false }).await.unwrap();
+                }
+                sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+                sleep(secs(10)).await;
+                if is_raised {
+                    sim.raise_formats().await;
+                }
 
-            let halve = SplitJob { id, halves: [JobId([1; 16]), JobId([2; 16])], even_in_doubt: false };
-            assert!(!node().propose(lane, &halve).await.unwrap(), "it is split (raised: {is_raised})");
-            sim.heal();
-            pause(false).await;
-            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
-        });
+                let halve = SplitJob { id, halves: [JobId([1; 16]), JobId([2; 16])], even_in_doubt: false };
+                assert!(!node().propose(lane, &halve).await.unwrap(), "it is split (raised: {is_raised})");
+                sim.heal();
+                pause(false).await;
+                assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+            },
+        );
     }
 }
 

@@ -3,12 +3,9 @@
 use std::sync::Arc;
 
 use aggregator::AlarmKind;
-use dap::{Draft, Problem};
+use dap::Problem;
 use http::StatusCode;
-use state::{
-    Format,
-    control::{AskForEnd, EndTask, NoteHelperEnd, ReadMetadata},
-};
+use state::control::{AskForEnd, EndTask, NoteHelperEnd, ReadMetadata};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -96,29 +93,8 @@ fn a_helpers_clock_raises_its_alarm_though_it_holds_back_every_job() {
     });
 }
 
-/// A Helper of 0.5.0 ends a task without asking.
 #[test]
-fn a_node_without_control_hears_of_an_end_after_its_test_was_refused() {
-    scenario(Setup { format: Format::V5, ..Setup::new([TaskSpec::new(Draft::V09)]) }, async |sim| {
-        let (task, node) = (sim.task(0), sim.leader.leader_of(sim.leader.lanes()[0]));
-        let _news = sim.leader.hold::<ReadMetadata>(Leg::Request, None);
-        let _record = sim.leader.hold::<NoteHelperEnd>(Leg::Request, None);
-        sleep(secs(5)).await;
-        let upload = async || sim.upload(node, &sim.reports(&task, sim.leader.time(), 1)).await;
-        assert_eq!(upload().await, [Upload::Stored]);
-        sim.wire.proxy(|sent| {
-            if is_test(&sent.request) { Act::Refuse(super::invalid_message()) } else { Act::Pass }
-        });
-        sim.helper.order(&EndTask { task: task.key, at: sim.helper.time().plus(5) }).await.unwrap();
-        sleep(secs(4)).await;
-        sim.wire.heal();
-        sleep(secs(4)).await;
-        assert_eq!(upload().await, [Upload::Unknown], "a report is taken after the end");
-    });
-}
-
-#[test]
-fn a_node_without_control_leaves_a_raised_helper_alone() {
+fn a_node_without_control_takes_uploads_until_it_has_agreed_to_an_end() {
     each_draft(async |sim, task| {
         let node = sim.leader.leader_of(sim.leader.lanes()[0]);
         let _news = sim.leader.hold::<ReadMetadata>(Leg::Request, None);

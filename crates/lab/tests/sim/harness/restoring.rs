@@ -44,6 +44,8 @@ impl Sim {
         cluster.machines.lock().groups.clear();
         // A real node runs only once all of this is done.
         *self.wire.link_fails.lock() = Some("refused");
+        // The new machines run this release, whichever made the backup.
+        cluster.ids().into_iter().for_each(|id| cluster.host(id, |host| host.holds_format = None));
         cluster.start(NodeId(1));
         cluster.found_control(Control::metadata_in(&backup.snapshot).unwrap().identity, Format::LATEST).await;
         let pieces = backup.snapshot.chunks(500).map(|piece| Restore::Piece(Bytes::copy_from_slice(piece)));

@@ -87,8 +87,6 @@ pub enum Act {
     RefuseEarly(Problem),
     /// Each report gets this verdict, though the Helper's nodes never see it.
     RejectAs(Reason),
-    /// The same, with the Helper's receipt.
-    VouchForRejection(Reason),
     /// Changes the last byte of the request's body.
     Damage,
     /// The same, for a Helper that checks no digest and gives no receipt.
@@ -365,16 +363,10 @@ impl Wire {
                 });
                 Ok(refusal(&problem))
             }
-            act @ (Act::RejectAs(reason) | Act::VouchForRejection(reason)) => {
+            Act::RejectAs(reason) => {
                 let inits = dap::job::decode_request(&sent.task.dap, sent.request.body()).unwrap();
                 let answers = inits.iter().map(|init| (init.share.metadata.id, Answer::Reject(reason)));
-                let mut reply = Response::new(encode_response(&sent.task.dap, answers).into());
-                if matches!(act, Act::VouchForRejection(_)) {
-                    use aggregator::vouching::{Digest, receipt};
-                    let receipt = receipt(&sent.task.settings, Digest::of(sent.request.body()), &reply);
-                    reply.headers_mut().insert(RECEIPT_HEADER, receipt);
-                }
-                Ok(reply)
+                Ok(Response::new(encode_response(&sent.task.dap, answers).into()))
             }
             act @ (Act::Damage | Act::DamageUnnoticed) => {
                 self.history.helper_refused(&sent);

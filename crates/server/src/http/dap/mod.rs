@@ -23,7 +23,7 @@ use aggregator::{
     lost_keys::token_to_ask,
     status::split_token,
     test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
-    token_hash, v5,
+    token_hash,
     vouching::{self, Digest, Inquiry, RECEIPT_HEADER},
 };
 use bytes::Bytes;
@@ -230,10 +230,7 @@ impl DapEndpoint {
         // The rare actions are boxed, so that an upload's future stays small.
         match action {
             Action::Upload => self.upload(&leader().uploads, request).await,
-            Action::Collect(job) => {
-                let is_attended = head.uri.query() == Some(transport::attended::QUERY);
-                Box::pin(self.create_collection_job(leader(), job, is_attended, request)).await
-            }
+            Action::Collect(job) => Box::pin(self.create_collection_job(leader(), job, request)).await,
             Action::Poll(job) => {
                 let state = Box::pin(leader().collection_jobs.poll(
                     task,
@@ -296,7 +293,6 @@ impl DapEndpoint {
         &self,
         leader: &Leader,
         id: Option<JobId>,
-        is_attended: bool,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
         let (task, headers) = (request.task, request.headers);
@@ -312,8 +308,7 @@ impl DapEndpoint {
                 state.map_or(empty(StatusCode::CREATED), |state| collection::answer(task, state, headers))
             );
         }
-        let (id, state) =
-            leader.collection_jobs.create(task, &body, is_attended, may_hold).await.map_err(refusal)?;
+        let (id, state) = leader.collection_jobs.create(task, &body, may_hold).await.map_err(refusal)?;
         let reply = collection::answer(task, state, headers);
         let Some(id) = id else { return Ok(reply) };
         Ok(located(reply, task.dap(), Role::Leader, format!("collection_jobs/{id}")))
@@ -328,14 +323,12 @@ impl DapEndpoint {
         let (task, headers) = (request.task, request.headers);
         let is_test = request.headers.contains_key(TEST_HEADER);
         let leader_time = test_job::leader_time(request.headers);
-        if task.standing.is_open_to_repair() && v5::is_hopeless(&task.settings, request.headers) {
+        if task.standing.is_open_to_repair() && test_job::is_hopeless(&task.settings, request.headers) {
             return Err(Problem::plain(409, "this Helper holds the task with other parameters").into());
         }
         let refusal = |error| Refusal::of(task.dap().draft, error);
-        let created = |mut body: Vec<u8>| {
-            v5::add_greeting(&task.settings, &mut body);
-            message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body)
-        };
+        let created =
+            |body: Vec<u8>| message(StatusCode::CREATED, task.dap().draft, Media::JobResponse, body);
         let (body, _memory) = self.read_job(request, is_test).await?;
         let digest = body.digest;
         if Inquiry::is_genuine(&task.settings, &body.bytes) {
@@ -343,7 +336,7 @@ impl DapEndpoint {
         }
         if is_test {
             let mut reply = created(AggregationJobs::answer_test(task, &body.bytes).map_err(refusal)?);
-            let cache = self.node.cache_with(|_| !v5::relies_on_test_headers(headers)).await?;
+            let cache = self.node.cache_with(|_| true).await?;
             let key = find_task(&cache, task.dap().draft, task.dap().id)?.key;
             let leader = cache.metadata.leader_behind(key, None, agreed_token(headers));
             reply.headers_mut().extend(test_job::reply_headers(&cache.metadata, key, leader));

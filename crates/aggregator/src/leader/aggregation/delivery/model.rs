@@ -77,11 +77,7 @@ impl World {
                 // Damage that leaves a reply sound is beyond any Leader, unless a receipt shows it.
                 let damaged =
                     [false, is_splitsum].map(|is_sound| Reply::Verdicts { has_receipt: false, is_sound });
-                let replies = [
-                    &[Reply::Lost, Reply::Withheld, Reply::Conflict, Reply::Refused][..],
-                    &OBJECTIONS,
-                    &damaged,
-                ];
+                let replies = [&[Reply::Lost, Reply::Conflict, Reply::Refused][..], &OBJECTIONS, &damaged];
                 replies.concat().into_iter().map(Event::Sent).collect()
             }
             Action::Ask | Action::Cancel => {

@@ -137,8 +137,6 @@ pub(super) enum Size {
 pub(super) enum Reply {
     /// The request never left this node.
     Unsent,
-    /// An earlier send may have arrived, and [another could cost reports](super::v5).
-    Withheld,
     /// There is no reply, or a sign of an outage, or one that cannot be read.
     Lost,
     /// A 4xx status that a smaller job might not get.
@@ -210,7 +208,7 @@ enum State {
     Over,
 }
 
-/// The states that only a splitsum Helper leads to. With no objection, the job is withheld or already cancelled.
+/// The states that only a splitsum Helper leads to. With no objection, the job is already cancelled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Inquiring {
     Asking(Reply),
@@ -278,7 +276,6 @@ impl JobDelivery {
             (_, Reply::Lost) if self.facts.failures >= FAILURES_TO_TEST => {
                 Continue((State::Testing(None), Action::Test))
             }
-            (_, Reply::Withheld) => self.seek_proof(None),
             (_, Reply::Unsent | Reply::Lost) => wait(Wait::Outage),
             (Helper::Splitsum { .. }, _) => {
                 Continue((State::Splitsum(Inquiring::Asking(reply)), Action::Ask))
