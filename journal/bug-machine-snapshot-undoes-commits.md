@@ -1,6 +1,7 @@
 # A snapshot of one machine undid commits
 
-**Found by** a model tester, on release 0.6.0. It is fixed unless the machine's uptime runs on, and no running partner has heard from it since the snapshot.
+**Found by** a model tester, on release 0.6.0. It is prevented unless the machine's uptime runs on, and no running partner has heard from it since the snapshot. Then
+[the group halts](never-cut-off-a-commit.md) when the node that knows better is back.
 
 **How it showed.** Two nodes committed uploads while the third was down. One was put back from a snapshot, marks and all, and elected a
 leader with the third. The hour gave 100 of 150 acknowledged reports, with no alarm.
@@ -21,7 +22,7 @@ start of the process, so it should also catch a snapshot that is resumed. No tes
 since it heard it. A machine that is over a second short of that, and a thousandth, recovers. The file of counts also names its own inode and
 time of birth, so marks that are put back as files are void. A sole voter ignores the clock, since it could not recover.
 
-**Still open.** Let the third node be out of touch from before the snapshot until the restore, let the other be down then, and let the hypervisor
+**What cannot be prevented.** Let the third node be out of touch from before the snapshot until the restore, let the other be down then, and let the hypervisor
 keep the uptime running. The two that run hold just what they would if the first two had stopped at the moment of the snapshot. To wait in that
 run would mean that no returning node ever makes a majority. Nor is there a clock to compare at a partner of 0.6.0.
 
@@ -30,4 +31,5 @@ clock stands still for over a second recovers as after a reboot, so its groups w
 
 **Tests.** The case `machine-snapshot-undoes-commits`, and `rollback::` in `multiraft`'s `hosts`. Both now put the marks back in place where they
 test the counts, since copies would pass for another reason. `--clock` puts the uptime back with a time namespace. No hypervisor was tried. With
-`--unseen --in-place` the case is expected to fail, as is the last of those tests.
+`--unseen --in-place` the case demands the halt, and all 150 reports after `recover`. The last of those tests is expected to fail, since the past is
+served until then.

@@ -8,7 +8,7 @@ use std::path::Path;
 use bytes::Bytes;
 use openraft::EntryPayload;
 
-use crate::api::{Config, GroupId};
+use crate::api::{Config, GroupId, NodeId};
 use crate::checkpoint::Manifest;
 use crate::disk::{Cipher, Disk, files};
 use crate::log::shared::unwrap_record;
@@ -54,6 +54,11 @@ pub fn decrypt_shared(
         }
     }
     Ok(heads)
+}
+
+/// The format version with which a data directory is marked, if it has a mark that can be read.
+pub fn stored_format(storage_key: &[u8; 32], data_dir: &Path) -> Option<u8> {
+    files::read_with_version::<NodeId>(&Cipher::new(storage_key), &data_dir.join("node")).ok().map(|it| it.0)
 }
 
 /// Takes from a stopped node's replica all that the last release does not write.

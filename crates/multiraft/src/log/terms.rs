@@ -7,6 +7,8 @@
 //! The table is in the replica's `meta` file. It admits an entry before that is written, and every entry that is read is
 //! checked against it. So a file that is lost, or is from another time, leaves a log that the replica once had, or is
 //! found to be damage.
+//!
+//! It goes back further than the log does, so that a [`History`](super::History) can be compared with that of a replica which was away.
 
 use std::io;
 use std::ops::Range;
@@ -15,7 +17,10 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::files::damage;
-use crate::raft::{LogEntry, LogId, term_of};
+use crate::raft::{LogEntry, LogId, log_id, term_of};
+
+/// How many terms are remembered from before a log's start. Each takes about six bytes of the `meta` file.
+const PAST_TERMS: usize = 500;
 
 /// The terms of one log. It may go on past the log's end.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -69,10 +74,6 @@ impl Terms {
         seams.filter(|index| range.contains(index)).all(|index| self.term_at(index) == other.term_at(index))
     }
 
-    fn term_at(&self, index: u64) -> Option<u64> {
-        self.starts[..self.count_through(index)].last().map(term_of)
-    }
-
     /// Whether all of these entries do.
     pub(crate) fn admits_all(&self, entries: &[LogEntry]) -> bool {
         entries.iter().all(|entry| self.admits(entry.log_id))
@@ -109,10 +110,32 @@ impl Terms {
     /// The table for a log that starts after `purged`, which may be a snapshot's entry that the log never had.
     pub(crate) fn after(&self, purged: LogId) -> Self {
         if self.admits(purged) {
-            Self { starts: self.starts[self.count_through(purged.index) - 1..].to_vec(), cut: self.cut }
+            let oldest = self.count_through(purged.index).saturating_sub(PAST_TERMS + 1);
+            Self { starts: self.starts[oldest..].to_vec(), cut: self.cut }
         } else {
             Self { starts: vec![purged], cut: Some(purged.index + 1) }
         }
+    }
+
+    /// The table with the terms that `earlier` has from before this one's first entry, if it has that entry too.
+    pub(crate) fn preceded_by(&self, earlier: &Self) -> Self {
+        let Some((first, rest)) = self.starts.split_first().filter(|(first, _)| earlier.admits(**first))
+        else {
+            return self.clone();
+        };
+        Self { starts: [&earlier.starts[..earlier.count_through(first.index)], rest].concat(), cut: self.cut }
+    }
+
+    /// The entry `last` and, if the table admits that, the first and last entry of each term before it.
+    pub(super) fn edges_until(&self, last: LogId) -> Vec<LogId> {
+        let starts = &self.starts[..if self.admits(last) { self.count_through(last.index) } else { 0 }];
+        let ends = starts.windows(2).map(|pair| log_id(term_of(&pair[0]), pair[1].index - 1));
+        ends.chain(starts.iter().copied()).chain([last]).collect()
+    }
+
+    /// The term of the entry at `index`, unless that is before the table's first.
+    pub(super) fn term_at(&self, index: u64) -> Option<u64> {
+        self.starts[..self.count_through(index)].last().map(term_of)
     }
 
     /// How many terms start at or before `index`.

@@ -14,6 +14,7 @@ use openraft::LogIdOptionExt;
 use openraft::raft::AppendEntriesRequest;
 use openraft::storage::IOFlushed;
 
+use super::fork;
 use crate::api::NodeId;
 use crate::log::Store;
 use crate::message::{Append, Refusal, Request, decode_reply};
@@ -51,7 +52,9 @@ pub(super) async fn borrow(
         {
             if let Some(last) = snapshot {
                 tracing::info!(group = %replica.group, %lender, "taking a snapshot from a member that cannot stand");
-                if !Box::pin(snapshot::borrow(context, replica, lender, last)).await? {
+                if !fork::may_yield(context, replica, lender, snapshot).await
+                    || !Box::pin(snapshot::borrow(context, replica, lender, last)).await?
+                {
                     break;
                 }
             }
@@ -98,6 +101,7 @@ async fn ask(context: &Context, replica: &Replica, lender: NodeId, after: Option
     let call = context.net.call(lender, ConnectionClass::Entries, request);
     let reply = tokio::time::timeout(LOAN_TICKS * context.timing.tick, call).await.ok()?.ok()?;
     let (end, append): (LogId, Append) = decode_reply(&reply).ok()?;
+    replica.check_log(lender, term_of(&end), append.names()).ok()?;
     let AppendEntriesRequest { prev_log_id: previous, entries, .. } = append.join(reply.blobs).ok()?;
     let continues = replica.log.write(move |store| Ok(reaches(store, previous))).await.ok()?;
     let is_further = Some(end) > replica.log.position().last && term_of(&end) <= replica.term();

@@ -209,6 +209,7 @@ mod tests {
             loss: None,
             hold: None,
             cannot_recover: false,
+            fork: None,
         }
     }
 

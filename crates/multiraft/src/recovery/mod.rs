@@ -15,10 +15,11 @@
 //! the other groups of those nodes down too.
 //! `sole_voter` holds the operator's last resort, for when the others are gone for good, and `survivors`
 //! checks that it is used on the right replica. `overruled` halts the group if that turns out to have been the wrong one,
-//! or to have left a node `forgotten`.
+//! or to have left a node `forgotten`. `fork` halts a group in which an old disk has gone unnoticed, and has undone a commit.
 
 pub(crate) mod borrowing;
 pub(crate) mod forgotten;
+pub(crate) mod fork;
 mod inquiry;
 pub(crate) mod old_copy;
 pub(crate) mod overruled;

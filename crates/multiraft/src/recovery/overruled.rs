@@ -7,6 +7,7 @@
 use futures::future::join_all;
 use tokio::time::timeout;
 
+use super::fork;
 use super::survivors::{Holding, holding};
 use crate::api::NodeId;
 use crate::message::{self, Request};
@@ -46,10 +47,14 @@ pub(crate) fn hear(replica: &Replica, node: NodeId, term: u64) {
     }
 }
 
-/// Asks each of the nodes once, and returns whether any is known to hold more.
+/// Asks each of the nodes once, and returns whether any is known to hold more, or the group to have a [`fork`].
 async fn look(context: &Context, replica: &Replica) -> bool {
-    let (one, other) = tokio::join!(look_for_lost(context, replica), look_for_forced(context, replica));
-    one || other
+    let (lost, forced, fork) = tokio::join!(
+        look_for_lost(context, replica),
+        look_for_forced(context, replica),
+        fork::tell(context, replica)
+    );
+    lost || forced || fork
 }
 
 async fn ask(context: &Context, replica: &Replica, node: NodeId) -> Option<Holding> {

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{GroupId, NodeId};
 use crate::disk::{Disk, files};
-use crate::message::RecoveryStatus;
+use crate::message::{Fork, RecoveryStatus};
 use crate::raft::{LogId, ReplicaId, log_id, members, term_of, times_forced};
 
 /// One replica's record.
@@ -41,19 +41,21 @@ enum Holds {
     NoMore,
 }
 
-/// The nodes that have told a replica of a history other than its own. They keep telling it, so this is not stored.
+/// The nodes that have told a replica of a history other than its own. It lasts as long as the process.
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Rivals {
     /// Those that the group has forgotten, until that is in its [record](Presumed).
     pub forgotten: BTreeSet<NodeId>,
     /// Those on which the group was forced to go on without this replica.
     pub forced: BTreeSet<NodeId>,
+    /// Where two histories have parted without an operator's word. It is read from its record when the replica opens.
+    pub fork: Option<Fork>,
 }
 
 impl Rivals {
     /// What the operator is told while the replica stands still for one.
     pub(crate) fn why_halted(&self) -> Option<String> {
-        let node = self.forced.first()?;
+        let Some(node) = self.forced.first() else { return self.fork.map(Fork::why_halted) };
         Some(format!(
             "`splitsum recover` took this node for lost, and the group went on without it on node {node}. To give up \
              what it has done since, stop this node and run `recover` here. To keep that instead, start this node with \

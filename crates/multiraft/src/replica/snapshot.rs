@@ -23,6 +23,7 @@ use super::{Context, Replica};
 use crate::api::{GroupId, NodeId};
 use crate::checkpoint::{Checkpoint, CompleteCheckpoint, Manifest, StagedCheckpoint};
 use crate::disk::{Disk, files};
+use crate::log::{History, Terms};
 use crate::message::{RaftMessage, Refusal, Request, SnapshotStep, decode_reply, next_blob, reply, to_blob};
 use crate::net::{ConnectionClass, Packet};
 use crate::raft::{LogId, Types, Vote};
@@ -74,7 +75,8 @@ pub(crate) async fn send(
     }
     sender.wait_until_at_most(0).await?;
     let install = RaftMessage::Snapshot { transfer: sender.transfer, step: SnapshotStep::Install(vote) };
-    client.send(ConnectionClass::Snapshots, install, Vec::new()).await?.await
+    let terms = Vec::from_iter(client.network.log.history().map(|history| to_blob(&history.terms)));
+    client.send(ConnectionClass::Snapshots, install, terms).await?.await
 }
 
 /// The sliding window of one transfer.
@@ -140,6 +142,9 @@ pub(crate) async fn receive(
         }
         SnapshotStep::Install(vote) => {
             let mut incoming = current()?;
+            let terms: Terms = blobs.first().and_then(|blob| files::decode(blob).ok()).unwrap_or_default();
+            let theirs = History { terms: terms.into(), last: incoming.manifest.last };
+            replica.check_leader(&vote, theirs.edges())?;
             let is_inherited = incoming.staged.is_inherited;
             let state = Bytes::from(std::mem::take(&mut incoming.state));
             let verified = verifier.verify(state.clone(), incoming.staged.files_dir()).await;
@@ -159,6 +164,7 @@ pub(crate) async fn receive(
             if is_inherited {
                 replica.has_inherited.notify_one();
             }
+            drop(replica.log.write(move |store| store.learn_terms(&theirs.terms)));
             return Ok(reply(installed.map_err(|_| Refusal::Unavailable)));
         }
     };

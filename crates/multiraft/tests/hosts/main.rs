@@ -6,6 +6,7 @@ mod basics;
 mod catching_up;
 mod compaction;
 mod disks;
+mod forks;
 mod inherited;
 mod links;
 mod machine;

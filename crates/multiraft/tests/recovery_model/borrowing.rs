@@ -25,8 +25,11 @@ impl System {
         }
     }
 
-    pub fn borrow(&mut self, from: Id, to: Id, len: u8) {
+    pub fn borrow(&mut self, rules: Rules, from: Id, to: Id, len: u8) {
         let log = self[from].disk.log.prefix(len);
+        if self.halts_for(rules, to, self[from].disk.log.position().term, &log) {
+            return;
+        }
         (self[to].disk.log, self[to].disk.synced) = (log, len);
     }
 }

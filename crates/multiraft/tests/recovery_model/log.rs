@@ -127,6 +127,11 @@ impl Log {
         self.position_at(self.len())
     }
 
+    /// Whether it has this very entry.
+    pub fn has(&self, entry: Position) -> bool {
+        entry.len <= self.len() && self.position_at(entry.len) == entry
+    }
+
     /// How many entries the two logs share.
     pub fn common(&self, other: &Self) -> u8 {
         self.0.iter().zip(&other.0).take_while(|(ours, theirs)| ours == theirs).count() as u8

@@ -7,13 +7,14 @@
 //! removed from the cluster. `last_resort` does both for the checks that `recover` makes, `witness` for old disks
 //! after a reboot, and `moving` for a replica that comes back from another machine.
 //! `borrowing` adds entries that come from another member than the leader, and `thin` those that come without their bodies.
-//! `absence` adds members that a recovery need not ask.
+//! `absence` adds members that a recovery need not ask, and `forks` a machine that is put back with its mark and witness.
 
 mod absence;
 mod borrowing;
 mod clauses;
 mod control;
 mod faults;
+mod forks;
 mod groups;
 mod heal;
 mod last_resort;

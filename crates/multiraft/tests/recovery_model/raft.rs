@@ -143,7 +143,7 @@ impl System {
             while shunned.has(to) && log.membership().absent.has(to) {
                 log.0.pop();
             }
-            self.accept(to, vote, &log);
+            self.accept(rules, to, vote, &log);
         } else {
             self.grant(rules, to, vote, log.position());
         }
@@ -162,9 +162,9 @@ impl System {
         disk.log.0.push(Entry { term: disk.vote.term, membership });
     }
 
-    pub fn append(&mut self, from: Id, to: Id, len: u8, ack: bool) {
+    pub fn append(&mut self, rules: Rules, from: Id, to: Id, len: u8, ack: bool) {
         let entries = self[from].disk.log.prefix(len);
-        if !self.accept(to, self[from].disk.vote, &entries) {
+        if !self.accept(rules, to, self[from].disk.vote, &entries) {
             return self.hear_refusal(from, to);
         }
         if ack {
@@ -177,8 +177,8 @@ impl System {
         }
     }
 
-    fn accept(&mut self, id: Id, leader: Vote, entries: &Log) -> bool {
-        if leader.term < self[id].disk.vote.term {
+    fn accept(&mut self, rules: Rules, id: Id, leader: Vote, entries: &Log) -> bool {
+        if self.halts_for(rules, id, leader.term, entries) || leader.term < self[id].disk.vote.term {
             return false;
         }
         self.adopt(id, leader);

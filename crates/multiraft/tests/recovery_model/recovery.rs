@@ -211,7 +211,14 @@ impl System {
     pub fn start(&mut self, rules: Rules, id: Id) {
         let replica = &mut self[id];
         (replica.inquiry, replica.found_empty) = (None, Set::NONE);
-        if replica.mark.is_some_and(|mark| mark.is_met_by(&replica.disk)) || !rules.has(Clause::Recover) {
+        let is_behind_witness =
+            replica.witness > replica.disk.synced_position() && rules.has(Clause::RecoverBehindWitness);
+        let is_marked = replica.mark.is_some_and(|mark| mark.is_met_by(&replica.disk));
+        if is_marked && is_behind_witness {
+            // The mark shows no loss.
+            replica.mark = None;
+        }
+        if is_marked && !is_behind_witness || !rules.has(Clause::Recover) {
             replica.status = Status::Ready;
         } else if replica.membership().voters() == Set::of([id]) && rules.has(Clause::SoleVoterResigns) {
             self.erase(id);

@@ -99,6 +99,10 @@ pub enum Clause {
     WitnessOnlyCommits,
     /// A disk that is behind its witness has lost entries only if it had synced them.
     WitnessTellsSynced,
+    /// A replica whose witness is ahead of its disk recovers, even if its mark is not.
+    RecoverBehindWitness,
+    /// A replica halts rather than take a log that contradicts its witness.
+    HaltForFork,
     /// Raft's messages are refused between a superseded incarnation and a replica that knows it to be one.
     RefuseSuperseded,
     /// A replica that recovers learns of the incarnations that its answerers know.

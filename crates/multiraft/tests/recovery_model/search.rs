@@ -18,6 +18,10 @@ pub enum Promise {
     Heals,
     /// It is about the operator's last resort, and is not among [`Self::ALL`].
     SparesSurvivors,
+    /// It is about a machine's snapshot, and is not among them either.
+    KeepsWitnessed,
+    /// What is left of [`Self::KeepsCommits`] if any disks may be restored: only a witnessed commit is acknowledged.
+    ElectsWithWitnessed,
 }
 
 impl Promise {
@@ -29,6 +33,8 @@ impl Promise {
             Self::OneLeader => !system.term_led_twice,
             Self::Heals => system.heals(rules) || system.needs_operator(rules),
             Self::SparesSurvivors => system.spares_survivors(rules),
+            Self::ElectsWithWitnessed => system.leaders_have_witnessed_entries(),
+            Self::KeepsWitnessed => system.keeps_witnessed_entries(),
         }
     }
 }

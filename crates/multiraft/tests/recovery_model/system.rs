@@ -102,6 +102,7 @@ pub struct System {
     pub terms_led: u64,
     pub term_led_twice: bool,
     pub commits_conflict: bool,
+    pub has_halted_for_fork: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -229,13 +230,13 @@ impl System {
             Step::RequestVote { from, to } => self.request_vote(rules, from, to),
             Step::Lead(id) => self.lead(id),
             Step::Write(id) => self.write(id, None),
-            Step::Append { from, to, len, ack } => self.append(from, to, len, ack),
+            Step::Append { from, to, len, ack } => self.append(rules, from, to, len, ack),
             Step::Sync(id) => self.sync(id),
             Step::Commit(id) => self.commit(id),
             Step::DeliverStray(to) => self.deliver_stray(rules, to),
             Step::Ask { from, to } => self.ask(rules, from, to),
             Step::AskAfresh(id) => self.begin_inquiry(rules, id),
-            Step::Borrow { from, to, len } => self.borrow(from, to, len),
+            Step::Borrow { from, to, len } => self.borrow(rules, from, to, len),
             Step::Change(id, change) => self.change(rules, id, change),
             Step::Record => self.record(),
             Step::Delete(id) => self.delete(rules, id),
@@ -257,14 +258,14 @@ impl System {
         self.note_confirmations(rules);
     }
 
-    /// No two commits disagree, and every leader since the last commit holds all of them.
+    /// No two commits disagree, every leader since the last commit holds all of them, and no replica has thought otherwise.
     pub fn keeps_committed_entries(&self) -> bool {
         let lacks_some = |replica: &Replica| {
             replica.leads()
                 && replica.disk.vote.term >= self.committed.position().term
                 && replica.disk.log.common(&self.committed) < self.committed.len()
         };
-        !self.commits_conflict && !self.replicas.iter().any(lacks_some)
+        !self.commits_conflict && !self.has_halted_for_fork && !self.replicas.iter().any(lacks_some)
     }
 }
 

@@ -27,6 +27,15 @@ impl System {
         disk.log.position_at(known)
     }
 
+    /// Whether each leader has every commit of its term or before that any witness tells of.
+    pub fn leaders_have_witnessed_entries(&self) -> bool {
+        self.replicas.iter().filter(|it| it.leads()).all(|leader| {
+            self.replicas
+                .iter()
+                .all(|it| leader.disk.vote.term < it.witness.term || leader.disk.log.has(it.witness))
+        })
+    }
+
     pub fn write_witness(&mut self, rules: Rules, id: Id) {
         self[id].witness = self.witnessed(rules, id);
         let synced = self[id].witness.min(self[id].disk.synced_position());
@@ -100,14 +109,26 @@ fn witnesses_break_no_promise_under_random_faults() {
     }
 }
 
-/// A known issue, and the price of [`Clause::WitnessTellsSynced`].
 #[test]
-#[should_panic(expected = "KeepsCommits")]
 fn two_old_disks_undo_no_commit_that_their_leader_has_witnessed_and_not_synced() {
-    let restart = |id, reboot, restore| Step::Restart { id, reboot, restore };
-    let script = Script::new(Rules::BARE.without(Clause::OneBadDisk), 3).then(Write(0)).send(0, &[1, 2]);
-    let script = script.then(Step::Commit(0)).then(Witness(0)).then(restart(0, false, false));
-    let script = script.then(restart(1, true, true)).then(restart(2, false, true)).ask(2, &[0, 1]);
-    let search = Search::new(script, &[Promise::KeepsCommits], Budget { elections: 1, ..Budget::NOTHING });
-    search.nearest_first().assert_unbroken("witnessed");
+    let search = |rules| {
+        let restart = |id, reboot, restore| Step::Restart { id, reboot, restore };
+        let script = Script::new(rules, 3).then(Write(0)).send(0, &[1, 2]);
+        let script = script.then(Step::Commit(0)).then(Witness(0)).then(restart(0, false, false));
+        let script = script.then(restart(1, true, true)).then(restart(2, false, true)).ask(2, &[0, 1]);
+        Search::new(script, &[Promise::KeepsCommits], Budget { elections: 1, ..Budget::NOTHING })
+    };
+    let rules = Rules::BARE.without(Clause::OneBadDisk);
+    assert!(search(rules.without(Clause::RecoverBehindWitness)).nearest_first().broken.is_some());
+    search(rules).nearest_first().assert_unbroken("witnessed");
+}
+
+/// Strays are left out. Two old disks can forget a whole term, and a late append of its leader then makes a [fork](crate::forks).
+#[test]
+fn no_number_of_old_disks_undoes_a_witnessed_commit_under_random_faults() {
+    let budget = Budget { witnesses: 8, wipes: 0, changes: 0, strays: 0, ..Budget::AMPLE };
+    let script = Script::new(Rules::DATA.without(Clause::OneBadDisk), 3);
+    Search::new(script, &[Promise::ElectsWithWitnessed], budget)
+        .walk(1, 400_000)
+        .assert_unbroken("any old disks");
 }

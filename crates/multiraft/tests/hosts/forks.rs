@@ -1,0 +1,175 @@
+//! A machine is put back from a snapshot unnoticed, and its group goes on without entries that a third node has committed.
+
+use multiraft::{Objection, Traces};
+
+use crate::compaction::eager;
+use crate::machine::Diaries;
+use crate::rig::*;
+
+/// Node 1 commits "lost" with node 2, which then comes to a `stop`. Node 1 goes back to before that, with its marks and its witness,
+/// and goes on with node 3, which has been down since before the snapshot. Also returns the term of the lost entry.
+fn put_back(nodes: u32, timing: Timing, stop: fn(&mut Rig, u32)) -> (Rig, u64) {
+    let mut rig = Rig::grown(nodes, timing);
+    rig.propose(1, "shared");
+    rig.await_state(3, "shared");
+    [3, 1].into_iter().for_each(|node| rig.kill(node));
+    let Config { mark_dir, witness_file, .. } = rig.configs[&1].clone();
+    let files = files_under(&mark_dir).into_iter().chain([witness_file]);
+    let snapshot = Vec::from_iter(files.map(|file| (std::fs::read(&file).unwrap(), file)));
+    rig.back_up(1);
+    // Only node 1 can be elected.
+    rig.cut_calls(&[(2, 1), (3, 1)]);
+    rig.start(1);
+    rig.await_leader(1);
+    rig.propose(1, "lost");
+    rig.await_state(2, "shared lost");
+    let term = rig.status(2).unwrap().term;
+    stop(&mut rig, 2);
+    rig.kill(1);
+    rig.restore(1);
+    snapshot.into_iter().for_each(|(bytes, file)| std::fs::write(file, bytes).unwrap());
+    [1, 3].into_iter().for_each(|node| rig.start(node));
+    rig.await_leader(1);
+    rig.cut(&[]);
+    (rig, term)
+}
+
+/// The same, and the two then commit "since" in a later term.
+fn forked(nodes: u32, timing: Timing, stop: fn(&mut Rig, u32)) -> Rig {
+    let (mut rig, term) = put_back(nodes, timing, stop);
+    while rig.status(1).unwrap().term <= term {
+        [1, 3].into_iter().for_each(|node| rig.kill(node));
+        [1, 3].into_iter().for_each(|node| rig.start(node));
+        rig.read(1);
+    }
+    rig.await_leader(1);
+    rig.propose(1, "since");
+    rig.await_state(3, "shared since");
+    rig
+}
+
+#[track_caller]
+fn await_halt(rig: &Rig, nodes: &[u32]) {
+    let has_halted =
+        |it: ReplicaStatus| it.recovering && it.halted.is_some_and(|why| why.contains("two histories"));
+    until("the group halts", || nodes.iter().all(|&node| rig.status(node).is_some_and(has_halted)));
+    assert!(rig.try_read(nodes[0], A_WHILE).is_err());
+}
+
+/// What `splitsum recover` does.
+fn recover(rig: &mut Rig, node: u32) -> Option<Objection> {
+    rig.stop(node);
+    let (config, lost) =
+        (&rig.configs[&node], rig.stopped().into_iter().filter(|&it| it != node).map(NodeId).collect());
+    let survivors =
+        rig.runtime.block_on(multiraft::ask_survivors(config, &Diaries, &[GROUP], &lost)).unwrap();
+    let objection = survivors.objections.get(&GROUP).copied();
+    if objection.is_none() {
+        multiraft::force_beyond(config, GROUP, Traces::default(), &lost).unwrap();
+    }
+    rig.start(node);
+    objection
+}
+
+#[track_caller]
+fn assert_goes_on_from(rig: &mut Rig, node: u32, voters: &[u32], heads: &str) {
+    assert_eq!(recover(rig, node), None);
+    rig.await_voters(voters);
+    rig.read(node);
+    voters.iter().for_each(|&voter| rig.await_state(voter, heads));
+}
+
+#[test]
+fn the_group_halts_when_the_node_with_the_lost_entries_is_back_and_can_go_on_from_those() {
+    let mut rig = forked(3, timing(), Rig::kill);
+    rig.start(2);
+    await_halt(&rig, &[1, 2, 3]);
+    assert_goes_on_from(&mut rig, 2, &[1, 2, 3], "shared lost");
+}
+
+#[test]
+fn it_halts_after_that_node_has_rebooted_and_can_go_on_from_the_other_history() {
+    let mut rig = forked(3, timing(), Rig::stop);
+    rig.clear_marks(2);
+    rig.start(2);
+    await_halt(&rig, &[1, 2, 3]);
+    assert_goes_on_from(&mut rig, 1, &[1, 2, 3], "shared since");
+}
+
+#[test]
+fn neither_a_restart_nor_emptying_that_node_ends_the_halt() {
+    let mut rig = forked(3, timing(), Rig::kill);
+    rig.start(2);
+    await_halt(&rig, &[1, 2, 3]);
+    until("it is recorded", || (1..=3).all(|node| rig.group_dir(node).join("fork").exists()));
+    (1..=3).for_each(|node| rig.kill(node));
+    std::fs::remove_dir_all(&rig.configs[&2].data_dir).unwrap();
+    (1..=3).for_each(|node| rig.start(node));
+    await_halt(&rig, &[1, 3]);
+    assert_goes_on_from(&mut rig, 1, &[1, 2, 3], "shared since");
+}
+
+#[test]
+fn it_halts_if_that_node_comes_back_with_only_its_witness() {
+    let mut rig = forked(3, timing(), Rig::stop);
+    std::fs::remove_dir_all(&rig.configs[&2].data_dir).unwrap();
+    rig.start(2);
+    rig.publish();
+    await_halt(&rig, &[1, 3]);
+    assert_goes_on_from(&mut rig, 1, &[1, 2, 3], "shared since");
+}
+
+#[test]
+fn a_snapshot_does_not_replace_the_lost_entries() {
+    let mut rig = forked(3, eager(), Rig::kill);
+    let index = rig.propose(1, "attach");
+    until("the log is purged", || [1, 3].iter().all(|&node| rig.entry(node, index).is_err()));
+    rig.start(2);
+    await_halt(&rig, &[1, 2, 3]);
+    assert_goes_on_from(&mut rig, 2, &[1, 2, 3], "shared lost");
+}
+
+#[test]
+fn they_are_not_deleted_after_the_group_has_moved_to_nodes_that_got_only_snapshots() {
+    let mut rig = forked(6, eager(), Rig::kill);
+    let index = rig.propose(1, "attach");
+    until("the log is purged", || [1, 3].iter().all(|&node| rig.entry(node, index).is_err()));
+    rig.directory.source = None;
+    rig.place(&[4, 5, 6]);
+    rig.await_voters(&[4, 5, 6]);
+    until("the others are gone", || [1, 3].iter().all(|&node| rig.status(node).is_none()));
+    rig.start(2);
+    rig.publish();
+    await_halt(&rig, &[4, 5, 6, 2]);
+    assert_eq!(recover(&mut rig, 2), None);
+    (4..=6).for_each(|node| rig.await_state(node, "shared lost"));
+}
+
+/// A known issue: a follower's witness lags by up to ten seconds, and after a reboot nothing else says what it knew to be committed.
+#[test]
+#[should_panic = "the lost entry is cut off"]
+fn nor_are_they_cut_off_on_a_follower_that_lost_power_before_it_had_witnessed_any() {
+    let mut rig = forked(3, timing(), Rig::kill);
+    rig.clear_marks(2);
+    std::fs::remove_file(&rig.configs[&2].witness_file).unwrap();
+    rig.start(2);
+    until("it halts or follows", || {
+        assert_ne!(rig.read_stale(2).as_deref(), Some("shared since"), "the lost entry is cut off");
+        rig.status(2).is_some_and(|it| it.halted.is_some())
+    });
+}
+
+/// A known issue: both histories then give their entries the same names. A leader that is resumed from memory does the same.
+#[test]
+#[should_panic = "the replicas differ unnoticed"]
+fn nor_does_a_fork_go_unnoticed_if_one_leader_writes_both_histories_in_one_term() {
+    let attempts = std::iter::repeat_with(|| put_back(3, timing(), Rig::kill));
+    let (mut rig, _) = attempts.take(10).find(|(rig, term)| rig.status(1).unwrap().term == *term).unwrap();
+    rig.propose(1, "since");
+    rig.propose(1, "more");
+    rig.start(2);
+    until("it halts or follows", || {
+        assert_ne!(rig.read_stale(2).as_deref(), Some("shared lost more"), "the replicas differ unnoticed");
+        rig.status(2).is_some_and(|it| it.halted.is_some())
+    });
+}

@@ -1,0 +1,56 @@
+# Never cut off a committed entry
+
+**The problem.** [One machine's snapshot](bug-machine-snapshot-undoes-commits.md) can undo commits while the node that knows better is
+down. That cannot be prevented. But when that node came back, Raft cut its entries off without a word. The case
+`machine-snapshot-undoes-commits --unseen --in-place` gave 100 of 150 acknowledged reports, and `status` was healthy.
+
+**The rule.** A replica compares whatever would replace its log with the last entry that it knows to be committed. If they contradict
+each other, the whole group halts with its files intact, until `recover` chooses a history.
+
+## What was wrong with the first design
+
+It was to check in `Store::truncate_after`, against the witness, and to reuse the halt for a node that was called lost. Reading the
+code showed five faults in that before any of it was built.
+
+| Fault | What was done |
+|---|---|
+| A snapshot replaces a log without showing where the two part. A busy group purges within minutes, so that is the usual way back. | The table of terms outlives a purge, for 500 terms, and travels with each snapshot. |
+| A node that was away for long has been replaced, and deletes its replica without any truncation. | It first asks for the group's terms. So does one that borrows a snapshot, and one that has come back empty, for its witness. |
+| Cutting at or before a known commit is not always wrong: a log may hold an uncommitted entry at an index for which its witness has the committed one. | Messages are checked, by the names of their entries, before Raft sees them. |
+| A follower's witness lags by up to 10 s, and its mark was raised only by the next write. So it often did not know of the commit. | The mark is raised on the news of a commit. While a group lacks a voter, that news no longer waits 50 ms for an entry to travel with. |
+| The other halt ends when the returning node is emptied. Reports would then be given up with no `recover`, and so no trace. | This halt is recorded by every member, and only `recover` ends it. |
+
+`recover` refuses a replica if another holds more. The two sides of a fork are not compared, so either can be chosen. Within one side,
+the furthest log must still be.
+
+**No false alarm.** A leader has every entry that was committed in its term or before, so only logs of such terms are judged. `recover`
+raises the term by 2^20, and nothing from before such a leap is held against what follows it. A rebuilt replica has a new identity, and so
+nothing in the witness. In the recovery model, any halt now counts as a broken promise in every search within the fault model.
+
+**Cost.** One comparison for each entry received, and one write to the marks' folder for news of a commit that comes alone. While a group
+lacks a voter, one more small message for each commit. None of this was timed.
+
+**Assertions.** The log now asserts that its entries' names only rise, that a vote's term never falls, that entries are applied in order,
+and that none which was applied is cut off.
+
+## Still open
+
+**Both histories in one term.** If the restored machine led the group, and leads the same term again, its new entries get the names of the
+lost ones. That happens if it is resumed from memory, or if it was restarted once in each history. The replicas of that group then differ
+unnoticed. Groups that another node led still halt. The test is
+`nor_does_a_fork_go_unnoticed_if_one_leader_writes_both_histories_in_one_term`.
+
+| Weighed, by reasoning | Why not |
+|---|---|
+| Comparing the entries' bytes | They may be purged, or thin. |
+| The leader says how much it has ever sent to each follower | It is forgotten at the next election, and calls on dead connections inflate it. |
+| A new term before a voter that was silent takes part again, unless the others confirm the lead first; and a random step between terms | This would close it. It changes every election, so it needs the model and the drills first. It has not been built. |
+
+**Nobody remembers.** A follower that loses power within 10 s of the first lost commit may have witnessed none of them, and its mark is
+gone. Nor does a node that never comes back tell anything. To close the first, every acknowledgement would wait for a second
+witness's sync. The test is `nor_are_they_cut_off_on_a_follower_that_lost_power_before_it_had_witnessed_any`.
+
+**Before the halt,** a batch can be released without the lost reports.
+
+**Tests.** `forks::` in `multiraft`'s `hosts` and `recovery_model`, and the unit tests of `log::history`, which compare every pair of logs
+of up to five entries.
