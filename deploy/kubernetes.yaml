@@ -81,6 +81,8 @@ spec:
             - --secrets=/etc/splitsum/secrets
             - --dir=/etc/splitsum/keys
             - --data-dir=/var/lib/splitsum/data
+            # Never restore this volume together with the data: the witness shows when that is an old copy.
+            - --witness-dir=/etc/splitsum/keys/witness
             - --name=$(POD)
             - --host=$(POD).splitsum-nodes
             - --zone=$(ZONE)

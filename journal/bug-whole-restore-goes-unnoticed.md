@@ -26,3 +26,9 @@ like any other, and nobody else can.
 
 **Tests.** `whole-restore-goes-unnoticed` passes with `--uploads` and `--elections`, and is expected to fail with `--unheard`. See also
 `no_number_of_elections_hides_a_copy_though_replies_are_lost`.
+
+**Read again, after 0.7.0.** The argument above holds only if every witness goes back too, and by default it did, since it lay beside the data.
+A node for production now [needs a `witness_dir`](bug-unmounted-witness-beside-unnoted-data.md#the-witnesss-default-place), which is to be left
+out of snapshots. One witness that is not restored stops the groups that its node led. And if a newer node ever meets the copies, the group
+[halts](never-cut-off-a-commit.md) where it used to give that node's entries up. When everything that anybody has stored is put back, no rule
+can tell: a counter in hardware or at a third party would, but that is just a witness which is not restored. `--unheard` stays an expected failure.

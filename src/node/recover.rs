@@ -143,7 +143,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 }
 
 /// Fails if root would leave files that the node's own user could not open.
-fn check_user(config: &Config) -> Result<()> {
+pub(super) fn check_user(config: &Config) -> Result<()> {
     let owner = config.data_dir.join("groups").metadata().map_or(0, |groups| groups.uid());
     ensure!(
         owner == 0 || !rustix::process::geteuid().is_root(),

@@ -49,7 +49,12 @@ pub(crate) async fn start(StartArgs { secrets, node }: StartArgs) -> Result<()> 
     let config = node.dir.join(&node.name).join("node.toml");
     if !config.try_exists()? {
         server::config::await_own_name(&node.host).await?;
-        server::setup::set_up(&node.dir, &secrets, &node.plan()?).await?;
+        let plan = node.unchecked_plan()?;
+        // A pod's volume for keys is restored apart from its data, and its manifest may be older than the option.
+        if !plan.keeps_keys_apart(&node.dir) {
+            plan.check_witness_is_placed()?;
+        }
+        server::setup::set_up(&node.dir, &secrets, &plan).await?;
     }
     let config = Config::load(&config)?;
     signals::take_over(&signals::ENDING);

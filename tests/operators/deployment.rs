@@ -48,7 +48,8 @@ impl Machines {
         let path =
             format!("{}:{}", Path::new(SPLITSUM).parent().unwrap().display(), std::env::var("PATH").unwrap());
         let mut shell = Command::new("bash");
-        shell.current_dir(self.folder.path().join(machine)).envs(&self.addresses).env("PATH", path).arg("-c");
+        shell.current_dir(self.folder.path().join(machine)).envs(&self.addresses).env("PATH", path);
+        shell.env("WITNESS", "witness").arg("-c");
         if let Some(line) = line.strip_suffix(" &") {
             self.nodes.push(
                 shell

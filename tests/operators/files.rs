@@ -110,6 +110,34 @@ fn a_meaning_that_cannot_work_is_refused_with_its_key_and_cause() {
 }
 
 #[tokio::test]
+async fn a_node_for_production_is_not_set_up_until_its_witness_has_a_place() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path();
+    // An address that is reserved for examples. The refusal comes before any use of it.
+    fails(dir, "init --role leader --name n --host 192.0.2.1", &["give --witness-dir"]).await;
+    assert_eq!(dir.read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn only_a_set_up_or_the_operator_makes_a_witness() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, volume) = (folder.path(), folder.path().join("volume"));
+    let place = format!("--host {} --mark-dir marks --witness-dir volume", loopback());
+    succeeds(dir, &format!("init --role leader --name n {place}")).await;
+    let witness = volume.read_dir().unwrap().next().unwrap().unwrap().path();
+    let recorded = fs::read(&witness).unwrap();
+    succeeds(dir, "new-witness --config n/node.toml").await;
+    assert!(recorded.len() > 1 && fs::read(&witness).unwrap() == recorded);
+
+    fs::remove_dir_all(&volume).unwrap();
+    fs::remove_dir_all(dir.join("n/data")).unwrap();
+    fails(dir, "node --config n/node.toml", &["is missing or empty", "splitsum new-witness"]).await;
+    assert!(!volume.exists());
+    succeeds(dir, "new-witness --config n/node.toml").await;
+    Config::load(&dir.join("n/node.toml")).unwrap().cluster().unwrap();
+}
+
+#[tokio::test]
 async fn a_wrong_node_file_is_named_with_its_key_and_cause() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, file) = (folder.path(), folder.path().join("n/node.toml"));

@@ -256,7 +256,7 @@ impl<'a> Injector<'a> {
                 copy?.restore().await?;
                 if fault.reboot && fault.nodes.len() > 1 {
                     // As when whole machines are restored, nothing then shows that their disks are old.
-                    server::config::Config::load(&node.config)?.forget_witness();
+                    server::config::Config::load(&node.config)?.make_witness()?;
                 }
             }
             Kind::DamagedDisk => {

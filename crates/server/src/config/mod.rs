@@ -4,6 +4,7 @@
 
 pub(crate) mod address;
 pub mod pins;
+mod witness;
 
 use std::{
     net::SocketAddr,
@@ -25,15 +26,6 @@ use serde::{Deserialize, Serialize};
 pub use self::address::await_own_name;
 pub use crate::tls::{Certificate, CertificateFiles};
 
-/// The name of the witness in `keys_dir`.
-pub(crate) const WITNESS: &str = "witness";
-/// An empty file in `data_dir` and in `keys_dir`, which says that the node has a witness in a `witness_dir`.
-const HAS_WITNESS: &str = "has-witness";
-/// The same, in `data_dir` alone, for a witness in `keys_dir`.
-const HAS_WITNESS_IN_KEYS: &str = "has-witness-in-keys";
-/// A witness that has yet to record anything. It is not empty, so that one which has lost its contents can be told from it.
-const BLANK_WITNESS: &str = "\0";
-
 /// The contents of `node.toml`. Relative paths in it start at the file's own folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,8 +46,7 @@ pub struct Config {
     /// Holds the marks, in which replicas note how far their logs have got, so that an old copy of the data
     /// is noticed. A reboot must clear it. By default it is a folder in `/dev/shm`.
     pub mark_dir: Option<PathBuf>,
-    /// Holds the witness, which shows an old copy of the data after a reboot too. By default that is in `keys_dir`, which
-    /// is kept apart from the data already.
+    /// Holds the witness, which shows an old copy of the data after a reboot too. Without this, it is in `keys_dir`.
     pub witness_dir: Option<PathBuf>,
     /// The local addresses of its four ports.
     pub listen: Listen,
@@ -217,7 +208,7 @@ impl Config {
         Ok(mark_dir)
     }
 
-    /// The configuration of the node's Raft host. This reads its keys, and creates its folders for marks and the witness.
+    /// The configuration of the node's Raft host. This reads its keys, checks its witness, and creates its folder for marks.
     pub fn cluster(&self) -> Result<multiraft::Config> {
         let read = |file: KeyFile| files::read_text(&file.within(&self.keys_dir));
         self.check_durable()?;
@@ -229,8 +220,8 @@ impl Config {
             seeds: self.seeds.clone(),
             data_dir: self.data_dir.clone(),
             mark_dir: self.made_mark_dir()?,
-            witness_file: self.witness_file(&storage_key)?,
-            earlier_witness_file: self.witness_dir.is_some().then(|| self.keys_dir.join(WITNESS)),
+            witness_file: self.checked_witness()?,
+            earlier_witness_file: self.witness_dir.is_some().then(|| self.keys_dir.join(witness::WITNESS)),
             storage_key,
             ca_pem: read(KeyFile::Authority)?,
             cert_pem: read(KeyFile::NodeCertificate)?,
@@ -242,78 +233,6 @@ impl Config {
                 ..Default::default()
             },
         })
-    }
-
-    /// Fails unless the node can write there. In a `witness_dir` the name is this node's own, so that nodes can share one.
-    fn witness_file(&self, storage_key: &[u8; 32]) -> Result<PathBuf> {
-        let (dir, name) = match &self.witness_dir {
-            Some(dir) => {
-                (dir, format!("{WITNESS}-{}", hex::encode(&derive(storage_key, WITNESS).as_ref()[..12])))
-            }
-            None => (&self.keys_dir, WITNESS.into()),
-        };
-        let path = dir.join(name);
-        self.keep_witness(dir, &path)?;
-        Ok(path)
-    }
-
-    /// Deletes any witness in `keys_dir`, as if the node had never had one.
-    pub fn forget_witness(&self) {
-        _ = std::fs::remove_file(self.data_dir.join(HAS_WITNESS_IN_KEYS));
-        _ = std::fs::remove_file(self.keys_dir.join(HAS_WITNESS));
-        _ = std::fs::remove_file(self.keys_dir.join(WITNESS));
-    }
-
-    /// Makes the witness at `path` once, and checks that it can be written. If it is missing after that, its volume may only not
-    /// be mounted yet.
-    fn keep_witness(&self, dir: &Path, path: &Path) -> Result<()> {
-        let notes = match self.witness_dir {
-            Some(_) => vec![self.data_dir.join(HAS_WITNESS), self.keys_dir.join(HAS_WITNESS)],
-            None => vec![self.data_dir.join(HAS_WITNESS_IN_KEYS)],
-        };
-        let is_there = path.try_exists()? && path.metadata()?.len() > 0;
-        ensure!(
-            is_there || !self.has_had_witness(&notes)?,
-            "the witness, {0}, is missing or empty, and without it old copies of the data would pass for current. Mount its \
-             volume. If it is lost, and no data_dir has been put back from a copy, make a blank one as the node's user: \
-             mkdir -p '{1}' && echo > '{0}'",
-            path.display(),
-            dir.display()
-        );
-        let make_writable = || {
-            if !is_there {
-                files::create_private_dir(dir)?;
-                files::write(path, BLANK_WITNESS, files::Access::Private)?;
-            }
-            anyhow::Ok(rustix::fs::access(path, rustix::fs::Access::WRITE_OK)?)
-        };
-        make_writable().with_context(|| {
-            format!(
-                "cannot write the witness, {}, without which old copies of the data would pass for current. Set \
-                 witness_dir to a folder that this node can write, and that is never restored with data_dir",
-                path.display()
-            )
-        })?;
-        for note in notes.iter().filter(|note| !note.exists()) {
-            // A node starts on a full disk too, and its next start tries again. Its keys may be read-only for good.
-            let written = files::create_private_dir(&self.data_dir)
-                .and_then(|()| files::write(note, "", files::Access::Private));
-            if let (Err(error), true) = (written, note.starts_with(&self.data_dir)) {
-                tracing::warn!("a missing witness would not be noticed: {error:#}");
-            }
-        }
-        Ok(())
-    }
-
-    fn has_had_witness(&self, notes: &[PathBuf]) -> Result<bool> {
-        for note in notes {
-            if note.try_exists()? {
-                return Ok(true);
-            }
-        }
-        // Release 0.6.0 left no note. But its replicas had a witness, which is in `keys_dir` if `witness_dir` is new.
-        let has_replicas = self.data_dir.join("groups").read_dir().is_ok_and(|mut all| all.next().is_some());
-        Ok(self.witness_dir.is_some() && has_replicas && !self.keys_dir.join(WITNESS).try_exists()?)
     }
 
     /// The token with which this node lets the admin token be reset, and does nothing else. It is derived

@@ -2,6 +2,7 @@
 
 use std::{
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs},
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -96,6 +97,26 @@ impl NodePlan {
         })
     }
 
+    /// Fails if the node is for production, and the operator has not said where its witness goes. The default, beside the keys,
+    /// is usually in each snapshot of the machine. A node on loopback shares one machine with its whole cluster, so it is a trial.
+    pub fn check_witness_is_placed(&self) -> Result<()> {
+        ensure!(
+            self.witness_dir.is_some() || self.is_disposable || self.listen.cluster.ip().is_loopback(),
+            "give --witness-dir: a folder on a volume that outlasts a reboot, and is left out of every snapshot and backup of \
+             this machine. The node keeps a small file there, which shows when its data has been put back from an old copy"
+        );
+        Ok(())
+    }
+
+    /// Whether the keys will be on another file system than the data, for a node in the operator's folder `dir`.
+    pub fn keeps_keys_apart(&self, dir: &Path) -> bool {
+        let device = |chosen: &Option<PathBuf>| {
+            let path = std::path::absolute(chosen.clone().unwrap_or_else(|| self.config_path(dir))).ok()?;
+            path.ancestors().find_map(|folder| folder.metadata().ok()).map(|found| found.dev())
+        };
+        device(&self.keys_dir) != device(&self.data_dir)
+    }
+
     /// Where the node's configuration goes, within its operator's folder.
     pub fn config_path(&self, dir: &Path) -> PathBuf {
         dir.join(&self.member.name).join("node.toml")
@@ -147,7 +168,12 @@ impl<'a> PendingNode<'a> {
         };
         let placed = config.clone().placed_at(&path)?;
         placed.check_durable()?;
-        let Config { data_dir, keys_dir, .. } = placed;
+        let Config { data_dir, keys_dir, witness_dir, .. } = placed;
+        if let Some(dir) = witness_dir {
+            files::create_private_dir(&dir).context("witness_dir")?;
+            rustix::fs::access(&dir, rustix::fs::Access::WRITE_OK)
+                .with_context(|| format!("witness_dir: cannot write in {}", dir.display()))?;
+        }
         // A folder that the operator names may be another node's, whose data is lost with its storage key.
         let keys = plan
             .keys_dir
@@ -191,8 +217,9 @@ impl<'a> PendingNode<'a> {
         write(KeyFile::NodeKey, &self.node_key.serialize_pem(), Access::Private)?;
         write(KeyFile::ServerKey, &self.server_key.serialize_pem(), Access::Private)?;
         write(KeyFile::StorageKey, &(hex::encode(rand::random::<[u8; 32]>()) + "\n"), Access::Private)?;
-        // A set-up that was killed may have left a witness, which only its own storage key could read.
-        config.forget_witness();
+        // A set-up that was killed may have left a witness beside the keys, which only its own storage key could read.
+        _ = std::fs::remove_file(Config { witness_dir: None, ..config.clone() }.witness_path()?);
+        config.make_witness()?;
         Ok(config)
     }
 
