@@ -56,9 +56,12 @@ pub fn decrypt_shared(
     Ok(heads)
 }
 
-/// The format version with which a data directory is marked, if it has a mark that can be read.
-pub fn stored_format(storage_key: &[u8; 32], data_dir: &Path) -> Option<u8> {
-    files::read_with_version::<NodeId>(&Cipher::new(storage_key), &data_dir.join("node")).ok().map(|it| it.0)
+/// The format version with which a data directory is marked, if it has a mark that can be read. It fails if that is too new.
+pub fn stored_format(storage_key: &[u8; 32], data_dir: &Path) -> io::Result<Option<u8>> {
+    match files::read_with_version::<NodeId>(&Cipher::new(storage_key), &data_dir.join("node")) {
+        Err(error) if error.kind() == io::ErrorKind::Unsupported => Err(error),
+        marked => Ok(marked.ok().map(|(version, _)| version)),
+    }
 }
 
 /// Takes from a stopped node's replica all that the last release does not write.

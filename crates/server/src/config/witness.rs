@@ -63,7 +63,7 @@ impl Config {
     fn is_older_than_its_witness(&self) -> Result<bool> {
         let has_replicas = self.data_dir.join("groups").read_dir().is_ok_and(|mut all| all.next().is_some());
         let first = if has_replicas { FIRST_WITNESSED_FORMAT } else { ALWAYS_WITNESSED_FORMAT };
-        let format = multiraft::stored_format(&self.storage_key()?, &self.data_dir);
+        let format = multiraft::stored_format(&self.storage_key()?, &self.data_dir)?;
         Ok(self.witness_dir.is_none() && format.is_some_and(|format| format < first))
     }
 }
