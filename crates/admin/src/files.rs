@@ -97,6 +97,17 @@ impl Drop for NewDirs {
     }
 }
 
+/// Refuses a URL. As a path, `s3://bucket/x` is a file on this machine, in a folder named `s3:`.
+pub fn check_not_url(path: &Path) -> Result<()> {
+    let text = path.to_string_lossy();
+    let is_scheme = |start: &str| !start.is_empty() && !start.contains('/');
+    ensure!(
+        !text.split_once("://").is_some_and(|(start, _)| is_scheme(start)),
+        "this is a URL, and splitsum reads and writes only files on this machine. Name such a file, and copy it yourself"
+    );
+    Ok(())
+}
+
 /// Refuses a path that would make a folder named like `~` or `$HOME`. Only a shell expands those, and not everywhere.
 pub fn check_expanded(path: &Path) -> Result<()> {
     for folder in path.ancestors().take_while(|folder| !folder.exists()) {

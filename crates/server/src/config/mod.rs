@@ -132,6 +132,8 @@ impl Config {
             .chain(&mut self.witness_dir)
             .chain(public)
         {
+            files::check_not_url(path)
+                .with_context(|| format!("{}: {}", absolute.display(), path.display()))?;
             *path = folder.join(&path).components().collect();
             files::check_expanded(path).with_context(|| absolute.display().to_string())?;
         }
