@@ -1,11 +1,18 @@
-# Open: a `--lost-at` that is too early can release a bucket twice
+# A `--lost-at` that was too early released a bucket twice
 
 - **Found by** a model, from the limits of release 0.6.0.
-- **How it shows.** Both clusters are lost, and restored with a `--lost-at` from before a bucket that they had released. It
-  is released again.
-- **Why it stays open.** Nothing survives but the two backups. They, the commands and the clocks are the same as if the
-  clusters had truly been lost at that time, and then the bucket is promised to stay open. So no rule can tell the two
-  apart. An operator who leaves `--lost-at` out already gets the safe answer.
-- **Not taken.** Checking it against the partner's last contact. A partner that survives and is honest already refuses a
-  second release, since it has the result. One that wants a second release would lie about the contact too.
-- **Test.** `tests/cases/early-lost-at-releases-twice`, expected to fail.
+- **How it showed.** Both clusters were lost, and restored with a `--lost-at` from before a bucket that they had released. It
+  was released again, and the two totals were one report apart.
+- **A wrong guess.** It was left open because no rule can tell a true time from one that is too early. That holds, but the time
+  is only worth having at a Helper, where it saves the reports that wait at the Leader. A lost Leader's waiting reports are gone.
+- **Fix.** A Leader puts the restore's date in the place of `--lost-at`. Control does that as it dates the restore, so the time
+  comes from three voters' clocks. `restore` raises the new cluster to the latest format first, so older backups get the rule too.
+- **Not taken.** Taking the time from the clock of the machine that runs `restore`: one slow clock would reopen buckets. Checking
+  it against the partner's last contact: a partner that wants a second release would lie about that.
+- **Cost.** Late uploads for the buckets of a Leader's outage are refused.
+- **What is left.** A Helper's time that is too early still lets a Leader that lies have a bucket twice. The Helper's backup,
+  commands and clocks are the same as if it had been lost then. Leaving `--lost-at` out is safe. A lost cluster that runs again
+  cannot be noticed either: each copy sees what it would if it were alone, and only the partner knows better.
+- **Tests.** `tests/cases/early-lost-at-releases-twice`, and
+  `a_leader_that_is_told_too_early_a_time_of_its_loss_opens_no_bucket_that_it_has_released`. What is left is pinned by
+  `a_helper_that_is_told_too_early_a_time_of_its_loss_gives_a_lying_leader_no_bucket_twice`, which is expected to fail.

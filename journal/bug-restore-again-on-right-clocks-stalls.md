@@ -7,6 +7,6 @@
 - **Fix.** A partner hears of a restore only once its own time has reached that date.
 - **Not taken.** Taking any other date for news. An earlier restore that ran again would then drop the present one's sums.
 - **Cost.** After a restore, jobs wait for as long as its clocks are ahead of the partner's.
-- **What is left.** A second restore on clocks that are slow, by more than the time since the first, still passes for an
-  earlier one. A third on right clocks ends that.
+- **What is left.** A second restore on clocks that are slow, by more than the time since the first, still [passes for an
+  earlier one](bug-second-restore-on-slow-clocks-stalls.md). A third on right clocks ends that.
 - **Test.** `tests/cases/restore-again-on-right-clocks-stalls`, also with `--leader`.

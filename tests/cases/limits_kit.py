@@ -209,7 +209,7 @@ def lose(cluster):
 def restore(cluster, lost_at):
     """Steps 2 and 3 of docs/guides/backups.md."""
     first, *others = cluster.nodes.values()
-    access = f"{cluster.role}.backup", "--key", "key", "--old-cluster-is-gone"
+    access = f"{cluster.role}.backup", "--key", "key", "--old-cluster-is-gone", "--keep-tokens"
     splitsum("restore", *access, "--lost-at", lost_at, *first.options())
     first.environment = {}
     first.start()

@@ -47,12 +47,13 @@ def lose(cluster):
     return int(time.time())
 
 
-def restore(cluster, lost_at=None, name=None, environment={}):
-    """Steps 2 and 3 of docs/guides/backups.md."""
+def restore(cluster, lost_at=None, name=None, environment={}, keeps_tokens=True):
+    """Steps 2 and 3 of docs/guides/backups.md. Returns what `restore` printed."""
     first, *others = cluster.nodes.values()
     when = ("--lost-at", lost_at) if lost_at else ()
     backup = name or f"{cluster.role}.backup"
-    splitsum("restore", backup, "--key", "key", "--old-cluster-is-gone", *when, *first.options())
+    words = "--old-cluster-is-gone", *when, *["--keep-tokens"] * keeps_tokens
+    done = splitsum("restore", backup, "--key", "key", *words, *first.options())
     first.environment = environment
     first.start()
     for old in others:
@@ -60,6 +61,7 @@ def restore(cluster, lost_at=None, name=None, environment={}):
         node.environment = environment
         node.start()
     need(90, lambda: is_whole(cluster), "the restored cluster")
+    return done.stdout
 
 
 def is_whole(cluster):

@@ -66,7 +66,9 @@ impl Clusters {
         let options = Self::node_options(operator, 0);
         succeeds(
             self.dir(),
-            &format!("restore {backup} --key key --lost-at {lost_at} --old-cluster-is-gone {options}"),
+            &format!(
+                "restore {backup} --key key --lost-at {lost_at} --old-cluster-is-gone --keep-tokens {options}"
+            ),
         )
         .await;
         operator.nodes[0].start(SPLITSUM.as_ref()).await.unwrap();

@@ -17,7 +17,7 @@ use crate::{
     terms::Terms,
 };
 
-pub use state::control::{ChangePolicy, DemandNoise};
+pub use state::control::{ChangePolicy, DemandNoise, KeepTokens};
 
 pub use aggregator::{LedgerRow, metrics::Waiting};
 
@@ -106,6 +106,7 @@ calls! {
     "demand-noise": DemandNoise => ();
     "schedule-keys": ScheduleKeys => ();
     "rotate-token": RotateToken => ();
+    "keep-tokens": KeepTokens => ();
     "find-token": FindToken => Vec<TaskId>;
     "reset-admin": ResetAdmin => ();
 }

@@ -1,20 +1,26 @@
-//! Reads what a backup holds out of control, warns when the latest is outdated, and times a backed-up Helper's releases.
+//! Reads what a backup holds out of control, raises the alarms about backups, and times the releases that a restore must bound.
 
 use std::{sync::Arc, time::Duration};
 
 use dap::{Role, Time};
 use state::{
     GroupId, TaskKey,
-    control::{Finished, IsBackupOutdated, ListResults, ResultKey},
+    aggregates::Sums,
+    control::{ClusterMetadata, Finished, IsBackupOutdated, ListResults, ResultKey, TaskSettings},
 };
 
 use crate::{
-    core::{Core, alarms::AlarmKind},
+    core::{Core, alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
+    restores::{NAMES_SHOWN, names_of},
 };
 
 /// How often a node brings its alarm up to date.
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
+/// A node that starts cannot tell a long stop from clocks that are ahead, and the partner's word for the time may be a lie.
+pub(crate) const TIME_IN_DOUBT: TransientError = TransientError::Busy(
+    "this aggregator has just started or its clocks have stepped, so it releases the newest batches within ten minutes",
+);
 
 /// The results that follow the one that is named. There are none after the last.
 pub async fn read_results(
@@ -34,15 +40,62 @@ pub(crate) fn surely_passed(core: &Core) -> Option<Time> {
     Some(core.clock.proven()?).max(since_restore).max(kept)
 }
 
-/// Keeps an alarm raised while the latest backup is outdated. It runs on every node, and control's voters raise it.
+/// Fails while a batch has a report whose bucket may be over five minutes ahead. A clock that is ahead can let in reports of
+/// tomorrow, and a restore would leave their bucket open, so that they could be released again.
+pub(crate) fn check_dates(core: &Core, task: &KnownTask, sums: &Sums) -> Result<(), TransientError> {
+    let latest = surely_passed(core).ok_or(TransientError::Starting)?.plus(TaskSettings::MAX_LEAD_SECS);
+    if sums.span.is_none_or(|span| span.dated().end <= task.dap().bucket_of(latest).next()) {
+        Ok(())
+    } else if core.clock.is_stepping() {
+        Err(TIME_IN_DOUBT)
+    } else {
+        Err(TransientError::Busy("the batch has reports that are dated over five minutes ahead"))
+    }
+}
+
+/// What the operator of a restored cluster must do about its suspended tokens.
+pub fn advice_on_tokens(role: Role) -> String {
+    let (who, how) = match role {
+        Role::Leader => {
+            ("Collectors get 401", "`splitsum key rotate-collector TASK --collector-key NEW.pub.json`")
+        }
+        Role::Helper => (
+            "Leaders get 503, and their reports wait",
+            "`splitsum key rotate-peer TASK --out FILE`, and have the Leader run `splitsum task link TASK --token-file FILE`",
+        ),
+    };
+    format!(
+        "The backup's tokens are suspended, since some may have been revoked after it was made. {who}. Replace each token \
+         that was revoked, or may have been: run {how}. Then run `splitsum key keep-tokens`, which lets the others work again"
+    )
+}
+
+fn judge_tokens(core: &Core, metadata: &ClusterMetadata) {
+    let tasks = names_of(metadata.tasks_with_suspended_token()).map(|names| format!("tasks {names}"));
+    let partners = metadata.partners_with_suspended_token().map(|name| format!("partner {name}"));
+    let waiting = Vec::from_iter(tasks.into_iter().chain(partners.take(NAMES_SHOWN)));
+    if waiting.is_empty() {
+        core.alarms.clear(AlarmKind::TokensSuspended, None);
+    } else {
+        let detail =
+            format!("{}. These wait: {}", advice_on_tokens(metadata.identity.role), waiting.join("; "));
+        core.alarms.raise(AlarmKind::TokensSuspended, None, detail);
+    }
+}
+
+/// Keeps alarms raised while tokens are suspended, and while the latest backup is outdated. It runs on every node, and only
+/// control's voters raise the second.
 pub(crate) async fn watch(core: Arc<Core>) {
+    let mut judged = None;
     loop {
         core.rest(JUDGE_EVERY).await;
-        if core.cache().is_some_and(|cache| cache.role() == Role::Helper) {
-            let platform = &core.env.platform;
-            // Each note loses up to a second.
-            let is_news = |time: &Time| platform.kept_time().is_none_or(|kept| kept.0.abs_diff(time.0) > 2);
-            surely_passed(&core).filter(is_news).inspect(|&time| platform.keep_time(time));
+        let platform = &core.env.platform;
+        // Each note loses up to a second.
+        let is_news = |time: &Time| platform.kept_time().is_none_or(|kept| kept.0.abs_diff(time.0) > 2);
+        surely_passed(&core).filter(is_news).inspect(|&time| platform.keep_time(time));
+        if let Some(cache) = core.cache().filter(|cache| judged != Some(cache.metadata.version)) {
+            judge_tokens(&core, &cache.metadata);
+            judged = Some(cache.metadata.version);
         }
         if core.cache().is_some_and(|cache| cache.metadata.backups.are_in_use)
             && core.read_stale(GroupId::CONTROL, &IsBackupOutdated).await.unwrap_or(false)

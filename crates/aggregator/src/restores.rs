@@ -31,7 +31,7 @@ use crate::{
 /// About how many partners' beats control records each minute. With more partners, each is recorded less often.
 const NOTES_PER_BEAT: usize = 100;
 /// More names than this would not fit in an alarm.
-const NAMES_SHOWN: usize = 100;
+pub(crate) const NAMES_SHOWN: usize = 100;
 /// How long a group's replicas have to say how often it has been recovered.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// How often a node brings its alarms up to date.
@@ -195,7 +195,7 @@ pub(crate) async fn watch(core: Arc<Core>) {
     }
 }
 
-fn names_of<'a>(tasks: impl Iterator<Item = &'a TaskRecord>) -> Option<String> {
+pub(crate) fn names_of<'a>(tasks: impl Iterator<Item = &'a TaskRecord>) -> Option<String> {
     let names = Vec::from_iter(tasks.take(NAMES_SHOWN).map(|it| &*it.settings.task.name));
     (!names.is_empty()).then(|| names.join(", "))
 }

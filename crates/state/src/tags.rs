@@ -199,6 +199,8 @@ pub(crate) enum Tag {
     RemoveReleased = 208,
     BeginEra = 209,
     ArrangeAroundControl = 211,
+    SuspendTokens = 212,
+    KeepTokens = 213,
     NoteHelperVouches = 216,
     ReadWaiting = 217,
     GateJob = 218,

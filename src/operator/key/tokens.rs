@@ -1,4 +1,4 @@
-//! The `key` commands that replace a bearer token.
+//! The `key` commands that replace a bearer token, or keep a restored one.
 //!
 //! The new token is staged in a file of its own until the cluster has confirmed it, so no failure locks anybody out.
 //! Commands on one file take turns. A token that an earlier one left staged is never put in force, since it may have been
@@ -57,6 +57,8 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// After a restore, let the backup's tokens work again. First replace each one that was revoked after the backup.
+    KeepTokens,
 }
 
 /// The options of the commands that replace a token of one task.
@@ -72,6 +74,10 @@ pub(crate) struct TaskToken {
 
 pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     let (file, overlap) = match command {
+        Command::KeepTokens => {
+            operator.admin()?.call(&api::KeepTokens {}).await?;
+            return operator.report(&json!({}), |_| "No token is suspended any longer.".into());
+        }
         Command::RotateAdmin { overlap } => {
             rotate_admin(operator.profile()?, overlap).await?;
             (operator.profile()?.clone(), overlap)

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use dap::Role;
 use state::control::{Bearer, Guard, RotateToken, TokenHash};
 use tokio::time::{Instant, sleep};
 
@@ -12,6 +13,9 @@ use crate::error::TransientError;
 const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// No older cache admits a collector or a Leader, whose token may have been revoked while the node was paused or cut off.
 const MAX_CACHE_AGE: Duration = Duration::from_secs(3);
+const SUSPENDED: TransientError = TransientError::Busy(
+    "this Helper has been restored from a backup, and its operator has yet to replace or keep the Leader's token",
+);
 
 impl Core {
     /// A rotation at the present time.
@@ -65,7 +69,7 @@ impl Core {
         self.cache_age().is_none_or(|age| age > MAX_CACHE_AGE)
     }
 
-    /// Whether `token` is one of `bearer`'s, and has not lapsed. It fails if that depends on a time that is in doubt.
+    /// Whether `token` is one of `bearer`'s, and has neither lapsed nor been suspended. It fails if that depends on a time that is in doubt.
     ///
     /// Control deletes a replaced token only by proven time, which can lag for long, so its end is checked here.
     pub fn accepts_token(
@@ -80,7 +84,13 @@ impl Core {
         if is_known && bearer != Bearer::Admin && self.is_out_of_touch() {
             return Err(TransientError::Busy("this node has been out of touch, and cannot judge the token"));
         }
-        let Some(end) = cache.metadata.lapses_at(bearer, token) else { return Ok(is_known) };
+        let end = cache.metadata.lapses_at(bearer, token);
+        if is_known && cache.metadata.is_suspended(token) {
+            // Other software gives a job up after a 401, so a Leader is told to wait, unless its token has been replaced.
+            let waits = cache.role() == Role::Helper && end.is_none_or(|end| Some(end) > self.now());
+            return if waits { Err(SUSPENDED) } else { Ok(false) };
+        }
+        let Some(end) = end else { return Ok(is_known) };
         let bounds = self.time_bounds()?;
         // One clock that no other bears out must stop nothing, however far ahead it is.
         let latest = if self.clock.is_disputed() { bounds.now } else { bounds.latest };

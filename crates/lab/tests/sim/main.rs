@@ -37,6 +37,7 @@ mod padding;
 mod partners;
 mod polling;
 mod recovering;
+mod reopening;
 mod requests;
 mod restoring;
 mod rounds;

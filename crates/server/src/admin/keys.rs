@@ -107,6 +107,10 @@ impl Session<'_> {
             .collect())
     }
 
+    pub(super) async fn keep_tokens(&self, call: api::KeepTokens) -> Outcome<()> {
+        self.propose_as_admin(&call).await
+    }
+
     pub(super) async fn rotate_token(&self, call: api::RotateToken) -> Outcome<()> {
         let bearer = match &call.task {
             Some(task) => Bearer::Task(self.task(task)?.0),

@@ -304,6 +304,7 @@ impl<'a> Session<'a> {
             api::ChangePolicy::NAME => answer(body, |call| self.change_policy(call)).await,
             api::DemandNoise::NAME => answer(body, |call| self.demand_noise(call)).await,
             api::ScheduleKeys::NAME => answer(body, |call| self.schedule_keys(call)).await,
+            api::KeepTokens::NAME => answer(body, |call: api::KeepTokens| self.keep_tokens(call)).await,
             api::RotateToken::NAME => answer(body, |call| self.rotate_token(call)).await,
             _ => {
                 Err(ApiError(StatusCode::NOT_FOUND, "this version of splitsum has no such admin call".into()))

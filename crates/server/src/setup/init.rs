@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use state::{
     Command, Format, GroupId, NodeId, Request, Step,
     control::{
-        Authority, Copies, Declined, Found, Identity, KeyPin, NumberFirstKey, Raise, ReadMetadata, SetCopies,
+        Authority, Copies, Found, Identity, KeyPin, NumberFirstKey, Raise, ReadMetadata, Restore, SetCopies,
     },
 };
 
@@ -102,7 +102,8 @@ pub async fn init(dir: &Path, cluster: &ClusterPlan, plan: &NodePlan) -> Result<
 /// Founds a cluster that has no past.
 pub(super) async fn found_anew(dir: &Path, plan: &NodePlan, origin: Origin) -> Result<Founded> {
     // Boxed, or its callers' futures nest too deeply for the compiler.
-    Box::pin(found(dir, plan, origin, std::iter::once(Ok(NumberFirstKey(rand::random()))))).await
+    Box::pin(found(dir, plan, origin, std::iter::once(Ok(FirstEntry::of(&NumberFirstKey(rand::random()))))))
+        .await
 }
 
 /// What a cluster is founded with.
@@ -118,11 +119,11 @@ pub(super) struct Origin {
 }
 
 /// Founds a cluster, whose control then takes the commands that are `next`.
-pub(super) async fn found<C: FirstCommand>(
+pub(super) async fn found(
     dir: &Path,
     plan: &NodePlan,
     Origin { identity, copies, authority, format, token, others }: Origin,
-    next: impl Iterator<Item = Result<C>>,
+    next: impl Iterator<Item = Result<FirstEntry>>,
 ) -> Result<Founded> {
     let (dir, url) = (std::path::absolute(dir)?, identity.url.clone());
     let ca = dir.join("ca.pem");
@@ -150,47 +151,54 @@ pub(super) async fn found<C: FirstCommand>(
     Ok(Founded { url, copies, ca, profile, config: node.write_config()? })
 }
 
-/// A command that a new control takes before its node first runs.
-pub(super) trait FirstCommand: Command {
-    fn outcome(reply: Self::Reply) -> Result<(), Declined>;
+/// What a new control takes before its node first runs.
+pub(super) enum FirstEntry {
+    /// An encoded command that cannot fail.
+    Plain(Vec<u8>),
+    Restore(Restore),
+    /// Raises the format version to the latest, since a restored control has its backup's.
+    Raise,
 }
 
-impl FirstCommand for NumberFirstKey {
-    fn outcome((): ()) -> Result<(), Declined> {
-        Ok(())
+impl FirstEntry {
+    pub(super) fn of(command: &impl Command<Reply = ()>) -> Self {
+        Self::Plain(command.encode())
     }
 }
 
 /// Runs a Raft host just long enough to create the control group and commit its first entries.
-async fn found_control<C: FirstCommand>(
+async fn found_control(
     config: &Config,
     command: &Found,
     format: Format,
     copies: Copies,
-    next: impl Iterator<Item = Result<C>>,
+    next: impl Iterator<Item = Result<FirstEntry>>,
 ) -> Result<()> {
     let host = multiraft::Host::start(config.cluster()?, Arc::new(env::Machines)).await?;
     let outcome = async {
         let control = multiraft::GroupId(GroupId::CONTROL.0);
         host.found(control).await?;
-        let key = KeyPin(host.mark_format(format.into()).await?);
-        let raise = Raise { marked: [(NodeId(1), key)].into() };
-        let raises = Format::ALL
-            .into_iter()
-            .filter_map(Format::next)
-            .filter(|&to| to <= format)
-            .map(|to| raise.encode_for(to));
         let propose = |command: Vec<u8>| {
             let entry = multiraft::Entry { head: command.into(), ..Default::default() };
             host.propose(control, entry, FOUNDING_TIMEOUT)
         };
-        for command in
-            Vec::from_iter([command.encode()].into_iter().chain(raises).chain([SetCopies(copies).encode()]))
-        {
-            propose(command).await?;
-        }
-        for command in next {
-            C::outcome(C::decode_reply(&propose(command?.encode()).await?)?)?;
+        let raise = async |from: Format, to: Format| {
+            let raise = Raise { marked: [(NodeId(1), KeyPin(host.mark_format(to.into()).await?))].into() };
+            for step in Format::ALL.into_iter().filter(|&step| from < step && step <= to) {
+                let is_raised = Raise::decode_reply(&propose(raise.encode_for(step)).await?)?;
+                ensure!(is_raised, "control has not gone on to format {step}");
+            }
+            Ok(())
+        };
+        propose(command.encode()).await?;
+        raise(Format::V1, format).await?;
+        propose(SetCopies(copies).encode()).await?;
+        for entry in next {
+            match entry? {
+                FirstEntry::Plain(command) => _ = propose(command).await?,
+                FirstEntry::Restore(step) => Restore::decode_reply(&propose(step.encode()).await?)??,
+                FirstEntry::Raise => raise(format, Format::LATEST).await?,
+            }
         }
         let metadata =
             host.read(control, ReadMetadata { known: 0 }.encode().into(), FOUNDING_TIMEOUT).await?;

@@ -5,20 +5,22 @@ use std::{path::Path, time::UNIX_EPOCH};
 use admin::backup::{self, PrivateKey, Reader, Record, Summary};
 use anyhow::{Result, ensure};
 use dap::Time;
-use state::control::{Declined, Restore};
+use state::control::{ClusterMetadata, Restore, SuspendTokens};
 
 use super::{
     NodePlan,
-    init::{FirstCommand, Founded, Origin, found},
+    init::{FirstEntry, Founded, Origin, found},
 };
 
 /// Does what [`init`](super::init()) does, from the backup at `path`. Nothing is written unless all of that can be read.
+/// Also returns what the backup holds.
 pub async fn restore(
     dir: &Path,
     plan: &NodePlan,
     (path, key): (&Path, &PrivateKey),
     lost_at: Option<Time>,
-) -> Result<(Founded, Summary)> {
+    keeps_tokens: bool,
+) -> Result<(Founded, Summary, ClusterMetadata)> {
     ensure!(
         path.is_file() || !path.exists() && path != "-",
         "{} is not a file. A backup is read twice, so save one that comes through a pipe to a file first",
@@ -41,9 +43,9 @@ pub async fn restore(
     let expected = if own.is_empty() { 0 } else { metadata.copies.count() - 1 };
     let origin = Origin {
         others: others.into_iter().take(expected).collect(),
-        identity: metadata.identity,
+        identity: metadata.identity.clone(),
         copies: metadata.copies,
-        authority: metadata.authority,
+        authority: metadata.authority.clone(),
         format: metadata.format,
         token: admin::setup::new_token(),
     };
@@ -60,11 +62,8 @@ pub async fn restore(
         }
         Err(error) => vec![Err(error)],
     });
-    Ok((found(dir, plan, origin, steps).await?, summary))
-}
-
-impl FirstCommand for Restore {
-    fn outcome(reply: Result<(), Declined>) -> Result<(), Declined> {
-        reply
-    }
+    // The restore is dated, and its tokens are suspended, by this release's rules, however old the backup is.
+    let last = [FirstEntry::Raise].into_iter().chain((!keeps_tokens).then(|| FirstEntry::of(&SuspendTokens)));
+    let entries = steps.map(|step| step.map(FirstEntry::Restore)).chain(last.map(Ok));
+    Ok((found(dir, plan, origin, entries).await?, summary, metadata))
 }

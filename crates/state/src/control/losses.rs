@@ -57,7 +57,7 @@ pub struct Losses {
 pub struct Restored {
     /// When its backup was made.
     pub backed_up_at: Time,
-    /// By when the lost cluster had stopped, if the operator has said.
+    /// By when the lost cluster had stopped, if the operator has said. A Leader puts the restore's own date in its place.
     pub lost_at: Option<Time>,
     /// When it was [dated](DateEra).
     pub at: Option<Time>,
@@ -201,6 +201,21 @@ impl ClusterMetadata {
         })
     }
 
+    /// The first bucket of a task that stays open after a `loss`.
+    ///
+    /// No selected batch is released before its reports' buckets are about to begin. Before format 8 one could be, and those
+    /// reports may be a day ahead. A task that `is_early` keeps that day, since its partner may have closed those buckets.
+    fn first_open(&self, settings: &TaskSettings, is_early: bool, loss: Loss) -> Bucket {
+        let is_early = is_early || settings.collect_early;
+        if is_early || !self.format.has(Capability::Format8) || !settings.task.is_leader_selected() {
+            return loss.first_open(|time| settings.task.bucket_of(time));
+        }
+        let stopped_by = loss.lost_at.unwrap_or(loss.now);
+        let by_old_rule = self.format_8_began_by.map(|began| began.min(stopped_by).plus(MOST_AHEAD_SECS));
+        let latest = stopped_by.plus(TaskSettings::MAX_LEAD_SECS).max(by_old_rule.unwrap_or_default());
+        settings.task.bucket_of(latest).next()
+    }
+
     /// The start of a task that is being added, and the earliest that its operator may give it, if control may have forgotten
     /// it.
     pub(super) fn start_after_loss(
@@ -221,7 +236,7 @@ impl ClusterMetadata {
             let now = time.plus(TaskSettings::MAX_LEAD_SECS);
             let loss =
                 Loss { now, lost_at: None, releases_early: settings.releases_early(), keeps_last: false };
-            settings.task.start_of(loss.first_open(|time| settings.task.bucket_of(time)))
+            settings.task.start_of(self.first_open(settings, false, loss))
         };
         let Losses { first_era, dated, restored } = self.losses;
         let lost_at = restored.filter(|_| self.era() == first_era).and_then(|it| it.lost_at);
@@ -326,7 +341,8 @@ impl Founded {
         for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
             self.skip_numbers(task, now.plus(TaskSettings::MAX_LEAD_SECS));
         }
-        let ClusterMetadata { losses, watermark, tasks, .. } = self.change_metadata();
+        let leads = self.metadata.identity.role == Role::Leader;
+        let ClusterMetadata { losses, watermark, tasks, format, .. } = self.change_metadata();
         let earlier = losses.dated.map(|(_, at)| at.plus(1)).max(losses.restored.map(|it| it.backed_up_at));
         let now = now.max(earlier.max(*watermark).unwrap_or_default());
         losses.dated = Some((era, now));
@@ -334,10 +350,13 @@ impl Founded {
             return self.stop_releases(now);
         };
         *at = Some(now);
+        if leads && format.has(Capability::Format8) {
+            // The operator's time may be too early. A Helper needs it to save the reports that wait, but a Leader's are gone.
+            *lost_at = lost_at.map(|typed| typed.max(now));
+        }
         let lost_at = *lost_at;
         for task in Vec::from_iter(tasks.keys().copied()) {
             let partner_resets = self.partner_resets(task);
-            let leads = self.metadata.identity.role == Role::Leader;
             let is_settled = leads || self.metadata.has_settled(task);
             // A Helper counts reports that are a little ahead of its clocks, and such a Leader keeps them in its sums.
             let has_sums_ahead =
@@ -349,10 +368,12 @@ impl Founded {
             if standing.phase == Phase::Unused {
                 standing.phase = Phase::Fixed;
             }
-            let releases_early = settings.releases_early() || handshake.restores.is_early;
+            let is_early = handshake.restores.is_early;
+            let releases_early = settings.releases_early() || is_early;
             let (now, lost_at) = (now.plus(lead), lost_at.map(|at| at.plus(lead)));
-            let edge = Loss { now, lost_at, releases_early, keeps_last: partner_resets && is_settled }
-                .first_open(|time| settings.task.bucket_of(time));
+            let loss = Loss { now, lost_at, releases_early, keeps_last: partner_resets && is_settled };
+            let settings = &self.metadata.tasks[&task].settings;
+            let edge = self.metadata.first_open(settings, is_early, loss);
             let resumes_at = settings.task.start_of(edge);
             self.skip_numbers(task, resumes_at);
             self.lose_before(task, edge);

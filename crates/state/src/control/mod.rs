@@ -144,7 +144,7 @@ pub use self::{
     task_table::{TaskIndexes, Tasks},
     tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
     timeline::{EarlyEpochs, Recollection, Testimony, Timeline},
-    tokens::{AsAdmin, Bearer, RotateToken, RotateTokenUnlessOvertaken},
+    tokens::{AsAdmin, Bearer, KeepTokens, RotateToken, RotateTokenUnlessOvertaken, SuspendTokens},
     tries::{NoteTry, Try, UnlessRetried},
 };
 use crate::{
@@ -335,6 +335,10 @@ pub struct ClusterMetadata {
     pub(crate) moves: BTreeMap<GroupId, BTreeSet<NodeId>>,
     /// What a Helper knows of its moved tasks' Leaders, where their records do not say it all.
     pub(crate) successions: BTreeMap<TaskKey, Succession>,
+    /// A time by which format 8 had begun, unless the cluster was founded at it. Earlier releases may hold tomorrow's reports.
+    pub(crate) format_8_began_by: Option<Time>,
+    /// The [tokens] that a restore has suspended.
+    pub(crate) suspended_tokens: BTreeSet<TokenHash>,
 }
 
 /// Control's state machine. It is empty until the cluster is founded.
@@ -579,6 +583,8 @@ impl ClusterMetadata {
             settled_anew: BTreeSet::new(),
             moves: BTreeMap::new(),
             successions: BTreeMap::new(),
+            format_8_began_by: None,
+            suspended_tokens: BTreeSet::new(),
         }
     }
 }
@@ -633,7 +639,8 @@ impl Founded {
             self.backups_outdated_at = self.metadata.version;
         }
         match to {
-            Format::V1 | Format::V3 | Format::V8 => {}
+            Format::V1 | Format::V3 => {}
+            Format::V8 => self.metadata.await_date_of_format_8(),
             Format::V7 => self.inherit_generations(),
             Format::V6 => {
                 self.inherit_differences();

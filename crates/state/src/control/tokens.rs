@@ -1,10 +1,15 @@
 //! Replacing a bearer token, with an overlap in which the old ones still work.
+//!
+//! A backup may hold a token that has been revoked since, and nothing that survives says which. So a restore *suspends* every
+//! collector's and Leader's token in it, until that is replaced or the operator keeps it. Admin tokens are never restored.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMetadata, Declined, Founded, PartnerKey, TokenHash};
+use super::{ClusterMetadata, Declined, Founded, PartnerKey, TaskRecord, TokenHash};
 use crate::{Capability, Format, TaskKey, message::requests};
 
 /// The most tokens of one bearer that may overlap.
@@ -20,10 +25,26 @@ requests! {
     Command RotateTokenUnlessOvertaken => Result<(), Declined>;
 }
 
+requests! {
+    since V8;
+    Command SuspendTokens => ();
+    Command KeepTokens => ();
+}
+
 handlers! {
+    suspend_tokens,
+    keep_tokens,
     rotate_token,
     rotate_token_unless_overtaken,
 }
+
+/// Suspends the token of every collector and Leader. A restored control takes this before its node first runs.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SuspendTokens;
+
+/// Lets the suspended tokens work again, except where they have been replaced since the restore.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeepTokens {}
 
 /// A rotation that is refused if another has come since its command began. A call that was held up on its way would
 /// otherwise replace the token of a later one with a token that nobody has any more.
@@ -92,6 +113,34 @@ impl ClusterMetadata {
         }
     }
 
+    /// Whether a restore has suspended this token, whoever shows it.
+    pub fn is_suspended(&self, token: TokenHash) -> bool {
+        self.suspended_tokens.contains(&token)
+    }
+
+    /// The tasks whose newest token is suspended.
+    pub fn tasks_with_suspended_token(&self) -> impl Iterator<Item = &TaskRecord> {
+        let waits = |task| self.tokens(Bearer::Task(task)).last().is_some_and(|&it| self.is_suspended(it));
+        let tasks = self.tasks.iter().take_while(|_| !self.suspended_tokens.is_empty());
+        tasks.filter(move |&(&task, _)| waits(task)).map(|(_, record)| record)
+    }
+
+    /// The agreements whose Leader's newest token is suspended, by their partners' names.
+    pub fn partners_with_suspended_token(&self) -> impl Iterator<Item = &str> {
+        let partners = self.named_partners().map(|(_, partner)| partner);
+        partners
+            .filter(|it| it.leader_tokens.last().is_some_and(|&token| self.is_suspended(token)))
+            .filter_map(|it| it.name.as_deref())
+    }
+
+    /// Every token of a collector or a Leader, with those that an agreement keeps for its next tasks.
+    fn held_tokens(&self) -> BTreeSet<TokenHash> {
+        let of_tasks = self.tasks.values().flat_map(|record| &record.settings.tokens);
+        let of_leaders = self.partners.values().flat_map(|partner| &partner.leader_tokens);
+        let collectors = self.partners.values().flat_map(|it| &it.agreement).flat_map(|it| &it.collectors);
+        of_tasks.chain(of_leaders).chain(collectors.flat_map(|it| &it.token)).copied().collect()
+    }
+
     /// When a token stops working, if it has been replaced. Control deletes it only later, once that time is proven.
     pub fn lapses_at(&self, bearer: Bearer, token: TokenHash) -> Option<Time> {
         self.lapsing.get(&(self.bearer_behind(bearer), token)).copied()
@@ -99,6 +148,14 @@ impl ClusterMetadata {
 }
 
 impl Founded {
+    fn suspend_tokens(&mut self, SuspendTokens: SuspendTokens) {
+        self.change_metadata().suspended_tokens = self.metadata.held_tokens();
+    }
+
+    fn keep_tokens(&mut self, KeepTokens {}: KeepTokens) {
+        self.change_metadata().suspended_tokens.clear();
+    }
+
     pub(super) fn rotate_token_unless_overtaken(
         &mut self,
         RotateTokenUnlessOvertaken { rotation, seen }: RotateTokenUnlessOvertaken,
@@ -113,6 +170,10 @@ impl Founded {
 
     pub(super) fn rotate_token(&mut self, command: RotateToken) -> Result<(), Declined> {
         let RotateToken { bearer: named, token, now, overlap_secs } = command;
+        Declined::unless(
+            !self.metadata.is_suspended(token),
+            "that token is from the restored backup, and is suspended: give a new one, or see `splitsum key keep-tokens --help`",
+        )?;
         let bearer = self.metadata.bearer_behind(named);
         let nodes_judge = self.metadata.format.has(Capability::TokenLapses);
         let tokens = self.tokens_of(bearer).ok_or_else(|| Declined("there is no such task".into()))?;
@@ -136,9 +197,11 @@ impl Founded {
             self.replace_collector_token(task, &older, token);
         }
         let until = now.plus(overlap_secs);
-        let lapsing = &mut self.metadata.lapsing;
+        let ClusterMetadata { lapsing, suspended_tokens, .. } = &mut self.metadata;
         lapsing.remove(&(bearer, token));
         for &old in &older {
+            // A suspended token gets no overlap, or keeping the others would revive it.
+            let until = if suspended_tokens.contains(&old) { Time(0) } else { until };
             lapsing.entry((bearer, old)).and_modify(|at| *at = until.min(*at)).or_insert(until);
         }
         if !nodes_judge {
@@ -175,12 +238,17 @@ impl Founded {
     fn delete_tokens(&mut self, is_over: impl Fn(Bearer, Time) -> bool) {
         let lapsed =
             Vec::from_iter(self.metadata.lapsing.extract_if(.., |&(of, _), until| is_over(of, *until)));
+        let has_suspended = lapsed.iter().any(|&((_, old), _)| self.metadata.is_suspended(old));
         for ((bearer, old), _) in lapsed {
             self.tokens_of(bearer).into_iter().for_each(|tokens| tokens.retain(|token| *token != old));
             if bearer == Bearer::Admin {
                 self.invitations.clear();
                 self.outdate_lane_orders();
             }
+        }
+        if has_suspended {
+            // Every change of the metadata carries this set, so it keeps only the tokens that somebody still has.
+            self.metadata.suspended_tokens = &self.metadata.suspended_tokens & &self.metadata.held_tokens();
         }
         self.forget_sole_leaders();
     }

@@ -53,6 +53,8 @@ pub enum AlarmKind {
     BackupOutdated,
     /// A task has no start although a key is imported, so it could release again what another server has released.
     TaskWithoutStart,
+    /// The cluster has been restored, and a token from its backup has been neither replaced nor kept.
+    TokensSuspended,
 }
 
 impl AlarmKind {
@@ -81,6 +83,7 @@ impl AlarmKind {
         Self::ClusterRestored,
         Self::BackupOutdated,
         Self::TaskWithoutStart,
+        Self::TokensSuspended,
     ];
 
     /// The kind as metrics and JSON spell it, such as `disk_low`.
@@ -168,6 +171,10 @@ impl AlarmKind {
             Self::TaskWithoutStart => (
                 "A task could release another server's buckets again",
                 "Run `splitsum task start TASK --at TIME`",
+            ),
+            Self::TokensSuspended => (
+                "A restore has suspended the tokens in its backup",
+                "Replace those that may have been revoked, and then run `splitsum key keep-tokens`",
             ),
             Self::BackupOutdated => ("The latest backup lacks a task, a key or a token", "Make a backup"),
         }

@@ -193,6 +193,9 @@ impl BatchDriver {
             Ok(_) | Err(Gone) => return self.fail_if_forgotten().await,
         };
         drop(lane_step);
+        if size.is_some() {
+            crate::backups::check_dates(&self.context.core, &task, &sums)?;
+        }
         if let Some(wait) = self.withhold_if_risky().await? {
             return Ok(Step::HelperFailed(wait));
         }

@@ -217,8 +217,13 @@ impl DapEndpoint {
         let asks_for_keys = matches!(action, Action::Inquire)
             && token(headers).map(token_hash) == Some(token_hash(token_to_ask(&task.settings).as_bytes()));
         if !asks_for_keys && !is_allowed(&cache, task)? {
-            let problem =
-                Problem::new(route.draft, ProblemType::UnauthorizedRequest, "the token is missing or wrong");
+            let detail = match token(headers).is_some_and(|it| cache.metadata.is_suspended(token_hash(it))) {
+                true => {
+                    "this aggregator has been restored from a backup, which has suspended the token: ask its operator"
+                }
+                false => "the token is missing or wrong",
+            };
+            let problem = Problem::new(route.draft, ProblemType::UnauthorizedRequest, detail);
             return Err(problem.with_status(401).into());
         }
         let _place = (action.role() == Role::Helper).then(|| self.place_for(task.owner_key)).transpose()?;
