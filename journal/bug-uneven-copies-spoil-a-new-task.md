@@ -7,12 +7,27 @@ ended by itself, or its acknowledged reports were rejected as dropped.
 
 **Cause.** Control gave out the forgotten task's key again, under which the other groups still held that task's state.
 
-**Fix.** From format 7, new keys begin 50,000 to 100,000 beyond those of an exposed copy. The time chooses how far, so two restores of one copy
-most likely differ.
+**The first fix.** Format 7 begins new keys 50,000 to 100,000 beyond those of an exposed copy, and the time chooses how far. That was a
+guess. It did nothing for a task that was added before a partner had exposed the copy, or for a new lane. In the simulator the task then got the
+forgotten key, and the lane was founded twice.
 
-**Cost.** Each such restore uses that many of an era's four million keys, and never over a sixteenth of those left.
+**Fix.** From format 8 nothing is guessed. Before a task gets a key, every lane and shard is asked for its last one. Before a group gets a number,
+every member is asked for its last replica. Control goes on from beyond those. The skip by time is left only for entries of format 7, which must
+keep their meaning.
 
-**What remains.** By reading: a task that is added before any partner has exposed the copy still gets the next key. So may one that is added
-before `task recover`, if the era has skipped keys before.
+A number that control has not given out proves that its disks are old. So the tasks stop until `task recover`, as when a partner shows that.
+Skipping in silence would have left a forgotten lane's reports out of every total.
 
-**Test.** `tests/cases/uneven-copies-spoil-a-new-task`.
+| Also weighed | Why not |
+|---|---|
+| Asking only after a cold start | Control cannot know of one: a copy holds whatever flag the original had, and the node that takes the call may have kept running. A time without contact would be another guess. |
+| Having groups tell control as they follow it | A task could be added before they have. |
+| Random keys | Backups, feeds and sweeps rely on keys that count up. |
+
+**Cost.** Each call that adds tasks, or repairs a Helper's, reads every lane and shard once, and waits while one has no majority. New groups wait
+while as many members are silent as a group has copies.
+
+**What remains.** By reading: a forgotten lane is noticed only when the next group is made, and not at all if it is on nodes that control has
+forgotten too. Only a splitsum partner shows those. A cluster that has gone on from one old copy skips the numbers of a second without an alarm.
+
+**Tests.** `tests/cases/uneven-copies-spoil-a-new-task`, and the simulator's `old_control`.

@@ -33,6 +33,10 @@ pub(crate) async fn check(core: &Core, new: &TaskSettings) -> Result<Result<(), 
     if is_leader && task.standing.phase == Phase::Inherited && has_job_in_doubt(core, task.key).await? {
         return decline("a job is open, and the Helper may have counted it: try again once it has finished");
     }
+    if !is_leader {
+        // The task may go on under a new key.
+        crate::background::numbers::free_next_task_key(core).await?;
+    }
     // Jobs are looked at first, so one that finishes meanwhile shows here.
     let ledger = ledger::read(core, task.key).await?;
     // Expired reports may have been aggregated or only waiting. Control knows that an unused task has counted none.

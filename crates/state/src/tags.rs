@@ -201,6 +201,8 @@ pub(crate) enum Tag {
     ArrangeAroundControl = 211,
     SuspendTokens = 212,
     KeepTokens = 213,
+    SkipNumbers = 214,
+    ReadLastTask = 215,
     NoteHelperVouches = 216,
     ReadWaiting = 217,
     GateJob = 218,

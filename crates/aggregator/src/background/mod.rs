@@ -10,6 +10,7 @@
 //! | [`follow`] | each group's leader | brings control's decisions to the group |
 //! | [`placement`] | control's leader | places groups, and replaces lost members |
 //! | [`era`] | any node | holds new numbers back after a recovery of control, and dates each era |
+//! | [`numbers`] | any node | asks which numbers are in use, before a task or a group gets one |
 //! | [`proven`] | control's voters | learns from the others, after a start, how much time has surely passed |
 //! | [`watermark`] | control's leader | moves the watermark |
 //! | [`format`](mod@format) | control's leader | raises the cluster's format version |
@@ -20,6 +21,7 @@ pub(crate) mod era;
 mod follow;
 mod format;
 pub(crate) mod keys;
+pub(crate) mod numbers;
 mod placement;
 pub(crate) mod proven;
 pub(crate) mod silences;

@@ -9,7 +9,7 @@ use state::{
 };
 use tokio::time::sleep;
 
-use super::{detector::FailureDetector, era};
+use super::{detector::FailureDetector, era, numbers};
 use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
 
 /// The time between two rounds while groups are being founded or moved.
@@ -58,7 +58,10 @@ async fn arrange_once(core: &Core, detector: &mut FailureDetector) -> Result<boo
     let may_move_control = may_move_control(core, &cache.metadata, &command.silent);
     pass_over_distant_spares(&cache.metadata, &mut command, detector);
     replace_by_spares(&cache.metadata, &mut command, may_move_control, overdue);
-    if due.is_some() && cache.is_ready {
+    if cache.is_ready
+        && adds_groups(&cache.metadata, &command)
+        && (due.is_some() || numbers::free_next_group_ids(core, &cache.metadata).await.is_err())
+    {
         hold_back_new_groups(&cache.metadata, &mut command);
     }
     let next = Placement::arranged(&cache.metadata, &command, may_move_control);
@@ -99,15 +102,16 @@ fn spares(metadata: &ClusterMetadata, command: &Arrange) -> impl Iterator<Item =
     metadata.members.keys().copied().filter(is_free).filter(|&id| !placement.is_placed(id))
 }
 
+fn adds_groups(metadata: &ClusterMetadata, command: &Arrange) -> bool {
+    let next = Placement::arranged(metadata, command, true);
+    next.groups.keys().any(|id| !metadata.placement.groups.contains_key(id))
+}
+
 /// Calls spares silent until they no longer make a triple, whose groups might get the IDs of forgotten ones.
 fn hold_back_new_groups(metadata: &ClusterMetadata, command: &mut Arrange) {
     let placement = &metadata.placement;
     for &spare in metadata.members.keys().rev().filter(|&&id| !placement.is_placed(id)) {
-        if Placement::arranged(metadata, command, true)
-            .groups
-            .keys()
-            .all(|id| placement.groups.contains_key(id))
-        {
+        if !adds_groups(metadata, command) {
             break;
         }
         command.silent.insert(spare);

@@ -8,7 +8,7 @@ use state::{
 
 use super::Partners;
 use crate::{
-    agreement::steady_time, background::era, error::TransientError, limits::quota::check_not_suspended,
+    agreement::steady_time, background::numbers, error::TransientError, limits::quota::check_not_suspended,
 };
 
 /// The header has no ages and no noise, so the `policy` gives those.
@@ -58,7 +58,7 @@ impl Partners {
         let is_full =
             |_| TransientError::Busy("this partner has as many tasks as the Helper's --max-tasks allows");
         metadata.room_for_tasks(agreement.id, core.now()).take().map_err(is_full)?;
-        era::check(core).await?;
+        numbers::free_next_task_key(core).await?;
         let command = LaunchTasks {
             agreement: agreement.id,
             tasks: vec![(launch, verify_key)],

@@ -31,6 +31,7 @@ mod keys;
 mod late;
 mod losses;
 mod numbering;
+mod old_control;
 mod operators;
 mod options;
 mod padding;

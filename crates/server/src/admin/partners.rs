@@ -265,7 +265,9 @@ impl Session<'_> {
             .iter()
             .try_for_each(|it| check_sum_fits(it.task.draft, it.task.vdaf))
             .map_err(ApiError::invalid)?;
-        self.node.check_era().await?;
+        if tasks.iter().any(|it| self.cache.task(&it.task.id).is_none()) {
+            self.node.free_next_task_key().await?;
+        }
         let offered = leader.launcher.offer(&self.cache.metadata, partner, tasks, is_trial).await;
         let mut offered = offered.map_err(|error| match error {
             PeerError::Unavailable { .. } => ApiError::unavailable(format!("the Helper {name}: {error}")),

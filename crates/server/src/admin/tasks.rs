@@ -224,7 +224,7 @@ impl Session<'_> {
     /// Fails if the task is new, and might get the key of one that control has forgotten.
     async fn check_key_for(&self, settings: &TaskSettings) -> Outcome<()> {
         if self.cache.task(&settings.task.id).is_none() {
-            self.node.check_era().await?;
+            self.node.free_next_task_key().await?;
         }
         Ok(())
     }

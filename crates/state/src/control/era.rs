@@ -4,14 +4,15 @@
 //! hold what those entries did: sums under a task's key, replicas under a group's ID, and later versions of the
 //! metadata and of each task's closed buckets. So each recovery begins an *era*, in which all of these count on from beyond any that came before.
 //!
-//! Old copies of the disks do the same, if control's are older than another group's. Those numbers are then skipped within the era,
-//! since a new one would excuse the loss to the partners that have yet to expose it.
+//! Old copies of the disks do the same, if control's are older than another group's. Nothing announces that, so the other groups
+//! and nodes are asked for their highest numbers before a new one is given out. Those are skipped within the era, since a new one
+//! would excuse the loss to the partners that have yet to expose it.
 
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterMetadata, Declined, Founded, PartnerKey};
-use crate::{Capability, TaskKey, message::requests};
+use crate::{Capability, GroupId, TaskKey, message::requests};
 
 /// A version of the metadata is its era, followed by this many bits of an index in control's log.
 const INDEX_BITS: u32 = 40;
@@ -19,7 +20,7 @@ const INDEX_BITS: u32 = 40;
 const TASKS_PER_ERA: u32 = 4_000_000;
 /// The same for their first serial numbers of groups and, before format 6, for their task keys.
 const NUMBERS_PER_ERA: u32 = 100_000;
-/// The fewest task keys that are skipped after an old copy. The time adds up to as many, so that two restores of one copy differ.
+/// The fewest task keys that format 7 skips after an old copy. The time adds up to as many, so that two restores of one copy differ.
 const KEYS_PER_COPY: u32 = 50_000;
 /// A skip takes at most one part in this many of the keys that the era has left.
 const SKIPS_THAT_FIT: u32 = 16;
@@ -33,13 +34,33 @@ requests! {
     Command BeginEra => ();
 }
 
+requests! {
+    since V8;
+    Command SkipNumbers => ();
+}
+
 handlers! {
+    skip_numbers_in_use,
     begin_era,
 }
 
 /// Says how often control has been recovered. Nothing changes unless that is more often than it knew.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BeginEra(pub u16);
+
+/// Tells control of the highest numbers that other groups and nodes hold.
+///
+/// One that it has not given out shows that its disks are old copies. Unless it knows of an old copy already, every task then stops
+/// until its operator lets it go on, as when a partner shows that.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SkipNumbers {
+    /// The last task of this era that a lane or a shard holds anything of.
+    pub task: Option<TaskKey>,
+    /// The last group that a node has a replica of.
+    pub group: Option<GroupId>,
+    /// The latest that cluster time may be.
+    pub now: Time,
+}
 
 /// The era of a [version](ClusterMetadata::version), and its index in control's log.
 pub fn split_version(version: u64) -> (u16, u64) {
@@ -85,9 +106,20 @@ impl ClusterMetadata {
         }
     }
 
+    /// The last key that a task of this era can get.
+    pub fn last_task_key_of_era(&self) -> TaskKey {
+        TaskKey((u32::from(self.era()) + 1).saturating_mul(TASKS_PER_ERA))
+    }
+
+    /// Whether control might give one of these numbers out again.
+    pub fn may_reuse(&self, SkipNumbers { task, group, .. }: SkipNumbers) -> bool {
+        self.next_task_key().is_ok_and(|next| Some(next) <= task)
+            || group.is_some_and(|group| !self.placement.has_numbered(group))
+    }
+
     /// The key for a new task. It lies below the first of the next era, so not even a recovery brings it back.
     pub(super) fn next_task_key(&self) -> Result<TaskKey, Declined> {
-        let last = self.tasks.last_key_used().map_or(0, |key| key.0);
+        let last = self.tasks.last_key_used().max(self.last_forgotten_task).map_or(0, |key| key.0);
         if !self.format.has(Capability::TaskTable) {
             return Ok(TaskKey(last.max(first_number(self.era())) + 1));
         }
@@ -115,12 +147,33 @@ fn first_number(era: u16) -> u32 {
 }
 
 impl Founded {
-    /// The [next key](ClusterMetadata::next_task_key) that lies beyond those which an old copy may have forgotten.
+    /// The [next key](ClusterMetadata::next_task_key). Format 7 has no [`SkipNumbers`], so its entries skip keys by the time.
     pub(super) fn new_task_key(&self, partner: Option<PartnerKey>) -> Result<TaskKey, Declined> {
         let next = self.metadata.next_task_key()?;
+        if self.metadata.format.has(Capability::Format8) {
+            return Ok(next);
+        }
         let skipped =
             self.known_copies(partner).map(|(last, at)| last_skipped(last, at, self.metadata.era()));
         Ok(skipped.map(|last| TaskKey(last + 1)).fold(next, Ord::max))
+    }
+
+    fn skip_numbers_in_use(&mut self, in_use: SkipNumbers) {
+        if !self.metadata.may_reuse(in_use) {
+            return;
+        }
+        let metadata = self.change_metadata();
+        metadata.last_forgotten_task = metadata.last_forgotten_task.max(in_use.task);
+        in_use.group.inspect(|group| metadata.placement.skip_serials_below(group.next_serial()));
+        let is_shown = metadata.partners.values().any(|partner| partner.showed_restore_at.is_some());
+        if !is_shown && metadata.copy_noticed_at.is_none() {
+            let now = self.no_earlier_than_watermark(in_use.now);
+            self.metadata.copy_noticed_at = Some(now);
+            self.outrun_revisions(now);
+            for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
+                self.stop_for_copy(task, now);
+            }
+        }
     }
 
     /// Makes each task's closed buckets newer than any that a group got before an old copy was `noticed_at`.

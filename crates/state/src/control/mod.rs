@@ -94,7 +94,7 @@ pub use self::{
     condition::IfUnchanged,
     deletion::{DeleteTasks, DeletedIndexes, DeletedTask, DeletedTasks, TaskLabel},
     demands::{Confirmation, Demands, IsDemanded, NoteDemand, ReadDemands},
-    era::{BeginEra, split_version},
+    era::{BeginEra, SkipNumbers, split_version},
     feed::{MetadataChanges, ReadChanges},
     forgotten::{Blank, HearOfPast, Past},
     grants::{ChangeGrants, Grant},
@@ -339,6 +339,8 @@ pub struct ClusterMetadata {
     pub(crate) format_8_began_by: Option<Time>,
     /// The [tokens] that a restore has suspended.
     pub(crate) suspended_tokens: BTreeSet<TokenHash>,
+    /// The last task that another group has [shown](SkipNumbers) to have been forgotten.
+    pub(crate) last_forgotten_task: Option<TaskKey>,
 }
 
 /// Control's state machine. It is empty until the cluster is founded.
@@ -585,6 +587,7 @@ impl ClusterMetadata {
             successions: BTreeMap::new(),
             format_8_began_by: None,
             suspended_tokens: BTreeSet::new(),
+            last_forgotten_task: None,
         }
     }
 }

@@ -204,7 +204,7 @@ impl Founded {
         Some(shown_at)
     }
 
-    fn stop_for_copy(&mut self, task: TaskKey, shown_at: Time) {
+    pub(super) fn stop_for_copy(&mut self, task: TaskKey, shown_at: Time) {
         let noticed_at = &mut self.change_task(task).handshake.restores.recovery_noticed_at;
         *noticed_at = Some(shown_at).max(*noticed_at);
         let latest = noticed_at.unwrap_or(shown_at).plus(TaskSettings::MAX_LEAD_SECS);

@@ -1,0 +1,89 @@
+//! Control comes back from older copies than the other groups, and no partner shows that.
+
+use std::sync::Arc;
+
+use aggregator::AlarmKind;
+use dap::Draft;
+use state::{
+    GroupId,
+    control::{AcceptRestore, AddTask, DeleteTasks},
+};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::*;
+
+fn length_of_control(cluster: &Cluster) -> usize {
+    cluster.group(GroupId::CONTROL, |control| control.length())
+}
+
+/// Puts control's disks back to when its log had this `length`. The other operator stays down, and so exposes nothing.
+async fn put_back(sim: &Sim, cluster: &Arc<Cluster>, length: usize) {
+    _ = (sim.leader.destroy(), sim.helper.destroy());
+    cluster.group(GroupId::CONTROL, |control| {
+        control.recover(&cluster.env, length);
+        control.recoveries = 0;
+    });
+    cluster.heal();
+    until("control answers", async || cluster.any_node()?.refresh().await.ok()).await;
+}
+
+#[test]
+fn a_new_task_gets_no_key_that_a_forgotten_one_has_in_a_lane_or_a_shard() {
+    for (at_leader, is_deleted) in [(true, false), (false, false), (false, true)] {
+        scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+            let cluster = if at_leader { &sim.leader } else { &sim.helper };
+            let length = length_of_control(cluster);
+            let forgotten = sim.add_task(&TaskSpec::new(Draft::V18)).await;
+            if is_deleted {
+                cluster.order(&DeleteTasks(vec![forgotten.key])).await;
+            }
+            sleep(secs(5)).await;
+            put_back(sim, cluster, length).await;
+
+            until("a task may be added", async || cluster.any_node()?.free_next_task_key().await.ok()).await;
+            let new =
+                TaskInfo::new(&sim.env, forgotten.key, &TaskSpec::new(Draft::V18), &sim.leader, &sim.helper);
+            let settings = if at_leader { new.leader_settings(&sim.helper) } else { new.settings.clone() };
+            assert!(cluster.order(&AddTask(settings)).await.unwrap() > forgotten.key);
+            until("the operator is told", async || cluster.has_alarm(AlarmKind::ClusterRestored)).await;
+            let partners = vec![cluster.metadata().tasks[&sim.task(0).key].partner];
+            cluster.order(&AcceptRestore { partners, expires: false }).await;
+            until("the alarm ends", async || !cluster.has_alarm(AlarmKind::ClusterRestored)).await;
+            sim.history.record.lock().tasks.clear();
+        });
+    }
+}
+
+#[test]
+fn a_new_lane_gets_no_forgotten_one_s_number() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let leader = &sim.leader;
+        for _ in 0..3 {
+            leader.add_node().await;
+        }
+        let length = length_of_control(leader);
+        assert_eq!(leader.metadata().placement.groups.len(), 7, "the copy is from before the new lanes");
+        until("the new triple's lanes serve", async || leader.lanes().len() == 6).await;
+        let forgotten = leader.lanes().split_off(3);
+        put_back(sim, leader, length).await;
+        until("the new triple has lanes again", async || leader.lanes().len() == 6).await;
+        assert!(leader.lanes().iter().all(|lane| !forgotten.contains(lane)));
+        until("the operator is told", async || leader.has_alarm(AlarmKind::ClusterRestored)).await;
+        sim.history.record.lock().tasks.clear();
+    });
+}
+
+#[test]
+fn a_new_task_waits_while_a_lane_cannot_say_which_keys_it_holds() {
+    scenario(Setup { nodes: [6, 3], ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
+        let leader = &sim.leader;
+        until("both triples have lanes", async || leader.lanes().len() == 6).await;
+        let control = leader.metadata().placement.nodes(GroupId::CONTROL);
+        leader.ids().into_iter().filter(|id| !control.contains(id)).for_each(|id| leader.crash(id));
+        let may_add = async || leader.any_node()?.free_next_task_key().await.ok();
+        assert!(timeout(secs(60), until("a task may be added", may_add)).await.is_err());
+        leader.heal();
+        until("a task may be added", may_add).await;
+        assert!(!leader.has_alarm(AlarmKind::ClusterRestored));
+    });
+}
