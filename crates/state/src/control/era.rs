@@ -169,6 +169,7 @@ impl Founded {
         if !is_shown && metadata.copy_noticed_at.is_none() {
             let now = self.no_earlier_than_watermark(in_use.now);
             self.metadata.copy_noticed_at = Some(now);
+            self.note_rollback();
             self.outrun_revisions(now);
             for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
                 self.stop_for_copy(task, now);
