@@ -11,3 +11,8 @@
 **Cost.** The `member invite` and `key rotate-admin` of 0.4.0, which still worked there, are refused too. So is a new command behind a proxy that drops the header `splitsum-try`, as a second model tester showed. The refusal now names it.
 
 **Test.** `a_command_of_the_last_release_that_fails_at_the_new_format_changes_nothing`, which runs the case `old-command-fails-but-acts`.
+
+**It came back with format 8.** That test showed 0.7.0's `task pause` pausing a task and exiting with 1. Each release had known the one before by a
+header that it happened to send or lack, and 0.7.0 sends nothing that tells it apart. Now a command names the newest format that it reads, in
+`splitsum-format`, and a cluster at a later one refuses its changes. So no later release needs a new sign. Letting 0.7.0 read the reply, by
+giving it a false format, was turned down: it would then misread whatever else has changed. The cost is one more header that a proxy must pass.

@@ -125,6 +125,7 @@ pub async fn admin_revision(local: &lab::local::Local) -> u64 {
     let profile = local.leader.admin().unwrap().profile().clone();
     let request = ::http::Request::post(format!("{}v1/nothing", profile.urls[0]))
         .header("authorization", [b"Bearer ", profile.token.expose()].concat())
+        .header(admin::api::FORMAT_HEADER, state::Format::LATEST.to_string())
         .header("if-match", u64::MAX);
     let reply = http(local).send(request.body("".into()).unwrap(), Duration::from_secs(30)).await.unwrap();
     serde_json::from_slice::<admin::api::Failure>(reply.body()).unwrap().revision.unwrap().0

@@ -137,6 +137,7 @@ impl Probe {
             [(&own, "add-task"), (&own, "no-such-call"), (&other, "ledger"), (&other, "join")]
         {
             let request = Request::post(format!("{}v1/{call}", leader.urls[0]))
+                .header(admin::api::FORMAT_HEADER, state::Format::LATEST.to_string())
                 .header("if-match", crate::common::admin_revision(&local).await);
             let body = format!(r#"{{"verify_key": "{other}", "task": 7"#);
             self.send(

@@ -80,6 +80,7 @@ async fn a_reset_that_arrives_late_undoes_no_later_reset_or_rotation() {
         for revision in [0, revision] {
             let request = http::Request::post(format!("{}v1/reset-admin", node.urls[0]))
                 .header("authorization", [b"Bearer ", node.token.expose()].concat())
+                .header(admin::api::FORMAT_HEADER, state::Format::LATEST.to_string())
                 .header("if-match", revision);
             assert_eq!(
                 http.send(request.body(call.clone().into()).unwrap(), PATIENCE).await.unwrap().status(),
@@ -95,6 +96,7 @@ async fn calls_need_the_admin_token(Clusters { local, .. }: &Clusters) {
     let http = Http::new(Some(&own.ca)).unwrap();
     let status = async |token: &[u8], name: &str, body: Vec<u8>| {
         let mut request = http::Request::post(format!("{}v1/{name}", own.urls[1]))
+            .header(admin::api::FORMAT_HEADER, state::Format::LATEST.to_string())
             .header("if-match", common::admin_revision(local).await);
         if !token.is_empty() {
             request = request.header("authorization", [b"Bearer ", token].concat());

@@ -39,7 +39,7 @@ impl SlowCall {
         let mut stream = clusters.handshake(socket, "http/1.1").await.unwrap();
         let Profile { token, .. } = read_toml(&clusters.local.leader.profile).unwrap();
         let head = format!(
-            "POST /v1/{} HTTP/1.1\r\nhost: x\r\nif-match: {}\r\nauthorization: Bearer {}\r\ncontent-length: {}\r\n\r\n",
+            "POST /v1/{} HTTP/1.1\r\nhost: x\r\nsplitsum-format: 255\r\nif-match: {}\r\nauthorization: Bearer {}\r\ncontent-length: {}\r\n\r\n",
             C::NAME,
             crate::common::admin_revision(&clusters.local).await,
             str::from_utf8(token.expose()).unwrap(),

@@ -24,6 +24,10 @@ pub use aggregator::{LedgerRow, metrics::Waiting};
 /// The path below which the calls lie.
 pub const PREFIX: &str = "/v1/";
 
+/// The header in which a caller names the newest format version that it reads. From format 8 on, a cluster takes a
+/// change only from a caller that reads its format.
+pub const FORMAT_HEADER: &str = "splitsum-format";
+
 /// The error with which a node answers every call until it has read its cluster's metadata.
 pub const OUT_OF_TOUCH: &str = "the node has not yet reached its cluster's control group";
 

@@ -19,7 +19,7 @@ use state::control::AdminRevision;
 use transport::http::Http;
 
 use crate::{
-    api::{Call, Cluster, DescribeWith, Failure, NO_CONTROL, PREFIX, ResetAdmin, TaskFilter},
+    api::{Call, Cluster, DescribeWith, FORMAT_HEADER, Failure, NO_CONTROL, PREFIX, ResetAdmin, TaskFilter},
     files::{self, Access, LockedDir},
     url::base_url,
 };
@@ -300,6 +300,7 @@ impl Admin {
         }
         Ok(request
             .header(header::AUTHORIZATION, bearer)
+            .header(FORMAT_HEADER, state::Format::LATEST.to_string())
             .header(header::CONTENT_TYPE, "application/json")
             .body(serde_json::to_vec(call)?.into())?)
     }

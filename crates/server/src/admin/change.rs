@@ -15,7 +15,7 @@ impl Session<'_> {
     /// Serves a call that changes something, if it names the latest revision. Whatever its answer, earlier calls are then over.
     pub(super) async fn in_turn(&self, call: impl Future<Output = Outcome<Bytes>>) -> Outcome<Bytes> {
         self.require_fresh()?;
-        let cause = "this command is older than the node: run a newer version. Or else a proxy has dropped its If-Match header";
+        let cause = "this command is older than the node: run a newer version. Or else a proxy has dropped its If-Match or splitsum-format header";
         // Control checks this too, but a call may go to a lane first.
         let named = self.call.ok_or_else(|| ApiError::invalid(cause))?.revision;
         if named != self.node.admin_revision(Some(self.token)).await? {

@@ -198,8 +198,8 @@ impl AdminEndpoint {
         let name =
             head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
         let mut session = Session::open(self, token, call_of(&head.headers)).await?;
-        // Only commands of 0.6.0 and earlier send this. They would make their change, and then fail to read its outcome.
-        if head.headers.contains_key("splitsum-try") && session.cache.metadata.format > state::Format::V6 {
+        // An older command would make its change, and then fail to read its outcome.
+        if newest_format_of(&head.headers) < u8::from(session.cache.metadata.format) {
             session.call = None;
         }
         let body = CallBody { body, audited_in: None };
@@ -333,6 +333,13 @@ impl<'a> Session<'a> {
 fn call_of(headers: &http::HeaderMap) -> Option<AdminCall> {
     let revision = headers.get(header::IF_MATCH)?.to_str().ok()?.trim_matches('"').parse().ok()?;
     Some(AdminCall { id: rand::random(), revision: AdminRevision(revision) })
+}
+
+/// The newest format version that a request's sender reads.
+fn newest_format_of(headers: &http::HeaderMap) -> u8 {
+    let named = headers.get(api::FORMAT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+    // Release 0.7.0 names none. Only earlier ones number their tries.
+    named.unwrap_or(if headers.contains_key("splitsum-try") { 6 } else { 7 })
 }
 
 /// A call that is still to be read.
