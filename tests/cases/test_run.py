@@ -69,6 +69,9 @@ class Verdicts(Fakes):
         self.assertEqual(self.outcome("return tries < 3, 'a race'", "fails"), (True, 3))
         self.assertEqual(self.outcome(PASS, "fails"), (False, 3))
 
+    def test_what_a_case_saw_may_have_several_lines(self):
+        self.assertEqual(self.outcome(r"return False, 'one\ntwo\n'", "fails"), (True, 1))
+
     def test_a_failed_set_up_is_tried_once_more_and_reported(self):
         self.assertEqual(self.outcome(f"with setting_up():\n    assert tries > 1\n{PASS}"), (True, 2))
         self.assertRegex(self.said, r"1 of 1 runs went as expected\ntried again: a-case .* NOT SET UP: ")
