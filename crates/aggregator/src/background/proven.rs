@@ -6,38 +6,23 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use futures::future::join_all;
-use state::{GroupId, format};
+use state::GroupId;
 
 use crate::core::Core;
 
-/// The one byte of a call for a node's proven time. Release 0.6.0 gives no answer.
-pub(crate) const CALL_TAG: u8 = b'P';
-/// How often a node asks, and how long it waits for an answer. A late answer is only too small.
+/// How often a node asks, and how long it waits for an answer.
 const ASK_EVERY: Duration = Duration::from_secs(3);
 
 /// Asks until this node no longer counts on from its start.
 pub(super) async fn ask_voters(core: Arc<Core>) {
-    while core.clock.is_new() {
-        if let Some(cache) = core.cache().filter(|_| core.clock.proves_less_than_it_reads()) {
-            let mut voters = cache.metadata.placement.nodes(GroupId::CONTROL);
-            // No other node moves the watermark.
-            if voters.contains(&core.id) {
-                voters.retain(|&voter| voter != core.id);
-                let ask = async |voter| {
-                    let answer =
-                        core.env.groups.call(voter, Bytes::from_static(&[CALL_TAG]), ASK_EVERY).await?;
-                    format::decode(&answer).ok().map(|time| core.clock.hear_proof(time))
-                };
-                join_all(voters.into_iter().map(ask)).await;
+    while core.clock.is_new() || core.clock.doubts_its_start() {
+        if let Some(cache) = core.cache() {
+            // Any node judges uploads, but only a voter moves the watermark.
+            let is_voter = || cache.metadata.placement.nodes(GroupId::CONTROL).contains(&core.id);
+            if core.clock.doubts_its_start() || core.clock.proves_less_than_it_reads() && is_voter() {
+                core.ask_for_proofs(&cache.metadata, ASK_EVERY).await;
             }
         }
         core.rest(ASK_EVERY).await;
     }
-}
-
-/// Answers another voter's call.
-pub(crate) fn answer(core: &Core) -> Option<Bytes> {
-    Some(format::append(&core.clock.proof()?, Vec::new()).into())
 }

@@ -73,7 +73,7 @@ impl Witness {
 }
 
 /// A time since the epoch, and the moment on the monotonic clock at which it held.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Reading(Duration, Instant);
 
 impl Reading {
@@ -95,7 +95,8 @@ struct Readings {
     believed: Reading,
     /// While the clocks differ from that: since when, and the earliest time that they have shown.
     step: Option<(Instant, Reading)>,
-    /// Control's watermark when this node first knew of one. The clocks may have stepped before the node started.
+    /// What had surely passed when this node first knew of a watermark: that, or another voter's proof. The clocks may have
+    /// stepped before the node started.
     origin: Option<Reading>,
     /// How far the later clock was ahead of the last reading, if only two answered and they disagreed.
     disputed: Option<Duration>,
@@ -104,9 +105,9 @@ struct Readings {
 }
 
 impl Readings {
-    /// A node that has just started has seen no step. But clocks that are far from the watermark may have made one.
-    fn first(last: Reading, watermark: Option<Time>) -> Self {
-        let origin = watermark.map(|Time(secs)| Reading(Duration::from_secs(secs), last.1));
+    /// A node that has just started has seen no step. But clocks that are far from what has surely `passed` may have made one.
+    fn first(last: Reading, passed: Option<Duration>) -> Self {
+        let origin = passed.map(|time| Reading(time, last.1));
         let is_far =
             |origin: &Reading| !(origin.0..=origin.0 + WATERMARK_LAG).contains(&(last.0 + SAME_WITHIN));
         let (believed, step) = match origin.filter(is_far) {
@@ -133,6 +134,18 @@ impl Readings {
             let believed = passed.map_or(self.believed, |time| Reading(time, last.1));
             Self { last, believed, step: Some((since, earliest)), ..self }
         }
+    }
+
+    /// Whether the node has believed no reading yet, and so counts on from its origin.
+    fn doubts_its_start(&self) -> bool {
+        self.step.is_some() && self.origin == Some(self.believed)
+    }
+
+    /// Has a node that doubts its start count on from a later `proof`, though from no later time than the clocks show.
+    fn helped_by(self, proof: Reading) -> Self {
+        let gain = proof.0.min(self.last.at(proof.1)).saturating_sub(self.believed.at(proof.1));
+        let believed = Reading(self.believed.0 + gain, self.believed.1);
+        if self.doubts_its_start() { Self { believed, origin: Some(believed), ..self } } else { self }
     }
 
     fn steady(&self, moment: Instant) -> Duration {
@@ -179,7 +192,7 @@ impl ClusterClock {
     pub(crate) fn not_seen_to_step_forward(&self) -> Option<Time> {
         self.time_by(|it, moment| {
             let Some(origin) = it.origin else { return it.steady(moment) };
-            let time = match (origin.0, origin.1) == (it.believed.0, it.believed.1) {
+            let time = match origin == it.believed {
                 true => it.step.map_or(it.last, |(_, earliest)| earliest).at(moment),
                 false => it.steady(moment),
             };
@@ -248,6 +261,18 @@ impl ClusterClock {
     pub(crate) fn hear_proof(&self, time: Duration) {
         let (mut known, now) = (self.proven_by_others.lock(), Instant::now());
         *known = Some(Reading(known.map_or(time, |known| known.at(now).max(time)), now));
+        self.readings.rcu(|own| own.as_deref().map(|own| own.helped_by(Reading(time, now)).into()));
+    }
+
+    /// Whether the clocks were far from any time that was proven when this node started, and it has believed none since.
+    pub(crate) fn doubts_its_start(&self) -> bool {
+        self.readings.load().as_deref().is_some_and(Readings::doubts_its_start)
+    }
+
+    /// The latest time that has surely passed by another's word: the `watermark`, or a voter's proof.
+    fn vouched_for(&self, watermark: Option<Time>, moment: Instant) -> Option<Duration> {
+        let proof = self.proven_by_others.lock().map_or(Duration::ZERO, |proof| proof.at(moment));
+        watermark.map(|Time(secs)| Duration::from_secs(secs).max(proof))
     }
 
     /// Whether this node has yet to run for ten minutes with a watermark.
@@ -336,7 +361,7 @@ impl ClusterClock {
             }
             // Either of the two may be the wrong one. A time that has surely passed stands in for the missing voter.
             let own = known.map(|known| known.last.at(at));
-            let time = own.or(watermark.map(|Time(secs)| Duration::from_secs(secs)))?.clamp(passed, latest);
+            let time = own.or_else(|| self.vouched_for(watermark, at))?.clamp(passed, latest);
             Some((
                 Reading(time, at),
                 Some(if bears_out(passed) { MAX_OUTVOTED.min(latest - time) } else { latest - time }),
@@ -357,7 +382,7 @@ impl ClusterClock {
             let readings = match own.as_deref() {
                 Some(known) if known.origin.is_some() => known.followed_by(reading, witness),
                 // Until there is a watermark, the time may be the founder's alone, and its correction is no step.
-                _ => Readings::first(reading, watermark),
+                _ => Readings::first(reading, self.vouched_for(watermark, reading.1)),
             };
             Some(Readings { disputed, witness, ..readings }.into())
         });
@@ -447,6 +472,20 @@ mod tests {
             clock.hear_proof(Duration::from_secs(heard));
             assert_eq!(clock.proven(), Some(Time(proven)));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_proof_that_comes_after_a_doubted_start_ends_the_doubt_as_far_as_it_goes() {
+        let clock = ClusterClock::default();
+        let read = || clock.set(vec![Some(Duration::from_secs(2000)); 3], Some(Time(1000)));
+        read();
+        for (heard, earliest) in [(900, 1000), (1500, 1500), (9000, 2000)] {
+            assert!(clock.doubts_its_start());
+            clock.hear_proof(Duration::from_secs(heard));
+            assert_eq!(clock.bounds().unwrap().earliest, Time(earliest));
+            read();
+        }
+        assert!(!clock.is_stepping());
     }
 
     #[tokio::test(start_paused = true)]

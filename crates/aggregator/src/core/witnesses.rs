@@ -17,6 +17,8 @@ use super::{CLOCK_TIMEOUT, Core};
 
 /// The first byte of a call that asks for a third node's clock.
 pub(crate) const CALL_TAG: u8 = b't';
+/// The one byte of a call for a node's proven time.
+pub(crate) const PROOF_TAG: u8 = b'P';
 /// How many clocks outvote one that is wrong.
 const WITNESSES: usize = 3;
 /// How many members are asked at most, when control's voters are too few.
@@ -86,6 +88,21 @@ impl Core {
         let asked = Instant::now();
         let readings = join_all(Vec::from_iter(nodes.iter().map(read))).await;
         (asked.elapsed() < 2 * CLOCK_TIMEOUT && is_majority(&readings)).then_some(readings)
+    }
+
+    /// Tells this node's clock what control's other voters have proven. An answer that comes late is only too small.
+    pub(crate) async fn ask_for_proofs(&self, metadata: &ClusterMetadata, timeout: Duration) {
+        let ask = async |voter| {
+            let answer = self.env.groups.call(voter, Bytes::from_static(&[PROOF_TAG]), timeout).await?;
+            format::decode(&answer).ok().map(|time| self.clock.hear_proof(time))
+        };
+        let voters = metadata.placement.nodes(GroupId::CONTROL);
+        join_all(voters.into_iter().filter(|&voter| voter != self.id).map(ask)).await;
+    }
+
+    /// Answers a node that [asks for proofs](Self::ask_for_proofs).
+    pub(crate) fn tell_proof(&self) -> Option<Bytes> {
+        Some(format::append(&self.clock.proof()?, Vec::new()).into())
     }
 
     /// Answers a partner that asks for the clock of a node that it cannot call.

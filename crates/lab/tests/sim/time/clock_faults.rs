@@ -365,3 +365,40 @@ fn the_leader_refuses_no_upload_as_too_early_just_after_a_suspend() {
         sim.finish().await;
     });
 }
+
+/// A report that has been too old for ten seconds.
+fn just_too_old(sim: &Sim, task: &std::sync::Arc<TaskInfo>) -> Vec<std::sync::Arc<Report>> {
+    let edge = sim.helper.time().minus(task.settings.max_report_age_secs + 10);
+    sim.reports(task, edge.minus(task.dap.time_precision_secs), 1)
+}
+
+#[test]
+fn a_node_that_starts_while_the_watermark_is_old_takes_no_report_that_the_others_know_to_be_too_old() {
+    each_draft_with(short_lived, async |sim, task| {
+        sim.wire.script(|_| Act::Lose);
+        // Without a majority, control cannot move the watermark.
+        [2, 3].into_iter().for_each(|id| sim.leader.crash(NodeId(id)));
+        sleep(secs(300)).await;
+        sim.leader.start(NodeId(2));
+        let late = just_too_old(sim, task);
+        let is_decided = |it: &Vec<Upload>| matches!(it[..], [Upload::Stored | Upload::Refused(_)]);
+        let first = until("it decides", async || Some(sim.upload(NodeId(2), &late).await).filter(is_decided));
+        assert_eq!(first.await, [Upload::Refused(Refusal::TooLate)]);
+    });
+}
+
+#[test]
+fn nor_does_one_that_starts_between_a_silent_voter_and_a_slow_clock() {
+    let adjust = |task: &mut TaskSpec| (task.precision_secs, task.max_age_secs) = (1, 3600);
+    each_draft_with(adjust, async |sim, task| {
+        sim.wire.script(|_| Act::Lose);
+        until("the watermark is old", async || sim.leader.watermark().plus(30) < sim.leader.time()).await;
+        sim.leader.crash(NodeId(3));
+        sim.leader.host(NodeId(2), |host| host.clock_error_secs = -600);
+        sim.leader.restart(NodeId(2));
+        let late = just_too_old(sim, task);
+        let is_decided = |it: &Vec<Upload>| matches!(it[..], [Upload::Stored | Upload::Refused(_)]);
+        let first = until("it decides", async || Some(sim.upload(NodeId(2), &late).await).filter(is_decided));
+        assert_eq!(first.await, [Upload::Refused(Refusal::TooLate)]);
+    });
+}
