@@ -169,9 +169,6 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
 
 async fn ask(Attempt { core, context, .. }: &Attempt, take: TakePlaces) -> Result<Option<Places>, Failure> {
     let (proven, shown) = core.clock.proven().zip(core.now()).ok_or(TransientError::Starting)?;
-    // An outage was no step of the clocks if the Helper's have gone on as far.
-    let helper_time = context.contacts.of(&core.task(take.task).await?).helper_time();
-    let proven = proven.max(take.now.min(helper_time.unwrap_or_default()));
     let reply = core.propose_idempotent(GroupId::CONTROL, &TakeTimelyPlaces { take, proven, shown }).await?;
     reply.map_err(|MayHaveExpired| {
         context.places.delays.lock().insert(take.task, Delay::Expiry);

@@ -196,11 +196,6 @@ impl Contact {
         }
     }
 
-    /// The Helper's time at its last test.
-    pub(crate) fn helper_time(&self) -> Option<Time> {
-        self.knowledge.lock().tested.as_ref()?.0.as_ref().ok()?.helper_time
-    }
-
     /// Whether this node knows that the Helper has accepted a report, and so can no longer be repaired.
     pub(crate) fn is_working(&self) -> bool {
         self.knowledge.lock().is_working
