@@ -267,6 +267,7 @@ async fn propose(operator: &Operator, args: Propose) -> Result<()> {
         let proposal =
             setup::propose(&admin, spec, &helper, &args.out, &collector, Terms::default(), forgotten).await?;
         spec.set_keep_results(&admin, proposal.task.id).await?;
+        tell_short_age(spec, proposal.max_report_age_secs);
         proposals.push(proposal);
     }
     if public.is_none() {
@@ -363,15 +364,28 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
             let public = setup::write_task_file(&admin, &out, &spec, &held.task, collector).await?;
             print::say!("the cluster already has {}, and {} is up to date", spec.name, public.display());
         }
-        let Offer { task, collector, .. } =
+        let Offer { task, collector, max_report_age_secs, .. } =
             imported.with_context(|| format!("{}: task {:?}", file.display(), spec.name))?;
         let public = setup::write_task_file(&admin, &out, &spec, &task, &collector).await?;
         print::say!("imported {}, and wrote {} for its clients and collector", task.name, public.display());
+        tell_short_age(&spec, max_report_age_secs);
         spec.set_keep_results(&admin, task.id).await?;
         ids.push(task.id);
     }
     tell_starts(&admin, &ids).await?;
     list(operator).await
+}
+
+/// Says so if the limit on open sums has given a task less than the usual `max_report_age`.
+fn tell_short_age(spec: &TaskSpec, max_report_age_secs: u64) {
+    if spec.is_shortened_to(max_report_age_secs) {
+        print::say!(
+            "{} has a max_report_age of {}, since a week of its buckets would take too much memory. A longer \
+             time_precision allows more",
+            spec.name,
+            print::span(max_report_age_secs)
+        );
+    }
 }
 
 /// Says when each of these tasks starts, if it has a start.

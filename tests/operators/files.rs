@@ -52,7 +52,11 @@ async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_start
         ("histogram", "histgram", &["vdaf", "histgram", "none of"]),
         ("length = 32", "length = 0", &["vdaf.length", "from 1"]),
         ("length = 32", "length = 32, max = 3", &["vdaf", "has no `max`"]),
-        ("length = 32, chunk_length = 6", "length = 100_000", &["max_report_age", "32 MB", "time_precision"]),
+        (
+            "32, chunk_length = 6 }",
+            "100_000 }\nmax_report_age = '7d'",
+            &["max_report_age", "32 MB", "time_precision"],
+        ),
         (histogram, "\"Prio3L1BoundSum\", length = 4, max = 7", &["vdaf.type", "DAP-18"]),
         (histogram, "\"multiproof_sumvec\", length = 4, max = 7, proofs = 1", &["vdaf.proofs", "at least 2"]),
         (histogram, "\"multiproof-sumvec\", length = 4, max = 8589934591", &["vdaf.max", "overflow"]),

@@ -37,6 +37,9 @@ pub(super) async fn run(operator: &Operator, args: Args) -> Result<()> {
     let collector = collector_key.as_deref().map(CollectorKey::read).transpose()?.map(|it| it.hpke_config);
     let plan = ApplyPlan { partner, collector, out, prune, dry_run };
     let applied = setup::apply(&operator.admin()?, &specs, &plan).await?;
+    for spec in specs.iter().filter(|spec| applied.launched.contains(&spec.name)) {
+        super::tell_short_age(spec, spec.max_report_age_secs(None));
+    }
     operator.report(&applied, describe)?;
     let outcome = if applied.applied { "the others were applied" } else { "nothing has changed" };
     ensure!(

@@ -162,7 +162,7 @@ impl Stored {
             node.start(SPLITSUM.as_ref()).await.unwrap();
         }
         self.start(&self.nodes).await;
-        let lasting = "min_batch_size = 3\nmax_report_age = '15000d'\nexpire_after = '15001d'";
+        let lasting = "min_batch_size = 3\nmax_report_age = '5000d'\nexpire_after = '15001d'";
         let tasks =
             [sum_task("old", 9), sum_task("new", 18)].concat().replace("min_batch_size = 10", lasting);
         fs::write(dir.join("tasks.toml"), tasks).unwrap();

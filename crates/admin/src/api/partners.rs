@@ -124,6 +124,9 @@ pub struct PartnerTask {
     pub keep_results_secs: Option<u64>,
     /// See [`TaskInfo::added_at`](super::TaskInfo::added_at).
     pub added_at: Option<Time>,
+    /// How long after its end a bucket takes uploads. A node of 0.7.0 does not say, and its default is assumed.
+    #[serde(default = "a_week")]
+    pub max_report_age_secs: u64,
     /// The later of their starts, if that is still to come.
     pub starts_at: Option<Time>,
     /// The fingerprint of its collector's key. A node of 0.6.0 gives neither this nor what follows.
@@ -229,4 +232,8 @@ impl Usage {
         self.batches += other.batches;
         self.incomplete |= other.incomplete;
     }
+}
+
+fn a_week() -> u64 {
+    state::control::TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS
 }

@@ -107,7 +107,8 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
     );
     let specs = sift(specs, &held, &mut report);
     let launches = Vec::from_iter(specs.iter().map(|spec| {
-        let mut launch = launch_of(spec, &partner, collector);
+        let held_age = held.get(&spec.name).map(|it| it.max_report_age_secs);
+        let mut launch = launch_of(spec, held_age, &partner, collector);
         // An end that stays needs no date, which the cluster cannot always give.
         let has_ended = held.get(&spec.name).is_some_and(|it| it.has_ended);
         launch.ends_after_secs.take_if(|_| has_ended || report.ends_in_secs.contains_key(&spec.name));
@@ -287,13 +288,18 @@ fn sift<'a>(
     sent
 }
 
-fn launch_of(spec: &TaskSpec, partner: &PartnerInfo, collector: &HpkeConfig) -> Launch {
+fn launch_of(
+    spec: &TaskSpec,
+    held_age: Option<u64>,
+    partner: &PartnerInfo,
+    collector: &HpkeConfig,
+) -> Launch {
     let [leader_url, helper_url] =
         [&partner.leader_url, &partner.helper_url].map(|url| url.clone() + spec.dap.path());
     Launch {
         task: spec.task(TaskId([0; 32]), leader_url, helper_url),
         collector: collector.clone(),
-        max_report_age_secs: spec.max_report_age.as_secs(),
+        max_report_age_secs: spec.max_report_age_secs(held_age),
         expire_after_secs: spec.expire_after.as_secs(),
         collect_early: spec.collect_early,
         ends_after_secs: spec.ends_after.map(|span| span.as_secs()),

@@ -75,9 +75,13 @@ async fn prepare(
     let collector = super::collector::decode_collector(agreed.collector_hpke_config.expose())
         .context("agreed.collector_hpke_config")?;
     let task = spec.task(agreed.id, agreed.leader_url, agreed.helper_url);
-    let offer = Offer::new(spec, task, agreed.verify_key, collector, agreed.aggregator_token.0);
+    let cluster = admin.describe(api::TaskFilter::word(&task.id.to_string())).await?;
+    let held = cluster.tasks.iter().find(|info| info.task.id == task.id);
+    let held_age = held
+        .filter(|info| info.task.time_precision_secs == task.time_precision_secs)
+        .map(|info| info.max_report_age_secs);
+    let offer = Offer::new(spec, held_age, task, agreed.verify_key, collector, agreed.aggregator_token.0);
 
-    let cluster = admin.describe(api::TaskFilter::word(&offer.task.id.to_string())).await?;
     check_knows_options(&cluster, &offer.task)?;
     let call = if cluster.role == Role::Helper {
         check_helper_url(&offer.task, &cluster.url)?;
@@ -92,8 +96,7 @@ async fn prepare(
         );
         // After a rotation the Leader's operator may know only its hash, so a known task can do without.
         let token = agreed.collector_token.map(|Token(token)| token_hash(token.expose()));
-        let is_known = cluster.tasks.iter().any(|info| info.task.id == offer.task.id);
-        ensure!(token.is_some() || is_known, "agreed.collector_token: the Leader needs it");
+        ensure!(token.is_some() || held.is_some(), "agreed.collector_token: the Leader needs it");
         let ca_pem = agreed.helper_ca.map(|path| files::read_text(&folder.join(path))).transpose()?;
         let urls = vec![base_url(&offer.task.helper_url).context("agreed.helper_url")?];
         let settings = offer.for_leader(spec, token, urls, ca_pem);

@@ -76,6 +76,8 @@ pub struct Proposal {
     pub task: Task,
     /// The task's [`fingerprint`], to compare with the Helper's operator.
     pub fingerprint: String,
+    /// How long after its end a bucket takes uploads.
+    pub max_report_age_secs: u64,
     /// For clients and the collector: the task's public parameters.
     pub task_file: PathBuf,
     /// For the Helper alone.
@@ -100,8 +102,10 @@ pub fn fingerprint(settings: &TaskSettings) -> String {
 }
 
 impl Offer {
+    /// For `held_age`, see [`TaskSpec::max_report_age_secs`].
     pub(super) fn new(
         spec: &TaskSpec,
+        held_age: Option<u64>,
         task: Task,
         verify_key: Secret,
         collector: HpkeConfig,
@@ -112,7 +116,7 @@ impl Offer {
             task,
             verify_key,
             collector,
-            max_report_age_secs: spec.max_report_age.as_secs(),
+            max_report_age_secs: spec.max_report_age_secs(held_age),
             expire_after_secs: spec.expire_after.as_secs(),
             aggregator_token,
         }
@@ -280,7 +284,8 @@ pub async fn propose(
             new_token(),
         ),
     };
-    let offer = Offer::new(spec, task, verify_key, collector.hpke_config.clone(), token);
+    let held_age = earlier.map(|offer| offer.max_report_age_secs);
+    let offer = Offer::new(spec, held_age, task, verify_key, collector.hpke_config.clone(), token);
     let fingerprint = offer.fingerprint();
     ensure!(
         published.is_none_or(|published| published.fingerprint() == fingerprint),
@@ -307,7 +312,8 @@ pub async fn propose(
     }
     let task_file = write_task_file(admin, out, spec, &offer.task, &offer.collector).await?;
     files::rename(&staged_file, &offer_file)?;
-    Ok(Proposal { fingerprint, task: offer.task, task_file, offer_file, collector_credential })
+    let Offer { task, max_report_age_secs, .. } = offer;
+    Ok(Proposal { fingerprint, task, max_report_age_secs, task_file, offer_file, collector_credential })
 }
 
 async fn may_have_forgotten(admin: &Admin, spec: &TaskSpec, id: TaskId) -> Result<bool> {

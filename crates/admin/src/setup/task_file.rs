@@ -53,9 +53,9 @@ pub struct TaskSpec {
     pub time_precision: Duration,
     /// The fewest reports whose total may be collected.
     pub min_batch_size: u64,
-    /// How old a report may be when it is uploaded.
-    #[serde(with = "files::duration", default = "secs::<{ TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS }>")]
-    pub max_report_age: Duration,
+    /// How old a report may be when it is uploaded. See [`Self::max_report_age_secs`].
+    #[serde(default, deserialize_with = "read_some_duration")]
+    max_report_age: Option<Duration>,
     /// How long after its end a bucket expires, if it has not been collected.
     #[serde(with = "files::duration", default = "secs::<{ TaskSettings::DEFAULT_EXPIRE_AFTER_SECS }>")]
     pub expire_after: Duration,
@@ -180,22 +180,17 @@ impl TaskSpec {
             bail!("name: it is too like that of the earlier task {:?}", other.name);
         }
         let durations = [
-            ("time_precision", self.time_precision),
+            ("time_precision", Some(self.time_precision)),
             ("max_report_age", self.max_report_age),
-            ("expire_after", self.expire_after),
+            ("expire_after", Some(self.expire_after)),
+            ("ends_after", self.ends_after),
         ];
-        for (key, duration) in durations.into_iter().chain(self.ends_after.map(|span| ("ends_after", span))) {
+        for (key, duration) in durations.into_iter().filter_map(|(key, span)| Some((key, span?))) {
             ensure!(
                 duration.subsec_nanos() == 0 && !duration.is_zero(),
                 "{key}: it must be one or more whole seconds"
             );
         }
-        ensure!(
-            self.expire_after.as_secs()
-                >= self.max_report_age.as_secs().saturating_add(TaskSettings::ID_GRACE_SECS),
-            "expire_after: it is {} days, and must be at least a day longer than max_report_age",
-            self.expire_after.as_secs() / 86_400
-        );
         state::control::KeepResults::check(self.keep_results_secs())?;
         match self.meaning() {
             Some(meaning) => meaning.check(self.dap, &self.vdaf())?,
@@ -207,9 +202,32 @@ impl TaskSpec {
         if self.agreed.is_none() {
             check_sum_fits(self.dap, self.vdaf())?;
         }
-        let task = self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into());
+        let task = self.unplaced_task();
         check_task(&task)?;
-        TaskSettings::check_open_sums(&task, self.max_report_age.as_secs()).map_err(anyhow::Error::msg)
+        let age = self.max_report_age_secs(None);
+        ensure!(
+            self.expire_after.as_secs() >= age.saturating_add(TaskSettings::ID_GRACE_SECS),
+            "expire_after: it is {} days, and must be at least a day longer than max_report_age",
+            self.expire_after.as_secs() / 86_400
+        );
+        TaskSettings::check_held_sums(&task, age).map_err(anyhow::Error::msg)
+    }
+
+    /// The task's public parameters, with stand-ins for its ID and its operators.
+    fn unplaced_task(&self) -> Task {
+        self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into())
+    }
+
+    /// The age that is written, or else the default. That was once a week for every task, so one that is `held` with a week keeps it.
+    pub fn max_report_age_secs(&self, held: Option<u64>) -> u64 {
+        let kept = held.filter(|&secs| secs == TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS);
+        let default = || TaskSettings::default_report_age_secs(&self.unplaced_task());
+        self.max_report_age.map(|age| age.as_secs()).or(kept).unwrap_or_else(default)
+    }
+
+    /// Whether a task with this age has less than the week that a reader of this file would expect.
+    pub fn is_shortened_to(&self, max_report_age_secs: u64) -> bool {
+        self.max_report_age.is_none() && max_report_age_secs < TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS
     }
 
     fn meaning(&self) -> Option<Meaning> {

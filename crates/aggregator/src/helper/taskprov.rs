@@ -11,16 +11,21 @@ use crate::{
     agreement::steady_time, background::numbers, error::TransientError, limits::quota::check_not_suspended,
 };
 
+/// How far the limit on open sums may shorten a task's `max_report_age`.
+const SHORTEST_DEFAULT_AGE_SECS: u64 = 86_400;
+
 /// The header has no ages and no noise, so the `policy` gives those.
 fn launch_of(mut task: Task, agreement: &Agreement, policy: Policy) -> Launch {
     task.options.privacy = policy.max_epsilon.map(|epsilon| Privacy { epsilon });
     let expire_after_secs = TaskSettings::DEFAULT_EXPIRE_AFTER_SECS.min(policy.max_expire_after_secs);
     let longest_age =
         policy.max_report_age_secs.min(expire_after_secs.saturating_sub(TaskSettings::ID_GRACE_SECS));
+    // The Leader cannot be told of a shorter age, so a task whose sums allow less than a day is refused instead.
+    let age = TaskSettings::default_report_age_secs(&task).max(SHORTEST_DEFAULT_AGE_SECS);
     Launch {
         task,
         collector: agreement.collectors[0].key.clone(),
-        max_report_age_secs: TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS.min(longest_age),
+        max_report_age_secs: age.min(longest_age),
         expire_after_secs,
         collect_early: false,
         ends_after_secs: None,
@@ -48,6 +53,9 @@ impl Partners {
         check_not_suspended(record)?;
         if metadata.deleted.with_id(&task.id).is_some() {
             return Ok(Err(Declined("the Helper has deleted this task, and it never runs again".into())));
+        }
+        if let Err(cause) = task.check() {
+            return Ok(Err(Declined(cause.into())));
         }
         let verify_key = dap::taskprov::verify_key(&agreement.secret, task.id);
         let launch = launch_of(task, agreement, limits.within(metadata.policy));

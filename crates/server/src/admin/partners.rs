@@ -236,6 +236,7 @@ impl Session<'_> {
             name: record.settings.task.name.clone(),
             has_ended: has_ended(record, now),
             keep_results_secs: record.keep_results_secs,
+            max_report_age_secs: record.settings.max_report_age_secs,
             ends_in_secs: record.first_end().map(|end| end.minus(now.0).0),
             added_at: record.added_at(),
             starts_at: record.starts_at.max(record.standing.helper_starts_at).filter(|&start| start > now),

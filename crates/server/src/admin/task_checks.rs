@@ -126,15 +126,8 @@ pub(super) fn check_among_others<'t>(
     let Task { name, draft, vdaf, .. } = &settings.task;
     let old = known(metadata, settings);
     let is_held = old.as_ref().is_some_and(|old| old.task.vdaf == *vdaf);
-    let has_held_buckets = old.as_ref().is_some_and(|old| {
-        is_held
-            && old.task.time_precision_secs == settings.task.time_precision_secs
-            && old.max_report_age_secs >= settings.max_report_age_secs
-    });
     check(settings)
-        .and_then(|()| {
-            if has_held_buckets { Ok(()) } else { settings.check_new_sums().map_err(anyhow::Error::msg) }
-        })
+        .and_then(|()| settings.check_new_sums(old.as_ref()).map_err(anyhow::Error::msg))
         .and_then(|()| {
             (old.is_some() || !settings.tokens.is_empty()).then_some(()).context("it has no token")
         })

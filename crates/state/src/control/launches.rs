@@ -163,9 +163,10 @@ impl ClusterMetadata {
             ),
         )?;
         shape_of(task)?;
-        if self.format.has(Capability::LaunchLimits) {
-            TaskSettings::check_launched_sums(task, launch.max_report_age_secs)
-                .map_err(|it| Declined(it.into()))?;
+        if self.format.has(Capability::Format8) {
+            settings.check_new_sums(None).map_err(|it| Declined(it.into()))?;
+        } else if self.format.has(Capability::LaunchLimits) {
+            settings.check_bare_sums().map_err(|it| Declined(it.into()))?;
         }
         Declined::unless(
             agreement.has_operators_of(task),

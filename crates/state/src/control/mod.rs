@@ -33,6 +33,7 @@ mod keys;
 mod launches;
 mod losses;
 mod members;
+mod open_sums;
 mod outdating;
 mod overlap;
 mod own_reports;

@@ -113,7 +113,7 @@ pub struct HelperLink {
 }
 
 impl TaskSettings {
-    /// The `max_report_age_secs` of a task that names none: a week.
+    /// The `max_report_age_secs` of a task that names none, if [its sums allow](Self::default_report_age_secs): a week.
     pub const DEFAULT_MAX_REPORT_AGE_SECS: u64 = 7 * 86_400;
     /// The `expire_after_secs` of a task that names none: 90 days.
     pub const DEFAULT_EXPIRE_AFTER_SECS: u64 = 90 * 86_400;
@@ -166,44 +166,10 @@ impl TaskSettings {
 
     fn check(&self, role: Role) -> Result<(), &'static str> {
         self.check_parameters()?;
-        Self::check_open_sums(&self.task, self.max_report_age_secs)?;
+        Self::check_held_sums(&self.task, self.max_report_age_secs)?;
         (self.helper.is_some() == (role == Role::Leader))
             .then_some(())
             .ok_or("this task was made for the other operator")
-    }
-
-    /// [`Self::check_launched_sums`] for a task that the operator has added, which applies only to long vectors.
-    pub fn check_open_sums(task: &Task, max_report_age_secs: u64) -> Result<(), &'static str> {
-        /// Earlier releases took tasks of this length with any ages.
-        const ALWAYS_ALLOWED_LENGTH: u32 = 10_000;
-        let is_long = task.vdaf.vector().is_some_and(|(length, _)| length > ALWAYS_ALLOWED_LENGTH);
-        if is_long { Self::check_launched_sums(task, max_report_age_secs) } else { Ok(()) }
-    }
-
-    /// [`Self::check_launched_sums`] for a task that an operator is about to add. Control must replay what earlier releases
-    /// took, so it applies only [`Self::check_open_sums`].
-    pub fn check_new_sums(&self) -> Result<(), &'static str> {
-        /// Such a sum has at most a kilobyte, so by default only buckets of under 20 s reach the limit. Trials use those.
-        const SHORT_LENGTH: u32 = 64;
-        let is_short = self.task.vdaf.vector().is_none_or(|(length, _)| length <= SHORT_LENGTH);
-        if is_short { Ok(()) } else { Self::check_launched_sums(&self.task, self.max_report_age_secs) }
-    }
-
-    /// Refuses vectors in too many buckets at once. Anybody can upload to each open bucket, and each group then keeps a sum
-    /// for it in memory. `task` must have passed its own checks.
-    pub fn check_launched_sums(task: &Task, max_report_age_secs: u64) -> Result<(), &'static str> {
-        /// With the default of 16 shards on three nodes, this is half of the gigabyte that a node is sized for.
-        const MAX_OPEN_SUMS_BYTES: u64 = 32_000_000;
-        let Some((length, _)) = task.vdaf.vector() else {
-            return Ok(());
-        };
-        let sum_bytes = u64::from(length) * dap::Field::of(task.draft, &task.vdaf).bytes() as u64;
-        let earlier_buckets =
-            max_report_age_secs.saturating_add(Self::MAX_LEAD_SECS) / task.time_precision_secs;
-        (earlier_buckets < MAX_OPEN_SUMS_BYTES / sum_bytes).then_some(()).ok_or(
-            "max_report_age: the buckets that take uploads would hold over 32 MB of sums in each lane or shard; \
-             shorten it, lengthen time_precision, or lower vdaf.length",
-        )
     }
 
     /// Whether both would decrypt, verify, bucket and release reports alike.

@@ -24,3 +24,25 @@ fn a_histogram_of_100_000_may_have_twenty_open_buckets_and_one_of_10_000_any_num
         }
     }
 }
+
+#[test]
+fn the_default_age_is_a_week_or_the_most_whole_buckets_that_pass() {
+    let held = metadata(&control(Role::Leader, 1));
+    let mut settings = held.settings_of(&held.tasks[&TASK]);
+    let histogram = |length| Vdaf::Histogram { length, chunk_length: 8 };
+    let cases = [
+        (Vdaf::Count, 5, TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS),
+        (Vdaf::Count, 1, 124_699),
+        (histogram(64), 1, 30_949),
+        (histogram(64), 7, 218_449),
+        (histogram(100_000), 3600, 19 * 3600),
+    ];
+    for (vdaf, time_precision_secs, age) in cases {
+        settings.task = Task { vdaf, time_precision_secs, ..settings.task };
+        settings.max_report_age_secs = TaskSettings::default_report_age_secs(&settings.task);
+        assert_eq!((settings.max_report_age_secs, settings.check_new_sums(None)), (age, Ok(())));
+        settings.max_report_age_secs += time_precision_secs;
+        assert_eq!(settings.check_new_sums(None).is_ok(), age == TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS);
+        assert_eq!(settings.check_new_sums(Some(&settings)), Ok(()), "a task that is held goes on");
+    }
+}
