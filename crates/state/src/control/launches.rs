@@ -115,9 +115,13 @@ impl Limits {
         }
     }
 
-    pub(super) fn check(&self, cluster: Policy, settings: &TaskSettings) -> Result<(), Declined> {
+    pub(super) fn check(&self, cluster: &ClusterMetadata, settings: &TaskSettings) -> Result<(), Declined> {
         Declined::unless(!self.is_suspended, "the Helper's operator has suspended this partner")?;
-        self.within(cluster).check(settings)?;
+        let policy = self.within(cluster.policy);
+        match cluster.format.has(Capability::Format8) {
+            true => policy.check(settings)?,
+            false => policy.check_whole(settings)?,
+        }
         let (most, report_bytes) = (self.max_report_bytes, shape_of(&settings.task)?.report_bytes());
         Declined::unless(
             report_bytes <= most as usize,
@@ -195,7 +199,7 @@ impl ClusterMetadata {
                 self.identity.role
             ),
         )?;
-        partner.limits.map_or(Ok(()), |limits| limits.check(self.policy, settings))
+        partner.limits.map_or(Ok(()), |limits| limits.check(self, settings))
     }
 
     /// What control would reply to `command` if there were [room](Self::room_for_tasks). The command itself is applied to a

@@ -2,7 +2,7 @@
 //!
 //! It is applied when a task is offered or launched, and never to a task that the cluster already has.
 
-use dap::Epsilon;
+use dap::{Epsilon, Task};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
@@ -10,6 +10,9 @@ use super::{Declined, Founded, TaskSettings};
 use crate::{format::StoredLayout, message::requests};
 
 const DAY_SECS: u64 = 86_400;
+/// The largest epsilon whose noise is taken to hide a group's members, unless the policy names one. A task may ask for up to 1,000,
+/// which changes no total.
+const HIDING_EPSILON: f64 = 1.0;
 
 requests! {
     since V2;
@@ -29,7 +32,7 @@ handlers! {
 /// The limits on a new task's parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Policy {
-    /// The least `min_batch_size`. Until an operator sets it, each command's own floor applies.
+    /// The least `min_batch_size`, for each group of a task without noise. Until an operator sets it, each command's own floor applies.
     pub min_batch_size: Option<u64>,
     /// The longest `max_report_age`, for which every report ID is kept in memory and on disk.
     pub max_report_age_secs: u64,
@@ -48,10 +51,35 @@ impl Policy {
     /// The least `min_batch_size` if neither the policy nor the command names one.
     pub const DEFAULT_FLOOR: u64 = 100;
 
+    fn floor(&self) -> u64 {
+        self.min_batch_size.unwrap_or(Self::DEFAULT_FLOOR)
+    }
+
     /// Refuses a task that is outside these limits.
     pub fn check(&self, settings: &TaskSettings) -> Result<(), Declined> {
+        self.check_whole(settings).and_then(|()| self.check_groups(&settings.task))
+    }
+
+    /// A result shows the totals of each group that `by` makes, so with a label for each user it shows each user's answer. Unless
+    /// noise hides those, a batch must have the floor's number of reports for each group. No operator sees how they are spread.
+    fn check_groups(&self, task: &Task) -> Result<(), Declined> {
+        let groups = task.options.meaning.as_ref().map_or(1, |meaning| meaning.groups()) as u64;
+        let most = self.max_epsilon.map_or(HIDING_EPSILON, f64::from);
+        let (least, floor) = (task.min_batch_size, self.floor());
+        let needed = floor.saturating_mul(groups);
+        Declined::unless(
+            least >= needed || task.options.privacy.is_some_and(|it| f64::from(it.epsilon) <= most),
+            format_args!(
+                "min_batch_size: {least} is below the floor of {floor} for each of the {groups} groups of `by`: raise it \
+                 to {needed}, use fewer labels, or add noise with an epsilon of at most {most}"
+            ),
+        )
+    }
+
+    /// [`Self::check`] with no regard to groups, as a log entry of format 7 is applied.
+    pub(super) fn check_whole(&self, settings: &TaskSettings) -> Result<(), Declined> {
         let task = &settings.task;
-        let (least, floor) = (task.min_batch_size, self.min_batch_size.unwrap_or(Self::DEFAULT_FLOOR));
+        let (least, floor) = (task.min_batch_size, self.floor());
         Declined::unless(
             least >= floor,
             format_args!("min_batch_size: {least} is below the floor of {floor}"),
