@@ -1,8 +1,9 @@
 //! The ledger: what has become of a task's reports, bucket by bucket.
 //!
-//! The counts are spread over the Leader's lanes or the Helper's shards, and are added up when they are read.
+//! The counts are spread over the Leader's lanes or the Helper's shards, and are added up when they are read. A group expires
+//! only what is in an expired bucket. So the younger reports of a selected batch that has ended are called expired here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use dap::{BatchNumber, Bucket, Role, Time};
 use futures::future::try_join_all;
@@ -10,12 +11,15 @@ use serde::{Deserialize, Serialize};
 use state::{
     BucketState, Capability, GroupId, TaskKey,
     aggregates::{Counts, Outcomes, ReadLedger, ReadOutcomes},
-    control::{Blank, ReadLostBuckets, TaskRestores},
+    control::{Blank, ListEndedBatches, ReadLostBuckets, TaskRestores},
     lane::ReadAccepted,
     refusals::ReadRefusals,
 };
 
-use crate::{core::Core, error::TransientError};
+use crate::{
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+};
 
 /// How many buckets since its backup a restored cluster lists although it has no counts for them.
 const MOST_UNKNOWN_ROWS: usize = 10_000;
@@ -88,6 +92,7 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         buckets.entry(Bucket(bucket)).or_default();
     }
     let task = core.task(task).await?;
+    let ended = ended_batches(core, &task, parts.values().flatten()).await?;
     let restored = cache.metadata.losses.restored;
     let TaskRestores { lost, past, .. } = task.handshake.restores;
     let lost_at = restored.and_then(|it| it.lost_at.or(it.at));
@@ -103,8 +108,9 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         let listed = task.dap().bucket_of(from).0..=last.0;
         listed.rev().take(MOST_UNKNOWN_ROWS).for_each(|at| _ = buckets.entry(Bucket(at)).or_default());
     }
-    let state_of = |bucket, counts: &mut Counts| {
-        if task.closed.state(bucket) != BucketState::Expired {
+    let state_of = |bucket: Bucket, counts: &mut Counts| {
+        let has_ended = bucket.batch().is_some_and(|batch| ended.contains(&batch));
+        if task.closed.state(bucket) != BucketState::Expired && !has_ended {
             return before.closed.state(bucket);
         }
         // A group may not have heard yet.
@@ -135,6 +141,23 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         }
     };
     Ok(buckets.into_iter().map(row).collect())
+}
+
+/// The selected batches that will never have a result, given the counts of all their `parts`.
+async fn ended_batches(
+    core: &Core,
+    task: &KnownTask,
+    parts: impl Iterator<Item = &(Bucket, Counts)>,
+) -> Result<BTreeSet<BatchNumber>, TransientError> {
+    // A Helper's control dates a batch by its first job alone, so only the counts show older reports of a later one.
+    let has_lost_reports = |(part, counts): &&(Bucket, Counts)| {
+        task.closed.state(*part) == BucketState::Expired && counts.aggregated + counts.expired > 0
+    };
+    let mut ended = BTreeSet::from_iter(parts.filter(has_lost_reports).filter_map(|(part, _)| part.batch()));
+    if task.dap().is_leader_selected() && core.can(Capability::Format8) {
+        ended.extend(core.read(GroupId::CONTROL, &ListEndedBatches(task.key)).await?);
+    }
+    Ok(ended)
 }
 
 /// What has become of a Leader's reports of the task, over all lanes. It is read a part at a time, so that no group stops

@@ -208,6 +208,7 @@ pub(crate) enum Tag {
     GateJob = 218,
     HoldUploads = 219,
     ReadRenewals = 223,
+    ListEndedBatches = 224,
     EndTaskNow = 230,
     AskHelper = 231,
     NoteKeyUseAt = 232,

@@ -247,6 +247,12 @@ fn a_batch_that_a_recovery_has_left_with_another_size_is_lost_and_the_next_one_f
             count(sim, task, later + 5).await;
             assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost));
             assert_eq!(sim.ask_for_batch(task, 2).await.unwrap().count, 5);
+            let parts = sim.ledger(&sim.leader, task).await.into_iter().flat_map(|row| row.batches);
+            assert_eq!(
+                parts.filter(|part| part.batch.0 == 1).count(),
+                0,
+                "the lost batch is still aggregated"
+            );
         });
     }
 }
@@ -316,6 +322,32 @@ fn a_batch_expires_with_its_oldest_report_and_the_next_one_fills() {
             assert_eq!((counts.aggregated, counts.expired), (10, 7));
         }
     });
+}
+
+#[test]
+fn both_ledgers_expire_a_batch_s_younger_reports_with_its_oldest() {
+    let adjust = |task: &mut TaskSpec| {
+        of_five(task);
+        short_lived(task);
+    };
+    // The Helper dates a batch by its first job, which need not have the oldest report.
+    for ages in [[3000, 0], [0, 3000]] {
+        each_draft_with(adjust, async |sim, task| {
+            for age in ages {
+                sim.store(task, sim.leader.time().minus(age), 2).await;
+                sim.drain(task).await;
+            }
+            sim.skip(secs(task.settings.expire_after_secs - 1500)).await;
+            count(sim, task, 3).await;
+            assert!(matches!(obstacle_of(sim, task, 1).await, Some(Obstacle::Expired { .. })));
+            for cluster in [&sim.leader, &sim.helper] {
+                let rows = sim.ledger(cluster, task).await.into_iter();
+                let rows = rows.map(|row| (row.state, row.counts.aggregated, row.counts.expired));
+                let (open, expired) = (BucketState::Open, BucketState::Expired);
+                assert_eq!(Vec::from_iter(rows), [(expired, 0, 2), (open, 0, 2), (open, 3, 0)]);
+            }
+        });
+    }
 }
 
 #[test]

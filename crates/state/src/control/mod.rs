@@ -130,8 +130,9 @@ pub use self::{
     results::{ListReleasesOf, ListResults, ReadFirstResult, ReadResultAges, Release, ResultBody},
     second_copies::{FindResult, SetSecondCopy},
     selection::{
-        AbandonBatch, AssignBatch, FindBatch, FindSuccessor, MayHaveExpired, NumberBatch, Occupancy, Places,
-        ReadNumberDue, ReadPlaces, ReadSelector, ReturnPlaces, TakePlaces, TakeTimelyPlaces,
+        AbandonBatch, AssignBatch, FindBatch, FindSuccessor, ListEndedBatches, MayHaveExpired, NumberBatch,
+        Occupancy, Places, ReadNumberDue, ReadPlaces, ReadSelector, ReturnPlaces, TakePlaces,
+        TakeTimelyPlaces,
     },
     standing::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
@@ -508,6 +509,9 @@ impl Machine for Control {
             }
             ReadNumberDue::TAG => {
                 message.answer(|query| state.map(|state| state.number_due(query)).unwrap_or_default())
+            }
+            ListEndedBatches::TAG => {
+                message.answer(|query| state.map(|state| state.ended_batches(query)).unwrap_or_default())
             }
             FindBatch::TAG => message.answer(|query| state.and_then(|state| state.find_batch(query))),
             FindSuccessor::TAG => message.answer(|query| state.and_then(|state| state.find_successor(query))),

@@ -15,7 +15,7 @@
 //! A Helper only numbers the IDs that it is sent. Neither operator ever closes a bucket of time for a batch, so report IDs stay
 //! until they expire, and that keeps a report out of a second batch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use dap::{
     BatchId, BatchNumber, Bucket, Field, Interval, JobId, Role, Time,
@@ -43,6 +43,11 @@ requests! {
     since V7;
     Command TakeTimelyPlaces => Result<Option<Places>, MayHaveExpired>;
     Query ReadNumberDue => Time;
+}
+
+requests! {
+    since V8;
+    Query ListEndedBatches => BTreeSet<BatchNumber>;
 }
 
 handlers! {
@@ -179,6 +184,10 @@ pub struct ReadNumberDue(pub TaskKey);
 /// Asks for the names of a batch that has been given to a collector.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadSelector(pub TaskKey, pub BatchNumber);
+
+/// Asks which of a task's batches have ended without a result.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListEndedBatches(pub TaskKey);
 
 /// One task's batches.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -504,6 +513,14 @@ impl Founded {
         let record = self.metadata.tasks.get(&task).filter(|record| batch.has_ended(record))?;
         let is_lost = batch.oldest.is_none_or(|oldest| record.has_lost(oldest, self.metadata.identity.role));
         Some(if is_lost { BatchError::Forgotten } else { BatchError::Expired })
+    }
+
+    pub(super) fn ended_batches(&self, ListEndedBatches(task): ListEndedBatches) -> BTreeSet<BatchNumber> {
+        let Some((selection, record)) = self.selections.get(&task).zip(self.metadata.tasks.get(&task)) else {
+            return BTreeSet::new();
+        };
+        let ended = selection.batches.iter().filter(|(_, batch)| batch.has_ended(record));
+        ended.map(|(&number, _)| number).filter(|it| !record.closed.any_collected(it.interval())).collect()
     }
 
     /// Stops the collection of the task's selected batches that have ended.
