@@ -172,6 +172,12 @@ impl<'a> Ciphertext<'a> {
         out.put_opaque32(self.payload);
     }
 
+    /// The length of the encoding.
+    #[inline]
+    pub fn encoded_len(&self) -> usize {
+        1 + (2 + self.enc.len()) + (4 + self.payload.len())
+    }
+
     #[inline(always)]
     pub(crate) fn read(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         Self::read_unchecked(reader)?.checked()

@@ -28,6 +28,8 @@ pub enum Kind {
     Counts,
     /// In a lane, counts of such a bucket's refused uploads.
     Refusals,
+    /// In a lane or a shard, the [sizes](crate::usage::Sizes) of such a bucket's reports.
+    Sizes,
 }
 
 /// The name of a row. A task's rows of one kind lie together.

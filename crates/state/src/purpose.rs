@@ -9,7 +9,7 @@ use crate::{
         SplitJob, SplitJobUnlessRevised, Store, WaiveProof, WriteOff, v1,
     },
     refusals::CountRefusals,
-    shard::{BareClaims, Claims, Commit},
+    shard::{BareClaims, Claims, Commit, CommitWithSizes},
 };
 
 /// Why a lane or a shard is given a command.
@@ -35,6 +35,7 @@ impl Purpose {
             Claims::is,
             BareClaims::is,
             Commit::is,
+            CommitWithSizes::is,
             CreateJob::is,
             FinishJob::is,
             SplitJob::is,
@@ -74,9 +75,17 @@ impl Purpose {
 pub fn concerns_partner(command: &[u8]) -> bool {
     let (_, command) = crate::stamped::unstamp(command);
     let has_one = |all: Vec<bytes::Bytes>| all.iter().any(|one| concerns_partner(one));
-    [CreateJob::is, Resend::is, Commit::is, TakePlaces::is, TakeTimelyPlaces::is, NumberBatch::is]
-        .iter()
-        .any(|is| is(command))
+    [
+        CreateJob::is,
+        Resend::is,
+        Commit::is,
+        CommitWithSizes::is,
+        TakePlaces::is,
+        TakeTimelyPlaces::is,
+        NumberBatch::is,
+    ]
+    .iter()
+    .any(|is| is(command))
         || Several::is(command) && Several::decode(command).is_ok_and(|it| has_one(it.0))
         || Commands::is(command) && Commands::decode(command).is_ok_and(|it| has_one(it.0))
 }

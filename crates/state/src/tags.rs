@@ -209,6 +209,8 @@ pub(crate) enum Tag {
     HoldUploads = 219,
     ReadRenewals = 223,
     ListEndedBatches = 224,
+    CommitWithSizes = 225,
+    ReadSizes = 226,
     EndTaskNow = 230,
     AskHelper = 231,
     NoteKeyUseAt = 232,

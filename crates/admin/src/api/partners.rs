@@ -214,7 +214,7 @@ pub struct Usage {
     pub reports: u64,
     /// Those of them that were rejected, or were duplicates.
     pub rejected: u64,
-    /// What that many well-formed uploads take.
+    /// What they took as uploads. A Helper never sees the Leader's share, and counts it as one under X25519.
     pub bytes: u64,
     /// The batches that have a result.
     pub batches: u64,

@@ -4,9 +4,9 @@ use admin::api;
 use dap::{Bucket, Interval, Role, Time};
 use futures::future::try_join_all;
 use state::{
-    GroupId, TaskKey,
+    Capability, GroupId, TaskKey,
     aggregates::Counts,
-    usage::{CountResults, ReadUsage},
+    usage::{CountResults, ReadSizes, ReadUsage, Sizes},
 };
 
 use super::{Outcome, Session};
@@ -30,12 +30,17 @@ impl Session<'_> {
         let leads = self.cache.role() == Role::Leader;
         let groups =
             if leads { metadata.placement.lanes().collect() } else { metadata.placement.shards.clone() };
+        // Sizes are read first, so that the counts include each of their reports.
+        let of_sizes = ReadSizes(intervals.clone());
+        let measuring = groups.iter().filter(|_| metadata.format.has(Capability::Format8));
+        let sizes = try_join_all(measuring.map(|&group| self.node.read(group, &of_sizes))).await?;
         let (of_counts, of_results) = (ReadUsage(intervals.clone()), CountResults(intervals));
         let parts = try_join_all(groups.into_iter().map(|group| self.node.read(group, &of_counts)));
         let (parts, results) = tokio::try_join!(parts, self.node.read(GroupId::CONTROL, &of_results))?;
         let rows = tasks.into_iter().zip(results).enumerate().map(|(at, ((key, label), batches))| {
             let mut counts = Counts::default();
             parts.iter().for_each(|part| counts.add(&part[at]));
+            let (stored, sizes) = (counts.stored, sizes.iter().map(|part| part[at]).sum::<Sizes>());
             if leads {
                 counts.stored -= std::mem::take(&mut counts.duplicate);
             }
@@ -46,7 +51,7 @@ impl Session<'_> {
                 usage: api::Usage {
                     reports: counts.stored,
                     rejected: counts.rejected.values().sum::<u64>() + counts.duplicate,
-                    bytes: counts.stored * label.report_bytes,
+                    bytes: sizes.bill(counts.stored, stored, label.report_bytes),
                     batches,
                     incomplete: Some(call.from) <= metadata.counts_lost_until(),
                 },

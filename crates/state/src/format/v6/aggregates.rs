@@ -49,6 +49,7 @@ impl From<AggregatesV6> for Aggregates {
             refusals: stored.refusals,
             cohorts: stored.cohorts,
             past: stored.past,
+            sizes: Default::default(),
         }
     }
 }
