@@ -16,5 +16,4 @@ the report's bucket, by collecting the other buckets in other intervals. So the 
 
 **Cost.** None.
 
-**Test.** `a_report_that_only_the_leader_finds_invalid_spares_its_batch_at_a_foreign_helper`, in
-`crates/lab/tests/sim/foreign_helper/proxies.rs`. It is expected to fail.
+**Test.** `a_crafted_report_spares_its_bucket_at_other_software`, in the simulator. It is expected to fail.

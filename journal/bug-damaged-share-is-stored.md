@@ -27,5 +27,5 @@ has no more to go by than the Leader. Waiting for a copy that never comes would 
 
 **Cost.** With a Helper that does not vouch, two more requests for each batch, or three if it encrypts afresh.
 
-**Test.** The simulator's `shares` module. `a_damaged_copy_from_a_helper_that_encrypts_afresh_is_not_believed` is expected
+**Test.** The simulator's `shares` module. `a_damaged_share_that_other_software_gives_only_once_can_be_mended` is expected
 to fail.

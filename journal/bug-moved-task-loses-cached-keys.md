@@ -55,7 +55,7 @@ has rotated: some seconds, or up to two minutes if a Helper's node is silent. Fo
 A Helper that changes its authority without notice now gets uploads a 503 until it is reached. So can [a rotation](bug-outage-looks-like-a-move.md) while only the link is down.
 
 **Tests.** The case `moved-task-loses-cached-keys`, also with `--helper` and `--cached`, `--unlinked` or `--untrusted`. It is expected to fail only with
-`--helper --unseen`. In the simulator, `a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters`,
+`--helper --untrusted --dap9 --own-key`. In the simulator, `a_task_that_has_moved_here_refuses_an_earlier_leaders_key_but_no_other_parameters`,
 `a_helper_leaves_the_ids_of_an_earlier_helpers_keys_and_the_leader_refuses_them`,
 `uploads_wait_while_a_helper_that_is_out_of_reach_shows_signs_of_a_move_and_only_then`,
 `so_do_they_while_a_helper_with_only_new_keys_answers_nothing_for_the_task`, `an_address_that_has_long_been_a_strangers_stops_no_upload_in_an_outage` and

@@ -11,8 +11,9 @@ rejected as `hpke_decrypt_error`.
 taken, and later jobs go.
 
 **What remains.** A report names only the ID. So a client that has saved the old key is acknowledged and rejected until it
-fetches the new one.
+fetches the new one. The Leader cannot tell which of the two keys a share is for without the Helper's private key, and the Helper's verdict
+is final. Refusing the ID would stop the clients that have the new key too.
 
 **Cost.** It needs format 7. Reports for the new key that came before the Leader saw it wait too, until `key abandon`.
 
-**Test.** `new-key-under-a-lost-id-burns-the-backlog`.
+**Test.** `new-key-under-a-lost-id-burns-the-backlog`. With `--saved-key` it is expected to fail.

@@ -19,6 +19,5 @@ jobs after a move spoils the new one's buckets, which a run on real processes co
 - Two Leaders with one token are one Leader to the Helper. `key rotate-peer --overlap 0s` shuts the earlier one out. A name for each Leader
   in a header would not do: other software sends none and a proxy can strip it, so the Helper would have to take jobs that have no name.
 
-**Test.** `held_reports_show_in_the_ledger_once_their_ids_expire`, in `crates/lab/tests/sim/starts.rs`. In `foreign_helper/proxies.rs`,
-`a_job_that_a_foreign_leader_abandons_spares_its_bucket`, `nor_does_a_job_that_an_earlier_leader_sends_after_a_move` and
-`nor_does_a_job_that_it_gives_up_halfway_cost_its_reports` are expected to fail.
+**Test.** `held_reports_show_in_the_ledger_once_their_ids_expire`, in `crates/lab/tests/sim/starts.rs`.
+`a_counted_job_that_a_foreign_leader_abandons_spares_its_bucket` is expected to fail.

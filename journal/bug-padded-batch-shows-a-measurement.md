@@ -4,10 +4,11 @@
 
 **Why it is open.** Whoever knows all of a batch's reports but one can subtract them from an exact total. Uploads are
 anonymous, so no operator can tell padding from other reports. Only noise, which a task can have, or authenticated clients
-prevent it.
+prevent it. Ninety-nine real clients and ninety-nine invented ones send the same bytes, and an exact total is owed to the first.
 
 **What remains.** With `mean` and `by`, one report can also count in every group. Prio3's standard types bound each entry or
 the sum of all, and none proves that only one group's entries are set. A circuit that did would be a new type, which no other
-software verifies. Neither was tried.
+software verifies. A bound on the sum of all entries, as `l1-bound-sum` has, would still let a report spread over the groups, and DAP-09
+lacks that type. Neither was built.
 
-**Test.** `padded-batch-shows-a-measurement`, expected to fail. The second has none.
+**Test.** `padded-batch-shows-a-measurement` and `one-report-counts-in-every-group`, both expected to fail.

@@ -7,8 +7,9 @@
 
 **Cause.** The key is in control's metadata, so that any node can take a `join`. No command replaces the authority.
 
-**Fix.** None has been coded, for lack of time. It takes a second authority, a period in which both are trusted, and a new
-`ca.pem` for every client and partner. Until then, found a new cluster after a theft.
+**Why it is open.** Keeping the key off the nodes would pass the test, and end little. The thief would still have the HPKE keys, the verify keys, the
+tokens, and a certificate for the cluster's URL that is good for ten years, which DAP's clients cannot be told to distrust. Unattended joins and
+renewal would stop. What ends the theft is a new `ca.pem` at every client and partner, and new tasks, since a verify key never changes. That is
+founding a new cluster, which works today. A command that replaces only the authority is possible, and was not built.
 
-**Test.** `tests/cases/removed-node-keeps-the-authority`, expected to fail. That shares can reach swap has no test, since one
-would have to change the machine's swap.
+**Test.** `tests/cases/removed-node-keeps-the-authority`, expected to fail. [Swap](bug-shares-can-reach-swap.md) has its own entry.

@@ -12,10 +12,15 @@ it. A node cannot tell an outage from clocks that are fast.
 expired, new jobs wait with `reports_held`. That also covers a Leader that starts on fast clocks. Batch numbers no longer
 follow a step just after an outage either.
 
-**What remains.** At first a task waited ten minutes after a real outage, which `outage-fills-an-expired-batch` does not allow. So
-the time at a node's start is believed if the Helper's is as late. A Leader that starts while both operators' clocks are ahead
-still ends the batch, and `--both-fast` is expected to fail.
+**A shortcut, taken out.** With that fix a task waited ten minutes after a real outage, which `outage-fills-an-expired-batch` did not
+allow. So 0.7.0 believed the time at a node's start if the Helper's was as late. A Leader that started while both operators' clocks
+were ahead then still ended the batch, for good. The two situations look alike to it, and only one of its choices can be undone, so it
+now waits in both. That case lets the ten minutes pass, and still demands that every new report is in a result.
 
-**Cost.** It needs format 7.
+Setting the doubtful batch aside and filling another would spare the wait. It was not built: collectors take batches in the order of
+their numbers, so they would wait for the doubtful one anyway.
 
-**Test.** `step-after-an-outage-expires-a-batch`, also with `--starts-fast`, and `a_step_just_after_an_outage_is_seen`.
+**Cost.** It needs format 7. After an outage in which the filling batch has really expired, new reports wait ten minutes, and until the
+Helper gives its time.
+
+**Test.** `step-after-an-outage-expires-a-batch`, also with `--starts-fast` and `--both-fast`, and `a_step_just_after_an_outage_is_seen`.

@@ -13,4 +13,4 @@ buckets of 10 s, and one of 1,000 just over five minutes. Running tasks stay.
 
 **Test.** `tests/cases/taskprov-skips-the-limit-on-sums`, also with `--shorter`.
 
-**What is left.** [Tasks that an operator adds by hand](bug-proposal-skips-the-limit-on-sums.md).
+**Later.** [The default age now shrinks to fit](bug-proposal-skips-the-limit-on-sums.md), and tasks that an operator adds by hand have the same limit.
