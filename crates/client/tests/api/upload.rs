@@ -448,3 +448,14 @@ async fn a_closed_batch_does_not_show_that_an_unseen_proxy_s_earlier_try_was_not
     assert!(matches!(error, Error::Unknown { .. }) && !error.is_transient(), "{error}");
     assert_eq!(server.bodies().len(), 1);
 }
+
+/// A known issue. That reply is all that DAP gives for a stored upload, so other clients believe it too.
+#[tokio::test]
+#[should_panic = "the proxy is believed"]
+async fn a_proxy_s_empty_success_is_not_believed_in_front_of_other_software() {
+    let proxy = StandIn::start(|_, _| reply(200, "")).await;
+    let mut file = serde_json::to_value(proxy.task(Draft::V09)).unwrap();
+    file["leader_software"] = "other".into();
+    let client = Client::from_json(file.to_string().as_bytes(), http(), http()).unwrap();
+    assert!(client.with_patience(Duration::ZERO).upload(&SLOW_PAGE).await.is_err(), "the proxy is believed");
+}

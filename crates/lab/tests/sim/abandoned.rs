@@ -46,3 +46,15 @@ fn a_job_that_a_foreign_leader_gives_up_halfway_costs_only_its_own_reports() {
         assert!(!sim.helper.has_alarm(AlarmKind::JobAbandoned));
     });
 }
+
+/// A known issue.
+#[test]
+#[should_panic = "the bucket is withheld"]
+fn a_counted_job_that_a_foreign_leader_abandons_spares_its_bucket() {
+    each_draft(async |sim, task| {
+        let (leader, (time, batch)) = (ForeignLeader::new(sim, task), sim.past(task));
+        let (_, kept) = leader.aggregate(&sim.reports(task, time, 4)).await;
+        _ = leader.aggregate(&sim.reports(task, time, 2)).await;
+        assert!(leader.totals(batch, &kept).await.is_ok(), "the bucket is withheld");
+    });
+}

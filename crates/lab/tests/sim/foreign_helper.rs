@@ -2,6 +2,7 @@
 
 mod ages;
 mod body_limits;
+mod known_issues;
 mod mismatch;
 mod proof;
 mod proxies;

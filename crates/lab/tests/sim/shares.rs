@@ -193,3 +193,17 @@ fn a_passing_refusal_reaches_no_collector_and_a_lasting_one_is_marked_as_the_hel
         assert_eq!(job.stage, Some(Stage::Closed));
     });
 }
+
+/// A known issue.
+#[test]
+#[should_panic = "the result stays damaged"]
+fn a_damaged_share_that_other_software_gives_only_once_can_be_mended() {
+    each_draft(async |sim, task| {
+        let first = store_damaged(sim, task).await;
+        _ = sim.wire.always(|| Act::Refuse(Problem::plain(409, "only once")));
+        let node = sim.leader.any_node().unwrap();
+        let known = node.task(task.key).await.unwrap();
+        let outcome = refetch(node.leader().unwrap().helper_client(), &known, &first, secs(5)).await;
+        assert!(outcome.is_ok(), "the result stays damaged");
+    });
+}

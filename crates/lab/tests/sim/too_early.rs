@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use crate::harness::*;
 
 /// Sets the Helper's clocks, and waits until its nodes have read them.
-async fn set_helpers_clocks(sim: &Sim, error_secs: i64) {
+pub async fn set_helpers_clocks(sim: &Sim, error_secs: i64) {
     sim.set_clocks(&sim.helper, error_secs);
     let has_read = |node: &std::sync::Arc<aggregator::Node>| {
         node.now().is_some_and(|now| now.0.abs_diff(sim.helper.time().0) <= 2)
@@ -20,7 +20,7 @@ async fn set_helpers_clocks(sim: &Sim, error_secs: i64) {
     until("the Helper's time follows its clocks", async || sim.helper.nodes().iter().all(has_read)).await;
 }
 
-fn retries(sim: &Sim) -> usize {
+pub fn retries(sim: &Sim) -> usize {
     sim.leader
         .committed::<FinishJob>()
         .iter()
