@@ -229,6 +229,7 @@ impl Sim {
         let record = self.history.record.lock();
         let made = record.fates.keys().filter(|key| key.0 == task.key).map(|key| key.2);
         let listed = ledgers.iter().flatten().map(|row| bucket(task, row));
+        let ended = self.batches_that_may_have_ended(&record, task);
         for this in made.chain(listed).collect::<BTreeSet<_>>() {
             let [leader, helper] = ledgers.each_ref().map(|rows| {
                 let row = rows.iter().find(|row| bucket(task, row) == this);
@@ -252,10 +253,11 @@ impl Sim {
             if self.may_have_expired(task, this) {
                 continue;
             }
-            assert_eq!([leader.expired, helper.expired], [0; 2], "R10: expired early. {what}");
+            let of_ended = count(&|it| it.is_accepted() && it.batch().is_some_and(|id| ended.contains(&id)));
+            assert!(leader.expired.max(helper.expired) <= of_ended, "R10: expired early. {what}");
             let own = u64::from(record.own_reports.get(&task.key).is_some_and(|it| it.1 == this));
             assert_eq!(
-                [leader.aggregated, helper.aggregated],
+                [&leader, &helper].map(|counts| counts.aggregated + counts.expired),
                 [0, own].map(|more| count(&Fate::is_accepted) + more),
                 "P1, P2: {what}"
             );

@@ -127,6 +127,15 @@ impl Sim {
         truth
     }
 
+    /// The selected batches that no collector has had, and that may have ended with one of their reports.
+    pub(super) fn batches_that_may_have_ended(&self, record: &Record, task: &TaskInfo) -> Vec<BatchId> {
+        let may_have_ended = |(id, fates): &(BatchId, Vec<&Fate>)| {
+            !record.keys.values().flatten().any(|(other, _)| other == id)
+                && fates.iter().any(|fate| self.may_have_expired(task, fate.report.bucket()))
+        };
+        record.batches(task).into_iter().filter(may_have_ended).map(|(id, _)| id).collect()
+    }
+
     /// With nothing pending, demands that each valid report is in a result, but for fewer than fill a batch.
     pub(super) async fn collect_every_batch(&self, task: &TaskInfo) {
         let asked = Vec::from_iter(
@@ -154,11 +163,12 @@ impl Sim {
             );
         }
         let (record, mut unfilled) = (self.history.record.lock(), 0);
+        let ended = self.batches_that_may_have_ended(&record, task);
         for (id, fates) in record.batches(task) {
             let valid = Some(fates.iter().filter(|fate| fate.is_accepted()).count() as u64);
             assert!(valid <= task.dap.options.batch_size, "R14c: a batch is overfilled");
             let has_result = record.keys.values().flatten().any(|(other, _)| *other == id);
-            if !has_result && !fates.iter().any(|fate| self.may_have_expired(task, fate.report.bucket())) {
+            if !has_result && !ended.contains(&id) {
                 if valid < task.dap.options.batch_size {
                     unfilled += 1;
                 } else {
