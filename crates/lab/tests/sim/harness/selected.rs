@@ -10,6 +10,7 @@ use dap::{
     selected::{Query, Selector, key_of},
 };
 use http::{Method, Response};
+use state::control::{TakePlaces, TakeTimelyPlaces};
 
 use super::{
     COLLECTOR_TOKEN, Sim, TaskInfo,
@@ -127,13 +128,16 @@ impl Sim {
         truth
     }
 
-    /// The selected batches that no collector has had, and that may have ended with one of their reports.
+    /// The selected batches that no collector has had, and that may have ended: with one of their reports, or with a job that
+    /// had places in them and was never sent.
     pub(super) fn batches_that_may_have_ended(&self, record: &Record, task: &TaskInfo) -> Vec<BatchId> {
-        let may_have_ended = |(id, fates): &(BatchId, Vec<&Fate>)| {
-            !record.keys.values().flatten().any(|(other, _)| other == id)
-                && fates.iter().any(|fate| self.may_have_expired(task, fate.report.bucket()))
-        };
-        record.batches(task).into_iter().filter(may_have_ended).map(|(id, _)| id).collect()
+        let plain = self.leader.committed::<TakePlaces>().into_iter().map(|(_, places)| places);
+        let timely = self.leader.committed::<TakeTimelyPlaces>().into_iter().map(|(_, it)| it.ok().flatten());
+        let placed = plain.chain(timely).flatten().map(|places| (places.id, places.first));
+        let of_task = record.fates.values().filter(|fate| fate.report.task.key == task.key);
+        let sent = of_task.filter_map(|fate| Some((fate.batch()?, fate.report.bucket())));
+        let ended = placed.chain(sent).filter(|&(_, bucket)| self.may_have_expired(task, bucket));
+        ended.map(|(id, _)| id).filter(|id| !record.keys.values().flatten().any(|it| it.0 == *id)).collect()
     }
 
     /// With nothing pending, demands that each valid report is in a result, but for fewer than fill a batch.
@@ -163,12 +167,11 @@ impl Sim {
             );
         }
         let (record, mut unfilled) = (self.history.record.lock(), 0);
-        let ended = self.batches_that_may_have_ended(&record, task);
         for (id, fates) in record.batches(task) {
             let valid = Some(fates.iter().filter(|fate| fate.is_accepted()).count() as u64);
             assert!(valid <= task.dap.options.batch_size, "R14c: a batch is overfilled");
             let has_result = record.keys.values().flatten().any(|(other, _)| *other == id);
-            if !has_result && !ended.contains(&id) {
+            if !has_result && !fates.iter().any(|fate| self.may_have_expired(task, fate.report.bucket())) {
                 if valid < task.dap.options.batch_size {
                     unfilled += 1;
                 } else {
