@@ -9,7 +9,7 @@ use aggregator::Node;
 use state::{NodeId, TaskKey};
 use tokio::time::sleep;
 
-use super::{Sim, TaskInfo, secs};
+use super::{Sim, TaskInfo, secs, until};
 
 /// One reply that turned reports away.
 pub struct HeardRefusal {
@@ -58,6 +58,9 @@ impl Sim {
         let survives = |it: &HeardRefusal| it.is_final && running.iter().any(|node| node.ptr_eq(&it.node));
         let least = heard(&survives);
         if least > 0 {
+            // A stalled disk is a fault that outlasts the weather, and the ten seconds are for a sound cluster.
+            let is_stalled = |lane| self.leader.group(lane, |it| it.is_stalled());
+            until("no disk is stalled", async || !self.leader.lanes().into_iter().any(is_stalled)).await;
             sleep(secs(10)).await;
         }
         let mut refused = self.refused(task).await;
