@@ -32,8 +32,10 @@ fn a_task_file_as_people_type_it_reads_like_a_clean_one() {
         fs::write(folder.path().join("tasks.toml"), bytes).unwrap();
         format!("{:?}", TaskSpec::read(&folder.path().join("tasks.toml")).unwrap())
     };
-    assert_eq!(read(typed.as_bytes()), read(CLEAN.as_bytes()));
-    assert_eq!(read(&utf16), read(CLEAN.as_bytes()));
+    let clean = read(format!("{CLEAN}\nmax_report_age = \"7d\"").as_bytes());
+    assert_eq!(read(typed.as_bytes()), clean);
+    assert_eq!(read(&utf16), clean);
+    assert_eq!(TaskSpec::parse(CLEAN, "clean").unwrap()[0].max_report_age_secs(None), 7 * 86_400);
 }
 
 #[tokio::test]
