@@ -12,6 +12,8 @@ Found by a model tester, before 0.7.0. Its report:
 
 **How often:** 2 of 2. **Ruled out:** `--control` (a backup after the move back) gives 150.
 
-**Open. No fix was tried,** for lack of time.
+**It stayed open in 0.7.0,** for lack of time.
 
-**Test.** The tester's case, expected to fail.
+**Fix.** [The hand-over](hand-over.md). No Leader takes a task by its own word any more, and a token belongs to the first Leader that shows it.
+
+**Test.** `tests/cases/last-batches-token-undoes-a-third-move`, which now moves the task that way.

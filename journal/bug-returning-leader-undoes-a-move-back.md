@@ -8,6 +8,8 @@ Found by a model tester, before 0.7.0. Its report:
 - **How often.** 2 of 2. splitsum-start fails too, so it is no regression.
 - **Ruled out.** With a backup after the move it passes. Untested: `--overlap 0s` should avoid it, until B is given the new token.
 
-**Open. No fix was tried,** for lack of time.
+**It stayed open in 0.7.0,** for lack of time.
 
-**Test.** The tester's case, expected to fail.
+**Fix.** [The hand-over](hand-over.md). No Leader takes a task by its own word any more.
+
+**Test.** `tests/cases/returning-leader-undoes-a-move-back`, which now moves the task that way.

@@ -1,6 +1,6 @@
 //! `splitsum key`: lists, rotates and imports the cluster's HPKE keys, and makes a collector's credential.
 
-mod tokens;
+pub(super) mod tokens;
 
 use std::path::PathBuf;
 

@@ -3,6 +3,7 @@
 
 mod apply;
 pub(super) mod filter;
+mod hand_over;
 mod manage;
 mod public_url;
 
@@ -70,6 +71,10 @@ pub(crate) enum Command {
     },
     /// As the Helper, show or change the limits within which it takes new tasks.
     Policy(PolicyArgs),
+    /// As the Helper, move a task to another Leader, or back to an earlier one.
+    ///
+    /// It makes a token that owns the buckets from an edge on. The present Leader keeps its own token for the buckets before that.
+    HandOver(hand_over::Args),
     #[command(flatten)]
     Manage(manage::Command),
 }
@@ -162,6 +167,7 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             repair(&operator, &file, Terms { floor, accept_risk, ..Terms::default() }).await
         }
         Command::Policy(args) => policy(&operator, args).await,
+        Command::HandOver(args) => hand_over::run(&operator, args).await,
         Command::Manage(command) => manage::run(&operator, command).await,
     }
 }

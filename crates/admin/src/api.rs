@@ -82,6 +82,7 @@ calls! {
     "add-task": AddTask => ();
     "import-task": ImportTask => ();
     "start-task": StartTask => ();
+    "hand-over-task": HandOverTask => ();
     "drain-members": DrainMembers => ();
     "remove-member": RemoveMember => ();
     "check-task": CheckTask => Vec<Finding>;
@@ -289,6 +290,18 @@ pub struct TaskInfo {
     /// On a Helper, whether the Leader has yet to agree to its end.
     #[serde(default)]
     pub end_pending: bool,
+    /// On a Helper, the task's last move to another Leader.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hand_over: Option<HandOverInfo>,
+}
+
+/// How a task's [hand-over](HandOverTask) stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HandOverInfo {
+    /// The edge from which the buckets are the new token's. It may be put off until the earlier Leader has answered.
+    pub at: Time,
+    /// What must happen before that token works.
+    pub awaits: Option<state::control::HandOverWait>,
 }
 
 /// Asks one node about itself. It answers without the help of any other.
@@ -490,6 +503,19 @@ pub struct StartTask {
     pub at: Time,
     /// Lets the start be put off, which expires the earlier buckets that have no result.
     pub may_expire: bool,
+}
+
+/// Has a Helper give a task's buckets from an edge on to the Leader that gets a new token.
+#[derive(Serialize, Deserialize)]
+pub struct HandOverTask {
+    /// The task's name or ID.
+    pub task: String,
+    /// The new token.
+    pub token: TokenHash,
+    /// It is rounded up to a bucket's edge. The default is the earliest that is safe.
+    pub at: Option<Time>,
+    /// Does not wait for the earlier Leader's answer.
+    pub drop_reports: bool,
 }
 
 /// Corrects the parameters of the task that has this one's ID, unless it has counted a report.

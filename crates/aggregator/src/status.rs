@@ -24,9 +24,10 @@ pub(crate) struct StatusAsk {
     pub time: Option<Time>,
     /// Its own [description](crate::test_job::describe) of the task.
     pub parameters: Vec<u8>,
-    /// Its start, unless it has ended the task. That of a task which never ran elsewhere comes only once it is in use.
+    /// Its start, unless it has ended the task. That of a task which never ran elsewhere comes only once it is in use. Only a
+    /// Helper of 0.7.0 reads it.
     pub leads_from: Option<Time>,
-    /// It awaits the Helper's confirmation, so it takes the place of any earlier Leader.
+    /// It awaits the Helper's confirmation.
     pub is_new: bool,
     /// It is about to send reports, or has sent some, so no repair of the Helper may follow.
     pub freezes: bool,
@@ -69,7 +70,9 @@ impl Remark {
     pub(crate) const ENDED_AT: Self = Self("ended_at");
     /// From a Leader for which the task has no end at the Helper: the Helper's last restore that it knows of, or else zero.
     pub(crate) const LEADS_UNDER: Self = Self("leads_under");
-    /// From a Helper: the start of a Leader that has come back, which still names an earlier one.
+    /// From a Leader: the end at the Helper that it knows of.
+    pub(crate) const ENDS_AT: Self = Self("ends_at");
+    /// From a Helper: the edge from which it has handed this Leader the task.
     pub(crate) const RESUMES_AT: Self = Self("resumes_at");
     /// From a Helper: when another Leader has taken the task over from this one.
     pub(crate) const MOVED_AT: Self = Self("moved_at");

@@ -14,7 +14,7 @@ use http::{HeaderMap, HeaderValue, header::DATE};
 use serde::{Deserialize, Serialize};
 use state::{
     TaskKey,
-    control::{ClusterMetadata, LeaderId, Phase, TaskSettings},
+    control::{ClusterMetadata, Phase, TaskSettings, Term, TokenHash},
 };
 
 /// On a request, marks a test job. On the reply, holds the Helper's [description](describe) of the task.
@@ -140,10 +140,12 @@ pub fn describe(settings: &TaskSettings) -> HeaderValue {
 }
 
 /// The headers of the Helper's reply to a test job: its description of the task, and the task's start and end.
-pub fn reply_headers(metadata: &ClusterMetadata, key: TaskKey, leader: Option<LeaderId>) -> HeaderMap {
+pub fn reply_headers(metadata: &ClusterMetadata, key: TaskKey, token: Option<TokenHash>) -> HeaderMap {
     let mut headers = HeaderMap::new();
     headers.insert(TEST_HEADER, describe(&metadata.tasks[&key].settings));
-    for (name, time) in [START_HEADER, END_HEADER].into_iter().zip(span(metadata, key, leader)) {
+    for (name, time) in
+        [START_HEADER, END_HEADER].into_iter().zip(span(metadata, key, term_of(metadata, key, token)))
+    {
         if let Some(Time(secs)) = time {
             headers.insert(name, secs.into());
         }
@@ -161,10 +163,10 @@ pub struct Description {
 }
 
 impl Description {
-    /// The task as it is for this `leader`, if that has named itself.
-    pub(crate) fn of(metadata: &ClusterMetadata, key: TaskKey, leader: Option<LeaderId>) -> Self {
+    /// The task as it is for a Leader that has this `term`.
+    pub(crate) fn of(metadata: &ClusterMetadata, key: TaskKey, term: Term) -> Self {
         let parameters = describe(&metadata.tasks[&key].settings).as_bytes().into();
-        Self { parameters, span: span(metadata, key, leader) }
+        Self { parameters, span: span(metadata, key, term) }
     }
 
     /// Compares the Helper's parameters with `settings`.
@@ -173,18 +175,25 @@ impl Description {
     }
 }
 
-/// The first timestamp of which this `leader` is to take uploads, and the first of which it is not.
-fn span(metadata: &ClusterMetadata, key: TaskKey, leader: Option<LeaderId>) -> [Option<Time>; 2] {
-    let task = &metadata.tasks[&key];
-    let withdrawn = (task.standing.phase == Phase::Withdrawn).then_some(Time(0));
-    let ends = [withdrawn, task.ends_at, task.handshake.asked_end, metadata.end_for(key, leader)];
-    [task.starts_at, ends.into_iter().flatten().min()]
+/// The last term of a Leader that is known only by its `token`.
+pub(crate) fn term_of(metadata: &ClusterMetadata, key: TaskKey, token: Option<TokenHash>) -> Term {
+    let owners = metadata.owners(key);
+    owners.term(Some(owners.of_token(token)), Time(u64::MAX))
 }
 
-/// The span for the task's present Leader, without the buckets that are lost. That Leader must hear of any change to it.
+/// The first timestamp of which a Leader with this `term` is to take uploads, and the first of which it is not.
+fn span(metadata: &ClusterMetadata, key: TaskKey, term: Term) -> [Option<Time>; 2] {
+    let task = &metadata.tasks[&key];
+    let withdrawn = (task.standing.phase == Phase::Withdrawn).then_some(Time(0));
+    let ends = [withdrawn, task.ends_at, task.handshake.asked_end, term.end];
+    [task.starts_at.max(term.first_start), ends.into_iter().flatten().min()]
+}
+
+/// The span for the task's latest Leader, without the buckets that are lost. Each Leader must hear of any change to it.
 fn digested_span(metadata: &ClusterMetadata, key: TaskKey) -> [Option<Time>; 2] {
     let task = &metadata.tasks[&key];
-    let [start, end] = span(metadata, key, task.handshake.successor.map(|it| it.id));
+    let edge = metadata.has_moved(key).then(|| metadata.owners(key).list().last().map(|it| it.from));
+    let [start, end] = span(metadata, key, Term { first_start: edge.flatten(), ..Term::default() });
     [start.max(task.handshake.restores.lost.map(|lost| task.settings.task.start_of(lost.end))), end]
 }
 

@@ -110,6 +110,10 @@ pub(crate) enum Tag {
     DoubtOwnReport = 111,
     NoteHelperConfigs = 112,
     ReadHelperConfigs = 113,
+    HandOver = 114,
+    HearOfEnd = 115,
+    ClaimTask = 116,
+    NoteEarliestStart = 117,
     RepairTask = 120,
     // 121 to 129, 147 and 148: the policy, and batches that the Leader selects.
     DemandNoise = 121,

@@ -102,14 +102,10 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         Command::RotatePeer { token: TaskToken { task, overlap }, out } => {
             let admin = operator.admin()?;
             let task = find_task(&admin, Role::Helper, &task).await?.task.id;
-            let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
-            let staging = Staging::lock(&out, Some(task)).await?;
-            staging
-                .replace(contents, async |staged| {
-                    let token = token_hash(files::read_text(staged)?.trim().as_bytes());
-                    admin.call(&rotation(overlap, Some(task), token)).await
-                })
-                .await?;
+            write_peer_token(&out, task, async |token| {
+                admin.call(&rotation(overlap, Some(task), token)).await
+            })
+            .await?;
             (out, overlap)
         }
     };
@@ -120,6 +116,18 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             print::span(overlap.as_secs())
         )
     })
+}
+
+/// Draws a token for a task's Leader, and writes it to `out` once `activate` has told the cluster of it.
+pub(crate) async fn write_peer_token(
+    out: &Path,
+    task: TaskId,
+    activate: impl AsyncFnOnce(TokenHash) -> Result<()>,
+) -> Result<()> {
+    let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
+    let activate =
+        async |staged: &Path| activate(token_hash(files::read_text(staged)?.trim().as_bytes())).await;
+    Staging::lock(out, Some(task)).await?.replace(contents, activate).await
 }
 
 fn check_key(task: &api::TaskInfo, key: &CollectorKey, file: &Path) -> Result<()> {
@@ -233,7 +241,7 @@ async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
         .await
 }
 
-async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInfo> {
+pub(crate) async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInfo> {
     let api::Cluster { role: own_role, mut tasks, .. } = admin.describe(api::TaskFilter::word(word)).await?;
     ensure!(own_role == role, "this command takes the {role}'s profile");
     let at = task_name::find(word, 0..tasks.len(), |&at| (&tasks[at].task, tasks[at].partner.as_deref()))?;

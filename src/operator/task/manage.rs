@@ -186,7 +186,7 @@ pub(crate) struct StartChoice {
 #[derive(clap::Args)]
 #[group(required = true)]
 pub(crate) struct LinkChanges {
-    /// The file that the Helper's `key rotate-peer` wrote
+    /// The file that the Helper's `key rotate-peer` or `task hand-over` wrote
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// The authority that signs the Helper's certificates

@@ -273,6 +273,18 @@ fn a_move_that_began_before_the_upgrade_is_called_off_without_a_loss() {
 }
 
 #[test]
+#[ignore = "builds the last release, and takes two minutes"]
+fn a_move_of_the_last_release_holds_and_its_leaders_can_be_handed_the_task() {
+    assert_case_passes("move-outlasts-an-upgrade", "released");
+}
+
+#[test]
+#[ignore = "builds the last release, and takes a minute"]
+fn a_task_still_moves_at_a_helper_of_the_last_release() {
+    assert_case_passes("move-outlasts-an-upgrade", "--leaders");
+}
+
+#[test]
 #[ignore = "builds the last release, and takes minutes"]
 fn a_machines_snapshot_from_before_its_upgrade_undoes_no_commit() {
     assert_case_passes("snapshot-from-before-the-upgrade", "released");

@@ -8,7 +8,7 @@
 //! 3. `gate` tells the Leader what has become of a job, or cancels it. `abandoned` warns of one that is deleted.
 //! 4. `aggregate_share` checks a batch, seals it, and encrypts its sum to the collector.
 //! 5. `keys` tells the Leader which keys were an earlier Helper's.
-//! 6. `status` tells it how the task stands here, and hears how it stands there.
+//! 6. `status` tells it how the task stands here, and hears how it stands there. `ownership` finds which buckets are that Leader's.
 //! 7. `partner` admits tasks under an agreement, and answers for many of them at once. `taskprov` admits those of other software.
 //! 8. `bundle` takes the small jobs of many tasks.
 //! 9. `rollbacks` finds with the Leader what either of them has lost.
@@ -20,6 +20,7 @@ mod bundle;
 mod gate;
 mod job_body;
 mod keys;
+mod ownership;
 mod partner;
 mod release;
 mod rollbacks;
@@ -30,7 +31,7 @@ mod taskprov;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use dap::Problem;
+use dap::{Problem, Time};
 use state::control::BatchError;
 use state::control::{LeaderId, TokenHash};
 use tokio::sync::Mutex;
@@ -107,7 +108,10 @@ impl Helper {
     ) -> Result<(), TransientError> {
         let cache = self.core.cache_with(|cache| cache.is_ready).await?;
         let awaits_move = crate::generations::awaited_successor(&self.core, &task.handshake).is_some();
-        let sender = cache.metadata.leader_behind(task.key, leader, token);
+        let sender = task.handshake.successor.and_then(|_| {
+            let owners = cache.metadata.owners(task.key);
+            owners.id(owners.sender(leader, token)?)
+        });
         let fits = |named: Generations| {
             named.fit(&task.handshake, sender, task.leader_id.0, cache.metadata.restored_at())
                 && !(awaits_move && named.are_news(&task.handshake))
@@ -133,22 +137,21 @@ impl Helper {
         leader: Option<LeaderId>,
         token: Option<TokenHash>,
     ) -> Result<Arc<KnownTask>, TransientError> {
-        let bounds = |cache: &MetadataCache| {
-            let sender = cache.metadata.leader_behind(task.key, leader, token);
-            let end = cache.metadata.end_for(task.key, sender);
-            // Other software only passes for the Leader that has come back.
-            let is_known = leader.or_else(|| cache.metadata.spender(task.key, token?)).is_some();
-            (end, cache.metadata.absence(task.key).filter(|it| is_known && end.is_none() && !it.is_empty()))
+        let cache = self.core.cache().ok_or(TransientError::Starting)?;
+        if leader.is_none() && !cache.metadata.has_moved(task.key) {
+            return Ok(task.clone());
+        }
+        let spans_in = |cache: &MetadataCache| {
+            let owners = cache.metadata.owners(task.key);
+            Some(owners.spans(owners.sender(leader, token)?))
         };
-        let (end, absence) = match bounds(&*self.core.cache().ok_or(TransientError::Starting)?) {
-            (None, None) => return Ok(task.clone()),
-            // That Leader may have just taken the task over.
-            (Some(_), _) => bounds(&*self.core.refresh().await?),
-            known => known,
+        // A Leader's buckets are taken from it minutes ahead, but it may have only just claimed more.
+        let owned = match spans_in(&cache) {
+            Some(spans) if spans.last().is_some_and(|it| it.end == Time(u64::MAX)) => spans,
+            _ => spans_in(&*self.core.refresh().await?)
+                .ok_or(TransientError::Busy("the task has yet to be handed over to this Leader"))?,
         };
-        let ends_at = task.ends_at.into_iter().chain(end).min();
-        let (absence, is_sender_in_doubt) = (absence.unwrap_or_default(), leader.is_none());
-        Ok(KnownTask { ends_at, absence, is_sender_in_doubt, ..KnownTask::clone(task) }.into())
+        Ok(KnownTask { owned: Some(owned), ..KnownTask::clone(task) }.into())
     }
 
     /// The body of the reply to the [`Inquiry`] in `body`, which has this `digest`.
@@ -173,8 +176,8 @@ impl Helper {
                 None => {
                     let cache = self.core.refresh().await?;
                     status::record_of(&cache, task.key)?;
-                    let leader = cache.metadata.leader_behind(task.key, None, token);
-                    seal(settings, name, &Description::of(&cache.metadata, task.key, leader))
+                    let term = crate::test_job::term_of(&cache.metadata, task.key, token);
+                    seal(settings, name, &Description::of(&cache.metadata, task.key, term))
                 }
             },
             Inquiry::Share(request) => {

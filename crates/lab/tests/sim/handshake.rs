@@ -1,4 +1,4 @@
-//! Tasks that the Helper must confirm, that a new Leader takes over, and that end by agreement.
+//! Tasks that the Helper must confirm, that it hands to a new Leader, and that end by agreement.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -8,7 +8,8 @@ use http::StatusCode;
 use state::{
     NodeId, TaskKey,
     control::{
-        AskForEnd, Bearer, EndTask, FixTask, Put, PutTask, ReadMetadata, RotateToken, Software, TaskSettings,
+        AskForEnd, EndTask, FixTask, HandOver, HelperLink, Put, PutTask, ReadMetadata, SetHelperLink,
+        Software, TaskSettings,
     },
 };
 use tokio::time::sleep;
@@ -323,41 +324,73 @@ fn the_leader_agrees_to_no_end_until_every_lane_has_heard_of_it() {
     });
 }
 
+/// Hands the task over from the first edge that the Helper allows, and returns that.
+async fn hand_over(sim: &Sim, task: &TaskInfo, token: &[u8], drops_reports: bool) -> Time {
+    let at = sim.helper.nodes()[0].earliest_hand_over(task.key).await.unwrap();
+    let (token, now) = (aggregator::token_hash(token), sim.helper.time());
+    sim.helper.order(&HandOver { task: task.key, token, at, drops_reports, now }).await.unwrap();
+    edge_of(sim, task)
+}
+
+fn edge_of(sim: &Sim, task: &TaskInfo) -> Time {
+    sim.helper.metadata().owners(task.key).list().last().unwrap().from
+}
+
 #[test]
 fn an_earlier_leader_finishes_its_own_buckets_and_cannot_spoil_its_successors() {
     each_new_task(async |sim, task| {
-        let (time, batch) = sim.past(task);
+        let (time, _) = sim.past(task);
         put(&sim.helper, task.settings.clone(), Software::Other, Put::Add).await;
-        let start =
-            Put::Start { at: task.dap.start_of(batch.start), may_expire: false, now: sim.leader.time() };
-        put(&sim.leader, task.leader_settings(&sim.helper), Software::Other, start).await;
-        sim.store(task, time, 4).await;
-        sleep(secs(5)).await;
-
         let earlier = ForeignLeader::new(sim, task);
-        let reports = [sim.reports(task, time.minus(60), 2), sim.reports(task, time, 1)].concat();
+        assert_eq!(earlier.aggregate(&sim.reports(task, time, 1)).await.0, [Ok(())]);
+        let start = Put::Start { at: time, may_expire: false, now: sim.leader.time() };
+        put(&sim.leader, task.leader_settings(&sim.helper), Software::Other, start).await;
+        assert_unconfirmed(sim, task, "task hand-over").await;
+
+        let edge = hand_over(sim, task, b"second", true).await;
+        let link = task.leader_settings(&sim.helper).helper.unwrap();
+        let link = HelperLink { token: Secret::new(b"second".to_vec()), ..link };
+        sim.leader.order(&SetHelperLink { task: task.key, link }).await.unwrap();
+        sleep(secs(edge.0 - sim.leader.time().0)).await;
+        assert!(!is_stored(sim, task, edge.minus(1)).await);
+        sim.store(task, edge, 4).await;
+        let reports = [sim.reports(task, edge.minus(1), 2), sim.reports(task, edge, 1)].concat();
         let (verdicts, kept) = earlier.aggregate(&reports).await;
         assert_eq!(verdicts, [Ok(()), Ok(()), Err(Reason::TaskExpired)]);
         assert_eq!(
             earlier.totals(Interval::of(reports[0].bucket()), &kept).await,
             Ok(earlier.truth(&reports[..2]))
         );
-        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        assert_eq!(sim.collect(task, Interval::of(reports[2].bucket())).await.unwrap().count, 4);
 
         // Only a new token lets the task move again, also at a node that has yet to hear of it.
         let reads = sim.helper.hold_from::<ReadMetadata>(Leg::Request, NodeId(3));
-        let (token, now) = (aggregator::token_hash(b"next"), sim.helper.time());
-        sim.helper
-            .order(&RotateToken { bearer: Bearer::Task(task.key), token, now, overlap_secs: 3600 })
-            .await
-            .unwrap();
-        let [with_old_token, mut job] =
-            [(); 2].map(|()| earlier.job(&sim.reports(task, sim.leader.time(), 1)));
-        job.request.headers_mut().insert("authorization", "Bearer next".parse().unwrap());
+        let edge = hand_over(sim, task, b"third", false).await;
+        sleep(secs(edge.0 - sim.leader.time().0)).await;
+        assert!(!is_stored(sim, task, edge).await);
+        let [with_old_token, mut job] = [(); 2].map(|()| earlier.job(&sim.reports(task, edge, 1)));
+        job.request.headers_mut().insert("authorization", "Bearer third".parse().unwrap());
         sim.helper.serve(NodeId(3), job.request.clone()).await;
         drop(reads);
         assert_eq!(earlier.verdicts(&job).await, [Ok(())]);
         assert_eq!(earlier.verdicts(&with_old_token).await, [Err(Reason::TaskExpired)]);
+    });
+}
+
+#[test]
+fn a_leader_that_hears_late_of_a_hand_over_keeps_every_bucket_that_it_has_acknowledged_a_report_of() {
+    each_draft(async |sim, task| {
+        assert_that_it_counts(sim, task).await;
+        sim.wire.proxy(|_| Act::Unreachable);
+        let asked = hand_over(sim, task, b"second", false).await;
+        sleep(secs(asked.0 - sim.leader.time().0)).await;
+        let ahead = sim.leader.time().plus(290);
+        sim.store(task, ahead, 4).await;
+        sim.heal();
+        until("the edge is put off", async || edge_of(sim, task) > ahead).await;
+        sleep(secs(edge_of(sim, task).0 - sim.leader.time().0)).await;
+        assert!(!is_stored(sim, task, edge_of(sim, task)).await);
+        assert_eq!(sim.collect(task, Interval::of(task.dap.bucket_of(ahead))).await.unwrap().count, 4);
     });
 }
 

@@ -147,7 +147,7 @@ fn check_end(helpers: Time, own: Option<Time>, now: Time) -> Result<String> {
 }
 
 fn check_move(at: Time, own_end: Option<Time>, now: Time) -> Result<String> {
-    const WAY_BACK: &str = "To move it back, link a new token from the Helper's `splitsum key rotate-peer`";
+    const WAY_BACK: &str = "To move it back, link a new token from the Helper's `splitsum task hand-over`";
     match at.minus(now.0).0 {
         0 => bail!("another Leader has taken the task over, so uploads are refused. {WAY_BACK}"),
         _ if own_end.is_some_and(|own| own <= at) => {

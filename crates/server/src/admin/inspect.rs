@@ -98,7 +98,7 @@ impl Session<'_> {
         );
         let (given, more) = wanted.split_at(page_len(&wanted, filter.limit));
         let pages = std::iter::successors(Some(more), |rest| Some(&rest[page_len(rest, filter.limit)..]));
-        let tasks = given.iter().map(|(_, record)| api::TaskInfo {
+        let tasks = given.iter().map(|&(&key, record)| api::TaskInfo {
             task: record.settings.task.clone(),
             fingerprint: fingerprint(&record.settings),
             collector: Some(record.settings.collector.clone()),
@@ -114,6 +114,11 @@ impl Session<'_> {
             end_pending: record.handshake.asked_end.is_some_and(|asked| {
                 !record.handshake.is_end_agreed
                     && record.ends_at.is_none_or(|own| asked < own && Some(own) > self.node.now())
+            }),
+            hand_over: metadata.has_moved(key).then(|| {
+                let owners = metadata.owners(key);
+                let last = owners.list().len() - 1;
+                api::HandOverInfo { at: owners.list()[last].from, awaits: owners.wait(last) }
             }),
             keep_results_secs: record.keep_results_secs,
             paused: record.standing.is_paused,

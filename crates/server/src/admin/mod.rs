@@ -276,6 +276,7 @@ impl<'a> Session<'a> {
             api::ImportTask::NAME => answer(body, |call| self.import_task(call)).await,
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
             api::StartTask::NAME => answer(body, |call| self.start_task(call)).await,
+            api::HandOverTask::NAME => answer(body, |call| self.hand_over_task(call)).await,
             api::DrainMembers::NAME => answer(body, |call| self.drain(call)).await,
             api::RemoveMember::NAME => answer(body, |call| self.remove(call)).await,
             api::PauseTask::NAME => answer(body, |call| self.pause_task(call)).await,

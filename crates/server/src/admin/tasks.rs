@@ -308,6 +308,30 @@ impl Session<'_> {
         if may_expire { self.spread_start(task).await } else { Ok(()) }
     }
 
+    pub(super) async fn hand_over_task(&self, call: api::HandOverTask) -> Outcome<()> {
+        let api::HandOverTask { task, token, at, drop_reports: drops_reports } = call;
+        let (task, record) = self.task(&task)?;
+        control::Declined::unless(self.cache.role() == Role::Helper, "only the Helper hands a task over")?;
+        control::Declined::unless(
+            self.node.can(Capability::Format8),
+            "a hand-over needs format 8: finish the cluster's upgrade",
+        )?;
+        let now = self.undisputed_time().await?;
+        self.check_no_step()?;
+        let earliest = self.node.earliest_hand_over(task).await?;
+        let dap = &record.settings.task;
+        let edge = |time: Time| dap.start_of(dap.bucket_of(time.minus(1)).next());
+        control::Declined::unless(
+            at.is_none_or(|at| edge(at) >= earliest),
+            format_args!(
+                "--at: the present Leader may have reports of that bucket. The earliest edge is {}",
+                edge(earliest).0
+            ),
+        )?;
+        let at = at.unwrap_or(earliest);
+        Ok(self.propose_as_admin(&control::HandOver { task, token, at, drops_reports, now }).await??)
+    }
+
     /// Fails unless every lane has heard of the buckets that a start has expired.
     async fn spread_start(&self, task: TaskKey) -> Outcome<()> {
         let cause = "the start is set, but a lane has not heard so, and may still take uploads from before it: mend \

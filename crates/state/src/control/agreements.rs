@@ -367,6 +367,7 @@ impl Founded {
         self.exposed_copies.remove(&key);
         let metadata = self.change_metadata();
         metadata.partners.remove(&key);
+        metadata.ownerships.leaders.remove(&key);
         metadata.grants.retain(|_, grant| grant.partner != Some(key));
         if metadata.identity.role == Role::Helper {
             metadata.lapsing.retain(|(of, _), _| *of != bearer);

@@ -46,7 +46,7 @@ pub struct Backups {
 pub struct Coverage {
     /// Cluster time.
     pub at: Time,
-    version: u64,
+    pub(super) version: u64,
     next_task: TaskKey,
     deleted_tasks: usize,
     last_partner: Option<PartnerKey>,

@@ -159,6 +159,8 @@ impl Founded {
             .for_each(drop);
         self.batches.dissolve_where(task, |_| true);
         self.batches.jobs.remove(&task);
+        self.metadata.ownerships.moved.remove(&task);
+        self.metadata.ownerships.earliest_starts.remove(&task);
         // The dates of its selected batches stay, for the bill.
         self.selections.entry(task).and_modify(|it| it.forget_jobs());
         self.ages.forget(task);

@@ -312,6 +312,7 @@ impl Founded {
         (metadata.placement, metadata.admin_tokens) = (new.placement, new.admin_tokens);
         let backed_up_at = metadata.backups.latest.take().map(|it| it.at).unwrap_or_default();
         metadata.backups.key_awaits_backup = false;
+        metadata.ownerships.note_restore();
         metadata.backups.may_have_others = true;
         metadata.losses.first_era = era;
         metadata.losses.restored = Some(Restored { backed_up_at, lost_at, at: None });

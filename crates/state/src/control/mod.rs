@@ -37,6 +37,7 @@ mod open_sums;
 mod outdating;
 mod overlap;
 mod own_reports;
+mod ownership;
 mod partners;
 mod placement;
 mod policy;
@@ -53,6 +54,7 @@ mod start;
 mod succession;
 mod sweep;
 mod table;
+mod takeover;
 mod task_table;
 mod tasks;
 mod timeline;
@@ -117,6 +119,7 @@ pub use self::{
         KeepMembers, KeyPin, Member, Remove, RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
     },
     own_reports::{DoubtOwnReport, DoubtedReport, NoteOwnReport, OwnReport, ReadOwnReport},
+    ownership::{ClaimTask, HandOver, HandOverWait, HearOfEnd, NoteEarliestStart, Owners, Ownership, Term},
     partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
     placement::{
         Arrange, ArrangeAroundControl, Copies, Group, Placement, ReturnOrder, SetCopies, Settled, Stage,
@@ -138,11 +141,9 @@ pub use self::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
     },
     start::{ImportTask, Start, StartTask},
-    succession::{
-        Departure, HearOutgoingRestore, LeaderId, NoteDeparture, NoteSuccessor, ResumeTask, Successor,
-        TakeOverByToken, TakeOverLate,
-    },
+    succession::{Departure, HearOutgoingRestore, LeaderId, NoteDeparture, ResumeTask, Successor},
     table::{Changes, Checksum, Followed, Indexes, Table},
+    takeover::{NoteSuccessor, TakeOverByToken, TakeOverLate},
     task_table::{TaskIndexes, Tasks},
     tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
     timeline::{EarlyEpochs, Recollection, Testimony, Timeline},
@@ -185,6 +186,7 @@ const HANDLERS: &[Handler] = &[
     helper_keys::HANDLER,
     incomplete::HANDLER,
     own_reports::HANDLER,
+    ownership::HANDLER,
     keys::HANDLER,
     launches::HANDLER,
     losses::HANDLER,
@@ -201,6 +203,7 @@ const HANDLERS: &[Handler] = &[
     standing::HANDLER,
     start::HANDLER,
     succession::HANDLER,
+    takeover::HANDLER,
     tasks::HANDLER,
     tokens::HANDLER,
     tries::HANDLER,
@@ -343,6 +346,8 @@ pub struct ClusterMetadata {
     pub(crate) suspended_tokens: BTreeSet<TokenHash>,
     /// The last task that another group has [shown](SkipNumbers) to have been forgotten.
     pub(crate) last_forgotten_task: Option<TaskKey>,
+    /// Which Leader owns which of each task's buckets, from format 8 on.
+    pub(crate) ownerships: ownership::Ownerships,
 }
 
 /// Control's state machine. It is empty until the cluster is founded.
@@ -593,6 +598,7 @@ impl ClusterMetadata {
             format_8_began_by: None,
             suspended_tokens: BTreeSet::new(),
             last_forgotten_task: None,
+            ownerships: Default::default(),
         }
     }
 }

@@ -144,6 +144,11 @@ impl Founded {
         let now = self.no_earlier_than_watermark(now);
         let to = round_up(&settings.task, at, now)?;
         let (key, is_new) = self.find_or_import_task(settings, now)?;
+        if let Some(Time(edge)) = self.metadata.earliest_start(key).filter(|&edge| to < edge) {
+            return Err(Declined(format!(
+                "the Helper has handed this Leader the task from the time {edge} on, and earlier buckets are another's"
+            )));
+        }
         // After a loss, the operator repeats the commands that control lacks, with the starts that were right at first.
         let to = to.max(self.metadata.tasks[&key].handshake.restores.earliest_start.unwrap_or_default());
         if !is_new && to > self.metadata.tasks[&key].starts_at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE) {
@@ -276,7 +281,7 @@ fn has_begun(record: &TaskRecord, now: Time) -> bool {
 }
 
 /// The start that `time` stands for, unless that is too far ahead.
-fn round_up(task: &Task, time: Time, now: Time) -> Result<Time, Declined> {
+pub(super) fn round_up(task: &Task, time: Time, now: Time) -> Result<Time, Declined> {
     let is_edge = task.start_of(task.bucket_of(time)) == time;
     let edge = if is_edge { time } else { edge_after(task, time) };
     if edge > edge_after(task, now).plus(MAX_DAYS_AHEAD * 86_400) {
@@ -286,6 +291,6 @@ fn round_up(task: &Task, time: Time, now: Time) -> Result<Time, Declined> {
 }
 
 /// The first edge between buckets that is later than `time`.
-fn edge_after(task: &Task, time: Time) -> Time {
+pub(super) fn edge_after(task: &Task, time: Time) -> Time {
     task.start_of(task.bucket_of(time).next())
 }

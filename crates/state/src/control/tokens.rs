@@ -13,7 +13,7 @@ use super::{ClusterMetadata, Declined, Founded, PartnerKey, TaskRecord, TokenHas
 use crate::{Capability, Format, TaskKey, message::requests};
 
 /// The most tokens of one bearer that may overlap.
-const MAX_TOKENS: usize = 16;
+pub(super) const MAX_TOKENS: usize = 16;
 
 requests! {
     Command RotateToken => Result<(), Declined>;

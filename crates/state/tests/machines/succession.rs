@@ -1,4 +1,4 @@
-//! A task that moves between Leaders, as its Helper sees it.
+//! A task that moves between Leaders, as its Helper sees it: by a hand-over, and as format 7 recorded it.
 
 use dap::{Bucket, Interval, Role, Time};
 use splitsum_state::{
@@ -13,6 +13,7 @@ use crate::fixture::*;
 const FIRST: LeaderId = LeaderId([1; 8]);
 const SECOND: LeaderId = LeaderId([2; 8]);
 const THIRD: LeaderId = LeaderId([3; 8]);
+const NEVER: Time = Time(u64::MAX);
 
 fn hour(number: u64) -> Time {
     Time((BUCKET.0 + number) * 3600)
@@ -51,12 +52,166 @@ fn ends(control: &Control) -> [Option<Time>; 3] {
     [FIRST, SECOND, THIRD].map(|leader| metadata(control).end_for(TASK, Some(leader)))
 }
 
+/// The times whose reports count in a job that has this name and token, unless it must wait.
+fn spans(control: &Control, named: Option<LeaderId>, token: Option<TokenHash>) -> Option<Vec<(Time, Time)>> {
+    let metadata = metadata(control);
+    let owners = metadata.owners(TASK);
+    Some(owners.spans(owners.sender(named, token)?).iter().map(|it| (it.start, it.end)).collect())
+}
+
+fn needs_name(control: &Control, leader: LeaderId) -> bool {
+    let metadata = metadata(control);
+    let owners = metadata.owners(TASK);
+    owners.needs_name(owners.sender(Some(leader), None))
+}
+
+fn term(control: &Control, leader: LeaderId, now: Time) -> Term {
+    let metadata = metadata(control);
+    let owners = metadata.owners(TASK);
+    owners.term(owners.sender(Some(leader), None), now)
+}
+
+/// A Helper whose task the first Leader has claimed, and that Leader's token.
+fn claimed() -> (Control, TokenHash) {
+    let mut control = control(Role::Helper, 1);
+    raise(&mut control, Format::LATEST);
+    let token = rotate(&mut control, 1, 0);
+    claim(&mut control, FIRST, token);
+    (control, token)
+}
+
+fn claim(control: &mut Control, leader: LeaderId, token: TokenHash) {
+    control.run(&ClaimTask { task: TASK, leader, token: Some(token) });
+}
+
+fn hand_over(
+    control: &mut Control,
+    token: u8,
+    edge: u64,
+    drops_reports: bool,
+) -> Result<TokenHash, Declined> {
+    let token = TokenHash([token; 32]);
+    control.run(&HandOver { task: TASK, token, at: hour(edge), drops_reports, now: NOW }).map(|()| token)
+}
+
+fn answer(control: &mut Control, leader: LeaderId, end: u64, latest: Time) {
+    control.run(&HearOfEnd { task: TASK, leader, end: hour(end), latest });
+}
+
+#[test]
+fn a_token_has_only_its_own_buckets_and_only_its_first_leader() {
+    let (mut control, first) = claimed();
+    claim(&mut control, SECOND, first);
+    assert_eq!(spans(&control, Some(SECOND), Some(first)), None);
+    let second = hand_over(&mut control, 2, 3, true).unwrap();
+    assert_eq!(hand_over(&mut control, 2, 4, true), Ok(second));
+    assert_eq!(spans(&control, None, Some(first)), Some(vec![(Time(0), hour(3))]));
+    assert_eq!(spans(&control, None, Some(second)), Some(vec![(hour(3), NEVER)]));
+    for leader in [SECOND, THIRD, FIRST] {
+        claim(&mut control, leader, second);
+    }
+    assert_eq!(spans(&control, Some(THIRD), Some(second)), None);
+    assert_eq!(spans(&control, Some(FIRST), Some(second)), Some(vec![(Time(0), hour(3))]));
+    let rotated = rotate(&mut control, 3, 0);
+    assert_eq!(spans(&control, None, Some(rotated)), Some(vec![(hour(3), NEVER)]));
+    assert_eq!([FIRST, SECOND].map(|it| needs_name(&control, it)), [true, false]);
+}
+
+#[test]
+fn a_hand_over_waits_for_the_earlier_leader_and_is_put_off_by_a_late_answer() {
+    let (mut control, first) = claimed();
+    let second = hand_over(&mut control, 2, 3, false).unwrap();
+    answer(&mut control, SECOND, 3, NOW);
+    answer(&mut control, FIRST, 4, NOW);
+    claim(&mut control, SECOND, second);
+    assert_eq!(spans(&control, None, Some(first)), Some(vec![(Time(0), NEVER)]));
+    assert_eq!([None, Some(SECOND)].map(|named| spans(&control, named, Some(second))), [None, None]);
+    assert_eq!(term(&control, FIRST, NOW).end, Some(hour(3)));
+    answer(&mut control, FIRST, 3, hour(5));
+    answer(&mut control, FIRST, 3, hour(8));
+    assert_eq!(spans(&control, None, Some(first)), Some(vec![(Time(0), hour(6))]));
+    assert_eq!(spans(&control, None, Some(second)), Some(vec![(hour(6), NEVER)]));
+}
+
+#[test]
+fn a_hand_over_that_was_never_answered_is_replaced_with_its_token() {
+    let (mut control, first) = claimed();
+    hand_over(&mut control, 2, 3, false).unwrap();
+    let third = hand_over(&mut control, 3, 5, true).unwrap();
+    assert_eq!(metadata(&control).tokens(Bearer::Task(TASK)), [first, third]);
+    assert_eq!(spans(&control, None, Some(first)), Some(vec![(Time(0), hour(5))]));
+}
+
+#[test]
+fn a_leader_that_cannot_be_asked_loses_a_task_only_by_the_operators_word() {
+    let (mut control, _) = claimed();
+    hand_over(&mut control, 2, 3, true).unwrap();
+    assert!(hand_over(&mut control, 3, 5, false).unwrap_err().0.contains("--drop-reports"));
+}
+
+#[test]
+fn a_move_that_is_brought_forward_waits_for_both_leaders_and_one_that_is_called_off_leaves_no_gap() {
+    let (mut control, _) = claimed();
+    let second = hand_over(&mut control, 2, 9, true).unwrap();
+    claim(&mut control, SECOND, second);
+    let third = hand_over(&mut control, 3, 3, false).unwrap();
+    for leader in [FIRST, SECOND] {
+        assert_eq!(spans(&control, None, Some(third)), None);
+        answer(&mut control, leader, 3, NOW);
+    }
+    claim(&mut control, FIRST, third);
+    assert_eq!([FIRST, SECOND].map(|it| term(&control, it, NOW).end), [None, Some(Time(0))]);
+    assert_eq!(term(&control, FIRST, NOW), Term::default());
+    assert_eq!(metadata(&control).tasks[&TASK].handshake.successor, None);
+}
+
+#[test]
+fn a_leader_that_is_to_come_back_is_told_one_stretch_at_a_time() {
+    let (mut control, _) = claimed();
+    for (leader, number) in [(SECOND, 3), (FIRST, 5)] {
+        let token = hand_over(&mut control, number, number.into(), true).unwrap();
+        claim(&mut control, leader, token);
+    }
+    assert_eq!(term(&control, FIRST, NOW), Term { end: Some(hour(3)), ..Term::default() });
+    assert_eq!(term(&control, FIRST, hour(3)), Term { start: Some(hour(5)), ..Term::default() });
+    assert_eq!(ends(&control)[..2], [None, Some(hour(5))]);
+}
+
+#[test]
+fn a_token_works_only_once_a_backup_holds_its_hand_over() {
+    let (mut control, _) = claimed();
+    control.run(&NoteBackup::Begun { allow_early: Vec::new() }).unwrap();
+    let snapshot = |control: &Control| control.ask(&ReadSnapshot { now: NOW }).unwrap().0;
+    let token = hand_over(&mut control, 2, 3, false).unwrap();
+    let before_answer = snapshot(&control);
+    control.run_at(2, &HearOfEnd { task: TASK, leader: FIRST, end: hour(3), latest: NOW });
+    control.run_at(3, &NoteBackup::Written(before_answer)).unwrap();
+    assert_eq!(spans(&control, None, Some(token)), None);
+    assert!(control.ask(&IsBackupOutdated));
+    let after = snapshot(&control);
+    control.run_at(4, &NoteBackup::Written(after)).unwrap();
+    assert_eq!(spans(&control, None, Some(token)), Some(vec![(hour(3), NEVER)]));
+}
+
+#[test]
+fn a_move_of_format_7_outlasts_a_hand_over() {
+    let (mut control, shared) = (moved(), Some(TokenHash([1; 32])));
+    let third = hand_over(&mut control, 2, 5, false).unwrap();
+    answer(&mut control, SECOND, 5, NOW);
+    rotate(&mut control, 3, 86_400);
+    for named in [None, Some(FIRST)] {
+        assert_eq!(spans(&control, named, shared), Some(vec![(Time(0), hour(1))]));
+    }
+    assert_eq!(spans(&control, Some(SECOND), shared), Some(vec![(hour(1), hour(5))]));
+    assert_eq!(spans(&control, None, Some(third)), Some(vec![(hour(5), NEVER)]));
+}
+
 #[test]
 fn a_second_move_lets_the_first_leader_into_no_bucket_and_nor_does_calling_it_off() {
     let mut control = moved();
     import(&mut control, THIRD, 9);
     assert_eq!(ends(&control), [Some(hour(1)), Some(hour(9)), None]);
-    assert!(metadata(&control).is_overtaken(TASK, SECOND, Some(hour(1))));
+    assert_eq!(spans(&control, Some(SECOND), None), Some(vec![(hour(1), hour(9))]));
     control.run(&NoteSuccessor(TASK, None));
     assert_eq!(ends(&control), [Some(hour(1)), None, Some(hour(1))]);
 }
@@ -68,7 +223,7 @@ fn a_leader_that_comes_back_has_none_of_the_others_buckets_whatever_the_overlap(
         let token = rotate(&mut control, 2, overlap_secs);
         show(&mut control, FIRST, token, 5);
         assert_eq!(ends(&control)[..2], [None, Some(hour(5))]);
-        assert_eq!(metadata(&control).absence(TASK), Some(hour(1)..hour(5)));
+        assert_eq!(spans(&control, Some(FIRST), None), Some(vec![(Time(0), hour(1)), (hour(5), NEVER)]));
     }
 }
 
@@ -78,7 +233,7 @@ fn a_leader_that_never_left_misses_no_bucket() {
     let token = rotate(&mut control, 2, 0);
     show(&mut control, FIRST, token, 1);
     assert_eq!(ends(&control)[..2], [None, Some(Time(0))]);
-    assert!(metadata(&control).absence(TASK).unwrap().is_empty());
+    assert_eq!(spans(&control, Some(FIRST), None), Some(vec![(Time(0), NEVER)]));
 }
 
 #[test]
@@ -93,7 +248,7 @@ fn of_two_leaders_with_the_new_token_the_first_to_show_it_leads() {
         let newer = rotate(&mut control, 3, 86_400);
         show(&mut control, late, newer, 6);
         assert_eq!(metadata(&control).end_for(TASK, Some(early)), Some(hour(6)));
-        assert_eq!(metadata(&control).leader_behind(TASK, None, Some(token)), Some(early));
+        assert_eq!(spans(&control, None, Some(token)), spans(&control, Some(early), None));
     }
 }
 
@@ -102,9 +257,9 @@ fn a_successor_names_itself_until_every_token_stands_for_it() {
     let mut control = moved();
     let token = rotate(&mut control, 2, 86_400);
     show(&mut control, SECOND, token, 5);
-    assert!(metadata(&control).needs_name(TASK, SECOND));
+    assert!(needs_name(&control, SECOND));
     rotate(&mut control, 2, 0);
-    assert!(!metadata(&control).needs_name(TASK, SECOND));
+    assert!(!needs_name(&control, SECOND));
 }
 
 #[test]

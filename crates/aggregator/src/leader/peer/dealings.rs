@@ -30,6 +30,8 @@ pub(super) struct Circumstances {
     pub is_splitsum: bool,
     pub repairs: u32,
     pub starts_at: Option<Time>,
+    /// A splitsum Helper that hands the task over waits to hear that its end is known here.
+    pub helper_ends_at: Option<Time>,
     /// The Leader's lanes have been told to take no more uploads.
     pub has_ended: bool,
 }

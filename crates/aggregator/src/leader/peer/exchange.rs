@@ -5,8 +5,8 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         ClusterMetadata, Departure, Handshake, HearGeneration, HearOfLoss, HearOfPast, LeaderId,
-        NoteDeparture, NoteDifference, NoteHelperEnd, NoteHelperVouches, NoteNamed, NoteTest, Phase,
-        ResumeTask, Standing, StartTask, TaskRecord, TaskSettings, TokenHash,
+        NoteDeparture, NoteDifference, NoteEarliestStart, NoteHelperEnd, NoteHelperVouches, NoteNamed,
+        NoteTest, Phase, ResumeTask, Standing, StartTask, TaskRecord, TaskSettings, TokenHash,
     },
     format,
 };
@@ -144,6 +144,7 @@ impl<'a> From<&'a TaskRecord> for Held<'a> {
 pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: News) -> StatusAsk {
     let mut parameters = test_job::describe(task.settings).as_bytes().into();
     Remark::ENDED_AT.add(&mut parameters, task.ended_at);
+    Remark::ENDS_AT.add(&mut parameters, task.helper_ends_at);
     let known_restore = task.handshake.restores.partners.map(|it| it.since).unwrap_or_default();
     Remark::LEADS_UNDER.add(&mut parameters, task.helper_ends_at.is_none().then_some(known_restore));
     let is_new = task.handshake.awaits_helper && task.ended_at.is_none();
@@ -252,6 +253,12 @@ pub(super) async fn record(
     // The name and the start come first, since a lifted end lets uploads in, and a restore that is heard lets jobs go on.
     if let Some(status) = finding.status.filter(|status| status.names_leader != handshake.is_named) {
         core.propose_idempotent(GroupId::CONTROL, &NoteNamed(task, status.names_leader)).await?;
+    }
+    if finding.status.is_some()
+        && core.can(Capability::Format8)
+        && core.cache().is_some_and(|cache| cache.metadata.earliest_start(task) != finding.resumes_at)
+    {
+        core.propose_idempotent(GroupId::CONTROL, &NoteEarliestStart(task, finding.resumes_at)).await?;
     }
     if let Some(at) =
         finding.resumes_at.filter(|&at| Some(at) > starts_at && core.can(Capability::LossesByTask))

@@ -46,7 +46,7 @@ pub struct Finding {
     pub span: Option<[Option<Time>; 2]>,
     /// What else it has said, if it has proved to be splitsum.
     pub(crate) status: Option<Status>,
-    /// The start that it has given to this Leader, which has come back to the task.
+    /// The edge from which it has handed this Leader the task.
     pub(crate) resumes_at: Option<Time>,
     /// When another Leader has taken the task over, if the Helper has said that one has.
     pub moved_at: Option<Time>,

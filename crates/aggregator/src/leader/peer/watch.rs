@@ -220,6 +220,7 @@ impl Watcher {
                 is_splitsum: task.partner.is_splitsum(),
                 repairs: task.standing.repairs,
                 starts_at: task.starts_at,
+                helper_ends_at: task.helper_ends_at.filter(|_| task.partner.is_splitsum()),
                 has_ended: task.closed.has_ended(),
             };
             let mut watched = match earlier.remove(&task.key) {

@@ -343,8 +343,7 @@ impl DapEndpoint {
             let mut reply = created(AggregationJobs::answer_test(task, &body.bytes).map_err(refusal)?);
             let cache = self.node.cache_with(|_| true).await?;
             let key = find_task(&cache, task.dap().draft, task.dap().id)?.key;
-            let leader = cache.metadata.leader_behind(key, None, agreed_token(headers));
-            reply.headers_mut().extend(test_job::reply_headers(&cache.metadata, key, leader));
+            reply.headers_mut().extend(test_job::reply_headers(&cache.metadata, key, agreed_token(headers)));
             return Ok(self.with_receipt(task, digest, self.with_cluster_time(reply, leader_time)));
         }
         let (leader, token) = (named_leader(headers), agreed_token(headers));

@@ -1,0 +1,141 @@
+//! Finds out which of a task's buckets a Leader [owns](state::control::Ownership), as it makes a status exchange.
+
+use dap::Time;
+use futures::future::try_join_all;
+use state::{
+    Capability, GroupId, TaskKey,
+    aggregates::ReadLedger,
+    control::{ClaimTask, HandOverWait, HearOfEnd, Phase, TaskSettings, TokenHash},
+};
+
+use super::status::{is_same_task, record_of};
+use crate::{
+    core::{Core, metadata::MetadataCache},
+    error::TransientError,
+    status::{Remark, StatusAsk},
+};
+
+/// How long an earlier Leader's nodes have to hear of its end from their control, and the Helper's of the hand-over from theirs.
+const SPREAD_SECS: u64 = 30;
+/// How long that Leader has to answer a hand-over, before its edge is put off.
+const ANSWER_SECS: u64 = 30;
+
+const TOKEN_IS_USED: &str = "another Leader has the task with this token: the Helper's operator must run `splitsum task \
+                             hand-over`, and this Leader's must link the new token";
+const AGREEMENT_IS_USED: &str = "another Leader has the task under this agreement";
+
+impl Core {
+    /// The earliest time from which a hand-over may give the task to another Leader. No report that has counted is as late, and nor
+    /// is one that any Leader takes before it can have heard.
+    pub async fn earliest_hand_over(&self, task: TaskKey) -> Result<Time, TransientError> {
+        let cache = self.refresh().await?;
+        let dap = &record_of(&cache, task)?.settings.task;
+        // Selected batches share no sums.
+        let counted = last_counted(self, &cache, task).await?.filter(|_| !dap.is_leader_selected());
+        let ahead = self.time_bounds()?.latest.plus(TaskSettings::MAX_LEAD_SECS + SPREAD_SECS + ANSWER_SECS);
+        Ok(counted.map_or(ahead, |bucket| ahead.max(dap.start_of(bucket.next()))))
+    }
+}
+
+/// The task's last bucket that has a counted report.
+async fn last_counted(
+    core: &Core,
+    cache: &MetadataCache,
+    task: TaskKey,
+) -> Result<Option<dap::Bucket>, TransientError> {
+    let query = ReadLedger { task };
+    let ledgers = try_join_all(cache.shards()?.iter().map(|&shard| core.read(shard, &query))).await?;
+    Ok(ledgers.iter().flatten().filter(|(_, counts)| counts.aggregated > 0).map(|&(bucket, _)| bucket).max())
+}
+
+/// Why a Leader that awaits confirmation does not get it, if it owns no bucket. It then acknowledges no upload.
+pub(super) async fn refusal(
+    core: &Core,
+    cache: &MetadataCache,
+    task: TaskKey,
+    token: Option<TokenHash>,
+    ask: &StatusAsk,
+) -> Result<Option<&'static str>, TransientError> {
+    let (metadata, record) = (&cache.metadata, record_of(cache, task)?);
+    let (owners, has_moved) = (metadata.owners(task), metadata.has_moved(task));
+    if !ask.is_new || !has_moved && metadata.partners_leader(task) == Some(ask.leader) {
+        return Ok(None);
+    }
+    let is_in_use = record.standing.phase != Phase::Unused;
+    if record.partner.has_agreement() && !has_moved {
+        return Ok((is_in_use && metadata.partners_leader(task).is_some()).then_some(AGREEMENT_IS_USED));
+    }
+    let is_owner = match owners.sender(Some(ask.leader), token) {
+        None => false,
+        Some(0) if owners.list()[0].leader.is_none() && has_moved => false,
+        // Nobody has claimed the task, as when other software leads it. A Leader that was restored may have counted the reports.
+        Some(0) if owners.list()[0].leader.is_none() && is_in_use => {
+            let is_restored = ask.freezes || ask.blank.is_some();
+            metadata.partners[&record.partner].is_splitsum()
+                && (is_restored || last_counted(core, cache, task).await?.is_none())
+        }
+        Some(place) => !owners.spans(place).is_empty(),
+    };
+    Ok((!is_owner).then(|| match owners.wait(owners.of_token(token)) {
+        Some(HandOverWait::EarlierLeader) => "the task's hand-over waits for the earlier Leader's answer",
+        Some(HandOverWait::Backup) => "the task's hand-over waits until a backup of the Helper holds it",
+        None => TOKEN_IS_USED,
+    }))
+}
+
+/// Records a Leader's claim, and its answer to a hand-over. Returns whether that has changed anything.
+pub(super) async fn note(
+    core: &Core,
+    cache: &MetadataCache,
+    task: TaskKey,
+    token: Option<TokenHash>,
+    ask: &StatusAsk,
+) -> Result<bool, TransientError> {
+    let (metadata, record, leader) = (&cache.metadata, record_of(cache, task)?, ask.leader);
+    if !core.can(Capability::Format8) || metadata.is_restore_undated() {
+        return Ok(false);
+    }
+    let (owners, end) = (metadata.owners(task), known_end(ask));
+    let claims = match owners.claimable(leader, token) {
+        None => false,
+        Some(0) if metadata.has_moved(task) => true,
+        // A Leader that knows of an end may have left the task, unknown to this Helper's backup.
+        Some(0) => match metadata.partners_leader(task) {
+            None => ask.is_new || end.is_none(),
+            Some(other) => ask.is_new && other != leader,
+        },
+        // After a restore, both Leaders may be given one rotated token. Only the hand-over's own brings an earlier one back.
+        Some(place) => {
+            let is_handed = token.is_some_and(|it| owners.list()[place].tokens.contains(&it));
+            end.is_none() || is_handed && Remark::ENDED_AT.read(&ask.parameters).is_none()
+        }
+    } && is_same_task(&record.settings, ask);
+    let answer = end.filter(|_| owners.awaits(leader) && !core.clock.is_stepping());
+    let answer = answer.filter(|&end| owners.list().last().is_some_and(|it| end <= it.from));
+    if !claims && answer.is_none() {
+        return Ok(false);
+    }
+    let _turn = core.partners_in_control.take(record.owner()).await;
+    if claims {
+        core.propose_idempotent(GroupId::CONTROL, &ClaimTask { task, leader, token }).await?;
+    }
+    if let Some(end) = answer {
+        let own = core.time_bounds()?.latest;
+        // Its clocks may be a little ahead.
+        let now = ask.time.map_or(own, |its| its.clamp(own, own.plus(TaskSettings::MAX_LEAD_SECS)));
+        let latest = now.plus(TaskSettings::MAX_LEAD_SECS + SPREAD_SECS);
+        core.propose_idempotent(GroupId::CONTROL, &HearOfEnd { task, leader, end, latest }).await?;
+    }
+    Ok(true)
+}
+
+/// The time from which the Leader takes no more uploads. Zero stands for one that has ended the task, and for one of 0.7.0, which
+/// says only that it has heard of an end.
+fn known_end(ask: &StatusAsk) -> Option<Time> {
+    let read = |remark: Remark| remark.read(&ask.parameters);
+    match (read(Remark::ENDED_AT), read(Remark::ENDS_AT), read(Remark::LEADS_UNDER)) {
+        (None, None, Some(_)) => None,
+        (None, Some(end), _) => Some(end),
+        _ => Some(Time(0)),
+    }
+}
