@@ -33,6 +33,8 @@ These were weighed by reading, and only the chosen ones were built.
   (`restored-helper-hears-old-leader-first --one-token`)
 - That the first Leader of a move of format 7 needs no ID. One that had come back would have lost its first buckets. Its ID is now
   read from the record of its return.
+- That a restored Helper still knows its latest backup. It forgets that, so the token waited for a backup that it had come from, and a
+  returned Leader's 150 waiting reports were rejected. `restored-helper-rejects-a-returned-leaders-backlog` showed it.
 
 ## What it costs
 
