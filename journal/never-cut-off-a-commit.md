@@ -27,6 +27,20 @@ the furthest log must still be.
 raises the term by 2^20, and nothing from before such a leap is held against what follows it. A rebuilt replica has a new identity, and so
 nothing in the witness. In the recovery model, any halt now counts as a broken promise in every search within the fault model.
 
+**One false alarm was missed,** and a model-made test found it. Two nodes that are each forced without knowing of the other both leap
+once. When the first came back empty, its witness was held against the second, and the cluster halted for a history that the operator
+had already given up (`emptied-node-halts-a-recovered-cluster`). So was its replica, if both had leapt equally often.
+
+| Weighed | Outcome |
+|---|---|
+| Skip the check for a node that the group presumes lost | That record ends when the node is seen to be empty, which is before the check. |
+| Leap by a random amount | The number of leaps is a count that results and other nodes rely on. |
+| Check only the witness of a replica that is still a member | It misses a real fork if the node was replaced while it was away. |
+| A learner takes 24 bits of its random identity from its leader's, and a forced replica draws new ones | Chosen. Witnesses already record identities, so no file changes. In a forced group, only replicas of one origin are compared. |
+
+A replica that release 0.7.0 made has an origin of its own. So in a group that was once forced, it is compared only while some member
+stems from it or was a member with it. The recovery model has no forced terms, so these rules are tested on hosts alone.
+
 **Cost.** One comparison for each entry received, and one write to the marks' folder for news of a commit that comes alone. While a group
 lacks a voter, one more small message for each commit. None of this was timed.
 

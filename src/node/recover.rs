@@ -50,6 +50,9 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     for group in &groups {
         eprintln!("  {group}: {}", risk(group.kind()));
     }
+    if args.all {
+        eprintln!("Any of them that is up loses nothing, and stays as it is.");
+    }
     if groups.iter().any(|&group| group != GroupId::CONTROL) {
         eprintln!("Tasks with a batch_size then stop, until you run `splitsum task recover`.");
     }

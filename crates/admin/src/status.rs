@@ -306,7 +306,9 @@ impl NodeStatus {
     /// Says why this node, although it answers, is no help to groups that have no leader.
     fn wait_after_absence(&self, nodes: &[NodeStatus]) -> Option<String> {
         let replicas = nodes.iter().flat_map(|node| &node.health).flat_map(|health| &health.replicas);
-        let mut excused = replicas.filter(|it| it.leader.is_none()).flat_map(|replica| &replica.excused);
+        let mut excused = replicas
+            .filter(|it| it.leader.is_none() && it.halted.is_none())
+            .flat_map(|replica| &replica.excused);
         let runs = self.health.is_some() || self.error.as_deref() == Some(api::OUT_OF_TOUCH);
         (runs && excused.any(|id| id.0 == self.info.id.0)).then(|| {
             format!(

@@ -50,9 +50,22 @@ impl ReplicaId {
     /// An identity that no replica has. Voting for it uses up a term's vote without backing anyone.
     pub(crate) const NOBODY: Self = Self { node: NodeId(0), nonce: 0 };
 
+    /// The bits of a nonce that tell which founding or forcing a replica stems from.
+    const ORIGIN: u64 = (1 << 24) - 1;
+
     /// A random identity on `node`.
     pub(crate) fn fresh(node: NodeId) -> Self {
         Self { node, nonce: rand::random_range(1..=u64::MAX) }
+    }
+
+    /// A random identity on `node` for a learner that this replica adds.
+    pub(crate) fn learner_on(self, node: NodeId) -> Self {
+        Self { node, nonce: (Self::fresh(node).nonce & !Self::ORIGIN) | (self.nonce & Self::ORIGIN) }
+    }
+
+    /// Whether both stem from one founding or forcing. A learner that release 0.7.0 made has an origin of its own.
+    pub(crate) fn shares_origin_with(self, other: Self) -> bool {
+        (self.nonce ^ other.nonce) & Self::ORIGIN == 0
     }
 }
 

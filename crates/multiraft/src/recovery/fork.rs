@@ -7,6 +7,9 @@
 //! tells the other members, and they do the same.
 //!
 //! Only forcing one of them ends that, since either choice gives up confirmed entries. The others are then rebuilt.
+//!
+//! Two replicas that were each forced without knowing of the other have reached the same terms. The operator has given up one of
+//! those histories, and [`overruled`](super::overruled) sees to it. So they are told apart by their origins, and not compared.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -18,8 +21,8 @@ use tokio::time::timeout;
 use crate::api::{GroupId, NodeId};
 use crate::disk::{Disk, files};
 use crate::log::History;
-use crate::message::{self, Fork, Refusal, Request};
-use crate::raft::{LogId, Vote, members, term_of, times_forced};
+use crate::message::{self, CommittedMembers, Fork, Refusal, Request};
+use crate::raft::{LogId, ReplicaId, Vote, members, term_of, times_forced};
 use crate::replica::{Context, Replica};
 
 /// How long another node has to answer.
@@ -43,7 +46,7 @@ impl Fork {
         let Self { knower, other, .. } = self;
         format!(
             "the group has two histories, as after a machine was put back from a snapshot: node {knower} knows of committed \
-             entries that node {other} went on without. Stop the node whose history you keep, and \
+             entries that node {other} went on without. Stop the node whose history you keep, which must still have its data, and \
              run `splitsum recover` there, which gives up the other"
         )
     }
@@ -118,16 +121,42 @@ pub(crate) async fn may_yield(
     replica.refuse_if(node, |own| own.is_contradicted_by(term_of(&theirs), edges)).is_ok()
 }
 
+/// Whether the replica may be deleted for what `node` has committed.
+pub(crate) async fn may_delete(
+    context: &Context,
+    replica: &Replica,
+    node: NodeId,
+    theirs: &CommittedMembers,
+) -> bool {
+    let is_forced_apart = || {
+        theirs.is_forced()
+            && !members(replica.log.membership().membership()).any(|id| theirs.has_origin_of(id))
+    };
+    replica.is_removed_by(theirs) && (is_forced_apart() || may_yield(context, replica, node, theirs.at).await)
+}
+
+impl CommittedMembers {
+    fn is_forced(&self) -> bool {
+        self.at.is_some_and(|at| times_forced(term_of(&at)) > 0)
+    }
+
+    fn has_origin_of(&self, id: ReplicaId) -> bool {
+        self.members.iter().any(|member| member.shares_origin_with(id))
+    }
+}
+
 /// The same for a node that has lost its replica, and has only its witness. It has nothing to halt, so it tells the `leader`, again at
 /// each order to make a new replica.
 pub(crate) async fn may_begin_anew(
     context: &Context,
     group: GroupId,
     leader: NodeId,
-    theirs: Option<LogId>,
+    theirs: &CommittedMembers,
 ) -> bool {
-    let witnessed = context.disk.witness.of_group(group).into_iter().map(|(_, committed)| committed).max();
-    let (Some(last), Some(theirs)) = (witnessed, theirs) else { return true };
+    let mut witnessed = context.disk.witness.of_group(group);
+    witnessed.retain(|&(id, _)| !theirs.is_forced() || theirs.has_origin_of(id));
+    let last = witnessed.into_iter().map(|(_, committed)| committed).max();
+    let (Some(last), Some(theirs)) = (last, theirs.at) else { return true };
     if times_forced(term_of(&theirs)) != times_forced(term_of(&last)) {
         return true;
     }

@@ -4,12 +4,12 @@ use multiraft::{Objection, Traces};
 
 use crate::compaction::eager;
 use crate::machine::Diaries;
+use crate::overruled::force;
 use crate::rig::*;
 
 /// Node 1 commits "lost" with node 2, which then comes to a `stop`. Node 1 goes back to before that, with its marks and its witness,
 /// and goes on with node 3, which has been down since before the snapshot. Also returns the term of the lost entry.
-fn put_back(nodes: u32, timing: Timing, stop: fn(&mut Rig, u32)) -> (Rig, u64) {
-    let mut rig = Rig::grown(nodes, timing);
+fn put_back(mut rig: Rig, stop: fn(&mut Rig, u32)) -> (Rig, u64) {
     rig.propose(1, "shared");
     rig.await_state(3, "shared");
     [3, 1].into_iter().for_each(|node| rig.kill(node));
@@ -35,8 +35,8 @@ fn put_back(nodes: u32, timing: Timing, stop: fn(&mut Rig, u32)) -> (Rig, u64) {
 }
 
 /// The same, and the two then commit "since" in a later term.
-fn forked(nodes: u32, timing: Timing, stop: fn(&mut Rig, u32)) -> Rig {
-    let (mut rig, term) = put_back(nodes, timing, stop);
+fn forked(rig: Rig, stop: fn(&mut Rig, u32)) -> Rig {
+    let (mut rig, term) = put_back(rig, stop);
     while rig.status(1).unwrap().term <= term {
         [1, 3].into_iter().for_each(|node| rig.kill(node));
         [1, 3].into_iter().for_each(|node| rig.start(node));
@@ -81,7 +81,7 @@ fn assert_goes_on_from(rig: &mut Rig, node: u32, voters: &[u32], heads: &str) {
 
 #[test]
 fn the_group_halts_when_the_node_with_the_lost_entries_is_back_and_can_go_on_from_those() {
-    let mut rig = forked(3, timing(), Rig::kill);
+    let mut rig = forked(Rig::grown(3, timing()), Rig::kill);
     rig.start(2);
     await_halt(&rig, &[1, 2, 3]);
     assert_goes_on_from(&mut rig, 2, &[1, 2, 3], "shared lost");
@@ -89,7 +89,7 @@ fn the_group_halts_when_the_node_with_the_lost_entries_is_back_and_can_go_on_fro
 
 #[test]
 fn it_halts_after_that_node_has_rebooted_and_can_go_on_from_the_other_history() {
-    let mut rig = forked(3, timing(), Rig::stop);
+    let mut rig = forked(Rig::grown(3, timing()), Rig::stop);
     rig.clear_marks(2);
     rig.start(2);
     await_halt(&rig, &[1, 2, 3]);
@@ -98,7 +98,7 @@ fn it_halts_after_that_node_has_rebooted_and_can_go_on_from_the_other_history() 
 
 #[test]
 fn neither_a_restart_nor_emptying_that_node_ends_the_halt() {
-    let mut rig = forked(3, timing(), Rig::kill);
+    let mut rig = forked(Rig::grown(3, timing()), Rig::kill);
     rig.start(2);
     await_halt(&rig, &[1, 2, 3]);
     until("it is recorded", || (1..=3).all(|node| rig.group_dir(node).join("fork").exists()));
@@ -111,7 +111,7 @@ fn neither_a_restart_nor_emptying_that_node_ends_the_halt() {
 
 #[test]
 fn it_halts_if_that_node_comes_back_with_only_its_witness() {
-    let mut rig = forked(3, timing(), Rig::stop);
+    let mut rig = forked(Rig::grown(3, timing()), Rig::stop);
     std::fs::remove_dir_all(&rig.configs[&2].data_dir).unwrap();
     rig.start(2);
     rig.publish();
@@ -121,7 +121,7 @@ fn it_halts_if_that_node_comes_back_with_only_its_witness() {
 
 #[test]
 fn a_snapshot_does_not_replace_the_lost_entries() {
-    let mut rig = forked(3, eager(), Rig::kill);
+    let mut rig = forked(Rig::grown(3, eager()), Rig::kill);
     let index = rig.propose(1, "attach");
     until("the log is purged", || [1, 3].iter().all(|&node| rig.entry(node, index).is_err()));
     rig.start(2);
@@ -131,7 +131,7 @@ fn a_snapshot_does_not_replace_the_lost_entries() {
 
 #[test]
 fn they_are_not_deleted_after_the_group_has_moved_to_nodes_that_got_only_snapshots() {
-    let mut rig = forked(6, eager(), Rig::kill);
+    let mut rig = forked(Rig::grown(6, eager()), Rig::kill);
     let index = rig.propose(1, "attach");
     until("the log is purged", || [1, 3].iter().all(|&node| rig.entry(node, index).is_err()));
     rig.directory.source = None;
@@ -145,11 +145,81 @@ fn they_are_not_deleted_after_the_group_has_moved_to_nodes_that_got_only_snapsho
     (4..=6).for_each(|node| rig.await_state(node, "shared lost"));
 }
 
+/// Forces a stopped node, and has it commit in so many terms.
+fn force_and_restart(rig: &mut Rig, node: u32, lost: &[u32], terms: u32) {
+    force(rig, node, lost);
+    for _ in 0..terms {
+        rig.start(node);
+        rig.propose(node, &format!("by-{node}"));
+        rig.stop(node);
+    }
+}
+
+/// Node 1 is forced, and goes on for a few terms. Node 2 is then forced without knowing of that, and commits more entries.
+fn forced_apart() -> Rig {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "shared");
+    rig.await_state(2, "shared");
+    (1..=3).for_each(|node| rig.stop(node));
+    force_and_restart(&mut rig, 1, &[2, 3], 3);
+    force(&rig, 2, &[1, 3]);
+    rig.start(2);
+    (0..20).for_each(|_| _ = rig.propose(2, "since"));
+    std::fs::remove_dir_all(&rig.configs[&3].data_dir).unwrap();
+    rig
+}
+
+#[test]
+fn the_witness_of_a_node_that_was_forced_by_itself_halts_nothing() {
+    let mut rig = forced_apart();
+    std::fs::remove_dir_all(&rig.configs[&1].data_dir).unwrap();
+    [1, 3].into_iter().for_each(|node| rig.start(node));
+    rig.publish();
+    rig.await_voters(&[1, 2, 3]);
+    rig.await_state(1, &rig.read(2));
+}
+
+#[test]
+fn nor_does_its_replica_once_that_is_given_up_though_both_were_forced_equally_often() {
+    let mut rig = forced_apart();
+    force(&rig, 1, &[2, 3]);
+    rig.start(1);
+    let why = || rig.status(2).and_then(|it| it.halted);
+    until("node 2 finds node 1", || why().is_some_and(|why| why.contains("took node 1 for lost")));
+    (1..=2).for_each(|node| rig.stop(node));
+    force_and_restart(&mut rig, 2, &[1, 3], 8);
+    (1..=3).for_each(|node| rig.start(node));
+    rig.publish();
+    rig.await_voters(&[1, 2, 3]);
+    rig.await_state(1, &rig.read(2));
+}
+
+#[test]
+fn a_group_that_was_once_forced_halts_for_the_witness_of_a_node_that_it_has_replaced() {
+    let mut rig = Rig::new(4, timing());
+    rig.start(1);
+    rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
+    rig.stop(1);
+    force(&rig, 1, &[]);
+    (1..=4).for_each(|node| rig.start(node));
+    rig.place(&[1, 2, 3]);
+    rig.await_voters(&[1, 2, 3]);
+    rig.await_leader(1);
+    let mut rig = forked(rig, Rig::stop);
+    rig.directory.source = None;
+    rig.place(&[1, 3, 4]);
+    rig.await_voters(&[1, 3, 4]);
+    std::fs::remove_dir_all(&rig.configs[&2].data_dir).unwrap();
+    rig.start(2);
+    rig.place(&[1, 2, 3]);
+    await_halt(&rig, &[1, 3]);
+}
+
 /// A known issue: a follower's witness lags by up to ten seconds, and after a reboot nothing else says what it knew to be committed.
 #[test]
 #[should_panic = "the lost entry is cut off"]
 fn nor_are_they_cut_off_on_a_follower_that_lost_power_before_it_had_witnessed_any() {
-    let mut rig = forked(3, timing(), Rig::kill);
+    let mut rig = forked(Rig::grown(3, timing()), Rig::kill);
     rig.clear_marks(2);
     std::fs::remove_file(&rig.configs[&2].witness_file).unwrap();
     rig.start(2);
@@ -163,7 +233,7 @@ fn nor_are_they_cut_off_on_a_follower_that_lost_power_before_it_had_witnessed_an
 #[test]
 #[should_panic = "the replicas differ unnoticed"]
 fn nor_does_a_fork_go_unnoticed_if_one_leader_writes_both_histories_in_one_term() {
-    let attempts = std::iter::repeat_with(|| put_back(3, timing(), Rig::kill));
+    let attempts = std::iter::repeat_with(|| put_back(Rig::grown(3, timing()), Rig::kill));
     let (mut rig, _) = attempts.take(10).find(|(rig, term)| rig.status(1).unwrap().term == *term).unwrap();
     rig.propose(1, "since");
     rig.propose(1, "more");

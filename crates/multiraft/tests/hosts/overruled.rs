@@ -17,7 +17,7 @@ fn overruled(nodes: u32) -> Rig {
     rig
 }
 
-fn force(rig: &Rig, node: u32, lost: &[u32]) {
+pub fn force(rig: &Rig, node: u32, lost: &[u32]) {
     let lost = &lost.iter().copied().map(NodeId).collect();
     multiraft::force_beyond(&rig.configs[&node], GROUP, Traces::default(), lost).unwrap();
 }
