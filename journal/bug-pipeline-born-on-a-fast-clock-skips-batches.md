@@ -30,3 +30,15 @@ later task it can only move the start back.
 a position, the rest count as later tasks.
 
 **Test.** The tester's case, which gave 10 of 40 reports on 0.7.0, and now gives 40.
+
+**The same fault on the operator's clock.** A model tester founded a cluster three hours ahead, put the clock right and added a task.
+`added_at` is control's watermark, which never goes back, so the pipeline started in the future: 0 of 10 reports, and exit status 0.
+The writer of the file and the pipeline now each take their own clock if it is earlier. A wrong clock can then only cause a delay.
+
+Two things stay, since control stores no other time for a task. A file that is first written some buckets after the task was added,
+at such a cluster, starts too late. And after a stop of 30 days the watermark is that far behind, so the follower goes through the empty
+buckets, at about 9 a second in a debug build. Taking the later of two clocks would end that, but would lose batches on a fast one.
+`pipeline-trusts-a-wrong-added-at` has both, as `--rewritten` and `--stopped`.
+
+**An empty folder.** "The very first run" was judged by there being no position. So a pipeline that was deployed before its first task
+took `--last` from the moment at which that file came: 3 of 7 reports. It is now the first scan of a run that finds no file of positions.

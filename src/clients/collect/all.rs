@@ -66,6 +66,7 @@ pub(super) async fn run(args: &Args) -> Result<()> {
     );
     let http = trusting(args.source.ca.as_deref())?;
     let _lock = position::lock(&store::positions_path(&folder)).await?;
+    let is_first_run = !store::positions_path(&folder).try_exists()?;
     let store = Store::open(&folder)?;
     let shared = Arc::new(Shared {
         journal: store.journal(),
@@ -76,7 +77,7 @@ pub(super) async fn run(args: &Args) -> Result<()> {
     });
     let (leaders, files, workers) = Default::default();
     let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers };
-    let outcome = interruptible_despite_output(pipeline.follow(tasks)).await;
+    let outcome = interruptible_despite_output(pipeline.follow(tasks, is_first_run)).await;
     // After a failed write, only the next start can tell what is on the disk.
     if pipeline.store.is_sound() {
         pipeline.store.commit()?;
@@ -86,13 +87,13 @@ pub(super) async fn run(args: &Args) -> Result<()> {
 }
 
 impl Pipeline<'_> {
-    async fn follow(&mut self, tasks: &Path) -> Result<()> {
-        self.scan(tasks).await?;
+    async fn follow(&mut self, tasks: &Path, is_first_run: bool) -> Result<()> {
+        self.scan(tasks, is_first_run).await?;
         let mut scanned = Instant::now();
         while !(self.args.once && self.workers.values().all(|(_, worker)| worker.is_finished())) {
             if !self.args.once && scanned.elapsed() >= SCAN_EVERY {
                 // The folder may be missing for a moment, while it is replaced.
-                _ = self.scan(tasks).await.inspect_err(|error| say!("{error:#}"));
+                _ = self.scan(tasks, false).await.inspect_err(|error| say!("{error:#}"));
                 scanned = Instant::now();
             }
             let began = Instant::now();
@@ -115,8 +116,7 @@ impl Pipeline<'_> {
     }
 
     /// Stops the workers of files that have changed or gone, and starts those of files that are new.
-    async fn scan(&mut self, tasks: &Path) -> Result<()> {
-        let is_first_scan = self.shared.journal.is_empty();
+    async fn scan(&mut self, tasks: &Path, is_first_scan: bool) -> Result<()> {
         let found = list(tasks)?;
         self.files.retain(|path, (stamp, _)| found.get(path) == Some(stamp));
         for (_, (_, worker)) in self.workers.extract_if(|_, (path, _)| !self.files.contains_key(path)) {
@@ -164,7 +164,7 @@ impl Pipeline<'_> {
     }
 
     /// Where a task starts that has no position. This machine's clock may be wrong, and the file may have waited for any time. So
-    /// only the user's options, or the file itself, can say where.
+    /// that clock can only move the start back from where the file puts it, unless the user's options say otherwise.
     fn first_bucket(&self, task: &Task, leader: LeaderTraits, is_first_scan: bool) -> Result<Bucket> {
         if task.is_leader_selected() {
             return Ok(Bucket(1));
@@ -177,8 +177,8 @@ impl Pipeline<'_> {
             "its file does not say when the task was added: have its operator write the file again, or run once with this \
              file in place of the folder, and with `--once --from TIME`",
         )?;
-        // A client's clock may be a little slow.
-        let first = added_at.minus(task.time_precision_secs);
+        // Its operator's clocks may have been ahead, and a client's may be a little slow.
+        let first = added_at.min(client::now()).minus(task.time_precision_secs);
         Ok(task.bucket_of(back.map_or(first, |back| back.min(first))))
     }
 }

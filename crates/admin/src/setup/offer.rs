@@ -438,8 +438,10 @@ fn prepare_task_file(
     }
     // A task that a restore has lost, or that has moved, is added a second time.
     let earlier = files::read_json(&file).ok().map(|it: Earlier| it.added_at);
+    // A cluster that once had clocks that were ahead gives a time that is still to come. Too early a time loses nothing.
+    let now = Time(std::time::UNIX_EPOCH.elapsed()?.as_secs());
     let public = Public {
-        added_at: added_at.into_iter().chain(earlier).min(),
+        added_at: added_at.map(|it| it.min(now)).into_iter().chain(earlier).min(),
         task,
         collector_key: super::collector_fingerprint(collector),
         expire_after_secs: spec.expire_after.as_secs(),

@@ -69,11 +69,6 @@ impl Journal {
         self.draft().positions.tasks.get(&task).cloned()
     }
 
-    /// Whether no task has been followed yet.
-    pub(super) fn is_empty(&self) -> bool {
-        self.draft().positions.tasks.is_empty()
-    }
-
     /// Moves a task on, past the buckets that `rows` tell of. The future ends once both are on the disk.
     pub(super) fn put(
         &self,
