@@ -45,3 +45,26 @@ So the ticket is private. The seed is no longer printed, and IDs follow from it 
 ## What it costs
 Equal plain uploads that overlap are now refused, where 0.7.0 let single events through. They need `--new`. The estimate was 120 new lines
 for the 661. It took about 490 besides tests, most of them for the table above and for its messages.
+
+## What a model tester then found
+Each of the three counted lines twice, with exit status 0.
+
+| Situation | Count | Fix |
+|---|---|---|
+| A script gets its `--ticket` between a failure and the retry, as the upgrade steps demand | 200 of 100 | A ticket that has not begun is checked like a plain run. |
+| The refusal names a file of 0.7.0, whose upload then succeeds and deletes it | 200 of 100 | Names of that form are never made either. |
+| The file is edited before a plain retry, or its last line was half written | 200 of 100 | The same file is refused whatever it holds, as in 0.7.0. |
+| The file has grown, and the user does as the refusal says | 210 of 110 | The refusal names the `--lines` of the rest. So does a named ticket's, which had only said to take a new ticket. |
+
+For the first, the plain advice, to use the old ticket in place of the new, is a trap: the script's next try has the new one again, and
+nothing is unfinished by then. Moving the old file would lose the name that says which task 0.7.0's is for. Taking over its seed unasked
+is the old guess. So the user links the two. The new ticket also notes that it was refused, since the other upload may succeed and vanish.
+
+Dropping the path had been a mistake: it was a guess only where it made 0.7.0 resume, not where it made it ask. 0.7.0 forgot an upload
+with no line left to send once its file had changed. That is asked about too now, since the script saw a failure.
+Corrected lines from a pipe or another file share nothing with the first run but the task. Only refusing every plain upload beside any
+unfinished one would catch them. `advice-for-a-grown-file-counts-twice --edited --piped` shows it.
+
+**Finished tickets piled up.** One of `upload`'s own is kept once a user has named it, and every plain run opened them all.
+`upload-killed-as-it-ends` never ended for that: each kill at the nth `close` left a ticket, which added a `close` to the next run.
+It was stopped at 1,379. Such a ticket is now renamed when it finishes, and is still found under its old path.

@@ -52,7 +52,7 @@ pub(crate) struct Args {
     /// The file that stands for this upload, which the first run makes. All runs under it together count each line once
     #[arg(long, value_name = "FILE")]
     ticket: Option<PathBuf>,
-    /// This is a new upload, even if an unfinished one has the same measurements. --ticket overrides it
+    /// This is a new upload, even if an unfinished one has the same measurements. A ticket that has begun overrides it
     #[arg(long)]
     new: bool,
     /// How long a request is sent again while it has no outcome, and another run under the ticket is awaited
@@ -103,7 +103,14 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let client = cache.restore(client);
     let what = (client.task(), &input);
     let mut ticket = match &args.ticket {
-        Some(path) => Ticket::named(path, asked, what, args.timeout).await?,
+        Some(path) => {
+            let mut ticket = Ticket::named(path, asked, what, args.timeout).await?;
+            // A user who has no home folder has no uploads in it.
+            if let (Ok(root), false) = (args.state.folder(&args.source), args.new) {
+                unnamed::check_named(&root, &mut ticket, what).await?;
+            }
+            ticket
+        }
         None => unnamed::begin(&args.state.folder(&args.source)?, asked, what, args.new).await?,
     };
     let (origin, left, mut total) =

@@ -18,6 +18,15 @@ pub(super) fn is_shelf(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.len() == SHELF_CHARS) && path.is_dir()
 }
 
+/// Whether a file has a name of that form.
+pub(super) fn is_name(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let hex_len = |part: &str| part.bytes().all(|byte| byte.is_ascii_hexdigit()).then_some(part.len());
+    let parts: Option<Vec<_>> =
+        name.strip_suffix(".jsonl").and_then(|it| it.split('.').map(hex_len).collect());
+    matches!(parts.as_deref(), Some([30, 16] | [30, 16, 16]))
+}
+
 /// Whether the name shows an upload to `task`: from a file, from a pipe, or with the arguments in `input`.
 pub(super) fn is_for(path: &Path, task: &Task, input: &Input) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();

@@ -40,6 +40,12 @@ pub(super) struct State {
     /// Whether a run that named the ticket has seen every line accepted.
     #[serde(default)]
     pub is_finished: bool,
+    /// See [`Input::real_path`].
+    #[serde(default)]
+    real_path: Option<String>,
+    /// Whether a run under this ticket was refused, since it could have been the retry of an upload that had none.
+    #[serde(default)]
+    pub may_be_retry: bool,
 }
 
 /// What the reports depend on in a task's public file. Its URLs may change between runs.
@@ -65,6 +71,8 @@ impl State {
             task: Some(Destination { id: task.id, parameters }),
             is_unsent: true,
             is_finished: false,
+            real_path: input.real_path(),
+            may_be_retry: false,
         })
     }
 
@@ -79,7 +87,7 @@ impl State {
         );
         // No report has its time yet, so a wrong clock or a long outage costs nothing.
         if self.is_unsent {
-            return Ok(asked.clone());
+            return Ok(Self { may_be_retry: self.may_be_retry, ..asked.clone() });
         }
         ensure!(
             self.task.is_none() || self.task == asked.task,
@@ -94,7 +102,8 @@ impl State {
     }
 
     /// Whether lines of this upload could count again if `asked` were sent as a new one. Neither the input's name nor the
-    /// time shows that they cannot, since a retry may read a longer copy, and work its time out afresh.
+    /// time shows that they cannot, since a retry may read a longer copy, and work its time out afresh. Nor do other
+    /// measurements in the same file, since a line may have been corrected, or have been half written.
     pub(super) fn may_be_repeated_by(&self, asked: &Self, task: &Task, input: &Input) -> bool {
         if self.is_unsent || self.is_finished {
             return false;
@@ -103,9 +112,26 @@ impl State {
         if self.is_settled && self.accepted.is_none() {
             return self.is_like(asked, task);
         }
-        let is_in_input =
-            || input.digest(task.vdaf, &self.selected, self.digest.count).is_ok_and(|it| it == self.digest);
-        self.digest == asked.digest || self.lines().overlaps(&asked.selected) && is_in_input()
+        let has_same_file = self.real_path.is_some() && self.real_path == asked.real_path;
+        self.digest == asked.digest
+            || self.lines().overlaps(&asked.selected) && (has_same_file || self.is_in(task, input))
+    }
+
+    /// Whether `input` has this upload's measurements, on their lines.
+    pub(super) fn is_in(&self, task: &Task, input: &Input) -> bool {
+        input.digest(task.vdaf, &self.selected, self.digest.count).is_ok_and(|it| it == self.digest)
+    }
+
+    /// Tells how to send the lines of this command that none of the `earlier` uploads has, if there are any.
+    pub(super) fn advice_for_the_rest<'a>(&self, earlier: impl IntoIterator<Item = &'a Self>) -> String {
+        let rest = earlier.into_iter().fold(self.selected.clone(), |rest, it| rest.without(&it.lines()));
+        if rest.overlaps(&self.lines()) {
+            format!(
+                "\nif the other lines were added since, send those alone, as a new upload with `--lines {rest}`"
+            )
+        } else {
+            String::new()
+        }
     }
 
     /// Whether `asked` has the same measurements, and the same bucket or the same words for its time.

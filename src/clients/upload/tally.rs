@@ -189,6 +189,7 @@ impl<'a> Tally<'a> {
             if !std::mem::replace(&mut self.ticket.state.is_finished, true) {
                 self.save();
             }
+            self.ticket.set_aside();
             return Ok(());
         }
         // Whoever has stopped it takes it for a failure, and a retry without its ticket would be a new upload.

@@ -20,6 +20,8 @@ use crate::print::say;
 
 /// The extension of a ticket that `upload` has made for itself.
 pub(super) const OWN_EXTENSION: &str = "unfinished-upload";
+/// What is added to that name once a run that named it has succeeded. Every run without a ticket reads the others.
+const FINISHED_EXTENSION: &str = "finished";
 /// How each state begins.
 const START: &str = r#"{"origin":"#;
 /// How often a run that waits for another tries the lock.
@@ -27,7 +29,7 @@ const LOCK_POLL: Duration = Duration::from_millis(50);
 
 /// The ticket of the upload that this process runs.
 pub(super) struct Ticket {
-    path: PathBuf,
+    pub path: PathBuf,
     file: File,
     pub state: State,
     /// Whether the user has named it. Then it is never deleted.
@@ -45,15 +47,20 @@ impl Ticket {
         patience: Duration,
     ) -> Result<Self> {
         files::check_expanded(path)?;
+        ensure!(path != "-", "a ticket must be a file, and cannot be standard input");
         // To make one of `upload`'s own again would make a new upload of what was meant as a retry.
-        let may_create = path.extension().is_none_or(|it| it != OWN_EXTENSION);
+        let may_create = !is_own(path);
         let ended = || {
             anyhow!(
                 "{} is gone, so its upload has ended: it succeeded, unless it said that nothing was stored",
                 path.display()
             )
         };
-        let file = match options().create(may_create).open(path) {
+        let opened = options().create(may_create).open(path).or_else(|error| match error.kind() {
+            ErrorKind::NotFound if !may_create => options().open(finished(path)),
+            _ => Err(error),
+        });
+        let file = match opened {
             Err(error) if error.kind() == ErrorKind::NotFound && !may_create => return Err(ended()),
             file => file.with_context(|| format!("cannot open the ticket {}", path.display()))?,
         };
@@ -69,16 +76,26 @@ impl Ticket {
             _ = file.set_permissions(Permissions::from_mode(0o600));
             return Self::fill(path, file, asked, true);
         };
-        let state = if saved.task.is_some() || released::is_for(path, task, input) {
+        let state = if saved.task.is_some() || released::is_for(&target(path), task, input) {
             saved.continued_by(&asked, task)
         } else {
             Err(anyhow!("it is for another task or input, or has lost the name that 0.7.0 gave it"))
         };
         let state = state.map_err(|cause| {
-            anyhow!(
-                "nothing was sent, since {} is the ticket of another upload: {cause}\na new upload needs a new ticket",
+            let mut text = format!(
+                "nothing was sent, since {} is the ticket of another upload: {cause}",
                 path.display()
-            )
+            );
+            if !saved.is_unsent && saved.digest != asked.digest {
+                let lines = saved.lines();
+                text +=
+                    &format!("\nlines {lines} may have counted, and would count again under another ticket");
+                if saved.is_in(task, input) {
+                    text += &format!("\nto finish them, add `--lines {lines}`");
+                }
+                text += &asked.advice_for_the_rest([&saved]);
+            }
+            anyhow!("{text}\na new upload needs a new ticket")
         })?;
         Ok(Self { path: path.into(), file, is_resumed: !state.is_unsent, state, is_named: true })
     }
@@ -150,6 +167,13 @@ impl Ticket {
         fs::remove_file(&self.path).with_context(|| format!("cannot delete {}", self.path.display()))
     }
 
+    /// Moves a finished ticket of `upload`'s own out of the way of other uploads. Its old path still finds it.
+    pub(super) fn set_aside(&self) {
+        if let (true, Ok(path)) = (is_own(&self.path), self.path.canonicalize()) {
+            _ = fs::rename(&path, finished(&path));
+        }
+    }
+
     /// The words for a run that carries on this upload.
     pub(super) fn run_again(&self) -> String {
         if self.is_named {
@@ -160,10 +184,37 @@ impl Ticket {
     }
 }
 
-/// The option that names the ticket at `path`, as a shell needs it.
+impl Drop for Ticket {
+    /// Closing is not enough while a child process that is starting has a copy of the descriptor.
+    fn drop(&mut self) {
+        _ = self.file.unlock();
+    }
+}
+
+/// Where a ticket of `upload`'s own is once it has been set aside.
+fn finished(path: &Path) -> PathBuf {
+    target(path).with_added_extension(FINISHED_EXTENSION)
+}
+
+/// Whether `path` is, or links to, a ticket that `upload` of any release has made for itself.
+pub(super) fn is_own(path: &Path) -> bool {
+    let path = target(path);
+    path.extension().is_some_and(|it| it == OWN_EXTENSION) || released::is_name(&path)
+}
+
+/// What a symbolic link points at, even if that is gone, or else `path` itself.
+fn target(path: &Path) -> PathBuf {
+    fs::read_link(path).map_or_else(|_| path.into(), |target| path.with_file_name("").join(target))
+}
+
+/// The option that names the ticket at `path`.
 pub(super) fn option(path: &Path) -> String {
-    let path = path.to_string_lossy();
-    format!("`--ticket {}`", shlex::try_quote(&path).expect("a path has no zero byte"))
+    format!("`--ticket {}`", quoted(path))
+}
+
+/// A path as a shell needs it.
+pub(super) fn quoted(path: &Path) -> String {
+    shlex::try_quote(&path.to_string_lossy()).expect("a path has no zero byte").into()
 }
 
 fn options() -> fs::OpenOptions {
@@ -264,10 +315,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_ticket_that_has_been_set_aside_is_found_under_its_old_path() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut first = Ticket::own(folder.path(), asked("10", 5, NOW).1).unwrap();
+        first.begin().unwrap();
+        first.set_aside();
+        let (path, origin) = (first.path.clone(), first.state.origin);
+        drop(first);
+        assert!(!path.exists() && open(&path).await.unwrap().state.origin == origin);
+    }
+
+    #[tokio::test]
     async fn a_ticket_that_its_upload_has_deleted_is_not_made_again() {
         let folder = tempfile::tempdir().unwrap();
         let first = Ticket::own(folder.path(), asked("10", 5, NOW).1).unwrap();
         first.delete().unwrap();
-        assert!(open(&first.path).await.err().unwrap().to_string().contains("its upload has ended"));
+        let of_0_7_0 = |more: &str| folder.path().join(format!("{:030x}.{:016x}{more}.jsonl", 1, 2));
+        let link = folder.path().join("link");
+        std::os::unix::fs::symlink(&first.path, &link).unwrap();
+        for path in [first.path.clone(), of_0_7_0(""), of_0_7_0(".0123456789abcdef"), link] {
+            assert!(open(&path).await.err().unwrap().to_string().contains("its upload has ended"));
+        }
+        assert!(open(&folder.path().join("2027.01.jsonl")).await.is_ok());
     }
 }

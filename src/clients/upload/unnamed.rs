@@ -10,7 +10,7 @@ use std::{
 };
 
 use admin::files::LockedDir;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use dap::Task;
 
 use super::{
@@ -19,6 +19,11 @@ use super::{
     state::State,
     ticket::{self, OWN_EXTENSION, Ticket},
 };
+
+/// How each refusal begins.
+const REFUSED: &str = "nothing was sent, since these lines could count twice";
+/// The way on that each refusal offers.
+const IF_NEW: &str = "if this is a new upload, add `--new`";
 
 /// Makes the ticket of a new upload, under the folder `root`. Unless the user has said that it `is_new`, that must be certain.
 pub(super) async fn begin(
@@ -32,21 +37,66 @@ pub(super) async fn begin(
     let folder = LockedDir::new(&uploads.join(task.id.to_string())).await;
     let folder = folder.context("the upload cannot save its ticket: give it a folder with --state")?;
     if !is_new {
-        let mut paths = entries(folder.path())?;
-        paths.retain(|path| path.extension().is_some_and(|it| it == OWN_EXTENSION));
-        for shelf in entries(&uploads)?.into_iter().filter(|path| released::is_shelf(path)) {
-            paths.extend(entries(&shelf)?.into_iter().filter(|path| released::is_for(path, task, input)));
-        }
-        let mut earlier = Vec::new();
-        for path in paths {
-            earlier
-                .extend(Earlier::read(path)?.filter(|it| it.state.may_be_repeated_by(&asked, task, input)));
-        }
-        if !earlier.is_empty() {
-            bail!(refusal(earlier, &asked, task));
-        }
+        let earlier = in_the_way(&uploads, &folder, &asked, (task, input))?;
+        ensure!(earlier.is_empty(), refusal(earlier, &asked, (task, input), None));
     }
     Ticket::own(folder.path(), asked)
+}
+
+/// Refuses to begin under a ticket that the user has named, if that could repeat an upload under `root`. A script may have got
+/// its tickets between a failure and the retry.
+pub(super) async fn check_named(
+    root: &Path,
+    ticket: &mut Ticket,
+    (task, input): (&Task, &Input),
+) -> Result<()> {
+    if ticket.is_resumed || ticket::is_own(&ticket.path) {
+        return Ok(());
+    }
+    let uploads = std::path::absolute(root.join("uploads"))?;
+    let found = async {
+        match uploads.metadata() {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                Ok(Vec::new())
+            }
+            _ => {
+                let folder = LockedDir::new(&uploads.join(task.id.to_string())).await?;
+                in_the_way(&uploads, &folder, &ticket.state, (task, input))
+            }
+        }
+    };
+    let earlier =
+        found.await.context("cannot look for an unfinished upload of these lines: give --state or --new")?;
+    if !earlier.is_empty() {
+        // That upload may succeed, and leave no trace, before this command is run again.
+        ticket.state.may_be_retry = true;
+        ticket.save()?;
+        bail!(refusal(earlier, &ticket.state, (task, input), Some(&ticket.path)));
+    }
+    ensure!(
+        !ticket.state.may_be_retry,
+        "{REFUSED}\nan earlier run under this ticket met another upload of them, which has since ended or been given up\n{IF_NEW}"
+    );
+    Ok(())
+}
+
+/// The uploads that `asked` could repeat: those in the task's `folder`, and those of earlier releases.
+fn in_the_way(
+    uploads: &Path,
+    folder: &LockedDir,
+    asked: &State,
+    (task, input): (&Task, &Input),
+) -> Result<Vec<Earlier>> {
+    let mut paths = entries(folder.path())?;
+    paths.retain(|path| path.extension().is_some_and(|it| it == OWN_EXTENSION));
+    for shelf in entries(uploads)?.into_iter().filter(|path| released::is_shelf(path)) {
+        paths.extend(entries(&shelf)?.into_iter().filter(|path| released::is_for(path, task, input)));
+    }
+    let mut earlier = Vec::new();
+    for path in paths {
+        earlier.extend(Earlier::read(path)?.filter(|it| it.state.may_be_repeated_by(asked, task, input)));
+    }
+    Ok(earlier)
 }
 
 fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
@@ -84,28 +134,40 @@ impl Earlier {
     }
 }
 
-/// Names the ways on. Uploads that are just like the command come first, and then the newest.
-fn refusal(mut earlier: Vec<Earlier>, asked: &State, task: &Task) -> String {
+/// Names the ways on for a command, which may have `named` a ticket. Uploads that are just like it come first, and then the newest.
+fn refusal(
+    mut earlier: Vec<Earlier>,
+    asked: &State,
+    (task, input): (&Task, &Input),
+    named: Option<&Path>,
+) -> String {
     /// The most that are named.
     const MOST: usize = 5;
     earlier.sort_by_key(|it| std::cmp::Reverse((it.state.is_like(asked, task), it.state.origin.at)));
-    let mut text = String::from("nothing was sent, since these lines could count twice");
+    let mut text = String::from(REFUSED);
     for Earlier { path, state, is_running } in earlier.iter().take(MOST) {
         let (time, option) = (crate::print::time(state.origin.at), ticket::option(path));
         let how = if *is_running { "is still running" } else { "has not finished" };
         text += &if state.is_like(asked, task) {
-            format!("\ntheir upload for {time} {how}: if this is its retry, add {option}")
+            // With a link, the script goes on as it is written.
+            let link =
+                |named| format!("run `ln -sf {} {}` first", ticket::quoted(path), ticket::quoted(named));
+            let way = named.map_or(format!("add {option}"), link);
+            format!("\ntheir upload for {time} {how}: if this is its retry, {way}")
         } else {
             let (lines, at) = (state.lines(), state.origin.at.0);
+            let way =
+                if state.is_in(task, input) { "use" } else { "put those lines back as they were, and use" };
             format!(
-                "\nan upload of lines {lines} for {time} {how}: to finish it, use {option}, `--lines {lines}` and `--at {at}`"
+                "\nan upload of lines {lines} for {time} {how}: to finish it, {way} {option}, `--lines {lines}` and `--at {at}`"
             )
         };
     }
     if earlier.len() > MOST {
         text += &format!("\n{} more such uploads have not finished", earlier.len() - MOST);
     }
-    text + "\nif this is a new upload, add `--new`\nto give up an earlier one, delete its ticket"
+    let rest = asked.advice_for_the_rest(earlier.iter().map(|it| &it.state));
+    format!("{text}{rest}\n{IF_NEW}\nto give up an earlier one, delete its ticket")
 }
 
 #[cfg(test)]
@@ -144,6 +206,24 @@ mod tests {
         );
         assert_ne!(plain(root.path(), "10", true).await.unwrap().state.origin, origin);
         assert!(plain(root.path(), "01", false).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn a_new_ticket_that_met_an_upload_of_its_lines_is_still_refused_once_that_has_succeeded() {
+        let root = tempfile::tempdir().unwrap();
+        let named = async |name: &str| {
+            let ((input, state), task) = (asked("10", 5, NOW), task());
+            let path = root.path().join(name);
+            let mut ticket = Ticket::named(&path, state, (&task, &input), Duration::ZERO).await.unwrap();
+            check_named(root.path(), &mut ticket, (&task, &input)).await.map_err(|error| error.to_string())
+        };
+        named("before").await.unwrap();
+        assert!(!root.path().join("uploads").exists());
+        let first = plain(root.path(), "10", false).await.unwrap();
+        assert!(named("beside").await.unwrap_err().contains("ln -sf"));
+        first.delete().unwrap();
+        assert!(named("beside").await.unwrap_err().contains("has since ended"));
+        named("after").await.unwrap();
     }
 
     #[tokio::test]

@@ -37,6 +37,10 @@ impl Notation {
     /// How to read the task's lines, unless they hold bare measurements.
     pub(super) fn of(&self, task: &Task) -> Result<Option<Values>> {
         if self.raw || task.options.meaning.is_none() && self.by.is_empty() {
+            ensure!(
+                !self.decimal_comma,
+                "--decimal-comma is for a task that has a meaning: this one takes whole numbers"
+            );
             return Ok(None);
         }
         let notation = Self { by: self.by.iter().map(|text| composed(text)).collect(), ..*self };
@@ -127,7 +131,8 @@ impl Values {
         })?;
         ensure!(
             decimal_point || !may_have_thousands_point(text),
-            "the point in {text:?} may separate thousands: write the number without it, or give --decimal-point"
+            "the point in {text:?} may separate thousands: write the number without it{}",
+            if decimal_comma { "" } else { ", or give --decimal-point" }
         );
         Ok(value)
     }
@@ -218,6 +223,12 @@ mod tests {
         for (by, line) in [(&["arm=b"][..], "[1, 2]"), (&[], "1,2,b")] {
             assert!(parse(&counters, by, line).unwrap() == Some(Measurement::SumVec(vec![0, 0, 0, 1, 2, 9])));
         }
+    }
+
+    #[test]
+    fn a_decimal_comma_is_refused_where_it_would_be_read_as_a_separator() {
+        let notation = Notation { decimal_comma: true, ..Notation::default() };
+        assert!(notation.of(&super::super::state::tests::task()).is_err());
     }
 
     #[test]
