@@ -14,8 +14,8 @@ lasted until the bucket expired. A recovered Helper forgot a release, and showed
 | Write a mark on every open bucket at the rollback | It changes every task's record, and `Closed` is a frozen layout. |
 | **Decide when the result is made,** from the time of the latest rollback | Chosen. Control had those times already, so rollbacks from before the upgrade count too. |
 
-The margin is the five minutes by which clients may date reports ahead. While a cluster's clocks disagree it takes reports up to a day
-ahead. Marking a day of results after each recovery would teach users to ignore the mark, so that case is left. A task's `added_at` is
+The margin is the five minutes by which clients may date reports ahead. [Wrong clocks](marks-and-wrong-clocks.md) needed more.
+A task's `added_at` is
 the watermark, which is up to a minute behind, so control keeps its last task's key to spare tasks that came afterwards.
 
 A first guess was that a Helper's recovery needs no mark, since a batch is released only if both counts and checksums match. But a

@@ -6,12 +6,14 @@ use std::{
     time::Duration,
 };
 
-use dap::{Bucket, Interval};
+use dap::{Bucket, Interval, Time};
 use futures::future::try_join_all;
 use state::{
     Capability, GroupId,
     aggregates::{Counts, Sums},
-    control::{IsIncomplete, NoteRecoveries, UnknownRecovery},
+    control::{
+        HearPartnersTime, IsIncomplete, NoteRecoveries, PartnerKey, ReadPartnersTime, UnknownRecovery,
+    },
     usage::ReadUsage,
 };
 use tokio::{
@@ -30,6 +32,8 @@ use crate::{
 const ANSWER_WITHIN: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
 /// While callers keep coming, a node asks the groups no more often than this.
 const SURVEY_GAP: Duration = Duration::from_millis(50);
+/// The dates of a selected batch of which no report is known.
+pub(crate) const ANY_DATE: Interval = Interval { start: Bucket(0), end: Bucket(u64::MAX) };
 
 /// How often each group has been recovered, if at all.
 type Recoveries = BTreeMap<GroupId, u16>;
@@ -92,6 +96,28 @@ pub(crate) async fn counts(core: &Core, task: &KnownTask, batch: Interval) -> Re
     Ok(total)
 }
 
+/// Tells control the `time` that a partner has just given, if that [dates a rollback](state::control::PartnersTime).
+pub(crate) async fn hear_time(
+    core: &Core,
+    partner: PartnerKey,
+    time: Option<Time>,
+) -> Result<(), TransientError> {
+    let may_matter = core.cache().is_some_and(|cache| {
+        let has_shown_copy =
+            cache.metadata.partners.get(&partner).is_some_and(|it| it.showed_restore_at.is_some());
+        cache.metadata.has_gone_back() || has_shown_copy
+    });
+    if let Some(time) = time.filter(|_| may_matter && core.can(Capability::Format8))
+        && core
+            .read(GroupId::CONTROL, &ReadPartnersTime(partner))
+            .await?
+            .is_some_and(|it| it.is_changed_by(time))
+    {
+        core.propose_idempotent(GroupId::CONTROL, &HearPartnersTime(partner, time)).await?;
+    }
+    Ok(())
+}
+
 /// Whether these `sums` of `batch`, which have just been read, may lack reports. No result has the mark before format 8.
 ///
 /// It fails while a rollback awaits its operator, who may yet put the newest disks back.
@@ -101,13 +127,20 @@ pub(crate) async fn is_incomplete(
     batch: Interval,
     sums: &Sums,
 ) -> Result<bool, TransientError> {
+    let dated = match task.dap().is_leader_selected() {
+        true => sums.span.map_or(ANY_DATE, Interval::dated),
+        false => batch,
+    };
+    // A restored partner's clocks have dated its restore, and may have been behind. What a reset has dropped is known here.
+    let has_reset = task.closed.resets() > 0 && core.can(Capability::Format8);
+    Ok(may_lack(core, task, dated).await? || has_reset && counts(core, task, batch).await?.expired > 0)
+}
+
+/// Whether control knows of a cause for which reports of the buckets `dated` may be missing.
+pub(crate) async fn may_lack(core: &Core, task: &KnownTask, dated: Interval) -> Result<bool, TransientError> {
     if !core.can(Capability::Format8) {
         return Ok(false);
     }
-    let dated = match task.dap().is_leader_selected() {
-        true => sums.span.map_or(Interval { start: Bucket(0), end: Bucket(u64::MAX) }, Interval::dated),
-        false => batch,
-    };
     let query = IsIncomplete { task: task.key, dated, recoveries: core.surveys.take(core).await? };
     match core.read(GroupId::CONTROL, &query).await? {
         Ok(true) => {
@@ -115,8 +148,7 @@ pub(crate) async fn is_incomplete(
             core.refresh().await?;
             crate::restores::check(&*core.task(task.key).await?).map(|()| true)
         }
-        // A restored partner's clocks have dated its restore, and may have been behind. What a reset has dropped is known here.
-        Ok(false) => Ok(task.closed.resets() > 0 && counts(core, task, batch).await?.expired > 0),
+        Ok(false) => Ok(false),
         Err(UnknownRecovery) => {
             let mut note = NoteRecoveries { counts: query.recoveries, now: core.time_bounds()?.trusted };
             note.counts.remove(&GroupId::CONTROL);

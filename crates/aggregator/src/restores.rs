@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use dap::Time;
 use futures::future::join_all;
 use state::{
     BucketState, Capability, GroupId,
@@ -67,8 +68,13 @@ impl Hearing {
         Some(recollection.testimony(timeline))
     }
 
-    /// Tells control what the partner has said, if that is news. The node's cache then [shows](check) any restore.
-    pub(crate) async fn end(self, core: &Core, heard: Option<Testimony>) -> Result<(), TransientError> {
+    /// Tells control what the partner has said, and its `time`, if that is news. The node's cache then [shows](check) any restore.
+    pub(crate) async fn end(
+        self,
+        core: &Core,
+        heard: Option<Testimony>,
+        time: Option<Time>,
+    ) -> Result<(), TransientError> {
         let Self { partner, known, only_listens } = self;
         if let Some(((timeline, before), testimony)) = known.zip(heard.filter(Testimony::is_well_formed)) {
             let partners = core.cache().map_or(0, |cache| cache.metadata.partners.len());
@@ -89,6 +95,7 @@ impl Hearing {
                 core.refresh().await?;
             }
         }
+        crate::incomplete::hear_time(core, partner, time).await?;
         if !only_listens {
             core.heard_partners.lock().insert(partner);
         }

@@ -147,6 +147,9 @@ pub struct Comparison {
     pub is_same: bool,
     /// At the Helper, their result would be [incomplete](state::control::IsIncomplete).
     pub is_incomplete: bool,
+    /// The first batch with other edges that the Helper has released, and that overlaps them. It has kept only that batch's count and
+    /// checksum, so nothing has been compared.
+    pub released: Option<dap::Interval>,
 }
 
 impl Inquiry {

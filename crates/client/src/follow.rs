@@ -317,9 +317,13 @@ impl Follower {
                 (batch.end, Gap::InsideBatch)
             }
             Obstacle::Expired { until } => (self.edge(until).filter(|&until| until > start)?, Gap::Expired),
-            // It is not known which bucket is lost, and those before it may be sound.
-            Obstacle::Lost if end > start.next() => return Some(self.end_at(Bucket(end.0 - 1))),
-            Obstacle::Lost => (end, Gap::Lost),
+            // The buckets before the lost one may be sound. A bucket is skipped only once it has been refused alone.
+            Obstacle::Lost { first } if end > start.next() => {
+                let named = first.and_then(|time| self.edge(time)).filter(|&bucket| query.contains(bucket));
+                self.end_at(named.map_or(Bucket(end.0 - 1), |bucket| bucket.max(start.next())));
+                return Some(Step::Reshaped("holds a bucket that is lost: asking for fewer".into()));
+            }
+            Obstacle::Lost { .. } => (end, Gap::Lost),
             Obstacle::Short if self.limit == Some(end) => (end, Gap::Short),
             // No late report can fill it, so there is no reason to wait for the next bucket's end before joining.
             Obstacle::Short => {

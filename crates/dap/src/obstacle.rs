@@ -23,7 +23,11 @@ pub enum Obstacle {
         until: Time,
     },
     /// An operator has lost the sums or the result of one of the interval's buckets.
-    Lost,
+    Lost {
+        /// The start of the first that is known to be lost, if the interval has several buckets.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        first: Option<Time>,
+    },
     /// The Leader selects the batches, and may have forgotten one with this number. It has gone on from a later one.
     LostBefore {
         /// The next number that can have a result.

@@ -109,7 +109,8 @@ impl Closed {
         self.sealed.overlaps(&interval.range())
     }
 
-    pub(crate) fn all_sealed(&self, interval: Interval) -> bool {
+    /// Whether every bucket of `interval` is sealed.
+    pub fn all_sealed(&self, interval: Interval) -> bool {
         self.sealed
             .first_overlapping(&Interval::of(interval.start).range())
             .is_some_and(|sealed| sealed.end >= interval.end)

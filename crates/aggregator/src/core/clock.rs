@@ -29,8 +29,7 @@ const WATERMARK_LAG: Duration = Duration::from_secs(2 * Advance::EVERY_SECS);
 const WITNESS_WITHIN: Duration = Duration::from_secs(60);
 /// How long the other operator's word counts, and so how long before a step would be believed it is first asked.
 const WITNESS_LASTS: Duration = Duration::from_secs(60);
-/// The most that a clock which nothing bears out can add to [`TimeBounds::trusted`]. A report that is admitted on its word
-/// is held until it is due, so this bounds for how long.
+/// The most that a clock which nothing bears out can add to [`TimeBounds::trusted`].
 const MAX_OUTVOTED: Duration = Duration::from_secs(24 * 3600);
 
 /// The span in which the true time lies. It is one instant unless the clocks have stepped or disagree.
@@ -42,7 +41,10 @@ pub struct TimeBounds {
     pub likely: Time,
     /// Cluster time.
     pub now: Time,
-    /// What is too early by this time is not admitted. It is [`Self::latest`], unless one clock alone is days ahead.
+    /// What is too early by this time is not admitted. No disputed clock counts towards it unless a Helper bears that out. If a
+    /// `recover` lost such a report, nothing would show that its bucket had had any, and the result would lack its mark.
+    pub undisputed: Time,
+    /// It is [`Self::latest`], unless one clock alone is days ahead.
     pub trusted: Time,
     /// Only what is too early by this time is refused as too early.
     pub latest: Time,
@@ -207,10 +209,11 @@ impl ClusterClock {
         let readings = readings.as_deref()?;
         let (earliest, now) = (readings.steady(moment), readings.last.at(moment));
         let likely = readings.witness.at(moment).map_or(now, |time| time.clamp(earliest, now));
-        let [trusted, latest] = [MAX_OUTVOTED, Duration::MAX].map(|at_most| readings.latest(moment, at_most));
-        let [earliest, likely, now, trusted, latest] =
-            [earliest, likely, now, trusted, latest].map(|time| Time(time.as_secs()));
-        Some(TimeBounds { earliest, likely, now, trusted, latest })
+        let [undisputed, trusted, latest] =
+            [Duration::ZERO, MAX_OUTVOTED, Duration::MAX].map(|at_most| readings.latest(moment, at_most));
+        let [earliest, likely, now, undisputed, trusted, latest] =
+            [earliest, likely, now, undisputed, trusted, latest].map(|time| Time(time.as_secs()));
+        Some(TimeBounds { earliest, likely, now, undisputed, trusted, latest })
     }
 
     /// Cluster time, without any step back that is still in doubt. It is for what must not be dated too early.

@@ -2,19 +2,21 @@
 
 use bytes::Bytes;
 use dap::{
-    Problem,
+    BatchId, Problem,
     selected::{Query, Selector},
 };
 use state::{
     Capability, GroupId,
-    control::{Batch, BatchError, FindBatch, ListReleasesOf, ReadBatch, RecallReleases, Release},
+    control::{
+        Batch, BatchError, FindBatch, ListReleasesOf, ReadBatch, ReadFirstResult, RecallReleases, Release,
+    },
 };
 
 use super::selected::{begin, decode_request};
 use crate::{
     core::{Core, metadata::KnownTask},
     error::RequestError,
-    incomplete::is_incomplete,
+    incomplete::{ANY_DATE, is_incomplete, may_lack},
     share::{read_sums, spread_seals},
     vouching::{Comparison, UNSOUND_INQUIRY},
 };
@@ -22,19 +24,49 @@ use crate::{
 /// Compares the Leader's count and checksum of some buckets with the Helper's. The Leader has chosen every report, and has had
 /// every verdict, so this shows it nothing of any measurement.
 pub(super) async fn compare(core: &Core, task: &KnownTask, body: &[u8]) -> Result<Comparison, RequestError> {
+    if let Some(count) = forgotten_batch(core, task, body).await?.map(|(_, count)| count) {
+        let is_incomplete = may_lack(core, task, ANY_DATE).await?;
+        return Ok(Comparison { is_same: count == 0, is_incomplete, released: None });
+    }
     let request = decode_request(core, task, body).await?.request;
     let cache = core.cache_with(|cache| cache.is_ready).await?;
     // That brings the shards any reset of their sums too.
     spread_seals(core, cache.shards()?, task.key).await?;
     let sums = read_sums(core, cache.shards()?, task.key, request.batch).await?;
-    let batch = core.read(GroupId::CONTROL, &ReadBatch { task: task.key, interval: request.batch }).await??;
-    let (Ok(sums), None | Some(Batch::Sealed { .. })) = (sums, batch) else {
-        return Err(BatchError::Overlap.into());
-    };
+    let (key, interval) = (task.key, request.batch);
+    let leaders = (request.count, request.checksum);
+    // A Leader that has been recovered may have forgotten a release.
+    let of_release = |is_same, released| Ok(Comparison { is_same, is_incomplete: false, released });
+    match core.read(GroupId::CONTROL, &ReadBatch { task: key, interval }).await? {
+        Ok(Some(Batch::Finished(it))) => {
+            return of_release((it.request.count, it.request.checksum) == leaders, None);
+        }
+        Err(BatchError::Deleted) => return of_release(false, None),
+        Err(BatchError::Overlap) if !task.dap().is_leader_selected() => {
+            let first = core.read(GroupId::CONTROL, &ReadFirstResult { task: key, interval }).await?;
+            return of_release(false, Some(first.ok_or(BatchError::Overlap)?));
+        }
+        batch => drop(batch?),
+    }
+    let sums = sums.map_err(|_| BatchError::Overlap)?;
     let is_incomplete = is_incomplete(core, task, request.batch, &sums).await?;
     crate::restores::check(task)?;
-    let is_same = (sums.aggregation.count, sums.aggregation.checksum) == (request.count, request.checksum);
-    Ok(Comparison { is_same, is_incomplete })
+    let is_same = (sums.aggregation.count, sums.aggregation.checksum) == leaders;
+    Ok(Comparison { is_same, is_incomplete, released: None })
+}
+
+/// The ID and count in a request for a selected batch, if control does not know that ID.
+async fn forgotten_batch(
+    core: &Core,
+    task: &KnownTask,
+    body: &[u8],
+) -> Result<Option<(BatchId, u64)>, RequestError> {
+    if !task.dap().is_leader_selected() {
+        return Ok(None);
+    }
+    let (Selector { id, .. }, count, _) = Selector::decode_share_request(task.dap(), body)?;
+    let number = core.read(GroupId::CONTROL, &FindBatch(task.key, Query::Again(id))).await?;
+    Ok(number.is_none().then_some((id, count)))
 }
 
 /// Closes and lists the batches that the Leader says were released. A Leader that lies can only close its own batches.
@@ -46,12 +78,8 @@ pub(super) async fn recall(core: &Core, task: &KnownTask, bodies: &[Bytes]) -> R
     let Some(forgot_at) = core.refresh().await?.metadata.forgot_releases_at(task.key) else { return Ok(()) };
     let mut releases = Vec::new();
     for body in bodies {
-        if task.dap().is_leader_selected() {
-            // Control may have forgotten the batch's number too.
-            let id = Selector::decode_share_request(task.dap(), body)?.0.id;
-            if core.read(GroupId::CONTROL, &FindBatch(task.key, Query::Again(id))).await?.is_none() {
-                begin(core, task, id, task.dap().bucket_of(forgot_at)).await?;
-            }
+        if let Some((id, _)) = forgotten_batch(core, task, body).await? {
+            begin(core, task, id, task.dap().bucket_of(forgot_at)).await?;
         }
         releases.push(Release(decode_request(core, task, body).await?.request));
     }

@@ -80,7 +80,7 @@ pub(super) async fn answer(
     let hearing = Hearing::begin(core, record.partner).await?;
     let testimony = hearing.testimony();
     let _turn = core.partners_in_control.take(record.owner()).await;
-    hearing.end(core, ask.testimony).await?;
+    hearing.end(core, ask.testimony, ask.time).await?;
     Ok((description, status, testimony))
 }
 

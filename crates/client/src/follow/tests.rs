@@ -131,10 +131,20 @@ fn numbered_batches_that_are_deleted_or_forgotten_are_passed() {
 }
 
 #[test]
+fn a_lost_bucket_that_the_leader_names_is_reached_in_one_step() {
+    for (named, end) in [(14, 14), (10, 11), (9, 29), (30, 29)] {
+        let mut follower = asking(10, 30);
+        let first = Some(follower.task().start_of(Bucket(named)));
+        assert!(matches!(follower.hear(told(Obstacle::Lost { first }), NOW), Step::Reshaped(_)));
+        assert_eq!(follower.query(), Interval { start: Bucket(10), end: Bucket(end) });
+    }
+}
+
+#[test]
 fn a_lost_bucket_takes_no_other_with_it() {
     let mut follower = asking(10, 12);
-    assert!(matches!(follower.hear(told(Obstacle::Lost), NOW), Step::Reshaped(_)));
-    assert_eq!(follower.hear(told(Obstacle::Lost), NOW), skipped(10, 11, Gap::Lost));
+    assert!(matches!(follower.hear(told(Obstacle::Lost { first: None }), NOW), Step::Reshaped(_)));
+    assert_eq!(follower.hear(told(Obstacle::Lost { first: None }), NOW), skipped(10, 11, Gap::Lost));
     let Answer::Refused(mut gone, _) = collected(11, 12) else { unreachable!() };
     gone.status = 410;
     assert_eq!(follower.hear(Answer::Refused(gone, None), NOW), skipped(11, 12, Gap::Deleted));

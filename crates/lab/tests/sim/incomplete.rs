@@ -41,8 +41,8 @@ fn everything(cluster: &Cluster) -> Vec<(GroupId, usize)> {
     [GroupKind::Control, GroupKind::Lane, GroupKind::Shard].map(|kind| lengths(cluster, kind)).concat()
 }
 
-fn assert_obstacle_is_lost<T: std::fmt::Debug>(outcome: Result<T, Problem>) {
-    assert_eq!(outcome.as_ref().unwrap_err().obstacle.as_deref(), Some(&Obstacle::Lost));
+fn assert_obstacle_is_lost<T: std::fmt::Debug>(outcome: Result<T, Problem>, first: Option<Time>) {
+    assert_eq!(outcome.as_ref().unwrap_err().obstacle.as_deref(), Some(&Obstacle::Lost { first }));
     assert_lost(outcome);
 }
 
@@ -184,10 +184,13 @@ fn only_the_bucket_of_which_a_recovery_has_lost_jobs_is_lost() {
     for at_leader in [false, true] {
         each_draft_with(long_buckets, async |sim, task| {
             let [first, middle, last] = lose_jobs_of_middle(sim, task, at_leader, 4).await;
-            assert_obstacle_is_lost(sim.collect(task, first.spanning(last)).await);
+            assert_obstacle_is_lost(
+                sim.collect(task, first.spanning(last)).await,
+                Some(task.dap.start_of(middle.start)),
+            );
             let rows = sim.ledger(&sim.leader, task).await;
             assert_eq!(Vec::from_iter(rows.iter().map(|row| row.lost)), [false, true, false]);
-            assert_obstacle_is_lost(sim.collect(task, middle).await);
+            assert_obstacle_is_lost(sim.collect(task, middle).await, None);
             for sound in [first, last] {
                 assert_eq!(result(sim, task, sound).await, (4, true));
             }
@@ -202,7 +205,7 @@ fn a_bucket_that_only_looks_short_after_a_recovery_is_lost() {
         let [_, middle, _] = lose_jobs_of_middle(sim, task, true, 0).await;
         // The Helper has enough reports, and the Leader calls the interval short until it has compared.
         sim.history.record.lock().fates.retain(|_, fate| fate.report.bucket() != middle.start);
-        assert_obstacle_is_lost(sim.collect(task, middle).await);
+        assert_obstacle_is_lost(sim.collect(task, middle).await, None);
         assert!(sim.ledger(&sim.leader, task).await[1].lost);
     });
 }
@@ -216,7 +219,21 @@ fn a_selected_batch_of_which_the_helper_has_lost_jobs_is_lost() {
         recover(&sim.helper, &before).await;
         sim.history.forget_jobs(&forgotten);
         go_on(&sim.helper, task, false).await;
-        assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost));
+        assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost { first: None }));
+    });
+}
+
+#[test]
+fn a_selected_batch_whose_id_the_helper_has_forgotten_is_lost() {
+    each_draft_with(of_five, async |sim, task| {
+        count(sim, task, 5).await;
+        let before = everything(&sim.helper);
+        let forgotten = counted(sim, task, sim.leader.time(), 5).await;
+        recover(&sim.helper, &before).await;
+        sim.history.forget_jobs(&forgotten);
+        go_on(&sim.helper, task, false).await;
+        assert_eq!(obstacle_of(sim, task, 2).await, Some(Obstacle::Lost { first: None }));
+        assert!(!sim.leader.has_alarm(AlarmKind::BatchRefused));
     });
 }
 
@@ -281,5 +298,99 @@ fn a_recovered_helper_hears_of_a_selected_batch_whose_number_it_has_forgotten() 
         let listed = || sim.helper.group(GroupId::CONTROL, |it| it.ask(&query));
         assert!(listed().is_empty());
         assert_eq!(until("the Helper lists it", async || listed().pop()).await.1.request.count, 5);
+    });
+}
+
+#[test]
+fn a_recovery_on_clocks_that_are_behind_is_dated_by_the_other_operators() {
+    const BEHIND_SECS: u64 = 3 * BUCKET_SECS;
+    for recovers_leader in [false, true] {
+        each_draft_with(long_buckets, async |sim, task| {
+            let cluster = if recovers_leader { &sim.leader } else { &sim.helper };
+            let kept = everything(cluster);
+            sim.skip(secs(BEHIND_SECS)).await;
+            let (time, running) = next_bucket(sim, task).await;
+            sim.set_clocks(cluster, -(BEHIND_SECS as i64));
+            recover(cluster, &kept).await;
+            until("it is dated", async || cluster.metadata().rolled_back_at().is_some()).await;
+            assert!(cluster.metadata().rolled_back_at() < Some(time.minus(BUCKET_SECS)));
+            if !recovers_leader {
+                go_on(cluster, task, false).await;
+            }
+            sleep(secs(10)).await;
+            sim.set_clocks(cluster, 0);
+            sim.skip(secs(900)).await;
+            counted(sim, task, time, 4).await;
+            let later = later_bucket(sim, task, 5).await;
+            assert_eq!(result(sim, task, running).await, (4, true));
+            assert_eq!(result(sim, task, later).await, (5, false));
+        });
+    }
+}
+
+#[test]
+fn a_short_bucket_before_a_lost_one_is_short_for_good() {
+    for at_leader in [false, true] {
+        each_draft_with(long_buckets, async |sim, task| {
+            let (cluster, kind) =
+                if at_leader { (&sim.leader, GroupKind::Lane) } else { (&sim.helper, GroupKind::Shard) };
+            let [(_, empty), (time, lost), _] = three_past(sim, task);
+            let before = lengths(cluster, kind);
+            let forgotten = counted(sim, task, time, 4).await;
+            recover(cluster, &before).await;
+            match at_leader {
+                true => sim.history.record.lock().fates.retain(|_, it| it.report.bucket() != lost.start),
+                false => sim.expect_dropped(&forgotten),
+            }
+            assert_obstacle_is_lost(sim.collect(task, empty.spanning(lost)).await, Some(time_of(task, lost)));
+            let refusal = sim.collect(task, empty).await.unwrap_err();
+            assert_eq!(refusal.obstacle.as_deref(), Some(&Obstacle::Short));
+        });
+    }
+}
+
+fn time_of(task: &TaskInfo, interval: Interval) -> Time {
+    task.dap.start_of(interval.start)
+}
+
+#[test]
+fn a_release_that_a_recovered_leader_has_forgotten_is_lost_whole_if_it_differs() {
+    each_draft_with(long_buckets, async |sim, task| {
+        let [(early, same), (time, first), (late, second)] = three_past(sim, task);
+        counted(sim, task, early, 4).await;
+        counted(sim, task, time, 4).await;
+        let before = everything(&sim.leader);
+        counted(sim, task, late, 3).await;
+        let both = first.spanning(second);
+        assert_eq!([result(sim, task, same).await, result(sim, task, both).await], [(4, false), (7, false)]);
+        recover(&sim.leader, &before).await;
+
+        assert_obstacle_is_lost(sim.collect(task, same.spanning(second)).await, Some(time_of(task, first)));
+        for bucket in [first, second] {
+            assert_obstacle_is_lost(sim.collect(task, bucket).await, None);
+        }
+        assert_eq!(result(sim, task, same).await, (4, true));
+        assert!(!sim.leader.has_alarm(AlarmKind::BatchRefused));
+    });
+}
+
+#[test]
+fn a_leader_below_format_8_keeps_a_marked_batch_waiting() {
+    let mut spec = TaskSpec::new(Draft::V18);
+    long_buckets(&mut spec);
+    scenario(Setup { format: state::Format::V7, ..Setup::new([spec]) }, async |sim| {
+        let task = &sim.task(0);
+        sim.helper.raise_format().await;
+        let (time, batch) = sim.past(task);
+        counted(sim, task, time, 4).await;
+        recover(&sim.helper, &lengths(&sim.helper, GroupKind::Shard)).await;
+        let mut job = sim.collection(task, batch);
+        until("the operator is called", async || {
+            assert!(sim.poll(&mut job).await.is_none());
+            sim.leader.has_alarm(AlarmKind::BatchRefused)
+        })
+        .await;
+        sim.leader.raise_format().await;
+        assert_eq!(result(sim, task, batch).await, (4, true));
     });
 }

@@ -85,7 +85,7 @@ fn a_leader_with_a_recovered_lane_or_shard_releases_no_batch_until_its_operator_
             }
             go_on(&sim.leader, task, expires).await;
             if expires {
-                return assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost));
+                return assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost { first: None }));
             }
             // The same recovery stops nothing again.
             sim.leader.ids().into_iter().for_each(|node| sim.leader.restart(node));
@@ -135,7 +135,7 @@ async fn goes_on_after_a_job_is_reopened(sim: &Sim, task: &Arc<TaskInfo>, expire
     }
     sim.drain(task).await;
     count(sim, task, 10).await;
-    assert_eq!(obstacle_of(sim, task, 2).await, Some(Obstacle::Lost));
+    assert_eq!(obstacle_of(sim, task, 2).await, Some(Obstacle::Lost { first: None }));
     // The job may have begun batch 4 before its reports were dropped, which ends that batch too.
     let mut collected = 0;
     for number in 4..=6 {

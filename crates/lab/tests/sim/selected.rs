@@ -165,7 +165,7 @@ fn a_restore_loses_uncollected_batches_and_refuses_every_timestamp_that_may_have
             until("the Leader knows what is lost", has_heard).await;
             assert_eq!(sim.ask_for_batch(task, 1).await.unwrap(), first);
             for lost in [2, 3] {
-                assert_eq!(obstacle_of(sim, task, lost).await, Some(Obstacle::Lost));
+                assert_eq!(obstacle_of(sim, task, lost).await, Some(Obstacle::Lost { first: None }));
             }
 
             sim.skip(secs(1200)).await;
@@ -245,7 +245,7 @@ fn a_batch_that_a_recovery_has_left_with_another_size_is_lost_and_the_next_one_f
             sim.drain(task).await;
             sim.wire.script(|_| Act::Pass);
             count(sim, task, later + 5).await;
-            assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost));
+            assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost { first: None }));
             assert_eq!(sim.ask_for_batch(task, 2).await.unwrap().count, 5);
             let parts = sim.ledger(&sim.leader, task).await.into_iter().flat_map(|row| row.batches);
             assert_eq!(
@@ -399,7 +399,7 @@ fn a_batch_that_the_helper_calls_collected_is_given_up_and_takes_no_later_report
         count(sim, task, 1).await;
         sim.wire.script(|_| Act::Pass);
         count(sim, task, 5).await;
-        assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost));
+        assert_eq!(obstacle_of(sim, task, 1).await, Some(Obstacle::Lost { first: None }));
         assert_eq!(sim.ask_for_batch(task, 2).await.unwrap().count, 5);
     });
 }

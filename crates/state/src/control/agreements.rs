@@ -363,6 +363,7 @@ impl Founded {
     /// Removes a partner whose Leader, if it is one, is this `bearer`.
     pub(super) fn remove_partner(&mut self, key: PartnerKey, bearer: Bearer) {
         self.timelines.forget(key);
+        self.incomplete.forget_partner(key);
         self.helper_configs.remove(&key);
         self.exposed_copies.remove(&key);
         let metadata = self.change_metadata();

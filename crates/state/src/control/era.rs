@@ -170,6 +170,7 @@ impl Founded {
             let now = self.no_earlier_than_watermark(in_use.now);
             self.metadata.copy_noticed_at = Some(now);
             self.note_rollback();
+            self.await_partners_times();
             self.outrun_revisions(now);
             for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
                 self.stop_for_copy(task, now);
@@ -191,6 +192,7 @@ impl Founded {
             self.metadata.tasks.skip_revisions_to(u64::from(era) << INDEX_BITS);
             self.metadata.tasks.change_all(|task| task.closed.skip_revisions(steps));
             self.metadata.version = u64::from(era) << INDEX_BITS;
+            self.await_partners_times();
             self.change_metadata().placement.skip_serials_below(first_number(era).into());
             if self.metadata.format.has(Capability::EarlyEpochs) {
                 let lanes = self.metadata.placement.lanes().count();

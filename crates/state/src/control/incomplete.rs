@@ -5,6 +5,9 @@
 //! batch that holds such a bucket, and gets its result afterwards, is *incomplete*. The same holds for the buckets of a job on
 //! which an operator has used `--accept-risk`. The mark is stored [in the result](super::ResultBody), and so never changes.
 //!
+//! A rollback of control is dated by clocks that may be behind: a lone survivor's, or those of new or suspended machines. So it
+//! counts as no earlier than the [time that the task's partner next gives](PartnersTime).
+//!
 //! If the two operators hold different reports of such a bucket, the Leader calls it *lost*. That deletes nothing. A new request
 //! has the operators compare again, since one of them may have got its newest disks back.
 
@@ -13,13 +16,15 @@ use std::collections::BTreeMap;
 use dap::{Bucket, Interval, Time};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterMetadata, Founded, TaskSettings};
+use super::{ClusterMetadata, Founded, PartnerKey, TaskSettings};
 use crate::{Capability, GroupId, TaskKey, message::requests, ranges::Ranges};
 
 requests! {
     since V8;
     Command NoteRisk => ();
     Command LoseBuckets => ();
+    Command HearPartnersTime => ();
+    Query ReadPartnersTime => Option<PartnersTime>;
     Query IsIncomplete => Result<bool, UnknownRecovery>;
     Query ReadLostBuckets => Vec<Interval>;
 }
@@ -27,6 +32,7 @@ requests! {
 handlers! {
     note_risk,
     lose_buckets,
+    hear_partners_time,
 }
 
 /// What control keeps beside the times of its rollbacks, from format 8 on.
@@ -38,7 +44,33 @@ pub(crate) struct Incomplete {
     risked: BTreeMap<TaskKey, Ranges>,
     /// See [`LoseBuckets`].
     lost: BTreeMap<TaskKey, Ranges>,
+    /// It has the partners that the cluster had when control last went back.
+    partners_times: BTreeMap<PartnerKey, PartnersTime>,
 }
+
+/// What a partner's clocks have said since control last went back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartnersTime {
+    /// Nothing yet. A splitsum partner soon gives its time, and all results are marked until then. Other software may give none.
+    Awaited,
+    /// The earliest time that they have given. Any is after the rollback, so clocks that were ahead count only until they are corrected.
+    Earliest(Time),
+}
+
+impl PartnersTime {
+    /// Whether the partner's giving `time` changes this.
+    pub fn is_changed_by(self, time: Time) -> bool {
+        !matches!(self, Self::Earliest(known) if known <= time)
+    }
+}
+
+/// Tells control the time that a partner has just given.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HearPartnersTime(pub PartnerKey, pub Time);
+
+/// Asks for a [`PartnersTime`]. There is none if control has not gone back since it has had that partner.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadPartnersTime(pub PartnerKey);
 
 /// Records that an operator is about to use `--accept-risk` on a job that has reports of these buckets.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,7 +79,15 @@ pub struct NoteRisk(pub TaskKey, pub Vec<Interval>);
 /// Tells a Leader that its Helper holds other reports of these buckets, after a rollback. They take no more reports, and the
 /// requests that wait for them are refused.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct LoseBuckets(pub TaskKey, pub Vec<Bucket>);
+pub struct LoseBuckets {
+    /// The buckets' task.
+    pub task: TaskKey,
+    /// The lost buckets, in order.
+    pub buckets: Vec<Bucket>,
+    /// Where the interval starts that a collector has asked for. The buckets from there to the last lost one are sealed, as they
+    /// would have been without the loss. Otherwise a short one, which can join no later bucket, would keep a follower waiting.
+    pub asked_from: Bucket,
+}
 
 /// Asks whether a batch that got its result now would be incomplete.
 #[derive(Debug, Serialize, Deserialize)]
@@ -73,6 +113,10 @@ impl Incomplete {
         self.risked.remove(&task);
         self.lost.remove(&task);
     }
+
+    pub(super) fn forget_partner(&mut self, partner: PartnerKey) {
+        self.partners_times.remove(&partner);
+    }
 }
 
 impl ClusterMetadata {
@@ -91,6 +135,32 @@ impl Founded {
         }
     }
 
+    /// Follows the news that control has gone back, as far as this partner's tasks are concerned.
+    pub(super) fn await_time_of(&mut self, partner: PartnerKey) {
+        if self.metadata.format.has(Capability::Format8) {
+            self.incomplete.partners_times.insert(partner, PartnersTime::Awaited);
+        }
+    }
+
+    /// The same for all of them.
+    pub(super) fn await_partners_times(&mut self) {
+        for partner in Vec::from_iter(self.metadata.partners.keys().copied()) {
+            self.await_time_of(partner);
+        }
+    }
+
+    pub(super) fn partners_time(&self, ReadPartnersTime(partner): ReadPartnersTime) -> Option<PartnersTime> {
+        self.incomplete.partners_times.get(&partner).copied()
+    }
+
+    fn hear_partners_time(&mut self, HearPartnersTime(partner, time): HearPartnersTime) {
+        if let Some(known) =
+            self.incomplete.partners_times.get_mut(&partner).filter(|it| it.is_changed_by(time))
+        {
+            *known = PartnersTime::Earliest(time);
+        }
+    }
+
     /// The last bucket of which a rollback may have lost reports: this cluster's, or a partner's restore that has reset the sums.
     pub(super) fn last_bucket_rolled_back(&self, task: TaskKey) -> Option<Bucket> {
         let record = self.metadata.tasks.get(&task)?;
@@ -99,6 +169,12 @@ impl Founded {
             Some(last) => task <= last,
             None => restores.past.added_at <= at,
         });
+        let is_splitsum = self.metadata.partners.get(&record.partner).is_some_and(|it| it.is_splitsum());
+        let own = match own.and(self.partners_time(ReadPartnersTime(record.partner))) {
+            Some(PartnersTime::Earliest(time)) => own.max(Some(time)),
+            Some(PartnersTime::Awaited) if is_splitsum => return Some(Bucket(u64::MAX)),
+            Some(PartnersTime::Awaited) | None => own,
+        };
         let partners = restores.partners.filter(|_| record.closed.resets() > 0).map(|it| it.since);
         Some(record.settings.task.bucket_of(own.max(partners)?.plus(TaskSettings::MAX_LEAD_SECS)))
     }
@@ -124,12 +200,12 @@ impl Founded {
         }
     }
 
-    fn lose_buckets(&mut self, LoseBuckets(task, buckets): LoseBuckets) {
+    fn lose_buckets(&mut self, LoseBuckets { task, buckets, asked_from }: LoseBuckets) {
         for bucket in buckets {
             let interval = Interval::of(bucket);
             if self.metadata.tasks.get(&task).is_some_and(|record| !record.closed.any_final(interval)) {
                 self.incomplete.lost.entry(task).or_default().insert(interval.range());
-                self.change_task(task).closed.seal(interval);
+                self.change_task(task).closed.seal(Interval { start: asked_from.min(bucket), ..interval });
                 self.batches.dissolve_where(task, |other| other.contains(bucket));
             }
         }

@@ -107,7 +107,10 @@ pub use self::{
     helper_keys::{
         AbandonKeys, HelperConfig, HelperKey, KeyName, NoteHelperConfigs, NoteHelperKeys, ReadHelperConfigs,
     },
-    incomplete::{IsIncomplete, LoseBuckets, NoteRisk, ReadLostBuckets, UnknownRecovery},
+    incomplete::{
+        HearPartnersTime, IsIncomplete, LoseBuckets, NoteRisk, PartnersTime, ReadLostBuckets,
+        ReadPartnersTime, UnknownRecovery,
+    },
     keys::{
         CloseKey, HoldKey, ImportKey, ImportXWingKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt,
         NumberFirstKey, ReopenKey, RotateKey, RotateKeyAvoiding, RotateKeyPair, ScheduleKeys,
@@ -495,6 +498,9 @@ impl Machine for Control {
             }
             IsIncomplete::TAG => {
                 message.answer(|query| state.map_or(Err(UnknownRecovery), |state| state.is_incomplete(query)))
+            }
+            ReadPartnersTime::TAG => {
+                message.answer(|query| state.and_then(|state| state.partners_time(query)))
             }
             ReadLostBuckets::TAG => {
                 message.answer(|query| state.map(|state| state.lost_buckets(query)).unwrap_or_default())

@@ -104,10 +104,11 @@ impl Founded {
 
     fn recall_releases(&mut self, RecallReleases(task, releases): RecallReleases) {
         let Some(forgot_at) = self.metadata.forgot_releases_at(task) else { return };
+        let rolled_back = self.last_bucket_rolled_back(task).unwrap_or(Bucket(0));
         for Release(request) in releases {
             let TaskRecord { settings: TaskSettings { task: dap, .. }, closed, .. } =
                 &self.metadata.tasks[&task];
-            let last = dap.bucket_of(forgot_at.plus(TaskSettings::MAX_LEAD_SECS));
+            let last = dap.bucket_of(forgot_at.plus(TaskSettings::MAX_LEAD_SECS)).max(rolled_back);
             let may_have_been_released = request.count >= dap.min_batch_size
                 && (dap.is_leader_selected() || request.batch.start <= last);
             if may_have_been_released && !closed.any_collected(request.batch) {

@@ -139,6 +139,7 @@ impl Founded {
         if recollection.shows_loss() && known.is_none() {
             self.change_metadata().partners.get_mut(&partner).expect("it was just found").showed_restore_at =
                 Some(now);
+            self.await_time_of(partner);
         }
         self.timelines.partners.insert(partner, recollection);
     }
@@ -227,6 +228,7 @@ impl Founded {
         });
         for partner in Vec::from_iter(unaware.map(|(&key, _)| key)) {
             self.exposed_copies.insert(partner, copy);
+            self.await_time_of(partner);
             let older = self.tasks_of(partner).into_iter().filter(|&task| Some(task) <= copy.last_task);
             older.for_each(|task| self.stop_for_copy(task, copy.noticed_at));
         }

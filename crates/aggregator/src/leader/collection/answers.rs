@@ -64,10 +64,10 @@ fn batch_error(problem: &Problem) -> Option<BatchError> {
     errors.into_iter().find(|(kind, _)| problem.is(*kind)).map(|(_, error)| error)
 }
 
-/// Whether the Helper would answer so if it held other reports of the batch.
-pub(super) fn may_show_difference(answer: &NoShare) -> bool {
+/// Whether the Helper would answer so if it held other reports of the batch, had released it with others, or had forgotten its ID.
+pub(super) fn may_show_difference(task: &KnownTask, answer: &NoShare) -> bool {
     let NoShare::Peer(PeerError::Refused(problem)) = answer else { return false };
-    matches!(batch_error(problem), Some(BatchError::Mismatch | BatchError::TooSmall))
+    batch_error(problem).is_some_and(|cause| cause != BatchError::Expired || task.dap().is_leader_selected())
 }
 
 /// Whether a refusal is final: the Helper has vouched for it, or the Leader can see the reason itself. A first bucket from

@@ -10,7 +10,7 @@ use dap::{
     collect::{Collection, ShareRequest},
 };
 use state::{
-    GroupId, TaskKey,
+    Capability, GroupId, TaskKey,
     aggregates::{Gone, Sums},
     control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, ReadBatch, ResultBody, Seal},
 };
@@ -53,6 +53,10 @@ const FIRST_TRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRIES_AT_ONCE: usize = 8;
 /// A retry that fails keeps its place for this long, which limits a task to 32 failed retries a second.
 const RETRY_SPACING: Duration = Duration::from_millis(250);
+
+/// Why a batch waits for format 8. A node of 0.7.0 could not read its result with the mark, and without that it would look complete.
+const CANNOT_MARK: &str = "the Helper says that it may lack reports, and this cluster can mark a result so only from format 8 on. \
+                           Finish the upgrade, and lift any hold on the format";
 
 /// The time until the next look at something that has been awaited `since`. The longer the wait, the rarer the looks.
 pub(super) fn wait_since(core: &Core, since: Instant) -> Duration {
@@ -362,10 +366,16 @@ impl BatchDriver {
                 outcome => break outcome,
             }
         };
+        let fetched = fetched.and_then(|share| {
+            match share.is_incomplete && !self.context.core.can(Capability::Format8) {
+                true => Err(NoShare::Unfit(CANNOT_MARK.into())),
+                false => Ok(share),
+            }
+        });
         let helper_share = match fetched {
             Ok(share) => share,
             Err(error) => {
-                if may_show_difference(&error)
+                if may_show_difference(task, &error)
                     && lose_differing(&self.context.helper, self.task, interval).await.unwrap_or(false)
                 {
                     // This driver is about to be stopped, unless the batch is asked for again first.

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use dap::{Bucket, Interval, Obstacle};
 use state::{
-    GroupId,
-    control::{BatchError, Phase, ReadFirstResult},
+    Capability, GroupId,
+    control::{BatchError, Phase, ReadFirstResult, ReadLostBuckets},
 };
 use tokio::time::timeout;
 
@@ -60,12 +60,32 @@ async fn find(
             end.map(|end| Obstacle::Expired { until: time(end) }).or(before_start)
         }
         BatchError::ExpiredAtHelper => Some(first_bucket_expired(task, interval)),
-        BatchError::Forgotten => Some(Obstacle::Lost),
+        BatchError::Forgotten => {
+            Some(Obstacle::Lost { first: first_lost(core, task, interval).await?.map(time) })
+        }
         BatchError::Deleted => {
             Some(Obstacle::Collected { start: time(interval.start), end: time(interval.end) })
         }
         _ => None,
     })
+}
+
+/// The first bucket of `interval` that is known to be lost, if it has several buckets.
+async fn first_lost(
+    core: &Core,
+    task: &KnownTask,
+    interval: Interval,
+) -> Result<Option<Bucket>, TransientError> {
+    if interval == Interval::of(interval.start)
+        || task.dap().is_leader_selected()
+        || !core.can(Capability::Format8)
+    {
+        return Ok(None);
+    } else if task.handshake.restores.past.has_lost(interval.start) {
+        return Ok(Some(interval.start));
+    }
+    let lost = core.read(GroupId::CONTROL, &ReadLostBuckets(task.key)).await?;
+    Ok(lost.iter().find(|it| it.overlaps(&interval)).map(|it| it.start.max(interval.start)))
 }
 
 /// The obstacle of an interval whose first bucket can be in no batch.

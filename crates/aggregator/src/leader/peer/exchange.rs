@@ -76,10 +76,11 @@ impl Prober<'_> {
             }
             answer => answer?,
         };
-        let (description, status, testimony) = format::decode(&answer).ok().ok_or_else(unreadable)?;
+        let (description, status, testimony): (_, Status, _) =
+            format::decode(&answer).ok().ok_or_else(unreadable)?;
         if let Some(hearing) = hearing {
             // If control cannot be told, the next exchange tries again.
-            _ = hearing.end(core, testimony).await;
+            _ = hearing.end(core, testimony, status.time).await;
         }
         finding_of(settings, &description, status)
     }
@@ -108,6 +109,9 @@ impl Prober<'_> {
         if finding.status.is_some() && !self.task.partner.is_splitsum() {
             let note = NoteHelperVouches { task, urls: link_of(self.task).urls.clone() };
             core.propose_idempotent(GroupId::CONTROL, &note).await?;
+        }
+        if finding.status.is_none() {
+            crate::incomplete::hear_time(core, self.task.partner_key, finding.helper_time).await?;
         }
         record(self.client, task, self.task.into(), finding).await
     }

@@ -174,7 +174,8 @@ impl PartnerWatcher {
             self.client.ask_partner(partner, Question::Changes(ask.into()), self.timeout()).await?;
         self.patience.note_answer(Instant::now(), began.elapsed());
         ensure!(changes.tasks.len() == tasks.len(), "it answers for other tasks than it was asked about");
-        hearing.end(core, changes.testimony).await?;
+        let time = changes.tasks.iter().flatten().find_map(|(_, status)| status.time);
+        hearing.end(core, changes.testimony, time).await?;
 
         let (new, is_blocked) = keys::revise(&known_keys, &changes.keys, core.time_bounds()?.now);
         if new != partner.helper_keys {

@@ -498,7 +498,7 @@ fn check_doubts(
         Some(_) if task.handshake.awaits_helper => {
             Err(TransientError::Busy("the Helper has yet to confirm the task"))
         }
-        Some(time) if time > bounds.trusted.plus(TaskSettings::MAX_LEAD_SECS) => {
+        Some(time) if time > bounds.undisputed.plus(TaskSettings::MAX_LEAD_SECS) => {
             Err(TransientError::Busy("two clocks disagree on whether a report is too early"))
         }
         _ => Ok(()),

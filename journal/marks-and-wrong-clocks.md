@@ -1,0 +1,45 @@
+# The mark, wrong clocks and forgotten releases
+
+A model tester set out to break [the mark on incomplete results](incomplete-results.md). Each fault here has its script in `tests/cases`.
+
+## A rollback on a clock that is behind
+
+A survivor's clock had stood still for three hours. Its recovery was dated by that clock, and an hour gave 100 of 250 reports with no mark
+(`recover-on-a-slow-clock-leaves-no-mark`). A Helper in that state ignored its Leader's list of later releases
+(`helper-recovered-on-a-slow-clock-forgets-a-release`).
+
+| Option | Verdict |
+|---|---|
+| Move the date when the clocks step forward | A clock that is never corrected makes no step, and a step a year later is no news of the rollback. |
+| Wait for three voters | All of an operator's machines may have been suspended together. |
+| Ask the partner when the result is made | The first result may come days later, and all those days would be marked. |
+| **Keep the earliest time that each partner has given since** | Chosen. It is after the rollback if that partner's clock is right. |
+
+Keeping the earliest, and not the first, lets a partner whose clock was ahead undo that. A partner can mark only its own tasks. Until a
+splitsum partner has been heard, all its results are marked. A lane's or a shard's recovery awaits nobody, since control's majority dates it.
+
+The partner's time closes no bucket: `--drop-reports` still goes by the cluster's own date, since a partner that is a year ahead would
+otherwise close a year for good. If both operators' clocks are behind, nothing knows the time, and the mark can still be missed.
+
+## A report that is dated ahead
+
+While two clocks disagreed without a third, the later one admitted reports up to a day ahead. If `recover` then lost one, its bucket lay
+beyond the mark (`report-dated-ahead-is-lost-unmarked`). No record of such a report can outlive the nodes that took it. Marking a day of results
+after each recovery would teach users to ignore the mark. So such an upload now gets 503 until a Helper bears out the later clock, as one that
+was over a day ahead already did. The cost falls on a Leader with one voter down, one clock over five minutes behind, and no Helper's word:
+current uploads then wait.
+
+## A Leader below format 8
+
+It stored its Helper's mark, and 0.7.0 could not read that result after the way back (`marked-result-breaks-a-held-leader`). Leaving the mark
+out would have given a short total that was known to need one. So the batch waits for format 8, with an alarm that says so.
+
+## Batches that were never called lost
+
+- A recovered Leader had forgotten a release, and the Helper refused to compare it (`recovered-leader-forgets-a-release`). It now compares
+  with the count and checksum of the release, and names that batch if it has other edges.
+- A recovered Helper had forgotten a selected batch's ID (`forgotten-sized-batch-is-never-lost`). It now compares that as an empty batch.
+- A follower waited at an empty bucket before a lost one, until the bucket was too old for uploads (`empty-bucket-before-a-lost-one`). Letting it
+  skip by itself would have been a guess that no late report comes. But the joined request had sealed that bucket already. So the Leader now calls
+  a sealed interval short for good, and a verdict of lost seals the buckets that were asked for before it.
+- A follower found a lost bucket by shrinking its request one bucket at a time, about 2 s each. The obstacle now names the bucket.
