@@ -366,9 +366,9 @@ fn a_release_that_a_recovered_leader_has_forgotten_is_lost_whole_if_it_differs()
         recover(&sim.leader, &before).await;
 
         assert_obstacle_is_lost(sim.collect(task, same.spanning(second)).await, Some(time_of(task, first)));
-        for bucket in [first, second] {
-            assert_obstacle_is_lost(sim.collect(task, bucket).await, None);
-        }
+        let rows = sim.ledger(&sim.leader, task).await;
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row.lost)), [false, true, true]);
+        assert_obstacle_is_lost(sim.collect(task, first).await, None);
         assert_eq!(result(sim, task, same).await, (4, true));
         assert!(!sim.leader.has_alarm(AlarmKind::BatchRefused));
     });
