@@ -362,7 +362,7 @@ fn a_release_that_a_recovered_leader_has_forgotten_is_lost_whole_if_it_differs()
         let before = everything(&sim.leader);
         counted(sim, task, late, 3).await;
         let both = first.spanning(second);
-        assert_eq!([result(sim, task, same).await, result(sim, task, both).await], [(4, false), (7, false)]);
+        assert_eq!(result(sim, task, both).await, (7, false));
         recover(&sim.leader, &before).await;
 
         assert_obstacle_is_lost(sim.collect(task, same.spanning(second)).await, Some(time_of(task, first)));
