@@ -40,8 +40,8 @@ async fn values_come_back_with_their_labels_and_one_that_does_not_fit_sends_noth
         let text = succeeds(dir, &format!("collect {at} {options} --format csv --timeout 90s")).await;
         let between_times = |line: &str| {
             let [start, end, rest] = Vec::from_iter(line.splitn(3, ',')).try_into().unwrap();
-            let prefix = if start == "start" { "reports_" } else { "" };
-            rest.strip_suffix(&format!(",{prefix}{start},{prefix}{end}")).expect(line).to_owned()
+            let (prefix, mark) = if start == "start" { ("reports_", "incomplete") } else { ("", "false") };
+            rest.strip_suffix(&format!(",{prefix}{start},{prefix}{end},{mark}")).expect(line).to_owned()
         };
         Vec::from_iter(text.lines().map(between_times))
     };

@@ -65,6 +65,7 @@ async fn stored_clusters_of_format_7_carry_on_where_they_stopped() {
 async fn carry_on(stored: Stored) {
     stored.start(&stored.nodes).await;
     for task in TASKS {
+        stored.name_collector_key(task).await;
         // These were counted before, so only a replay index that was not read lets them count again.
         stored.send_saved_reports(task).await;
         for (hour, total) in [(COLLECTED, 3), (AGGREGATED, 30), (PENDING, 300)] {

@@ -6,14 +6,16 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use dap::{Bucket, Interval, Time};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use state::{
     Capability, GroupId,
     aggregates::{Counts, Sums},
     control::{
         HearPartnersTime, IsIncomplete, NoteRecoveries, PartnerKey, ReadPartnersTime, UnknownRecovery,
     },
+    format,
     usage::ReadUsage,
 };
 use tokio::{
@@ -27,6 +29,8 @@ use crate::{
     settings::FULL_RATE_POLLERS,
 };
 
+/// The first byte of a call that asks how often a group has been recovered.
+pub(crate) const CALL_TAG: u8 = b'R';
 /// How long a group's replicas have to say how often it has been recovered. A quorum is enough, but one that hangs is waited for.
 /// So the first try is brief.
 const ANSWER_WITHIN: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
@@ -71,16 +75,42 @@ impl Surveys {
 /// Asks control, and the groups that hold sums.
 async fn survey(core: &Core) -> Result<Recoveries, TransientError> {
     let ask = async |group| {
-        for timeout in ANSWER_WITHIN {
-            if let Some(count) = core.env.groups.recoveries(group, timeout).await {
-                return Ok((group, count));
-            }
-        }
-        Err(TransientError::Busy("too few of a group's voters answer"))
+        let count = match ask_group(core, group).await {
+            None => ask_through_others(core, group).await,
+            count => count,
+        };
+        Ok::<_, TransientError>((
+            group,
+            count.ok_or(TransientError::Busy("too few of a group's voters answer"))?,
+        ))
     };
     let groups = [groups_with_sums(core)?, vec![GroupId::CONTROL]].concat();
     let counts = try_join_all(groups.into_iter().map(ask)).await?;
     Ok(counts.into_iter().filter(|&(_, count)| count > 0).collect())
+}
+
+async fn ask_group(core: &Core, group: GroupId) -> Option<u16> {
+    for timeout in ANSWER_WITHIN {
+        if let Some(count) = core.env.groups.recoveries(group, timeout).await {
+            return Some(count);
+        }
+    }
+    None
+}
+
+/// A node that can call no member of a group still reads its sums, through other nodes. So control's nodes ask for it here.
+async fn ask_through_others(core: &Core, group: GroupId) -> Option<u16> {
+    let (cache, call) = (core.cache()?, Bytes::from(format::append(&group, vec![CALL_TAG])));
+    let others = cache.metadata.placement.nodes(GroupId::CONTROL).iter().filter(|&&node| node != core.id);
+    let timeout = 2 * ANSWER_WITHIN.iter().sum::<Duration>();
+    let answers = join_all(others.map(|&node| core.env.groups.call(node, call.clone(), timeout))).await;
+    answers.into_iter().flatten().filter_map(|answer| format::decode(&answer).ok()).max()
+}
+
+/// Answers the call of a node that cannot reach a group.
+pub(crate) async fn answer(core: &Core, call: &[u8]) -> Option<Bytes> {
+    let count = ask_group(core, format::decode(call).ok()?).await?;
+    Some(format::append(&count, Vec::new()).into())
 }
 
 fn groups_with_sums(core: &Core) -> Result<Vec<GroupId>, TransientError> {

@@ -124,6 +124,20 @@ impl Stored {
         }
     }
 
+    /// Takes the upgrade step for a public file from before 0.6.0, by adding the key that `collect` asks for.
+    pub async fn name_collector_key(&self, task: &str) {
+        let path = self.dir().join(format!("{task}.task.json"));
+        let mut file: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        if file.get("collector_key").is_none() {
+            let line =
+                format!("collect {task}.task.json --credential {task}.collector.json --at {COLLECTED}");
+            let said = String::from_utf8(crate::common::run(self.dir(), &line).await.stderr).unwrap();
+            let advice = said.split_once("add \"collector_key\": \"").expect(&said).1;
+            file["collector_key"] = advice.split('"').next().into();
+            fs::write(path, file.to_string()).unwrap();
+        }
+    }
+
     pub async fn collect(&self, task: &str, hour: u64) -> Value {
         let options =
             format!("--ca leader/ca.pem --credential {task}.collector.json --at {hour} --timeout 90s");

@@ -25,8 +25,8 @@ fn published_vectors() {
         let draft = match folder.file_name().unwrap().to_str().unwrap() {
             "vdaf-08" | "daphne" => Draft::V09,
             "vdaf-18" | "l1-bound-sum-02" => Draft::V18,
-            // HPKE has a test of its own, and the other XOF is the `prio` crate's.
-            "hpke-pq-05" | "libprio" => continue,
+            // HPKE has a test of its own, and the other XOF is the `prio` crate's. Privacy Pass is no part of Prio3.
+            "hpke-pq-05" | "libprio" | "privacy-pass" => continue,
             other => panic!("{other} is not the folder of a known draft"),
         };
         for path in list(&folder) {
