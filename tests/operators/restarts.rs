@@ -8,7 +8,6 @@ use std::{
     time::Duration,
 };
 
-use client::Measurement;
 use lab::{
     faults::start_skewed,
     local::{LocalNode, Options},
@@ -16,7 +15,7 @@ use lab::{
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::{Clusters, SPLITSUM, common, eventually, fails, run, serving, succeeds, sum_task};
+use crate::{Clusters, SPLITSUM, common, eventually, fails, run, succeeds};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_outlives_sighup_and_waits_for_its_lock_and_the_ledger_names_its_crash() {
@@ -223,24 +222,4 @@ async fn status_names_the_remedy_for_a_spare_that_was_off_while_all_other_nodes_
     .await;
     succeeds(dir, "member remove leader-4 --profile leader/admin.toml").await;
     eventually("the cluster is healthy", async || status().await.status.success()).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "uploads half a million reports"]
-async fn a_ledger_that_is_too_long_for_one_reply_is_read_whole() {
-    const ROWS: u64 = 600_000;
-    let task = sum_task("sums", 18).replace("\"1h\"", "\"1s\"");
-    let clusters = Clusters::up_with(serving(&task)).await;
-    let client = clusters.local.client("sums").unwrap();
-    let sharder = crypto::Sharder::for_keys(client.task(), client.sharder().await.unwrap().keys()).unwrap();
-    let now = client::now();
-    for ages in Vec::from_iter(0..ROWS).chunks(10_000) {
-        let item = |&age| (dap::ReportId(rand::random()), now.minus(age), Measurement::Sum(1));
-        let items = Vec::from_iter(ages.iter().map(item));
-        let reports = items.iter().zip(sharder.reports(&items).unwrap());
-        let reports = reports.map(|(&(id, ..), bytes)| client::SealedReport { id, bytes: bytes.into() });
-        assert!(client.send(&Vec::from_iter(reports)).await.iter().all(Result::is_ok));
-    }
-    let Value::Array(rows) = clusters.json(&clusters.local.leader, "ledger sums").await else { panic!() };
-    assert!(rows.iter().map(|row| row["start"].as_u64().unwrap()).eq(now.0 + 1 - ROWS..=now.0));
 }

@@ -101,9 +101,9 @@ async fn ask_group(core: &Core, group: GroupId) -> Option<u16> {
 /// A node that can call no member of a group still reads its sums, through other nodes. So control's nodes ask for it here.
 async fn ask_through_others(core: &Core, group: GroupId) -> Option<u16> {
     let (cache, call) = (core.cache()?, Bytes::from(format::append(&group, vec![CALL_TAG])));
-    let others = cache.metadata.placement.nodes(GroupId::CONTROL).iter().filter(|&&node| node != core.id);
+    let others = cache.metadata.placement.nodes(GroupId::CONTROL).into_iter().filter(|&node| node != core.id);
     let timeout = 2 * ANSWER_WITHIN.iter().sum::<Duration>();
-    let answers = join_all(others.map(|&node| core.env.groups.call(node, call.clone(), timeout))).await;
+    let answers = join_all(others.map(|node| core.env.groups.call(node, call.clone(), timeout))).await;
     answers.into_iter().flatten().filter_map(|answer| format::decode(&answer).ok()).max()
 }
 

@@ -310,10 +310,36 @@ fn assert_case_passes(name: &str, mode: &str) {
     assert!(run.status().unwrap().success(), "{name} {mode} did not pass");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "builds the last release, and uploads half a million reports"]
+async fn a_ledger_that_is_too_long_for_one_reply_is_read_whole() {
+    const ROWS: u64 = 600_000;
+    // No new task may have so many buckets open at once, but one from the last release keeps them.
+    let upgrade = Upgrade::with_tasks(&crate::sum_task("sums", 18).replace("\"1h\"", "\"1s\""));
+    let clusters = &upgrade.clusters;
+    for side in [&clusters.local.leader, &clusters.local.helper] {
+        for node in &side.nodes {
+            upgrade.restart(side, node, Build::Current).await;
+        }
+    }
+    let client = clusters.local.client("sums").unwrap();
+    let sharder = crypto::Sharder::for_keys(client.task(), client.sharder().await.unwrap().keys()).unwrap();
+    let now = client::now();
+    for ages in Vec::from_iter(0..ROWS).chunks(10_000) {
+        let item = |&age| (dap::ReportId(rand::random()), now.minus(age), client::Measurement::Sum(1));
+        let items = Vec::from_iter(ages.iter().map(item));
+        let reports = items.iter().zip(sharder.reports(&items).unwrap());
+        let reports = reports.map(|(&(id, ..), bytes)| client::SealedReport { id, bytes: bytes.into() });
+        assert!(client.send(&Vec::from_iter(reports)).await.iter().all(Result::is_ok));
+    }
+    let serde_json::Value::Array(rows) = clusters.json(&clusters.local.leader, "ledger sums").await else {
+        panic!()
+    };
+    assert!(rows.iter().map(|row| row["start"].as_u64().unwrap()).eq(now.0 + 1 - ROWS..=now.0));
+}
+
 impl Upgrade {
     async fn from_release() -> Self {
-        let released = RELEASED.clone();
-        let folder = tempfile::tempdir().unwrap();
         // The stock tasks as the release has them.
         let tasks = [
             ("page-load", 18, "'histogram', length = 32, chunk_length = 6"),
@@ -325,6 +351,11 @@ impl Upgrade {
         let tasks = String::from_iter(tasks.map(|(name, dap, vdaf)| {
             format!("[[task]]\nname = '{name}'\ndap = {dap}\nvdaf = {{ type = {vdaf} }}\n{rest}")
         }));
+        Self::with_tasks(&tasks)
+    }
+
+    fn with_tasks(tasks: &str) -> Self {
+        let (released, folder) = (RELEASED.clone(), tempfile::tempdir().unwrap());
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, tasks).unwrap();
         let mut up = Command::new(&released);
