@@ -182,8 +182,9 @@ fn the_witness_of_a_node_that_was_forced_by_itself_halts_nothing() {
 #[test]
 fn nor_does_its_replica_once_that_is_given_up_though_both_were_forced_equally_often() {
     let mut rig = forced_apart();
-    force(&rig, 1, &[2, 3]);
-    rig.start(1);
+    rig.stop(2);
+    force_and_restart(&mut rig, 1, &[2, 3], 1);
+    (1..=2).for_each(|node| rig.start(node));
     let why = || rig.status(2).and_then(|it| it.halted);
     until("node 2 finds node 1", || why().is_some_and(|why| why.contains("took node 1 for lost")));
     (1..=2).for_each(|node| rig.stop(node));
