@@ -43,3 +43,7 @@ out would have given a short total that was known to need one. So the batch wait
   skip by itself would have been a guess that no late report comes. But the joined request had sealed that bucket already. So the Leader now calls
   a sealed interval short for good, and a verdict of lost seals the buckets that were asked for before it.
 - A follower found a lost bucket by shrinking its request one bucket at a time, about 2 s each. The obstacle now names the bucket.
+
+**Still open.** If the forgotten batch has several buckets and its sums match, a request with other edges is refused without those edges
+(`forgotten-release-hides-its-edges`). The obstacle `collected` promises a result that the Leader does not yet have, so the Leader would have to
+make that batch unasked. That was not built. Asking with the batch's own edges ends the wait.

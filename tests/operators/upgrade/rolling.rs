@@ -299,7 +299,7 @@ fn a_task_that_is_over_the_limit_on_open_sums_goes_on_after_an_upgrade() {
 #[test]
 #[ignore = "builds the last release, and takes minutes"]
 fn a_held_leader_stores_no_mark_that_the_last_release_cannot_read() {
-    assert_case_passes("marked-result-breaks-a-held-leader", "");
+    assert_case_passes("marked-result-breaks-a-held-leader", "released");
 }
 
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
