@@ -62,6 +62,11 @@ async fn stored_clusters_of_format_7_carry_on_where_they_stopped() {
     carry_on(Stored::unpack("format-7")).await;
 }
 
+#[tokio::test]
+async fn stored_clusters_of_format_8_carry_on_where_they_stopped() {
+    carry_on(Stored::unpack("format-8")).await;
+}
+
 async fn carry_on(stored: Stored) {
     stored.start(&stored.nodes).await;
     for task in TASKS {

@@ -215,12 +215,10 @@ fn a_batch_includes_lanes_that_its_driver_had_not_heard_of() {
         sleep(secs(2)).await;
         sim.upload(NodeId(5), &sim.reports(task, time, 3)).await;
         let mut job = sim.collection(task, batch);
-        // A request that reaches the driver's node waits with its metadata, so the collector may have to ask another.
-        until("the batch is sealed, and has no result", async || {
-            sim.keeps_waiting(&mut job, secs(3)).await;
-            is_in(BucketState::Sealed, sim, task).await
-        })
-        .await;
+        // A request to that node would wait with its metadata.
+        job.avoids = Some(driver);
+        sim.keeps_waiting(&mut job, secs(3)).await;
+        assert!(is_in(BucketState::Sealed, sim, task).await);
         drop(views);
         assert_eq!(sim.wait(&mut job).await.unwrap().count, 5);
     });

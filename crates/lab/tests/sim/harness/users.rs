@@ -39,6 +39,8 @@ pub struct Collection {
     resource: Option<String>,
     /// What the last reply said that the job waits for.
     pub stage: Option<Stage>,
+    /// A node that its polls never go to.
+    pub avoids: Option<NodeId>,
 }
 
 /// What the Leader's control had committed about closing keys, at one moment.
@@ -202,7 +204,14 @@ impl Sim {
 
     /// Nothing is sent until it is polled.
     pub fn collection(&self, task: &Arc<TaskInfo>, interval: Interval) -> Collection {
-        Collection { task: task.clone(), interval, id: JobId(self.env.bytes()), resource: None, stage: None }
+        Collection {
+            task: task.clone(),
+            interval,
+            id: JobId(self.env.bytes()),
+            resource: None,
+            stage: None,
+            avoids: None,
+        }
     }
 
     /// Takes one step at any node, and returns the outcome if there is one.
@@ -216,7 +225,8 @@ impl Sim {
             None => task.collect_request(job.id, interval),
         };
         let accepted = self.history.record.lock().accepted_in(task.key, interval);
-        let reply = self.ask_leader(self.leader.any_id(), request).await?;
+        let to = std::iter::repeat_with(|| self.leader.any_id()).find(|&id| Some(id) != job.avoids)?;
+        let reply = self.ask_leader(to, request).await?;
         job.stage = Stage::of(reply.headers());
         let is_full = accepted >= task.dap.min_batch_size && !self.may_have_expired(task, interval.start);
         assert!(
