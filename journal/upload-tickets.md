@@ -68,3 +68,16 @@ unfinished one would catch them. `advice-for-a-grown-file-counts-twice --edited 
 **Finished tickets piled up.** One of `upload`'s own is kept once a user has named it, and every plain run opened them all.
 `upload-killed-as-it-ends` never ended for that: each kill at the nth `close` left a ticket, which added a `close` to the next run.
 It was stopped at 1,379. Such a ticket is now renamed when it finishes, and is still found under its old path.
+
+## A second model tester's finds
+
+- An upload whose every line was refused as too late stopped guarding its file, though its first try may have counted. A grown file then
+  counted 110 lines 210 times. The same file is now refused in that state too.
+- The advice to send the added lines went by their numbers alone. With ten lines added at the top, ten counted twice and ten never. It is now
+  given only while the old lines are still in their places.
+- **Open:** the refusal does not know that its advice was followed, since a plain upload that succeeds leaves nothing behind. Keeping
+  the added range in the old ticket would end that, and was not tried. (`advice-for-the-rest-counts-twice --twice`)
+- **Open:** one forgotten upload refuses every later ticket whose lines begin alike, until `--new` is given. That is the price of catching a
+  retry that has just been given a ticket. (`old-failure-refuses-every-ticket`)
+- **Open:** a quota that begins in mid-flush costs an outbox a whole round, 53 of 300 values in the test. They may have been delivered, so
+  sending them anew could count twice. (`burst-limit-costs-an-outbox-its-queue`)

@@ -108,13 +108,13 @@ impl State {
         if self.is_unsent || self.is_finished {
             return false;
         }
+        let has_same_file = self.real_path.is_some() && self.real_path == asked.real_path;
+        let overlaps = self.lines().overlaps(&asked.selected);
         // It can never finish, and every later input of a count would begin like it.
         if self.is_settled && self.accepted.is_none() {
-            return self.is_like(asked, task);
+            return self.is_like(asked, task) || overlaps && has_same_file;
         }
-        let has_same_file = self.real_path.is_some() && self.real_path == asked.real_path;
-        self.digest == asked.digest
-            || self.lines().overlaps(&asked.selected) && (has_same_file || self.is_in(task, input))
+        self.digest == asked.digest || overlaps && (has_same_file || self.is_in(task, input))
     }
 
     /// Whether `input` has this upload's measurements, on their lines.
@@ -122,12 +122,13 @@ impl State {
         input.digest(task.vdaf, &self.selected, self.digest.count).is_ok_and(|it| it == self.digest)
     }
 
-    /// Tells how to send the lines of this command that none of the `earlier` uploads has, if there are any.
-    pub(super) fn advice_for_the_rest<'a>(&self, earlier: impl IntoIterator<Item = &'a Self>) -> String {
-        let rest = earlier.into_iter().fold(self.selected.clone(), |rest, it| rest.without(&it.lines()));
-        if rest.overlaps(&self.lines()) {
+    /// Tells how to send the lines of this command that none of the `earlier` uploads has, if there are any. Line numbers
+    /// show that only while each earlier upload's measurements are still on their lines.
+    pub(super) fn advice_for_the_rest(&self, earlier: &[&Self], task: &Task, input: &Input) -> String {
+        let rest = earlier.iter().fold(self.selected.clone(), |rest, it| rest.without(&it.lines()));
+        if rest.overlaps(&self.lines()) && earlier.iter().all(|it| it.is_in(task, input)) {
             format!(
-                "\nif the other lines were added since, send those alone, as a new upload with `--lines {rest}`"
+                "\nif the other lines were added since, and none of them has been sent, send those alone, as a new upload with `--lines {rest}`"
             )
         } else {
             String::new()

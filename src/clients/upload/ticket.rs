@@ -93,7 +93,7 @@ impl Ticket {
                 if saved.is_in(task, input) {
                     text += &format!("\nto finish them, add `--lines {lines}`");
                 }
-                text += &asked.advice_for_the_rest([&saved]);
+                text += &asked.advice_for_the_rest(&[&saved], task, input);
             }
             anyhow!("{text}\na new upload needs a new ticket")
         })?;

@@ -166,7 +166,7 @@ fn refusal(
     if earlier.len() > MOST {
         text += &format!("\n{} more such uploads have not finished", earlier.len() - MOST);
     }
-    let rest = asked.advice_for_the_rest(earlier.iter().map(|it| &it.state));
+    let rest = asked.advice_for_the_rest(&Vec::from_iter(earlier.iter().map(|it| &it.state)), task, input);
     format!("{text}{rest}\n{IF_NEW}\nto give up an earlier one, delete its ticket")
 }
 

@@ -73,7 +73,7 @@ test("after a node's restart and a reload the charts are as they were, and the b
 });
 
 test("a ledger says how much of it is listed, and lists the rest on request", async () => {
-  await fleet("browser", 300, 2, "--late=1");
+  await fleet("browser", 300, 2, "--late=1", "--late-span=2d");
   await choose(page, "browser");
   await shows(page, "#ledger", /newest 500 of [5-9]\d\d buckets/);
   await page.getByRole("button", { name: "Show older ones" }).click();
