@@ -23,4 +23,9 @@ their numbers, so they would wait for the doubtful one anyway.
 **Cost.** It needs format 7. After an outage in which the filling batch has really expired, new reports wait ten minutes, and until the
 Helper gives its time.
 
+**Open: the order of the corrections.** A model tester saw `--both-fast` fail in four runs of six. The case corrected both operators' clocks
+at once. If the Leader's falls first, it sends the report that is dated a year ahead, and the Helper counts it. Neither then releases that
+batch before its date, so it expires with its 99 honest reports. The case now has one run for each order, and `--leader-first` is expected to
+fail. The Leader should give no place to a report that is over five minutes ahead of its own time. That has not been tried.
+
 **Test.** `step-after-an-outage-expires-a-batch`, also with `--starts-fast` and `--both-fast`, and `a_step_just_after_an_outage_is_seen`.
