@@ -35,11 +35,19 @@ These were weighed by reading, and only the chosen ones were built.
   read from the record of its return.
 - That a restored Helper still knows its latest backup. It forgets that, so the token waited for a backup that it had come from, and a
   returned Leader's 150 waiting reports were rejected. `restored-helper-rejects-a-returned-leaders-backlog` showed it.
+- That a Leader which knows of an end has left the task. The end may be the task's own. Such a Leader was never given its claim, so a
+  returned one lost 150 reports, and an upgraded one could not be asked to hand over. It now says which kind its end is.
+  (`ending-task-loses-a-returned-leaders-backlog`, `ending-task-cannot-be-handed-over`)
+- That a Leader which knows of no end is the one that was handed the task. One that was down during the move took it with a rotated token.
+  Its start would tell the two apart, but a Leader whose move was called off has no new start. So a Leader keeps the edge of the hand-over
+  that it has claimed, and names it. (`rotated-token-gives-an-unaware-leader-the-task`)
+- That only jobs need the fence. A batch that reached past the edge closed the new Leader's buckets, and 130 uploads were rejected. The
+  Helper now refuses it, as it would once one of those had counted. (`earlier-leader-closes-its-successors-buckets`)
 
 ## What it costs
 
 - A move needs the Helper's operator, and waits six minutes and the rest of a bucket. If the earlier Leader is gone, uploads are refused
   for that long, where 0.7.0 waited only for the bucket.
 - A task under an agreement can no longer be taken over by importing it elsewhere.
-- [A backup from before the hand-over](bug-older-backup-locks-a-new-leader-out.md) locks the new Leader out.
+- [A backup from before the hand-over](bug-older-backup-locks-a-new-leader-out.md) locks the new Leader out until the task is handed over again.
 - The metadata holds eight bytes and a key for each of a Helper's partners.

@@ -76,7 +76,12 @@ impl Remark {
     pub(crate) const RESUMES_AT: Self = Self("resumes_at");
     /// From a Helper: when another Leader has taken the task over from this one.
     pub(crate) const MOVED_AT: Self = Self("moved_at");
-
+    /// From a Helper: the edge of the last hand-over that this Leader has claimed. From a Leader: the last that it was told of.
+    pub(crate) const HOLDS: Self = Self("holds");
+    /// From a Leader whose end at the Helper is the task's own, and not a move's: that end.
+    pub(crate) const STAYS_UNTIL: Self = Self("stays_until");
+    /// From a Leader: the edge at which it has left the task, by a move that the Helper has not named since its restore.
+    pub(crate) const LEFT_AT: Self = Self("left_at");
     /// From a Helper: when it last went on from a control that may have forgotten releases of the task.
     pub(crate) const FORGOT_AT: Self = Self("forgot_at");
 

@@ -285,6 +285,12 @@ fn a_task_still_moves_at_a_helper_of_the_last_release() {
 }
 
 #[test]
+#[ignore = "builds the last release, and takes a minute"]
+fn a_task_that_had_an_end_before_the_upgrade_can_be_handed_over() {
+    assert_case_passes("ending-task-cannot-be-handed-over", "released");
+}
+
+#[test]
 #[ignore = "builds the last release, and takes minutes"]
 fn a_machines_snapshot_from_before_its_upgrade_undoes_no_commit() {
     assert_case_passes("snapshot-from-before-the-upgrade", "released");

@@ -5,7 +5,9 @@ use futures::future::try_join_all;
 use state::{
     Capability, GroupId, TaskKey,
     aggregates::ReadLedger,
-    control::{ClaimTask, HandOverWait, HearOfEnd, Phase, TaskSettings, TokenHash},
+    control::{
+        ClaimTask, HandOverWait, HearOfDeparture, HearOfEnd, Ownership, Phase, TaskSettings, TokenHash,
+    },
 };
 
 use super::status::{is_same_task, record_of};
@@ -96,18 +98,24 @@ pub(super) async fn note(
         return Ok(false);
     }
     let (owners, end) = (metadata.owners(task), known_end(ask));
+    let read = |remark: Remark| remark.read(&ask.parameters);
+    let stays = end.is_none() || end == read(Remark::STAYS_UNTIL) && read(Remark::ENDED_AT).is_none();
     let claims = match owners.claimable(leader, token) {
         None => false,
         Some(0) if metadata.has_moved(task) => true,
-        // A Leader that knows of an end may have left the task, unknown to this Helper's backup.
+        // A Leader that does not stay may have left the task, unknown to this Helper's backup.
         Some(0) => match metadata.partners_leader(task) {
-            None => ask.is_new || end.is_none(),
+            None => ask.is_new || stays,
             Some(other) => ask.is_new && other != leader,
         },
-        // After a restore, both Leaders may be given one rotated token. Only the hand-over's own brings an earlier one back.
+        // After a restore, both Leaders may be given one rotated token. That serves only a new Leader, or one that had this
+        // very hand-over before the restore. One of 0.7.0 shows that by its start.
         Some(place) => {
-            let is_handed = token.is_some_and(|it| owners.list()[place].tokens.contains(&it));
-            end.is_none() || is_handed && Remark::ENDED_AT.read(&ask.parameters).is_none()
+            let Ownership { from, ref tokens, .. } = owners.list()[place];
+            let has_held = [read(Remark::HOLDS), ask.leads_from].contains(&Some(from));
+            let is_handed = token.is_some_and(|it| tokens.contains(&it));
+            let is_due = metadata.restored_at().is_none() || ask.is_new || has_held;
+            stays && is_due || is_handed && read(Remark::ENDED_AT).is_none()
         }
     } && is_same_task(&record.settings, ask);
     let answer = end.filter(|_| owners.awaits(leader) && !core.clock.is_stepping());
@@ -119,7 +127,15 @@ pub(super) async fn note(
     if claims {
         core.propose_idempotent(GroupId::CONTROL, &ClaimTask { task, leader, token }).await?;
     }
-    if let Some(end) = answer {
+    let dap = &record.settings.task;
+    // Selected batches are not counted by their reports' times.
+    let left_at =
+        read(Remark::LEFT_AT).filter(|&at| owners.may_reach_back(leader, at) && !dap.is_leader_selected());
+    if let Some(at) = left_at.filter(|&at| answer == Some(at) && at == dap.start_of(dap.bucket_of(at)))
+        && last_counted(core, cache, task).await? < Some(dap.bucket_of(at))
+    {
+        core.propose_idempotent(GroupId::CONTROL, &HearOfDeparture { task, leader, at }).await?;
+    } else if let Some(end) = answer {
         let own = core.time_bounds()?.latest;
         // Its clocks may be a little ahead.
         let now = ask.time.map_or(own, |its| its.clamp(own, own.plus(TaskSettings::MAX_LEAD_SECS)));

@@ -104,6 +104,8 @@ pub(super) fn describe(
     let mut description = Description::of(metadata, task, term);
     Remark::RESUMES_AT.add(&mut description.parameters, term.start);
     Remark::MOVED_AT.add(&mut description.parameters, term.end);
+    let held = owners.list().iter().skip(1).rfind(|it| it.leader == Some(ask.leader));
+    Remark::HOLDS.add(&mut description.parameters, held.map(|it| it.from));
     Remark::FORGOT_AT.add(&mut description.parameters, metadata.forgot_releases_at(task));
     let lead_secs = core.now().zip(ask.time).map(|(own, leaders)| own.minus(leaders.0).0);
     let status = Status {

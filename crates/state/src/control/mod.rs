@@ -122,7 +122,10 @@ pub use self::{
         KeepMembers, KeyPin, Member, Remove, RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
     },
     own_reports::{DoubtOwnReport, DoubtedReport, NoteOwnReport, OwnReport, ReadOwnReport},
-    ownership::{ClaimTask, HandOver, HandOverWait, HearOfEnd, NoteEarliestStart, Owners, Ownership, Term},
+    ownership::{
+        ClaimTask, HandOver, HandOverWait, HearOfDeparture, HearOfEnd, NoteEarliestStart, NoteHeldEdge,
+        Owners, Ownership, Term,
+    },
     partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
     placement::{
         Arrange, ArrangeAroundControl, Copies, Group, Placement, ReturnOrder, SetCopies, Settled, Stage,

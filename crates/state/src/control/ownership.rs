@@ -28,6 +28,8 @@ requests! {
     Command HearOfEnd => ();
     Command ClaimTask => ();
     Command NoteEarliestStart => ();
+    Command NoteHeldEdge => ();
+    Command HearOfDeparture => ();
 }
 
 handlers! {
@@ -35,6 +37,8 @@ handlers! {
     hear_of_end,
     claim_task,
     note_earliest_start,
+    note_held_edge,
+    hear_of_departure,
 }
 
 /// The end of the buckets that no later ownership cuts short.
@@ -49,6 +53,8 @@ pub(crate) struct Ownerships {
     pub(super) leaders: BTreeMap<PartnerKey, LeaderId>,
     /// On a Leader, the edge from which its Helper has handed it each task.
     pub(super) earliest_starts: BTreeMap<TaskKey, Time>,
+    /// On a Leader, the edge of the last hand-over of each task that it has claimed.
+    pub(super) held_edges: BTreeMap<TaskKey, Time>,
 }
 
 /// The right to a task's buckets from one edge on, until the earliest edge of any later ownership.
@@ -119,6 +125,22 @@ pub struct ClaimTask {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NoteEarliestStart(pub TaskKey, pub Option<Time>);
 
+/// Tells a Leader the edge of a hand-over that it has claimed. It names that to a Helper whose backup lacks the claim.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteHeldEdge(pub TaskKey, pub Time);
+
+/// The answer of a Leader that has left the task by a move which this Helper's backup lacks. The hand-over that awaits it then
+/// [begins at that move's edge](Owners::may_reach_back), so that the waiting reports of the Leader that took over still count.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HearOfDeparture {
+    /// The task.
+    pub task: TaskKey,
+    /// The Leader.
+    pub leader: LeaderId,
+    /// That edge. No report as late has counted here, and the Leader sends none.
+    pub at: Time,
+}
+
 /// A task's ownerships, the oldest first. There is always one, and each is known by its place in the list.
 pub struct Owners<'a> {
     metadata: &'a ClusterMetadata,
@@ -157,6 +179,11 @@ impl ClusterMetadata {
     /// The Leader that has claimed those tasks of this one's partner which have not moved.
     pub fn partners_leader(&self, task: TaskKey) -> Option<LeaderId> {
         self.ownerships.leaders.get(&self.tasks.get(&task)?.partner).copied()
+    }
+
+    /// See [`NoteHeldEdge`].
+    pub fn held_edge(&self, task: TaskKey) -> Option<Time> {
+        self.ownerships.held_edges.get(&task).copied()
     }
 
     /// See [`NoteEarliestStart`].
@@ -267,6 +294,23 @@ impl Owners<'_> {
         self.list.last().is_some_and(|it| it.awaited.contains(&leader))
     }
 
+    /// Whether the last hand-over would take buckets only from `leader`, if it began as early as `at`, and awaits that one alone.
+    pub fn may_reach_back(&self, leader: LeaderId, at: Time) -> bool {
+        let [.., before, last] = self.list() else { return false };
+        last.awaited == [leader] && before.leader == Some(leader) && before.from < at && at < last.from
+    }
+
+    /// Whether some of these `times` belong to another Leader than the time `own` does. A first Leader of which nothing is known
+    /// is passed over, since format 7 took any Leader's start for a move.
+    pub fn is_shared(&self, times: Range<Time>, own: Time) -> bool {
+        let stretches = self.stretches();
+        let Some(&(owner, _)) = stretches.iter().find(|(_, span)| span.contains(&own)) else { return false };
+        stretches.iter().any(|(place, span)| {
+            let overlaps = span.start < times.end && times.start < span.end;
+            overlaps && !self.is_same_leader(*place, owner) && self.id(*place).is_some()
+        })
+    }
+
     /// How restores tell the Leader at `place` from the others. A later ownership that nobody has claimed goes by its edge.
     pub fn id(&self, place: usize) -> Option<LeaderId> {
         let Ownership { leader, from, .. } = self.list[place];
@@ -373,6 +417,22 @@ impl Founded {
             let starts = &mut self.change_metadata().ownerships.earliest_starts;
             starts.remove(&task);
             starts.extend(start.map(|start| (task, start)));
+        }
+    }
+
+    fn note_held_edge(&mut self, NoteHeldEdge(task, edge): NoteHeldEdge) {
+        if self.metadata.tasks.contains_key(&task) && self.metadata.held_edge(task) != Some(edge) {
+            self.change_metadata().ownerships.held_edges.insert(task, edge);
+        }
+    }
+
+    fn hear_of_departure(&mut self, HearOfDeparture { task, leader, at }: HearOfDeparture) {
+        let owners = self.metadata.owners(task);
+        if owners.may_reach_back(leader, at) {
+            let mut list = owners.list.into_owned();
+            let last = list.last_mut().expect("there is always one");
+            (last.from, last.awaited) = (at, Vec::new());
+            self.store_hand_over(task, list);
         }
     }
 

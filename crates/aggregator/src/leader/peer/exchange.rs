@@ -5,8 +5,8 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         ClusterMetadata, Departure, Handshake, HearGeneration, HearOfLoss, HearOfPast, LeaderId,
-        NoteDeparture, NoteDifference, NoteEarliestStart, NoteHelperEnd, NoteHelperVouches, NoteNamed,
-        NoteTest, Phase, ResumeTask, Standing, StartTask, TaskRecord, TaskSettings, TokenHash,
+        NoteDeparture, NoteDifference, NoteEarliestStart, NoteHeldEdge, NoteHelperEnd, NoteHelperVouches,
+        NoteNamed, NoteTest, Phase, ResumeTask, Standing, StartTask, TaskRecord, TaskSettings, TokenHash,
     },
     format,
 };
@@ -67,7 +67,11 @@ impl Prober<'_> {
         // A node that cannot reach control still learns what the Helper says of the task.
         let hearing = Hearing::begin(core, self.task.partner_key).await.ok();
         let testimony = hearing.as_ref().and_then(Hearing::testimony);
-        let ask = StatusAsk { testimony, ..status_ask(core, self.task.leader_id, self.task.into(), news) };
+        let mut ask =
+            StatusAsk { testimony, ..status_ask(core, self.task.leader_id, self.task.into(), news) };
+        if let Some(cache) = core.cache() {
+            tell_of_moves(&cache.metadata, self.task, &mut ask.parameters);
+        }
         let body = Inquiry::Task.encode_with_rider(settings, core.env.platform.random(), &ask);
         let answer = match self.client.send_inquiry(self.task, base, body.into(), self.timeout).await {
             // This has no MAC, but it only makes the task wait.
@@ -169,6 +173,16 @@ pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: Ne
     }
 }
 
+/// Adds what the Leader knows of the task's moves, which a restored Helper may have forgotten.
+fn tell_of_moves(metadata: &ClusterMetadata, task: &KnownTask, parameters: &mut Vec<u8>) {
+    let departure = metadata.departure(task.key);
+    let helper_restored_at = task.handshake.restores.partners.map(|it| it.since);
+    let forgotten = departure.filter(|it| it.helper_restored_at < helper_restored_at);
+    Remark::HOLDS.add(parameters, metadata.held_edge(task.key));
+    Remark::STAYS_UNTIL.add(parameters, task.helper_ends_at.filter(|_| departure.is_none()));
+    Remark::LEFT_AT.add(parameters, forgotten.map(|it| it.at));
+}
+
 fn unreadable() -> PeerError {
     PeerError::unsound("its status cannot be read")
 }
@@ -185,6 +199,7 @@ pub(super) fn finding_of(
         status: Some(status),
         resumes_at: Remark::RESUMES_AT.read(&description.parameters),
         moved_at: Remark::MOVED_AT.read(&description.parameters),
+        held_edge: Remark::HOLDS.read(&description.parameters),
         forgot_at: Remark::FORGOT_AT.read(&description.parameters),
         ..Finding::of(Agreement::of(description.compare(settings).ok_or_else(unreadable)?))
     })
@@ -263,6 +278,12 @@ pub(super) async fn record(
         && core.cache().is_some_and(|cache| cache.metadata.earliest_start(task) != finding.resumes_at)
     {
         core.propose_idempotent(GroupId::CONTROL, &NoteEarliestStart(task, finding.resumes_at)).await?;
+    }
+    if let Some(edge) = finding.held_edge
+        && core.can(Capability::Format8)
+        && core.cache().is_some_and(|cache| cache.metadata.held_edge(task) != Some(edge))
+    {
+        core.propose_idempotent(GroupId::CONTROL, &NoteHeldEdge(task, edge)).await?;
     }
     if let Some(at) =
         finding.resumes_at.filter(|&at| Some(at) > starts_at && core.can(Capability::LossesByTask))

@@ -50,6 +50,8 @@ pub struct Finding {
     pub(crate) resumes_at: Option<Time>,
     /// When another Leader has taken the task over, if the Helper has said that one has.
     pub moved_at: Option<Time>,
+    /// The edge of the last hand-over that this Leader has claimed.
+    pub(crate) held_edge: Option<Time>,
     /// When it has gone on without some of its past, if it may have forgotten releases then.
     pub(crate) forgot_at: Option<Time>,
     /// What each well-formed report adds to a job's request. It is zero if no test job was made.
@@ -65,6 +67,7 @@ impl Finding {
             status: None,
             resumes_at: None,
             moved_at: None,
+            held_edge: None,
             forgot_at: None,
             report_bytes: 0,
         }
