@@ -24,6 +24,9 @@ Skipping in silence would have left a forgotten lane's reports out of every tota
 | Having groups tell control as they follow it | A task could be added before they have. |
 | Random keys | Backups, feeds and sweeps rely on keys that count up. |
 
+**A slip.** The Leader told a new task by its ID, which `task apply` leaves at zero. So an unchanged file, `--prune` and `--dry-run` waited for
+every group too. Both operators now ask only in a real launch of a task that they lack (`tests/cases/apply-waits-for-a-group-with-nothing-new`).
+
 **Cost.** Each call that adds tasks, or repairs a Helper's, reads every lane and shard once, and waits while one has no majority. New groups wait
 while as many members are silent as a group has copies.
 

@@ -45,7 +45,9 @@ pub(crate) async fn run(
     let source = (&*backup, &PrivateKey::read(&key)?);
     let (founded, summary, backed_up) =
         server::setup::restore(&node.dir, &node.plan()?, source, lost_at, keep_tokens).await?;
-    let restored = Restored { tasks: tasks_in(&backed_up), tokens_suspended: !keep_tokens };
+    // The option says nothing of a token that was in doubt before the backup.
+    let tokens_suspended = !keep_tokens || backed_up.has_suspended_tokens();
+    let restored = Restored { tasks: tasks_in(&backed_up), tokens_suspended };
     let mut lines = vec![format!("Restored {}", describe(&summary))];
     if !restored.tasks.is_empty() {
         lines.push(

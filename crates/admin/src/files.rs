@@ -97,13 +97,17 @@ impl Drop for NewDirs {
     }
 }
 
-/// Refuses a URL. As a path, `s3://bucket/x` is a file on this machine, in a folder named `s3:`.
+/// Refuses a URL, and what `scp` or `rclone` take for another machine's file. As a path, `s3://bucket/x` is a file on this
+/// machine, in a folder named `s3:`. A colon between digits is part of a time.
 pub fn check_not_url(path: &Path) -> Result<()> {
     let text = path.to_string_lossy();
-    let is_scheme = |start: &str| !start.is_empty() && !start.contains('/');
+    let first = text.split('/').next().unwrap_or_default();
+    let is_digit = |c: char| c.is_ascii_digit();
+    let is_in_time = |at: usize| first[..at].ends_with(is_digit) && first[at + 1..].starts_with(is_digit);
     ensure!(
-        !text.split_once("://").is_some_and(|(start, _)| is_scheme(start)),
-        "this is a URL, and splitsum reads and writes only files on this machine. Name such a file, and copy it yourself"
+        first.match_indices(':').all(|(at, _)| is_in_time(at)),
+        "this is a URL or another machine's file, and splitsum reads and writes only files on this machine. Name such a \
+         file, and copy it yourself. If a local name has a colon, put ./ before it"
     );
     Ok(())
 }

@@ -41,7 +41,7 @@ pub(crate) fn surely_passed(core: &Core) -> Option<Time> {
 }
 
 /// Fails while a batch has a report whose bucket may be over five minutes ahead. A clock that is ahead can let in reports of
-/// tomorrow, and a restore would leave their bucket open, so that they could be released again.
+/// any later day, and a restore might leave their bucket open, so that they could be released again.
 pub(crate) fn check_dates(core: &Core, task: &KnownTask, sums: &Sums) -> Result<(), TransientError> {
     let latest = surely_passed(core).ok_or(TransientError::Starting)?.plus(TaskSettings::MAX_LEAD_SECS);
     if sums.span.is_none_or(|span| span.dated().end <= task.dap().bucket_of(latest).next()) {
@@ -77,8 +77,13 @@ fn judge_tokens(core: &Core, metadata: &ClusterMetadata) {
     if waiting.is_empty() {
         core.alarms.clear(AlarmKind::TokensSuspended, None);
     } else {
-        let detail =
-            format!("{}. These wait: {}", advice_on_tokens(metadata.identity.role), waiting.join("; "));
+        // A long text is cut, so this one is shorter than the advice that `restore` prints.
+        let verb = if metadata.identity.role == Role::Leader { "rotate-collector" } else { "rotate-peer" };
+        let detail = format!(
+            "the backup's tokens are suspended: replace any that may have been revoked with `splitsum key {verb}`, and \
+             then run `splitsum key keep-tokens`. These wait: {}",
+            waiting.join("; ")
+        );
         core.alarms.raise(AlarmKind::TokensSuspended, None, detail);
     }
 }

@@ -38,7 +38,7 @@ pub(super) async fn run(operator: &Operator, args: Args) -> Result<()> {
     let plan = ApplyPlan { partner, collector, out, prune, dry_run };
     let applied = setup::apply(&operator.admin()?, &specs, &plan).await?;
     for spec in specs.iter().filter(|spec| applied.launched.contains(&spec.name)) {
-        super::tell_short_age(spec, spec.max_report_age_secs(None));
+        super::tell_short_age(spec, applied.max_report_age_secs[&spec.name]);
     }
     operator.report(&applied, describe)?;
     let outcome = if applied.applied { "the others were applied" } else { "nothing has changed" };

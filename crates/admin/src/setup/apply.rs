@@ -13,7 +13,7 @@ use aggregator::agreement::{MAX_BODY_BYTES, MAX_TASKS};
 use anyhow::{Context, Result, bail, ensure};
 use dap::{HpkeConfig, Role, Task, TaskId, Time};
 use serde::Serialize;
-use state::control::{Launch, Room};
+use state::control::{Launch, Room, TaskSettings};
 
 use super::{
     TaskSpec, collector_fingerprint,
@@ -80,6 +80,9 @@ pub struct Applied {
     pub refused: BTreeMap<String, String>,
     /// When each of the file's tasks starts, if that is still to come.
     pub starts: BTreeMap<String, Time>,
+    /// The `max_report_age` of each task that was judged, which its file may have left out.
+    #[serde(skip)]
+    pub max_report_age_secs: BTreeMap<String, u64>,
 }
 
 /// Launches the tasks that a partner lacks, and returns once they take uploads. Look at [`Applied::refused`].
@@ -106,7 +109,7 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         "a node of 0.6.0 does not say which collector a task has: finish the upgrade before you use --prune"
     );
     let specs = sift(specs, &held, &mut report);
-    let launches = Vec::from_iter(specs.iter().map(|spec| {
+    let mut launches = Vec::from_iter(specs.iter().map(|spec| {
         let held_age = held.get(&spec.name).map(|it| it.max_report_age_secs);
         let mut launch = launch_of(spec, held_age, &partner, collector);
         // An end that stays needs no date, which the cluster cannot always give.
@@ -115,7 +118,8 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         launch
     }));
 
-    let (verdicts, mut free) = run.launch(&launches, true).await?;
+    let (mut verdicts, mut free) = run.launch(&launches, true).await?;
+    run.try_other_ages(&specs, &mut launches, &mut verdicts).await?;
     let new = verdicts.iter().filter(|it| matches!(it, Verdict::New(_))).count();
     if shortfall(free, new) > 0 && partner.untold_ends > 0 {
         wait_while_falling(UNTOLD_ENDS_PATIENCE, async || Ok(run.info().await?.untold_ends)).await?;
@@ -135,6 +139,7 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         let is_anothers =
             |public: Task| !matches!(verdict, Verdict::Known(id) | Verdict::New(Some(id)) if id == public.id);
         let is_taken = file.exists() && files::read_json(&file).is_ok_and(is_anothers);
+        report.max_report_age_secs.insert(name.clone(), launch.max_report_age_secs);
         let must_wait = matches!(verdict, Verdict::New(_)) && shortfall(free, report.launched.len() + 1) > 0;
         if must_wait { &mut waiting } else { &mut fitting }.push((spec, launch));
         match verdict {
@@ -347,6 +352,32 @@ impl Run<'_> {
             (rest, room) = (later, launched.room);
         }
         Ok((verdicts, room))
+    }
+
+    /// A task whose file names no age has a week or a shorter default, by the release that launched it. This cluster cannot say
+    /// which if it has forgotten the task, or runs 0.7.0. So a refused one is judged with the other, and gets that if it passes.
+    async fn try_other_ages(
+        &self,
+        specs: &[&TaskSpec],
+        launches: &mut [Launch],
+        verdicts: &mut [Verdict],
+    ) -> Result<()> {
+        let refused = (0..verdicts.len()).filter(|&place| matches!(verdicts[place], Verdict::Refused(_)));
+        let (places, others): (Vec<_>, Vec<_>) = refused
+            .filter_map(|place| {
+                let ages = [None, Some(TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS)]
+                    .map(|held| specs[place].max_report_age_secs(held));
+                let other = ages.into_iter().find(|&age| age != launches[place].max_report_age_secs)?;
+                Some((place, Launch { max_report_age_secs: other, ..launches[place].clone() }))
+            })
+            .unzip();
+        let (answers, _) = self.launch(&others, true).await?;
+        for ((place, launch), verdict) in places.into_iter().zip(others).zip(answers) {
+            if !matches!(verdict, Verdict::Refused(_)) {
+                (launches[place], verdicts[place]) = (launch, verdict);
+            }
+        }
+        Ok(())
     }
 
     /// Ends these tasks, and returns their names.

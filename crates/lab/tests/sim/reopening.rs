@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::{
     harness::*,
-    selected::{count, of_five, share_request, successor_of},
+    selected::{count, of_five, share_request},
 };
 
 fn is_open(cluster: &Cluster, task: &TaskInfo, time: Time) -> bool {
@@ -47,47 +47,29 @@ fn a_leader_that_is_told_too_early_a_time_of_its_loss_opens_no_bucket_that_it_ha
     });
 }
 
+/// Nothing in that backup shows the fast clocks, so only the day that a restore closes covers the batch.
 #[test]
-fn a_sized_task_counts_again_within_minutes_of_either_operators_restore() {
+fn a_backup_from_before_hours_of_fast_clocks_opens_no_bucket_of_a_batch_that_they_released() {
     for restores_leader in [true, false] {
         each_draft_with(of_five, async |sim, task| {
             let cluster = if restores_leader { &sim.leader } else { &sim.helper };
+            let set_clocks = |error| [&sim.leader, &sim.helper].map(|cluster| sim.set_clocks(cluster, error));
             let backup = cluster.back_up(&[]).await;
-            count(sim, task, 7).await;
-            let lost_at = replace(sim, cluster, &backup).await;
-            assert!(!is_open(cluster, task, lost_at.plus(300)));
-            sim.skip(secs(420)).await;
+            set_clocks(3 * 3600);
+            sleep(secs(30)).await;
+            let ahead = sim.leader.time();
             count(sim, task, 5).await;
-            let next = if restores_leader { successor_of(sim, task, 1).await } else { 3 };
-            assert_eq!(sim.ask_for_batch(task, next).await.unwrap().count, 5);
+            assert_eq!(sim.ask_for_batch(task, 1).await.unwrap().count, 5);
+            set_clocks(0);
+            sleep(secs(30)).await;
+            let lost_at = replace(sim, cluster, &backup).await;
+            assert!(lost_at.plus(3600) < ahead);
+            let times = [ahead, lost_at.plus(DAY_SECS), lost_at.plus(DAY_SECS + 900)];
+            assert_eq!(times.map(|time| is_open(cluster, task, time)), [false, false, true]);
         });
     }
 }
 
-#[test]
-fn a_restore_keeps_the_day_for_every_batch_that_may_have_been_released_before_format_8() {
-    for (is_backup_older, runs_secs, keeps_day) in
-        [(true, 2 * DAY_SECS, true), (false, 0, true), (false, 2 * DAY_SECS, false)]
-    {
-        scenario(sized_at(Format::V7), async |sim| {
-            let (task, older) = (&sim.task(0), sim.helper.back_up(&[]).await);
-            sim.raise_formats().await;
-            let first = sim.helper.back_up(&[]).await;
-            sim.skip(secs(runs_secs)).await;
-            let backup = match (is_backup_older, runs_secs) {
-                (true, _) => older,
-                (false, 0) => first,
-                (false, _) => sim.helper.back_up(&[]).await,
-            };
-            let lost_at = replace(sim, &sim.helper, &backup).await;
-            let open =
-                [300, 900, DAY_SECS, DAY_SECS + 900].map(|it| is_open(&sim.helper, task, lost_at.plus(it)));
-            assert_eq!(open, [false, !keeps_day, !keeps_day, true]);
-        });
-    }
-}
-
-/// The restore leaves the reports' bucket open, so the lost Helper must not have released them.
 #[test]
 fn a_leader_gets_no_second_total_of_reports_that_a_lost_helpers_fast_clocks_let_into_a_selected_batch() {
     each_draft_with(of_five, async |sim, task| {
@@ -105,7 +87,7 @@ fn a_leader_gets_no_second_total_of_reports_that_a_lost_helpers_fast_clocks_let_
         sim.helper.destroy();
         sim.set_clocks(&sim.helper, 0);
         replace(sim, &sim.helper, &backup).await;
-        assert!(is_open(&sim.helper, task, ahead));
+        assert!(!is_open(&sim.helper, task, ahead));
     });
 }
 

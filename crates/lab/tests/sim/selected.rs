@@ -150,7 +150,7 @@ fn a_helper_counts_no_report_in_a_second_batch_and_releases_each_batch_once() {
 }
 
 #[test]
-fn a_restore_loses_uncollected_batches_and_refuses_every_timestamp_that_may_have_been_released() {
+fn a_restore_loses_uncollected_batches_and_refuses_every_timestamp_that_may_have_counted() {
     for restores_leader in [true, false] {
         each_draft_with(of_five, async |sim, task| {
             let cluster = if restores_leader { &sim.leader } else { &sim.helper };
@@ -168,8 +168,8 @@ fn a_restore_loses_uncollected_batches_and_refuses_every_timestamp_that_may_have
                 assert_eq!(obstacle_of(sim, task, lost).await, Some(Obstacle::Lost { first: None }));
             }
 
-            sim.skip(secs(1200)).await;
-            let doubtful = [last, sim.reports(task, lost_at.plus(TaskSettings::MAX_LEAD_SECS), 1)].concat();
+            sim.skip(secs(DAY_SECS + 1200)).await;
+            let doubtful = [last, sim.reports(task, lost_at.plus(DAY_SECS), 1)].concat();
             if restores_leader {
                 for report in doubtful {
                     let reply =

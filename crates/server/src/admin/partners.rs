@@ -173,7 +173,7 @@ impl Session<'_> {
     pub(super) async fn move_task(&self, api::MoveTask { task, to }: api::MoveTask) -> Outcome<()> {
         let ((task, record), (key, partner)) = (self.task(&task)?, self.partner(&to)?);
         if record.partner != key {
-            self.cache.metadata.check_terms(partner, &record.settings)?;
+            self.cache.metadata.check_terms(partner, &record.settings, true)?;
         }
         if record.owner() != key {
             let mut room = self.cache.metadata.room_of(key, self.node.now());
@@ -258,7 +258,8 @@ impl Session<'_> {
         let api::LaunchTasks { partner: name, tasks } = call;
         let leader = self.node.leader().ok_or_else(|| ApiError::invalid("only the Leader launches tasks"))?;
         let (_, partner) = self.partner(&name)?;
-        control::Declined::unless(partner.agreement.is_some(), "the partner has no agreement")?;
+        let agreed = partner.agreement.as_ref();
+        let agreed = agreed.ok_or_else(|| control::Declined("the partner has no agreement".into()))?;
         if tasks.len() > agreement::MAX_TASKS {
             return Err(ApiError::invalid(format!("a call launches at most {} tasks", agreement::MAX_TASKS)));
         }
@@ -266,7 +267,8 @@ impl Session<'_> {
             .iter()
             .try_for_each(|it| check_sum_fits(it.task.draft, it.task.vdaf))
             .map_err(ApiError::invalid)?;
-        if tasks.iter().any(|it| self.cache.task(&it.task.id).is_none()) {
+        let is_new = |launch| matches!(self.cache.metadata.judge_launch(agreed.id, launch), Ok(None));
+        if !is_trial && tasks.iter().any(is_new) {
             self.node.free_next_task_key().await?;
         }
         let offered = leader.launcher.offer(&self.cache.metadata, partner, tasks, is_trial).await;

@@ -109,7 +109,7 @@ impl ClusterMetadata {
         let releases_sooner = new.task.is_leader_selected()
             || self.identity.role == Role::Leader && new.collect_early
             || !new.task.time_precision_secs.is_multiple_of(old.task.time_precision_secs);
-        // A restore closes a selected task's buckets up to just after the loss, by the precision that its backup has.
+        // A restore closes a selected task's buckets up to a day after the loss, by the precision that its backup has.
         let stays_selected = new.task.is_leader_selected()
             && old.task.time_precision_secs.is_multiple_of(new.task.time_precision_secs);
         let is_allowed_for = old.collect_early
@@ -125,17 +125,6 @@ impl ClusterMetadata {
                  report twice. {START_AFRESH}"
             ),
         )
-    }
-
-    /// Notes that format 8 has begun in a cluster that has been at work. Control has no clock, so the next backup says when.
-    pub(super) fn await_date_of_format_8(&mut self) {
-        self.format_8_began_by = self.watermark.map(|_| Time(u64::MAX));
-    }
-
-    /// Notes a time that was read at format 8.
-    fn date_format_8(&mut self, time: Time) {
-        let time = time.max(self.watermark.unwrap_or_default());
-        self.format_8_began_by = self.format_8_began_by.map(|known| known.min(time));
     }
 
     /// Whether a Helper may release a batch of this task before its end. A restore opens the buckets that had not ended when
@@ -161,7 +150,6 @@ impl Founded {
         };
         let mut copy = self.clone();
         copy.archive.loose.clear();
-        copy.metadata.date_format_8(now);
         copy.metadata.backups.latest = Some(coverage.clone());
         (coverage, crate::save(&Control(Some(copy))).into())
     }
@@ -212,11 +200,7 @@ impl Founded {
                 if backups.latest.as_ref().is_none_or(|old| old.version <= new.version) =>
             {
                 backups.key_awaits_backup &= !new.key_ids.contains(&newest_key);
-                backups.latest = Some(new.clone());
-                // Raising the format outdates every snapshot that was read before.
-                if new.version >= self.backups_outdated_at {
-                    self.metadata.date_format_8(new.at);
-                }
+                backups.latest = Some(new);
             }
             NoteBackup::Written(_) => {}
             NoteBackup::Stopped => {

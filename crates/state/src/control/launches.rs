@@ -115,10 +115,16 @@ impl Limits {
         }
     }
 
-    pub(super) fn check(&self, cluster: &ClusterMetadata, settings: &TaskSettings) -> Result<(), Declined> {
+    pub(super) fn check(
+        &self,
+        cluster: &ClusterMetadata,
+        settings: &TaskSettings,
+        is_held: bool,
+    ) -> Result<(), Declined> {
         Declined::unless(!self.is_suspended, "the Helper's operator has suspended this partner")?;
         let policy = self.within(cluster.policy);
-        match cluster.format.has(Capability::Format8) {
+        // A task that is only moving to this partner can no longer change its groups.
+        match cluster.format.has(Capability::Format8) && !is_held {
             true => policy.check(settings)?,
             false => policy.check_whole(settings)?,
         }
@@ -167,7 +173,8 @@ impl ClusterMetadata {
             ),
         )?;
         shape_of(task)?;
-        if self.format.has(Capability::Format8) {
+        // It may be a task of an earlier release that control has forgotten. If it is new, the other operator refuses it.
+        if self.format.has(Capability::Format8) && !self.may_have_forgotten(None) {
             settings.check_new_sums(None).map_err(|it| Declined(it.into()))?;
         } else if self.format.has(Capability::LaunchLimits) {
             settings.check_bare_sums().map_err(|it| Declined(it.into()))?;
@@ -176,7 +183,7 @@ impl ClusterMetadata {
             agreement.has_operators_of(task),
             "it names another Leader or Helper than the agreement does",
         )?;
-        self.check_terms(&self.partners[&partner], &settings)?;
+        self.check_terms(&self.partners[&partner], &settings, false)?;
         Ok(None)
     }
 
@@ -190,7 +197,12 @@ impl ClusterMetadata {
     }
 
     /// Refuses to bring a task under an agreement whose collectors or limits it does not meet.
-    pub fn check_terms(&self, partner: &super::Partner, settings: &TaskSettings) -> Result<(), Declined> {
+    pub fn check_terms(
+        &self,
+        partner: &super::Partner,
+        settings: &TaskSettings,
+        is_held: bool,
+    ) -> Result<(), Declined> {
         let Some(agreement) = &partner.agreement else { return Ok(()) };
         Declined::unless(
             agreement.collectors.iter().any(|it| it.key == settings.collector),
@@ -199,7 +211,7 @@ impl ClusterMetadata {
                 self.identity.role
             ),
         )?;
-        partner.limits.map_or(Ok(()), |limits| limits.check(self, settings))
+        partner.limits.map_or(Ok(()), |limits| limits.check(self, settings, is_held))
     }
 
     /// What control would reply to `command` if there were [room](Self::room_for_tasks). The command itself is applied to a

@@ -201,21 +201,6 @@ impl ClusterMetadata {
         })
     }
 
-    /// The first bucket of a task that stays open after a `loss`.
-    ///
-    /// No selected batch is released before its reports' buckets are about to begin. Before format 8 one could be, and those
-    /// reports may be a day ahead. A task that `is_early` keeps that day, since its partner may have closed those buckets.
-    fn first_open(&self, settings: &TaskSettings, is_early: bool, loss: Loss) -> Bucket {
-        let is_early = is_early || settings.collect_early;
-        if is_early || !self.format.has(Capability::Format8) || !settings.task.is_leader_selected() {
-            return loss.first_open(|time| settings.task.bucket_of(time));
-        }
-        let stopped_by = loss.lost_at.unwrap_or(loss.now);
-        let by_old_rule = self.format_8_began_by.map(|began| began.min(stopped_by).plus(MOST_AHEAD_SECS));
-        let latest = stopped_by.plus(TaskSettings::MAX_LEAD_SECS).max(by_old_rule.unwrap_or_default());
-        settings.task.bucket_of(latest).next()
-    }
-
     /// The start of a task that is being added, and the earliest that its operator may give it, if control may have forgotten
     /// it.
     pub(super) fn start_after_loss(
@@ -236,7 +221,7 @@ impl ClusterMetadata {
             let now = time.plus(TaskSettings::MAX_LEAD_SECS);
             let loss =
                 Loss { now, lost_at: None, releases_early: settings.releases_early(), keeps_last: false };
-            settings.task.start_of(self.first_open(settings, false, loss))
+            settings.task.start_of(loss.first_open(|time| settings.task.bucket_of(time)))
         };
         let Losses { first_era, dated, restored } = self.losses;
         let lost_at = restored.filter(|_| self.era() == first_era).and_then(|it| it.lost_at);
@@ -369,12 +354,10 @@ impl Founded {
             if standing.phase == Phase::Unused {
                 standing.phase = Phase::Fixed;
             }
-            let is_early = handshake.restores.is_early;
-            let releases_early = settings.releases_early() || is_early;
+            let releases_early = settings.releases_early() || handshake.restores.is_early;
             let (now, lost_at) = (now.plus(lead), lost_at.map(|at| at.plus(lead)));
             let loss = Loss { now, lost_at, releases_early, keeps_last: partner_resets && is_settled };
-            let settings = &self.metadata.tasks[&task].settings;
-            let edge = self.metadata.first_open(settings, is_early, loss);
+            let edge = loss.first_open(|time| settings.task.bucket_of(time));
             let resumes_at = settings.task.start_of(edge);
             self.skip_numbers(task, resumes_at);
             self.lose_before(task, edge);

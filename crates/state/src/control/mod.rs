@@ -346,8 +346,6 @@ pub struct ClusterMetadata {
     pub(crate) moves: BTreeMap<GroupId, BTreeSet<NodeId>>,
     /// What a Helper knows of its moved tasks' Leaders, where their records do not say it all.
     pub(crate) successions: BTreeMap<TaskKey, Succession>,
-    /// A time by which format 8 had begun, unless the cluster was founded at it. Earlier releases may hold tomorrow's reports.
-    pub(crate) format_8_began_by: Option<Time>,
     /// The [tokens] that a restore has suspended.
     pub(crate) suspended_tokens: BTreeSet<TokenHash>,
     /// The last task that another group has [shown](SkipNumbers) to have been forgotten.
@@ -604,7 +602,6 @@ impl ClusterMetadata {
             settled_anew: BTreeSet::new(),
             moves: BTreeMap::new(),
             successions: BTreeMap::new(),
-            format_8_began_by: None,
             suspended_tokens: BTreeSet::new(),
             last_forgotten_task: None,
             ownerships: Default::default(),
@@ -662,8 +659,7 @@ impl Founded {
             self.backups_outdated_at = self.metadata.version;
         }
         match to {
-            Format::V1 | Format::V3 => {}
-            Format::V8 => self.metadata.await_date_of_format_8(),
+            Format::V1 | Format::V3 | Format::V8 => {}
             Format::V7 => self.inherit_generations(),
             Format::V6 => {
                 self.inherit_differences();

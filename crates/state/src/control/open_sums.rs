@@ -61,7 +61,7 @@ impl TaskSettings {
         if is_long { check(open_bytes(task, max_report_age_secs, sum_bytes(task))) } else { Ok(()) }
     }
 
-    /// The limit on a launch in format 7, which counts the sums alone.
+    /// The limit on a launch in format 7, or after a loss. It counts the sums alone.
     pub(super) fn check_bare_sums(&self) -> Result<(), &'static str> {
         check(open_bytes(&self.task, self.max_report_age_secs, sum_bytes(&self.task)))
     }

@@ -10,8 +10,8 @@ use super::{Declined, Founded, TaskSettings};
 use crate::{format::StoredLayout, message::requests};
 
 const DAY_SECS: u64 = 86_400;
-/// The largest epsilon whose noise is taken to hide a group's members, unless the policy names one. A task may ask for up to 1,000,
-/// which changes no total.
+/// The largest epsilon whose noise is taken to hide a group's members, whatever the policy allows. A task may ask for up to
+/// 1,000, which changes no total.
 const HIDING_EPSILON: f64 = 1.0;
 
 requests! {
@@ -64,19 +64,18 @@ impl Policy {
     /// noise hides those, a batch must have the floor's number of reports for each group. No operator sees how they are spread.
     fn check_groups(&self, task: &Task) -> Result<(), Declined> {
         let groups = task.options.meaning.as_ref().map_or(1, |meaning| meaning.groups()) as u64;
-        let most = self.max_epsilon.map_or(HIDING_EPSILON, f64::from);
         let (least, floor) = (task.min_batch_size, self.floor());
         let needed = floor.saturating_mul(groups);
         Declined::unless(
-            least >= needed || task.options.privacy.is_some_and(|it| f64::from(it.epsilon) <= most),
+            least >= needed || task.options.privacy.is_some_and(|it| f64::from(it.epsilon) <= HIDING_EPSILON),
             format_args!(
                 "min_batch_size: {least} is below the floor of {floor} for each of the {groups} groups of `by`: raise it \
-                 to {needed}, use fewer labels, or add noise with an epsilon of at most {most}"
+                 to {needed}, use fewer labels, or add noise with an epsilon of at most {HIDING_EPSILON}"
             ),
         )
     }
 
-    /// [`Self::check`] with no regard to groups, as a log entry of format 7 is applied.
+    /// [`Self::check`] with no regard to groups, for a task that the Helper holds, and for a log entry of format 7.
     pub(super) fn check_whole(&self, settings: &TaskSettings) -> Result<(), Declined> {
         let task = &settings.task;
         let (least, floor) = (task.min_batch_size, self.floor());

@@ -118,10 +118,15 @@ impl ClusterMetadata {
         self.suspended_tokens.contains(&token)
     }
 
+    /// Whether any token is suspended.
+    pub fn has_suspended_tokens(&self) -> bool {
+        !self.suspended_tokens.is_empty()
+    }
+
     /// The tasks whose newest token is suspended.
     pub fn tasks_with_suspended_token(&self) -> impl Iterator<Item = &TaskRecord> {
         let waits = |task| self.tokens(Bearer::Task(task)).last().is_some_and(|&it| self.is_suspended(it));
-        let tasks = self.tasks.iter().take_while(|_| !self.suspended_tokens.is_empty());
+        let tasks = self.tasks.iter().take_while(|_| self.has_suspended_tokens());
         tasks.filter(move |&(&task, _)| waits(task)).map(|(_, record)| record)
     }
 
@@ -153,7 +158,11 @@ impl Founded {
     }
 
     fn keep_tokens(&mut self, KeepTokens {}: KeepTokens) {
-        self.change_metadata().suspended_tokens.clear();
+        if self.metadata.has_suspended_tokens() {
+            self.change_metadata().suspended_tokens.clear();
+            // A backup that has the suspensions would bring them back.
+            self.backups_outdated_at = self.metadata.version;
+        }
     }
 
     pub(super) fn rotate_token_unless_overtaken(
