@@ -47,3 +47,10 @@ out would have given a short total that was known to need one. So the batch wait
 **Still open.** If the forgotten batch has several buckets and its sums match, a request with other edges is refused without those edges
 (`forgotten-release-hides-its-edges`). The obstacle `collected` promises a result that the Leader does not yet have, so the Leader would have to
 make that batch unasked. That was not built. Asking with the batch's own edges ends the wait.
+
+## A second model tester's finds
+
+- Control keeps the earliest time that a partner has given, so a Helper whose clocks were a day behind for 15 s erased the mark: 100 of 250
+  reports, and `"incomplete": false`. A node now passes on the later of the partner's time and its own. (`partners-slow-clock-erases-the-mark`)
+- **Open:** a survivor that first starts a year ahead dates its rollback so, and every later result is marked. The same earliest time could
+  lower that date, but only if it is sound, and it has just failed once. That was not tried. (`recover-on-a-fast-clock-marks-for-a-year`)

@@ -137,6 +137,8 @@ pub(crate) async fn hear_time(
             cache.metadata.partners.get(&partner).is_some_and(|it| it.showed_restore_at.is_some());
         cache.metadata.has_gone_back() || has_shown_copy
     });
+    // Control keeps the earliest time that it is told, so one side's slow clock must not be enough to lower it.
+    let time = time.max(time.and(core.now()));
     if let Some(time) = time.filter(|_| may_matter && core.can(Capability::Format8))
         && core
             .read(GroupId::CONTROL, &ReadPartnersTime(partner))
