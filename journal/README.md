@@ -56,6 +56,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Full disks, readiness and stopping](full-disks.md)
 - [One gatherer for claims, and larger jobs](gathering-claims.md)
 - [A pace that cannot run away](gradual-pace.md)
+- [The Helper hands a task over](hand-over.md)
 - [ML-KEM and ECDSA in batches](handshakes-in-batches.md)
 - [Cheaper handshakes](handshakes.md)
 - [Judging health by progress](health-by-progress.md)
@@ -65,6 +66,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Keeping a full disk where it is](holding-the-reserve.md)
 - [HPKE in batches](hpke.md)
 - [Report IDs leave with their batch](ids-leave.md)
+- [One mark for a result that may lack reports](incomplete-results.md)
 - [Runs against the Janus server](janus-interop.md)
 - [One wake-up does everything](keeping-step.md)
 - [When an old HPKE key may be deleted](key-rotation.md)
@@ -82,15 +84,19 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Seeing lost reports](lost-reports.md)
 - [Many tasks, costly tasks and long vectors](many-tasks.md)
 - [A mark that is ahead of its disk](marks-ahead-of-disks.md)
+- [The mark, wrong clocks and forgotten releases](marks-and-wrong-clocks.md)
 - [Metrics with a meaning](meaning.md)
 - [DAP-21, two more vector sums, and 100,000 entries](more-types.md)
 - [A narrow handshake for browsers](narrow-handshake.md)
+- [Never cut off a committed entry](never-cut-off-a-commit.md)
 - [Noise in each operator's share](noise.md)
 - [An Oblivious HTTP gateway](oblivious-http.md)
 - [One agreement, and one exchange for each partner](one-agreement.md)
 - [One cause, one alarm](one-cause-one-alarm.md)
 - [One connection type, without a socket](one-front-door.md)
+- [One right outcome for each run](one-outcome-for-each-run.md)
 - [One follower for every task](one-pipeline.md)
+- [One term, one history (built, and taken out)](one-term-one-history.md)
 - [HTTP/2 without `h2`](our-own-http2.md)
 - [An outbox in the library](outbox.md)
 - [A check that shares no code with the product](outside-check.md)
@@ -128,6 +134,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [On separate machines](separate-machines.md)
 - [Libraries for the verification pool and the admin router](server-libraries.md)
 - [Serving connections in turns](serving-in-turns.md)
+- [Format 8, and serving only two formats](serving-two-formats.md)
+- [Telling a failed set-up from a failure](set-up-or-failure.md)
 - [Set-up: who signs a node's certificates](set-up.md)
 - [One shared log for a node's light logs](shared-log.md)
 - [The simulator](simulator.md)
@@ -142,6 +150,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A standby that is spared finished reports](thin-standby.md)
 - [Try a key at upload, and pay for it once](try-a-key-once.md)
 - [What an upload costs, once cryptography is cheap](upload-path.md)
+- [An upload is told whether it is a retry](upload-tickets.md)
 - [Collection jobs that wait, and that pile up](waiting-batches.md)
 - [What stops the engine](what-stops-the-engine.md)
 - [What the disk costs a report, and writing without a copy](writing-without-a-copy.md)
@@ -167,6 +176,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A backlog on a narrow link to the Helper fills the link and counts nothing](bug-backlog-never-crosses-a-narrow-link.md)
 - [A backup kept a step of the clocks](bug-backup-in-a-step-forward.md)
 - [`backup -` succeeded, and the pipe got no backup](bug-backup-to-a-dash.md)
+- [`backup s3://…` reported success, and stayed on the local disk](bug-backup-to-a-url-stays-local.md)
 - [A bad sector in history failed a backup, and was then forgotten](bug-bad-sector-in-history-is-forgotten.md)
 - [A sector that could not be read was never repaired](bug-bad-sector-is-never-repaired.md)
 - [A batch that `collect --all` had could not be fetched again](bug-batch-of-all-is-not-fetched-again.md)
@@ -178,6 +188,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Behind a limit on size, failures by chance made `upload` send a file four times over](bug-bulk-forgets-a-size-limit.md)
 - [A bundle froze a task that had sent nothing](bug-bundle-freezes-an-unused-task.md)
 - [The npm package did not open under Vite's development server](bug-bundler-loses-the-module.md)
+- [A cache's `Age` stopped an outbox with a right clock](bug-cache-age-stops-the-outbox.md)
 - [A caching proxy stored DAP-18 polls](bug-cached-poll-holds-collect.md)
 - [Callers of one `Client` added up their patience](bug-callers-add-up-their-patience.md)
 - [A cancelled job counted after all, and its earlier hour was lost](bug-cancelled-job-counts-after-all.md)
@@ -197,6 +208,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A Leader stayed full after its sums were collected](bug-collected-sums-keep-the-reserve.md)
 - [A collection that gave up left its request](bug-collection-leaves-its-request.md)
 - [A collector can pad a short batch, and read it](bug-collector-pads-a-short-batch.md)
+- [`collect` polled a Janus Leader outside its path](bug-collector-polls-janus-outside-its-path.md)
 - [Commands went by the cache of a node that was cut off](bug-commands-believe-a-cut-node.md)
 - [Waiting to confirm a share lost it, if the Helper gave it only once](bug-confirming-loses-a-once-given-share.md)
 - [Open: control's memory grows with gaps and selected batches](bug-control-grows-with-gaps.md)
@@ -243,8 +255,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Duplicates made a rush look calm](bug-duplicates-end-a-hold.md)
 - [Each flush in an outage dated one more value](bug-each-flush-dates-one-more-value.md)
 - [`--each` stopped at an expired bucket](bug-each-stops-at-expired.md)
-- [Open: a start that is moved back can take in another Leader's reports](bug-earlier-start-spoils-a-moves-bucket.md)
-- [Open: a `--lost-at` that is too early can release a bucket twice](bug-early-lost-at-releases-twice.md)
+- [A start that is moved back can take in another Leader's reports](bug-earlier-start-spoils-a-moves-bucket.md)
+- [A `--lost-at` that was too early released a bucket twice](bug-early-lost-at-releases-twice.md)
 - [A moved Leader with an early start took reports for the earlier server's key](bug-early-start-admits-an-earlier-key.md)
 - [An empty disk beside an excused voter left control down](bug-empty-disk-recalls-nobody.md)
 - [With noise, some empty groups got a median](bug-empty-groups-get-quantiles.md)
@@ -267,7 +279,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An error printed a private key](bug-error-prints-a-private-key.md)
 - [The uploads of evicted connections waited for the ledger, charged to nobody](bug-evicted-uploads-wait-uncharged.md)
 - [A batch that had expired kept its jobs' places](bug-expired-batch-keeps-its-places.md)
-- [Open: the ledger shows an expired batch's younger reports as aggregated](bug-expired-batch-stays-aggregated.md)
+- [The ledger showed an ended batch's younger reports as aggregated](bug-expired-batch-stays-aggregated.md)
 - [New reports went into a batch that had expired](bug-expired-batch-takes-new-reports.md)
 - [Batches that had expired at the Leader filled the Helper's limit](bug-expired-batches-fill-the-helper.md)
 - [A job whose reports had all expired was still sent](bug-expired-job-is-still-sent.md)
@@ -294,10 +306,12 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A follower judged an expiry by the bucket's age](bug-follower-judges-expiry-by-age.md)
 - [A follower kept its old authority](bug-follower-keeps-its-old-authority.md)
 - [A follower lost a batch that its own search had closed at a Janus Leader](bug-follower-loses-its-probe.md)
+- [Results were dated too early, and rows of CSV lost their heading](bug-follower-misdates-and-mislabels.md)
 - [A follower never ended after a `task_interval`](bug-follower-outlives-the-task-interval.md)
 - [A follower printed its whole CSV header after half of one](bug-follower-repeats-a-torn-header.md)
 - [A killed follower repeated a batch in a file that it could not read](bug-follower-repeats-in-unreadable-file.md)
 - [A follower replaced the link that named its position](bug-follower-replaces-a-link.md)
+- [A follower slowed with its history](bug-follower-slows-with-its-history.md)
 - [A follower stopped at every move of a live task](bug-follower-stops-at-a-move.md)
 - [A follower skipped or merged hours beside a batch that never got a result](bug-follower-trusts-an-unfinished-batch.md)
 - [A follower waited for good on a batch that had expired at the Helper](bug-follower-waits-on-a-dead-batch.md)
@@ -361,6 +375,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A killed follower repeated a batch into a pipe (partly open)](bug-killed-follower-repeats-into-a-pipe.md)
 - [A founding that was killed could not be run again](bug-killed-founding-leaves-a-witness.md)
 - [Open: an upload that is killed as it exits counts twice](bug-killed-upload-counts-twice.md)
+- [A label for each user showed each user's answer](bug-label-for-each-user.md)
 - [One partner's labels broke `status`](bug-labels-break-status.md)
 - [A long `--lag` let full batches expire](bug-lag-outlasts-the-expiry.md)
 - [After an outage, a follower kept showing a lapsed token for ten minutes](bug-lapsed-token-gets-503.md)
@@ -391,6 +406,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A result that took over 15 s to download never arrived](bug-long-result-on-a-slow-link.md)
 - [A longer `ends_after` was ignored](bug-longer-ends-after-is-ignored.md)
 - [Open: after a `recover` that lost nothing, no batch begins for five minutes](bug-lossless-recover-stops-sized-task.md)
+- [Open: a lost bucket holds its reports](bug-lost-bucket-holds-its-reports.md)
+- [Open: a lost cluster that runs again can release a bucket twice](bug-lost-cluster-runs-again.md)
 - [Open: reports wait while every inquiry is lost](bug-lost-inquiries-hold-reports.md)
 - [Under DAP-21, or with Janus 0.9, a lost key got the backlog rejected](bug-lost-key-burns-a-later-drafts-backlog.md)
 - [Draining a dead node filled the other triple's disks](bug-lost-node-spends-the-reserve.md)
@@ -403,15 +420,16 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A snapshot whose folder was missing was retried without end](bug-missing-snapshot-is-sent-for-ever.md)
 - [A witness that had gone from `keys` counted as none](bug-missing-witness-in-keys-counts-as-none.md)
 - [An old copy laid over new files was taken for a failing disk](bug-mixed-log-taken-for-failing-disk.md)
+- [A month was 30.44 days, and weeks began on Thursday](bug-month-is-no-calendar-month.md)
 - [A task that moved after old copies escaped their stop](bug-move-after-old-copies-is-short.md)
 - [After a move back, both Leaders could count reports](bug-move-back-leaves-two-leaders.md)
-- [Open: a move whose start falls in a Helper's outage costs both Leaders a bucket](bug-move-during-an-outage-spoils-a-bucket.md)
+- [A move whose start falls in a Helper's outage costs both Leaders a bucket](bug-move-during-an-outage-spoils-a-bucket.md)
 - [Two commands took a move for a fault](bug-move-passes-for-a-fault.md)
 - [`task move` passed `--max-tasks`](bug-move-passes-max-tasks.md)
 - [Open: move skips the agreements terms](bug-move-skips-the-agreements-terms.md)
 - [`task move` skipped the agreement's terms](bug-move-skips-the-terms.md)
 - [A move filled the receiver's disk](bug-move-spends-the-reserve.md)
-- [Open: a move on to other software does not shut the earlier Leader out](bug-move-to-other-software-leaves-two-leaders.md)
+- [A move on to other software does not shut the earlier Leader out](bug-move-to-other-software-leaves-two-leaders.md)
 - [Open in part: an upload for a key that is gone is acknowledged during a Helper's move](bug-moved-helper-loses-cached-keys.md)
 - [A node that was moved to another machine and back lost acknowledged reports](bug-moved-node-comes-home.md)
 - [A pod that came up in another zone left two of control's voters in one zone](bug-moved-pod-leaves-two-voters-in-a-zone.md)
@@ -423,6 +441,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`partner collectors` asked for no backup](bug-new-collector-asks-for-no-backup.md)
 - [A moved Helper's first key is refused if the old one had its ID](bug-new-helpers-first-key-is-refused.md)
 - [A new key under a lost key's ID got the backlog rejected](bug-new-key-under-a-lost-id-burns-the-backlog.md)
+- [The limits on new tasks stranded tasks of 0.7.0](bug-new-limits-strand-older-tasks.md)
 - [A busy node closed a new proxy whose requests were whole](bug-new-proxy-is-closed.md)
 - [`task import --never-ran-elsewhere` ignored the file's `starts_at`](bug-new-task-ignores-its-start.md)
 - [Each new task read every partner](bug-new-task-reads-every-partner.md)
@@ -455,6 +474,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An old restore reset sums after an upgrade](bug-old-restore-wipes-sums-after-an-upgrade.md)
 - [An old restore of an earlier Leader wiped the Helper's sums](bug-old-restore-wipes-sums-in-a-move.md)
 - [A retry after 30 days counted twice](bug-old-unfinished-upload-is-forgotten.md)
+- [Partly open: a Helper's backup from before a hand-over locks the new Leader out](bug-older-backup-locks-a-new-leader-out.md)
 - [A checkpoint loaded the state of the one before](bug-older-state-in-checkpoint.md)
 - [`--once` always failed for a `batch_size` task at other software](bug-once-always-fails-at-a-foreign-sized-task.md)
 - [`--once` misjudged a filling task](bug-once-misjudges-a-filling-task.md)
@@ -474,7 +494,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One voter's slow disk slows a `batch_size` task (open)](bug-one-slow-disk-throttles-a-sized-task.md)
 - [One stalled stream cut its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
 - [One slow snapshot held up every other](bug-one-thread-verifies-all-snapshots.md)
-- [Partly open: a retry beside a running orphan still counted twice](bug-orphan-goes-unseen.md)
+- [A retry beside a running orphan still counted twice](bug-orphan-goes-unseen.md)
 - [Partly open: a retry of an orphaned upload counts twice](bug-orphaned-upload-counts-twice.md)
 - [The other operator can cost acknowledged reports](bug-other-operator-costs-reports.md)
 - [Other piped input passed for a retry](bug-other-piped-input-passes-for-a-retry.md)
@@ -492,6 +512,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An outbox sent nothing from a full disk](bug-outbox-on-a-full-disk.md)
 - [An outbox paused for ever after a `task_interval`](bug-outbox-outlives-the-task-interval.md)
 - [A power cut during `record` deleted the value before it](bug-outbox-power-cut-in-a-record.md)
+- [An outbox's reserve held no room on a disk that compresses](bug-outbox-reserve-holds-no-room.md)
 - [A device that slept during a flush lost its queue](bug-outbox-sleeps-during-a-flush.md)
 - [One flush on a wrong clock lost the queue](bug-outbox-with-a-wrong-clock.md)
 - [Disks filled sooner than the outlook of `status` said](bug-outlook-leaves-out-the-log.md)
@@ -503,7 +524,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A page could not read a full node's 503](bug-page-cannot-read-a-503.md)
 - [The status page lost its history when a node restarted](bug-page-drops-partial-samples.md)
 - [After a restore, the status page shows a lost bucket as `expired` with 0 stored](bug-page-hides-a-restores-loss.md)
-- [Open: a page cannot check its clock against a Leader that answers no probe](bug-page-on-a-slow-clock-at-an-older-leader.md)
+- [A page could not check its clock against a Leader that answers no probe](bug-page-on-a-slow-clock-at-an-older-leader.md)
 - [The status page showed what it did not know as fact](bug-page-shows-unknown-as-known.md)
 - [A passed test outlived a wrong repair of the Helper](bug-passed-test-outlives-repair.md)
 - [A paused node took a revoked token](bug-paused-node-takes-a-revoked-token.md)
@@ -524,7 +545,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A power cut while groups were founded cost two minutes](bug-power-cut-while-founding.md)
 - [A node that had missed a seal cleared an outbox's date](bug-probe-from-a-stale-cache.md)
 - [`task propose` made the collector's private key on the Leader](bug-proposal-makes-the-collectors-key.md)
-- [Partly open: a proposed or imported task could pass the limit on open sums](bug-proposal-skips-the-limit-on-sums.md)
+- [A proposed or imported task could pass the limit on open sums](bug-proposal-skips-the-limit-on-sums.md)
 - [Proposing or accepting a task again with a new token said that it had, and changed nothing](bug-propose-again-changes-nothing.md)
 - [Ordinary proxies were charged until the port was full](bug-proxies-were-overcharged.md)
 - [A proxy in use was closed beside stalled strangers](bug-proxy-is-taken-for-a-hoarder.md)
@@ -566,6 +587,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A proxy's refusal split a job that the Helper had counted](bug-refusal-splits-counted-job.md)
 - [Some refused uploads were in no metric or alarm](bug-refusals-missing-from-metrics.md)
 - [One refused file blocked every longer one](bug-refused-file-blocks-every-longer-one.md)
+- [A password that the proxy refused was tried for ever](bug-refused-proxy-password-is-tried-for-ever.md)
 - [A test job that a proxy refuses is taken for an answer](bug-refused-test-taken-for-an-answer.md)
 - [A refusing address hid a slow Helper's new key](bug-refusing-address-hides-a-slow-helpers-key.md)
 - [New lanes hid those that `recover` had left out](bug-regrown-lanes-hide-the-missing-ones.md)
@@ -597,7 +619,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A WebSocket request through haproxy failed the other uploads on its connection](bug-reset-of-an-unopened-stream.md)
 - [Open in part: a restarted Helper holds its newest batches for ten minutes](bug-restarted-helper-withholds-ended-hours.md)
 - [A node that starts while it cannot call control's triple held every hour](bug-restarted-node-misses-control.md)
-- [Open: a restarted node took a report that was 11 s too old](bug-restarted-node-takes-an-old-report.md)
+- [A node that had just started took a report that was too old](bug-restarted-node-takes-an-old-report.md)
 - [Restarts of one node added up to a lag that passed for a step of the clocks](bug-restarts-of-one-node-stop-time.md)
 - [A second restore, on right clocks, stalled for good](bug-restore-again-on-right-clocks-stalls.md)
 - [A Helper ignored its Leader's restore ahead of a move](bug-restore-ahead-of-a-move-mismatches.md)
@@ -606,7 +628,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Open: restore from a pipe](bug-restore-from-a-pipe.md)
 - [A restore on fast clocks closed 30 days at the healthy Leader](bug-restore-on-fast-clocks-closes-the-leader.md)
 - [A restore renewed `keep_results`](bug-restore-renews-keep-results.md)
-- [Open: a restore revives a revoked token](bug-restore-revives-a-revoked-token.md)
+- [A restore revived a revoked token](bug-restore-revives-a-revoked-token.md)
 - [A restore left open a bucket that could never match](bug-restore-strands-a-bucket-that-was-ahead.md)
 - [A power cut after one disk's restore halted control](bug-restore-then-power-cut-halts.md)
 - [A restore undid a repair](bug-restore-undoes-a-repair.md)
@@ -641,14 +663,17 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A hung Helper used up a Leader's files](bug-round-at-a-hung-helper.md)
 - [A saturated relay kept one thread](bug-saturated-relay-keeps-one-thread.md)
 - [Removing drained nodes failed uploads](bug-scaling-down-fails-uploads.md)
+- [Open: a second hand-over after a restore can strand the new Leader's waiting reports](bug-second-hand-over-strands-a-backlog.md)
 - [A second `--input` dropped the first](bug-second-input-drops-the-first.md)
 - [Behind a cache, a second refusal brought a closed key back](bug-second-refusal-brings-the-old-key-back.md)
+- [Open: a second restore on slow clocks passes for an earlier one](bug-second-restore-on-slow-clocks-stalls.md)
 - [A second restore of a Leader stalled for good](bug-second-restore-stalls-for-good.md)
 - [A second swap of a key got the backlog rejected](bug-second-swap-of-a-key-burns-the-backlog.md)
 - [An upgrade that was taken back and made again stopped the cluster](bug-second-upgrade-freezes-groups.md)
 - [Open: control replaces no second lost voter](bug-second-voter-is-not-replaced.md)
 - [A job that had just expired overfilled a batch](bug-seed-overfills-a-batch.md)
 - [Giving the outgoing Leader the new token got its reports rejected](bug-shared-token-burns-live-reports.md)
+- [Open: keys and shares can reach swap](bug-shares-can-reach-swap.md)
 - [A short hour keeps a follower's doubt, so a second spell of 404s skips live hours](bug-short-hour-keeps-a-followers-doubt.md)
 - [Bulk uploads of very short reports took several times their size](bug-short-reports-take-memory.md)
 - [A short upload never said how to resume](bug-short-upload-never-says-how-to-resume.md)
@@ -717,7 +742,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Two followers on one position wrote each batch twice](bug-two-followers-on-one-position.md)
 - [A superseded machine that still ran deposed its replacement without end](bug-two-incarnations-depose-each-other.md)
 - [Two tasks shared their files and credential](bug-two-names-share-their-files.md)
-- [Open: two old disks undo a commit that their leader had not synced](bug-two-old-disks-undo-an-unsynced-commit.md)
+- [Two old disks undid a commit that their leader had not synced, in the model only](bug-two-old-disks-undo-an-unsynced-commit.md)
 - [Two states of the metadata could share a version](bug-two-states-share-a-version.md)
 - [A Leader could not repair two vector types](bug-two-types-cannot-be-repaired.md)
 - [After a zone's outage, groups kept two voters in one zone](bug-two-voters-stay-in-one-zone.md)
@@ -742,7 +767,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`upload` never finished on a slow uplink](bug-upload-on-a-slow-uplink.md)
 - [`upload` refused files in /proc and /sys](bug-upload-refuses-kernel-files.md)
 - [A cluster did not serve the path in its own URL](bug-url-with-a-path-is-not-served.md)
-- [Open: `partner usage` ignores X-Wing's bytes](bug-usage-ignores-x-wing.md)
+- [Partly open: `partner usage` ignored X-Wing's bytes](bug-usage-ignores-x-wing.md)
 - [`partner usage` billed 0 after a restore](bug-usage-is-zero-after-a-restore.md)
 - [Waiting for its turn used up a command's patience](bug-waiting-uses-up-a-commands-patience.md)
 - [The watermark stood still while control's lead kept changing](bug-watermark-waits-for-steady-control.md)

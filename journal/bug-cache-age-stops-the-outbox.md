@@ -9,3 +9,7 @@ clocks differed by that age, and sent nothing.
 can now pass. The one value that goes first then finds that out.
 
 **Tests.** `cache-age-stops-the-outbox`, and `a_cache_s_age_does_not_stop_a_right_clock_whether_or_not_it_renews_the_date`.
+
+**Open, and caused by this fix.** A model tester put a correct cache, with an old `Date` and an `Age` of three hours, before a Leader of other
+software. A device that was two hours behind lay within the range, and lost one value with each flush, which it reported. Asking with
+`Cache-Control: no-cache` was not tried. (`cache-age-admits-a-slow-clock`)

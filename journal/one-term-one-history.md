@@ -1,4 +1,10 @@
-# One term, one history
+# One term, one history (built, and taken out)
+
+**Status.** Commit f8f08b12 has this design, and it was reverted. The five cases that skip a day in steps of 61 s all failed with it, as the
+watermark stood still. To a leader each such step is a pause, so every group held an election at every step: one node logged 1,715 wins. One of
+those cases passed in 96 s on the build before. The design may well be right, since a machine that stands still for a minute should expect an
+election. But the cases' limits may not be changed to suit it, and they need another way to skip time first. So the fork is still open.
+The drills, the main job's tests and the balancer's passed with it.
 
 **The problem.** The [halt for two histories](never-cut-off-a-commit.md) compares entries by term and index. If the restored machine led
 the same term in both histories, its new entries got the names of the lost ones, and the replicas differed with no alarm. A hosts test

@@ -24,6 +24,7 @@ const FORMAT_4: &[u8] = include_bytes!("../../../tests/fixtures/format-4.transcr
 const FORMAT_5: &[u8] = include_bytes!("../../../tests/fixtures/format-5.transcript");
 const FORMAT_6: &[u8] = include_bytes!("../../../tests/fixtures/format-6.transcript");
 const FORMAT_7: &[u8] = include_bytes!("../../../tests/fixtures/format-7.transcript");
+const FORMAT_8: &[u8] = include_bytes!("../../../tests/fixtures/format-8.transcript");
 
 /// The tags of the queries that only nodes at format 1 asked, which no node answers any more.
 const RETIRED_QUERIES: [u8; 2] = [16, 17];
@@ -123,6 +124,11 @@ fn every_reply_and_checkpoint_is_the_releases() {
         (FORMAT_6, 164),
         (FORMAT_7, 165),
     ]);
+}
+
+#[test]
+fn every_reply_and_checkpoint_of_the_latest_format_is_as_recorded() {
+    replay_all(&[(FORMAT_8, 170)]);
 }
 
 fn replay_all(transcripts: &[(&'static [u8], usize)]) {
