@@ -7,7 +7,7 @@ ended with an abort.
 
 **Fix.** When the drain runs out they are told to stop, and the node waits for them. It costs nothing.
 
-**Test.** `tests/cases/abort-at-stop`, with SIGINT, and with SIGTERM twice. The abort is a race, which 0.4.0 lost in 12 of 24 rounds.
+**Test.** `tests/cases/commands/abort-at-stop`, with SIGINT, and with SIGTERM twice. The abort is a race, which 0.4.0 lost in 12 of 24 rounds.
 So the case also looks for its cause: a serving thread that is still there once the runtime's threads have gone.
 
 **What did not work.** At first the case only flooded the node and read its exit code, and a build without the fix passed all 22 rounds.

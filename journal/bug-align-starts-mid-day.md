@@ -12,4 +12,4 @@ earlier buckets were not asked for.
 
 **Cost.** Such a `--from` must be changed, for tasks that have no position yet.
 
-**Test.** `tests/cases/align-starts-mid-day`.
+**Test.** `tests/cases/collect/align-starts-mid-day`.

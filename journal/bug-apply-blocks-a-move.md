@@ -11,4 +11,4 @@ that the Helper lacks.
 
 **Cost.** None.
 
-**Test.** `tests/cases/apply-blocks-a-move`.
+**Test.** `tests/cases/moves/apply-blocks-a-move`.

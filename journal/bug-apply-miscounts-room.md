@@ -13,4 +13,4 @@ itself reports.
 
 **Cost.** A run that lacks room may wait five seconds for earlier ends.
 
-**Test.** `tests/cases/apply-prunes-without-room`, with and without `--deleted`.
+**Test.** `tests/cases/tasks/apply-prunes-without-room`, with and without `--deleted`.

@@ -15,4 +15,4 @@ as many as the Helper's limit needs.
 between the end and the launch still leaves a gap until the command is run again. A Helper of 0.6.0 makes only its old
 checks in a trial.
 
-**Test.** `tests/cases/apply-prunes-after-a-restart` and `apply-prunes-a-renamed-task`.
+**Test.** `tests/cases/tasks/apply-prunes-after-a-restart` and `apply-prunes-a-renamed-task`.

@@ -10,4 +10,4 @@
 
 **Cost.** A script that repeats its arguments on purpose, with no `--at`, fails after an unfinished upload until someone decides.
 
-**Test.** `tests/cases/arguments-run-again-in-the-next-bucket`.
+**Test.** `tests/cases/upload/arguments-run-again-in-the-next-bucket`.

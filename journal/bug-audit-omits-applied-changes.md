@@ -10,4 +10,4 @@
 
 **Cost.** A run that changes nothing names only its partner.
 
-**Test.** `tests/cases/audit-omits-applied-changes`.
+**Test.** `tests/cases/tasks/audit-omits-applied-changes`.

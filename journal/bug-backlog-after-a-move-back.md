@@ -11,5 +11,5 @@
 - **Cost.** One more exchange for each node and new token.
 - **Left, by reading.** If that exchange fails and a job gets through before the next, it passes for other software's, as
   in [a move to that](bug-move-to-other-software-leaves-two-leaders.md).
-- **Test.** `tests/cases/backlog-after-a-move-back`, also with `--refused`. Both fail without the fix. The tester's own
+- **Test.** `tests/cases/moves/backlog-after-a-move-back`, also with `--refused`. Both fail without the fix. The tester's own
   script passes too.

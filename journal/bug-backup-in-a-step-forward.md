@@ -5,4 +5,4 @@
 - **Cause.** A backup was dated by cluster time, and a restore takes that date to have passed.
 - **Fix.** The date leaves out a step forward that is still in doubt.
 - **Cost.** A backup in the first ten minutes after a long stop is dated before the stop.
-- **Test.** `tests/cases/backup-in-a-step-forward`.
+- **Test.** `tests/cases/restore/backup-in-a-step-forward`.

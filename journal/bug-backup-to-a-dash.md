@@ -6,4 +6,4 @@
 - **Fix.** `backup` and `backup keygen` refuse `-` before they call the cluster. Writing to a pipe was not added: the cluster
   advertises a waiting key once it hears that a backup is on a disk, and a pipe cannot tell that.
 - **Cost.** None. A file of that name is `./-`.
-- **Test.** `tests/cases/backup-to-a-dash`.
+- **Test.** `tests/cases/restore/backup-to-a-dash`.

@@ -9,4 +9,4 @@
 - **Not taken.** A check where files are written. By then a path may be absolute, which drops the second slash, and the folder `s3:`
   exists for just those who have met this. Uploading to object stores was not added: their own tools do that.
 - **Cost.** A local name with such a colon needs `./` before it.
-- **Test.** `tests/cases/backup-to-a-url-stays-local`.
+- **Test.** `tests/cases/restore/backup-to-a-url-stays-local`.

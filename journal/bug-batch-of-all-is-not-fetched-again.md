@@ -11,4 +11,4 @@ was not found, though the Leader had it.
 
 **Cost.** One sync and about 200 bytes for each such batch.
 
-**Test.** `tests/cases/batch-of-all-is-not-fetched-again`.
+**Test.** `tests/cases/collect/batch-of-all-is-not-fetched-again`.

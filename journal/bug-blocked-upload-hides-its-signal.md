@@ -12,4 +12,4 @@ matters what the upload is doing.
 
 **Cost.** None was seen.
 
-**Test.** `tests/cases/blocked-upload-hides-its-signal`.
+**Test.** `tests/cases/upload/blocked-upload-hides-its-signal`.

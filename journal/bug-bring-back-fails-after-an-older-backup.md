@@ -8,4 +8,4 @@
 - **Fix.** A new task does not wait while the clocks are within fifteen minutes of the restore's date. It starts after that
   date anyway. `--expire-earlier` still waits.
 - **Cost.** A wrong step in those minutes can put a start up to ten minutes later, before it is rounded up.
-- **Test.** `tests/cases/bring-back-fails-after-an-older-backup`.
+- **Test.** `tests/cases/restore/bring-back-fails-after-an-older-backup`.

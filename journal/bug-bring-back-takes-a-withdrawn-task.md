@@ -8,4 +8,4 @@
 - **The leads themselves.** `--bring-back` does use the offer's first token. If the Helper has revoked that, the task stays
   unconfirmed, with an alarm, until `task link` is repeated. By reading, it also brings back a task that was proposed and withdrawn
   after the backup, but only when asked, and with a start after the loss. The guide now says to leave both commands out.
-- **Test.** `tests/cases/bring-back-takes-a-withdrawn-task`, which covers the token too.
+- **Test.** `tests/cases/restore/bring-back-takes-a-withdrawn-task`, which covers the token too.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/bundle-freezes-an-unused-task`.
+**Test.** `tests/cases/tasks/bundle-freezes-an-unused-task`.

@@ -11,4 +11,4 @@ bundler, load the same files as before.
 
 **Cost.** The packed package has a second copy of the module.
 
-**Test.** `tests/cases/bundler-loses-the-module`.
+**Test.** `tests/cases/packages/bundler-loses-the-module`.

@@ -9,4 +9,4 @@ drops the requests that have not been taken when it reads a reset and GOAWAY beh
 It costs nothing.
 
 **Tests.** `an_upload_that_is_whole_is_stored_although_its_client_leaves_in_the_same_read`, in
-`crates/server/src/http/connection/tests/http2_limits.rs`, which failed on the old code, and `tests/cases/cancelled-upload`.
+`crates/server/src/http/connection/tests/http2_limits.rs`, which failed on the old code, and `tests/cases/upload/cancelled-upload`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/closed-database-stays-closed`.
+**Test.** `tests/cases/packages/closed-database-stays-closed`.

@@ -16,4 +16,4 @@ The first of those is this bug's. A state of over 16 MB was saved again only aft
 
 **Cost.** Within 384 MB of the reserve, a large state that changes is written each 30 s.
 
-**Test.** `tests/cases/collected-sums-keep-the-reserve`. An upload was taken 13 s after the collection.
+**Test.** `tests/cases/disks/collected-sums-keep-the-reserve`. An upload was taken 13 s after the collection.

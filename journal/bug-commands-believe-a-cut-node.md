@@ -12,4 +12,4 @@ sound node with what the old description had said, and control took it for a rep
 
 **Cost.** While control is down, a list takes 2 to 4 s longer.
 
-**Test.** `tests/cases/commands-believe-a-cut-node`, which failed before the fix.
+**Test.** `tests/cases/commands/commands-believe-a-cut-node`, which failed before the fix.

@@ -15,7 +15,7 @@ restored at any age.
 could wait for the user's word. That would also strand the values of a folder that was moved between file systems, which the
 manual allows, on devices that nobody attends.
 
-**Test.** `tests/cases/copied-outbox-counts-twice`, which is expected to fail. It shows the two dates, and with
+**Test.** `tests/cases/packages/copied-outbox-counts-twice`, which is expected to fail. It shows the two dates, and with
 `--days-later` the count. An unfinished `upload` is now remembered at
 any age: `an_unfinished_upload_is_remembered_however_old`.
 

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/ctrl-c-waits-for-a-name-server`.
+**Test.** `tests/cases/packages/ctrl-c-waits-for-a-name-server`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/cut-line-counts-as-whole`.
+**Test.** `tests/cases/upload/cut-line-counts-as-whole`.

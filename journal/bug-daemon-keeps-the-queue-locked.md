@@ -14,4 +14,4 @@ interrupts the wait.
 
 **Cost.** The client has two `unsafe` calls.
 
-**Test.** `tests/cases/daemon-keeps-the-queue-locked`, also with `--ctrl-c`.
+**Test.** `tests/cases/packages/daemon-keeps-the-queue-locked`, also with `--ctrl-c`.

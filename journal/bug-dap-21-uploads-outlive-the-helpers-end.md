@@ -8,4 +8,4 @@ Found by a model tester, on release 0.6.0. The cause comes from reading the code
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/dap-21-uploads-outlive-the-helpers-end`, expected to fail.
+**Test.** `tests/cases/partners/dap-21-uploads-outlive-the-helpers-end`, expected to fail.

@@ -10,4 +10,4 @@ which. Of the others, only the first is called accepted. Twins leave the queue t
 
 **Cost.** A dated twin with another value is reported as refused, since a new ID could count it twice.
 
-**Test.** `tests/cases/dated-twins-are-both-accepted`.
+**Test.** `tests/cases/packages/dated-twins-are-both-accepted`.

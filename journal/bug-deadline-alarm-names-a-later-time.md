@@ -14,7 +14,7 @@ How often: 2 of 2. --control (only m has reports) names the right time. It takes
 **Fix.** Each warning gives the earliest deadline, and its task. At first that was only its own lane's. A lane that warns now
 reads the others too, once a minute.
 
-**Test.** `tests/cases/deadline-alarm-names-a-later-time`, and `each_warning_of_a_deadline_gives_the_earliest_in_any_lane`.
+**Test.** `tests/cases/tasks/deadline-alarm-names-a-later-time`, and `each_warning_of_a_deadline_gives_the_earliest_in_any_lane`.
 
 The new reads changed the simulator's draws, and `faults_while_ids_and_buckets_expire_break_no_promise` then failed. The Helper had
 accepted eight reports of a batch, and its watermark had since passed their expiry. The Leader's lagged, and its ledger had seven

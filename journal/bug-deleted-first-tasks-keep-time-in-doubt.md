@@ -6,5 +6,5 @@
   `Date` has the same effect.
 - **Fix.** Tasks that have ended ask only if no other is left. After ten minutes with no answer, the node raises
   `helper_clock`.
-- **Test.** `tests/cases/deleted-first-tasks-keep-time-in-doubt`, which fails on 0.6.0 but passed just before this fix
-  too, and `tests/cases/helper-gives-no-time`.
+- **Test.** `tests/cases/clocks/deleted-first-tasks-keep-time-in-doubt`, which fails on 0.6.0 but passed just before this fix
+  too, and `tests/cases/partners/helper-gives-no-time`.

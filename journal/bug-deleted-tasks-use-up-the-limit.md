@@ -14,4 +14,4 @@ since the cluster was founded. No ID is forgotten.
 **What is left.** A partner that deletes faster still comes to need a higher `--max-tasks`. A cluster founded before
 format 6 has no founding time, and gets only the 10,000.
 
-**Test.** `tests/cases/deleted-tasks-use-up-the-limit`.
+**Test.** `tests/cases/tasks/deleted-tasks-use-up-the-limit`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/distant-end-frees-the-limit`.
+**Test.** `tests/cases/tasks/distant-end-frees-the-limit`.

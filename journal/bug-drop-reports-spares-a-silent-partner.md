@@ -8,4 +8,4 @@
   that is as old.
 - **Not taken.** Dropping the others' reports at once. The operator has not seen those tasks in the alarm.
 - **Cost.** With several partners, or tasks without an agreement, the operator may have to run `task recover` twice.
-- **Test.** `tests/cases/drop-reports-spares-a-silent-partner`.
+- **Test.** `tests/cases/partners/drop-reports-spares-a-silent-partner`.

@@ -14,4 +14,4 @@ by reading.
 
 **Cost.** None.
 
-**Test.** `tests/cases/dropped-report-expires-a-sized-batch`.
+**Test.** `tests/cases/batches/dropped-report-expires-a-sized-batch`.

@@ -10,4 +10,4 @@ or if a date that has come is called too early.
 
 **Cost.** One more round for a queue that has both kinds.
 
-**Test.** `tests/cases/each-flush-dates-one-more-value`.
+**Test.** `tests/cases/packages/each-flush-dates-one-more-value`.

@@ -11,4 +11,4 @@ exits with 1.
 
 **Cost.** None.
 
-**Test.** `tests/cases/each-stops-at-expired`.
+**Test.** `tests/cases/collect/each-stops-at-expired`.

@@ -7,4 +7,4 @@
 - **Why it stayed open in 0.7.0.** No time. The Helper could put the start off again, but the Leader takes uploads as soon as its own has
   changed. So `task start` would have to ask the Helper first. The guide now states the condition.
 - **Fix.** [The hand-over](hand-over.md). A second Leader with a used token is not confirmed, and no start of its own reaches back before its edge.
-- **Test.** `tests/cases/earlier-start-spoils-a-moves-bucket`, which now moves the task that way.
+- **Test.** `tests/cases/moves/earlier-start-spoils-a-moves-bucket`, which now moves the task that way.

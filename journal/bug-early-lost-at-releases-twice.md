@@ -13,6 +13,6 @@
 - **What is left.** A Helper's time that is too early still lets a Leader that lies have a bucket twice. The Helper's backup,
   commands and clocks are the same as if it had been lost then. Leaving `--lost-at` out is safe. A lost cluster that runs again
   cannot be noticed either: each copy sees what it would if it were alone, and only the partner knows better.
-- **Tests.** `tests/cases/early-lost-at-releases-twice`, and
+- **Tests.** `tests/cases/restore/early-lost-at-releases-twice`, and
   `a_leader_that_is_told_too_early_a_time_of_its_loss_opens_no_bucket_that_it_has_released`. What is left is pinned by
   `a_helper_that_is_told_too_early_a_time_of_its_loss_gives_a_lying_leader_no_bucket_twice`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** A group whose count lies between two and four deviations has no mean or quantile now. Its totals are given as before.
 
-**Test.** `tests/cases/empty-groups-get-quantiles`.
+**Test.** `tests/cases/collect/empty-groups-get-quantiles`.

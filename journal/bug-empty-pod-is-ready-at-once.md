@@ -16,4 +16,4 @@ been down for 10 s. Any of those could take every node out of the balancer while
 **Cost.** A rebuilt node gets no clients from a balancer until it has its data. A node that starts while one of its
 groups is down gets none for 10 to 15 s.
 
-**Test.** `tests/cases/empty-pod-is-ready-at-once`, and `down-group-keeps-no-node-unready` for the end of the wait.
+**Test.** `tests/cases/deploy/empty-pod-is-ready-at-once`, and `down-group-keeps-no-node-unready` for the end of the wait.

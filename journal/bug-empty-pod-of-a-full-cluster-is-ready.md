@@ -12,4 +12,4 @@ How often: 3 of 3. --control (disks with room) passes. Not a regression: before,
 
 **Fix.** A node that lacks its copies is unready, whatever else it is.
 
-**Test.** `tests/cases/empty-pod-of-a-full-cluster-is-ready`.
+**Test.** `tests/cases/deploy/empty-pod-of-a-full-cluster-is-ready`.

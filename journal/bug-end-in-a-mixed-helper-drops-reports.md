@@ -8,4 +8,4 @@
 
 **Fix.** None was needed: this release does not run beside 0.5.0, and the same steps pass across the upgrade from 0.6.0.
 
-**Test.** `tests/cases/end-in-a-mixed-helper-drops-reports`, which the upgrade tests now run against the last release.
+**Test.** `tests/cases/upgrade/end-in-a-mixed-helper-drops-reports`, which the upgrade tests now run against the last release.

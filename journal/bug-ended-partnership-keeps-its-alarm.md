@@ -11,4 +11,4 @@ collected.
 
 **Cost.** No alarm shows an end or a deletion that such a Helper has yet to hear of.
 
-**Test.** `tests/cases/ended-partnership-keeps-its-alarm`.
+**Test.** `tests/cases/tasks/ended-partnership-keeps-its-alarm`.

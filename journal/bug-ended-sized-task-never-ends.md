@@ -11,4 +11,4 @@ Found by a model tester, on release 0.6.0.
 
 **Cost.** None beyond those fixes'.
 
-**Test.** `tests/cases/ended-sized-task-never-ends`.
+**Test.** `tests/cases/batches/ended-sized-task-never-ends`.

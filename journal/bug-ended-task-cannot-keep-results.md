@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/ended-task-cannot-keep-results`.
+**Test.** `tests/cases/tasks/ended-task-cannot-keep-results`.

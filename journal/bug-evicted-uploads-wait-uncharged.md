@@ -10,4 +10,4 @@ peaked at 106 to 116 MB with the fix, and 123 to 130 MB without.
 
 **Cost.** A crash can lose the last second's count of `too_slow`, as it can that of 503s.
 
-**Tests.** `tests/cases/broken-upload-waits-for-nothing`, which was seen to fail on a build from before the fix. The test of memory is unchanged, and passes in most runs without it.
+**Tests.** `tests/cases/upload/broken-upload-waits-for-nothing`, which was seen to fail on a build from before the fix. The test of memory is unchanged, and passes in most runs without it.

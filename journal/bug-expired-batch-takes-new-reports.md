@@ -13,4 +13,4 @@ takes one. If the old report's lane does not answer just then, control still goe
 
 **Cost.** One look into the archive for each tally.
 
-**Test.** `tests/cases/expired-batch-takes-new-reports`.
+**Test.** `tests/cases/batches/expired-batch-takes-new-reports`.

@@ -10,4 +10,4 @@ Found by a model tester, on release 0.6.0.
 
 **Cost.** None beyond that fix's.
 
-**Test.** `tests/cases/expired-batches-fill-the-helper`.
+**Test.** `tests/cases/batches/expired-batches-fill-the-helper`.

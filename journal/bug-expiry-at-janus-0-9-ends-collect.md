@@ -16,4 +16,4 @@ later full hours. A follower at that hour exits with 1, and names no way on.
 
 **Fix.** Both take that type as being about the batch.
 
-**Test.** `tests/cases/expiry-at-janus-0-9-ends-collect`.
+**Test.** `tests/cases/partners/expiry-at-janus-0-9-ends-collect`.

@@ -11,4 +11,4 @@ By reading, hourly buckets meet this only in an hour's last five minutes.
 
 **Fix.** The hold leaves out buckets that have not begun.
 
-**Test.** `tests/cases/fast-clients-fail-a-run-with-once`.
+**Test.** `tests/cases/collect/fast-clients-fail-a-run-with-once`.

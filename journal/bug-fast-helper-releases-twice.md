@@ -6,4 +6,4 @@
 - **Fix.** They leave out any step forward that is still in doubt.
 - **Not enough.** A step just before a node starts [needed proven time](bug-helper-that-boots-fast-releases-twice.md).
 - **Cost.** After a stop of all its nodes, a Helper may hold the newest batches for ten minutes.
-- **Test.** `tests/cases/fast-helper-releases-twice`.
+- **Test.** `tests/cases/clocks/fast-helper-releases-twice`.

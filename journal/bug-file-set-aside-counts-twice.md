@@ -9,4 +9,4 @@ lines counted as 230.
 
 **Fix.** That of an upload which was stopped at its end stays until it is run again.
 
-**Test.** `tests/cases/file-set-aside-counts-twice`.
+**Test.** `tests/cases/upload/file-set-aside-counts-twice`.

@@ -10,4 +10,4 @@
 - **Missed at first.** The Leader's status could freeze the task before the restore was dated, so it no longer looked unused. A
   Helper now heeds nothing until then.
 - **Cost.** With a partner that is still at format 5, such a task would wait for its upgrade.
-- **Test.** `tests/cases/first-backup-loses-the-open-bucket`.
+- **Test.** `tests/cases/restore/first-backup-loses-the-open-bucket`.

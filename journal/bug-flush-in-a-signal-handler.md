@@ -8,4 +8,4 @@
 
 **Cost.** Each call starts one more thread.
 
-**Test.** `tests/cases/flush-in-a-signal-handler`. Also `test_the_function_for_outcomes_may_flush`.
+**Test.** `tests/cases/packages/flush-in-a-signal-handler`. Also `test_the_function_for_outcomes_may_flush`.

@@ -17,4 +17,4 @@ With Janus it also showed after `--all` (seen.rs:68).
 
 **Fix.** A follower stores each batch's job, as `--next` does. `--all` still stores none: that is open.
 
-**Test.** `tests/cases/followed-batch-cannot-be-had-again`.
+**Test.** `tests/cases/collect/followed-batch-cannot-be-had-again`.

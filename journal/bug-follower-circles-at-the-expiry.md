@@ -10,4 +10,4 @@ Found by a model tester, on release 0.6.0.
 
 **Cost.** None.
 
-**Test.** `tests/cases/follower-circles-at-the-expiry`.
+**Test.** `tests/cases/collect/follower-circles-at-the-expiry`.

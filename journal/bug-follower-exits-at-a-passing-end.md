@@ -12,4 +12,4 @@ Found by a model tester, on release 0.6.0.
 **Cost.** After another Helper's end, a follower goes on, and a short batch waits for `max_report_age`, until the
 Leader's operator runs `task end`.
 
-**Test.** `tests/cases/follower-exits-at-a-passing-end`.
+**Test.** `tests/cases/collect/follower-exits-at-a-passing-end`.

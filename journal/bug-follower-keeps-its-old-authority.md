@@ -10,4 +10,4 @@ exited.
 **What did not work.** A new collector at each failure was ruled out. It has never had a reply, so it would take the failure
 for a mistake and exit before the file was updated.
 
-**Test.** `tests/cases/follower-keeps-its-old-authority`, also with `--all`.
+**Test.** `tests/cases/deploy/follower-keeps-its-old-authority`, also with `--all`.

@@ -11,4 +11,4 @@ batch modes.
 
 **Cost.** None.
 
-**Test.** `tests/cases/follower-outlives-the-task-interval`.
+**Test.** `tests/cases/collect/follower-outlives-the-task-interval`.

@@ -9,4 +9,4 @@
 - **Not taken.** A field in the offer, which a Helper of 0.6.0 would refuse. A day's wait for every task after a loss.
 - **Cost.** Clients can see the setting. Without that file, or with one of 0.6.0, nothing that survives knows of it, so the
   guide tells the operator.
-- **Test.** `tests/cases/forgotten-task-loses-collect-early`. All three commands fail it without the fix.
+- **Test.** `tests/cases/recovery/forgotten-task-loses-collect-early`. All three commands fail it without the fix.

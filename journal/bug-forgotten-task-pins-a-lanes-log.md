@@ -11,4 +11,4 @@ took the key, with whatever lay under it.
 **Fix.** None was tried, for lack of time. A lane could be told that a skipped key is deleted, unless the newest disks may still come back. The
 earlier fix stays, since without it acknowledged reports were lost.
 
-**Test.** `tests/cases/forgotten-task-pins-a-lanes-log`, expected to fail.
+**Test.** `tests/cases/recovery/forgotten-task-pins-a-lanes-log`, expected to fail.

@@ -10,4 +10,4 @@ queue's own lock stays an `flock`, since 0.6.0 may share the folder.
 
 **Cost.** A flush of 0.6.0 can overlap with a newer one. That repeats work, and counts nothing twice.
 
-**Test.** `tests/cases/fork-during-a-flush`.
+**Test.** `tests/cases/packages/fork-during-a-flush`.

@@ -10,4 +10,4 @@ of 101 confirmed values counted, and none was refused.
 
 **Cost.** One system call for each ID.
 
-**Test.** `tests/cases/forked-workers-share-report-ids`, and `a_forked_process_shares_no_mask_key_id_or_token_with_its_parent`.
+**Test.** `tests/cases/packages/forked-workers-share-report-ids`, and `a_forked_process_shares_no_mask_key_id_or_token_with_its_parent`.

@@ -10,4 +10,4 @@ missing.
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/frame-counts-its-column-numbers`, expected to fail.
+**Test.** `tests/cases/packages/frame-counts-its-column-numbers`, expected to fail.

@@ -14,5 +14,5 @@ the key is pinned.
 **Cost.** After a key is closed by force, a relayed client fails for up to a day, or until it starts without saved keys. Its error
 says so.
 
-**Test.** `tests/cases/gateway-error-unmasks-a-relayed-client`. Also
+**Test.** `tests/cases/http/gateway-error-unmasks-a-relayed-client`. Also
 `the_gateway_s_key_is_fetched_once_a_day_whatever_the_leader_says`.

@@ -15,4 +15,4 @@ task's unfinished files. A copy whose first lines have changed still passes for 
 
 [A later fix](bug-refused-file-blocks-every-longer-one.md) narrowed this to files of the same name.
 
-**Test.** `tests/cases/grown-copy-counts-twice`.
+**Test.** `tests/cases/upload/grown-copy-counts-twice`.

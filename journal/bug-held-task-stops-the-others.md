@@ -24,4 +24,4 @@ one answers, and the Helper's clock has no alarm, this is no outage, and the bac
 **Cost.** One small request for each link each 2 s in such a standstill. A Helper that gives its keys and fails all jobs now costs a copy of the
 backlog, as it already did with several partners.
 
-**Test.** `tests/cases/held-task-stops-the-others`. `a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_drain` pins the outage.
+**Test.** `tests/cases/tasks/held-task-stops-the-others`. `a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_drain` pins the outage.

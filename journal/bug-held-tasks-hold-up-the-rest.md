@@ -11,4 +11,4 @@ sound task waited 16 s behind 1,000 held ones.
 
 **Cost.** In a crowd, a batch can need one more poll. A Leader of 0.6.0, or a proxy that drops the header, holds as before.
 
-**Test.** `tests/cases/held-tasks-hold-up-the-rest`.
+**Test.** `tests/cases/tasks/held-tasks-hold-up-the-rest`.

@@ -15,4 +15,4 @@ Waiting for the Leader's word would keep the shares of other software's Leaders 
 
 **Cost.** A Helper's encrypted shares stay for longer: by default 90 days. A Leader's results go as before.
 
-**Test.** `tests/cases/helper-deletes-a-share-before-the-leader-has-it`.
+**Test.** `tests/cases/partners/helper-deletes-a-share-before-the-leader-has-it`.

@@ -8,4 +8,4 @@
   the restore's date.
 - **Not enough.** Going by steady time for ten minutes after a restore, which had the same fault.
 - **Cost.** In a node's first ten minutes after a reboot, the newest batches can wait up to two minutes.
-- **Test.** `tests/cases/helper-that-boots-fast-releases-twice`, also with `--restored`.
+- **Test.** `tests/cases/clocks/helper-that-boots-fast-releases-twice`, also with `--restored`.

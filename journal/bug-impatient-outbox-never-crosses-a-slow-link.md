@@ -11,4 +11,4 @@
 **Cost.** A long queue takes two more requests and rewrites. `upload --timeout 10s` has no rounds, and by reading still needs a
 longer timeout on such a link.
 
-**Test.** `tests/cases/impatient-outbox-never-crosses-a-slow-link`, and `each_impatient_flush_settles_some_values_though_long_requests_fail`.
+**Test.** `tests/cases/packages/impatient-outbox-never-crosses-a-slow-link`, and `each_impatient_flush_settles_some_values_though_long_requests_fail`.

@@ -10,4 +10,4 @@
 
 **Cost.** A join that is under way needs a new invitation.
 
-**Test.** `tests/cases/invitation-outlives-rotation`.
+**Test.** `tests/cases/keys/invitation-outlives-rotation`.

@@ -9,4 +9,4 @@ Found by a model tester, on release 0.6.0. The cause comes from reading the code
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/invitation-outlives-rotation`, expected to fail.
+**Test.** `tests/cases/keys/invitation-outlives-rotation`, expected to fail.

@@ -17,5 +17,5 @@ Helper may have counted it.
 **Cost.** One read of control a second for each lane that holds places. One more entry there for a job of several
 buckets.
 
-**Test.** `tests/cases/junk-expires-a-sized-batch`, and `old_junk_that_expires_in_a_waiting_job_does_not_end_its_batch`
+**Test.** `tests/cases/batches/junk-expires-a-sized-batch`, and `old_junk_that_expires_in_a_waiting_job_does_not_end_its_batch`
 in the simulator.

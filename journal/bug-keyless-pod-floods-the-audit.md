@@ -11,4 +11,4 @@ log each second.
 about a day. The refusal names both ways out. The pod does not delete the data by itself, since the keys may only be
 mounted wrongly.
 
-**Test.** `tests/cases/keyless-pod-floods-the-audit`, which now also follows that advice.
+**Test.** `tests/cases/deploy/keyless-pod-floods-the-audit`, which now also follows that advice.

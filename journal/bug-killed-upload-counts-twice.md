@@ -15,7 +15,7 @@ leave pipes, arguments and the next bucket, and stop jobs that send a fixed file
 dies with the same container. Only the caller knows, and it can say so: with the `--at` and `--lines` that the upload
 printed, the retry counts once.
 
-**Test.** `tests/cases/killed-upload-counts-twice`, expected to fail. `upload-killed-as-it-ends` shows that kills at the
+**Test.** `tests/cases/upload/killed-upload-counts-twice`, expected to fail. `upload-killed-as-it-ends` shows that kills at the
 earlier calls on files are safe, and so are those options.
 
 **Since [tickets](upload-tickets.md).** With `--ticket`, or the option that a plain run prints, the retry counts once, and the case passes. A plain

@@ -18,10 +18,10 @@ an option that reads as a tightening lifted the floor.
 **What remains, and why.** The rule bounds only the groups' average size. Labels are encrypted, so no operator can count a group without
 learning what the task hides, and a device that is alone in its group still shows its value. Nor can a Helper tell a bare histogram from
 one whose clients use an entry for each user. The same goes for `mean` with a label for each user, where each sends 0 under the
-others (`tests/cases/mean-with-a-label-for-each-user`, which is expected to fail). Its task is the same as that of a hundred honest
+others (`tests/cases/collect/mean-with-a-label-for-each-user`, which is expected to fail). Its task is the same as that of a hundred honest
 means. Only noise ends all three. Labels that are sent in the clear would let the Helper count each group, and were
 not built.
 
 **Cost.** A new task with six groups needs a `min_batch_size` of 600, or a lower floor.
 
-**Test.** `tests/cases/label-for-each-user-shows-each-answer`. Release 0.7.0 takes all 15 of the tasks that it must refuse.
+**Test.** `tests/cases/tasks/label-for-each-user-shows-each-answer`. Release 0.7.0 takes all 15 of the tasks that it must refuse.

@@ -10,4 +10,4 @@
 
 **Cost.** Such tasks take more pages.
 
-**Test.** `tests/cases/one-partners-labels-break-status`.
+**Test.** `tests/cases/partners/one-partners-labels-break-status`.

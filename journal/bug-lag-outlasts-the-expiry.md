@@ -11,4 +11,4 @@ gives.
 
 **Cost.** None.
 
-**Test.** `tests/cases/lag-outlasts-the-expiry`.
+**Test.** `tests/cases/collect/lag-outlasts-the-expiry`.

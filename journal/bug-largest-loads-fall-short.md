@@ -17,4 +17,4 @@ connection carried four a second. The floor is there because a pool runs short j
 | 3,000 a second on 500 connections, for 20 s | 1,963 to 1,966 uploads a second | 2,886 to 2,944 |
 | 60,000 a second, for 45 s | 52,600 to 57,000, at 95 to 105 µs a report | 54,600 to 59,000, at 92 to 100 µs |
 
-**Test.** `one_connection_carries_a_node_s_share_of_the_usual_load_among_a_thousand_nodes`. On three real nodes, `tests/cases/lone-connection-at-a-long-tick`.
+**Test.** `one_connection_carries_a_node_s_share_of_the_usual_load_among_a_thousand_nodes`. On three real nodes, `tests/cases/http/lone-connection-at-a-long-tick`.

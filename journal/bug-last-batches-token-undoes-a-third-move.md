@@ -16,4 +16,4 @@ Found by a model tester, before 0.7.0. Its report:
 
 **Fix.** [The hand-over](hand-over.md). No Leader takes a task by its own word any more, and a token belongs to the first Leader that shows it.
 
-**Test.** `tests/cases/last-batches-token-undoes-a-third-move`, which now moves the task that way.
+**Test.** `tests/cases/moves/last-batches-token-undoes-a-third-move`, which now moves the task that way.

@@ -9,4 +9,4 @@
 - **Not taken.** Always giving the next edge. After an earlier Leader's outage, that would refuse a bucket for nothing.
 - **Cost.** A command in format 7. That confirmation needs every shard. The new Leader refuses uploads until its new start.
 - **Wrong guess.** That a bucket's first job would seldom count between that read and the commit. [An outage lines the two up](bug-move-during-an-outage-spoils-a-bucket.md).
-- **Test.** `tests/cases/late-confirmation-spoils-a-moves-bucket`.
+- **Test.** `tests/cases/moves/late-confirmation-spoils-a-moves-bucket`.

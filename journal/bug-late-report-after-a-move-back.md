@@ -12,5 +12,5 @@
 - **Not taken.** Giving the start as the Helper's own. The Leader would then hold its reports from before it left.
 - **Cost.** Uploads at the returning Leader are refused until the next bucket, as in any move. A Leader of 0.6.0 still
   acknowledges them, and the Helper rejects them.
-- **Test.** `tests/cases/late-report-after-a-move-back`, also with `--both`, and `machines/succession.rs`. The restored
+- **Test.** `tests/cases/moves/late-report-after-a-move-back`, also with `--both`, and `machines/succession.rs`. The restored
   Leader has only the latter.

@@ -12,4 +12,4 @@ since the admin's last. That moves the revision on, so only a command that still
 **Cost.** One more try, and its entry in the audit log. A partner that never stops calling can delay those three
 commands on its own tasks, until its token is revoked.
 
-**Test.** `tests/cases/late-resume-undoes-a-partners-pause`.
+**Test.** `tests/cases/tasks/late-resume-undoes-a-partners-pause`.

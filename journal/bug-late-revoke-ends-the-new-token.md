@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/late-revoke-ends-the-new-token`.
+**Test.** `tests/cases/keys/late-revoke-ends-the-new-token`.

@@ -10,4 +10,4 @@ nothing else can.
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/leader-cannot-repair-new-types`, expected to fail.
+**Test.** `tests/cases/tasks/leader-cannot-repair-new-types`, expected to fail.

@@ -8,4 +8,4 @@
 - **Fix.** At format 7 the Helper calls them lost, and the Leader closes them for any task.
 - **Cost.** Collectors are told that they are lost, where they were told that they had expired. Uploads before the Leader
   has heard are still acknowledged.
-- **Test.** `tests/cases/leader-takes-uploads-for-dropped-buckets`, also with `--agreement`.
+- **Test.** `tests/cases/upload/leader-takes-uploads-for-dropped-buckets`, also with `--agreement`.

@@ -8,4 +8,4 @@
 
 **Cost.** `busy` takes a message and its answer.
 
-**Test.** `tests/cases/left-page-keeps-the-outbox-busy`.
+**Test.** `tests/cases/packages/left-page-keeps-the-outbox-busy`.

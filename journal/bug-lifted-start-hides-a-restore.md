@@ -7,4 +7,4 @@
   start, and put off hearing of the restore until then.
 - **Fix.** Once its task is in use, a Leader names that start as zero.
 - **Cost.** None. A Leader of 0.6.0 must still lift such a start with `task start --at`.
-- **Test.** `tests/cases/lifted-start-hides-a-restore`.
+- **Test.** `tests/cases/restore/lifted-start-hides-a-restore`.

@@ -5,4 +5,4 @@
 - **Cause.** `backup_outdated` went by a list of changes that was kept by hand.
 - **Fix.** At format 7 control compares each changed task and partner before and after every command
   (`control/outdating.rs`), so no list of commands can fall behind.
-- **Test.** `tests/cases/linked-token-asks-for-no-backup`.
+- **Test.** `tests/cases/restore/linked-token-asks-for-no-backup`.

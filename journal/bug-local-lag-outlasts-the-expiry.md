@@ -7,4 +7,4 @@
 
 **Fix.** It is read from there, as without `--dir`.
 
-**Test.** `tests/cases/local-lag-outlasts-the-expiry`.
+**Test.** `tests/cases/collect/local-lag-outlasts-the-expiry`.

@@ -8,4 +8,4 @@
 
 **Cost.** A server that stalls in a long response is given up later, by a second for each 16 KiB that it had sent.
 
-**Test.** `tests/cases/long-result-on-a-slow-link`.
+**Test.** `tests/cases/collect/long-result-on-a-slow-link`.

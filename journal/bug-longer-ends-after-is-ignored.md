@@ -12,4 +12,4 @@ stay.
 **Cost.** A file must be edited after `task end --after` has cut its task short. The span is not stored, so for a task
 that got its end after its launch, a smaller lengthening shows only in the listed end.
 
-**Test.** `tests/cases/longer-ends-after-is-ignored`.
+**Test.** `tests/cases/tasks/longer-ends-after-is-ignored`.

@@ -16,4 +16,4 @@ name two batches.
 
 **Cost.** One more read of control for a job that gets no place after a recovery.
 
-**Test.** `tests/cases/lossless-recover-stops-sized-task`, expected to fail. It passes with `--alarm`.
+**Test.** `tests/cases/recovery/lossless-recover-stops-sized-task`, expected to fail. It passes with `--alarm`.

@@ -11,4 +11,4 @@ The Helper takes no report for those buckets, so they wait until they expire.
 **Not fixed.** The Leader would have to expire the buckets once the mark is certain. That deletes acknowledged reports on the Helper's word,
 and has not been designed.
 
-**Test.** `tests/cases/lost-bucket-holds-its-reports` is expected to fail.
+**Test.** `tests/cases/tasks/lost-bucket-holds-its-reports` is expected to fail.

@@ -14,4 +14,4 @@ Found by a model tester, before 0.7.0.
 **What remains.** The disks fell to 20 to 29 MB, and not to 32, probably through entries that were on their way. The tester once saw a greater
 overshoot with a live node. Nothing bounds that. The case has passed in each run with the fix, and [must now pass](one-outcome-for-each-run.md).
 
-**Test.** `tests/cases/lost-node-spends-the-reserve`, and the order of the levels in `disk/space.rs`.
+**Test.** `tests/cases/disks/lost-node-spends-the-reserve`, and the order of the levels in `disk/space.rs`.

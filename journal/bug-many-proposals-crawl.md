@@ -14,4 +14,4 @@ the cases' `reboot` sent SIGKILL to the ID of a node that had already ended. The
 threads hold a thousand of them. `stop` now checks whose the ID is, and the case prints the exit status. Reading for
 another cause found [a real one](bug-waiting-uses-up-a-commands-patience.md), which does print a message.
 
-**Test.** `tests/cases/many-proposals-crawl`. It took 17 to 29 s on a busy machine, and 62 s with two runs on one core.
+**Test.** `tests/cases/tasks/many-proposals-crawl`. It took 17 to 29 s on a busy machine, and 62 s with two runs on one core.

@@ -14,5 +14,5 @@ handshake takes `http/1.0`.
 
 **Cost.** None was seen.
 
-**Test.** `tests/cases/node-says-it-uses-no-proxy`, `an_empty_store_of_authorities_is_named_as_the_cause`,
+**Test.** `tests/cases/deploy/node-says-it-uses-no-proxy`, `an_empty_store_of_authorities_is_named_as_the_cause`,
 `spare-without-room-for-marks --inodes` and `old-http-fails-its-handshake`.

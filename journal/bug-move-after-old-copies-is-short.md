@@ -8,4 +8,4 @@
 - **Fix.** At format 7 control keeps the copy that each partner has exposed. An older task that moves there is stopped,
   unless it has been for the same copy.
 - **Cost.** If control has held an election between the two discoveries, a task may need `task recover` twice.
-- **Test.** `tests/cases/move-after-old-copies-is-short`.
+- **Test.** `tests/cases/moves/move-after-old-copies-is-short`.

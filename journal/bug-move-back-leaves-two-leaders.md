@@ -7,4 +7,4 @@
   they name it.
 - **Cost.** The bucket of the switch still mismatches if both Leaders have reports of it. Other software makes no status
   exchange, so it shuts nobody out.
-- **Test.** `tests/cases/move-back-leaves-two-leaders`.
+- **Test.** `tests/cases/moves/move-back-leaves-two-leaders`.

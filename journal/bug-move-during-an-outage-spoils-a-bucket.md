@@ -7,4 +7,4 @@
 - **Why it stayed open in 0.7.0.** No time. It needs a fence in the shards: commit the successor, refuse commits that were judged before
   that, and only then read and confirm.
 - **Fix.** [The hand-over](hand-over.md). An import moves nothing any more, and the edge lies beyond any job that is under way.
-- **Test.** `tests/cases/move-during-an-outage-spoils-a-bucket`, which now moves the task that way.
+- **Test.** `tests/cases/moves/move-during-an-outage-spoils-a-bucket`, which now moves the task that way.

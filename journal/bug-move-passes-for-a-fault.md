@@ -7,4 +7,4 @@
 - **Fix.** The check is now `move`. It fails `task check`, and gives `task link` a warning. Skipped numbers have their own message.
   They still get one 410, since the earlier Leader may have a batch under such a number.
 - **Cost.** A move back with a token that the other Leader has shown first also exits with 0, and has only that warning.
-- **Test.** `tests/cases/move-passes-for-a-fault`.
+- **Test.** `tests/cases/moves/move-passes-for-a-fault`.

@@ -10,4 +10,4 @@
 
 **Cost.** None. A launch at the same moment can still take the last place too.
 
-**Test.** `tests/cases/move-passes-max-tasks`.
+**Test.** `tests/cases/moves/move-passes-max-tasks`.

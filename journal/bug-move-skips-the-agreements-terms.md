@@ -8,4 +8,4 @@ Found by a model tester, on release 0.6.0. The cause comes from reading the code
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/move-skips-the-agreements-terms`, expected to fail.
+**Test.** `tests/cases/moves/move-skips-the-agreements-terms`, expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** The terms must allow a task before it is moved.
 
-**Test.** `tests/cases/move-skips-the-agreements-terms`.
+**Test.** `tests/cases/moves/move-skips-the-agreements-terms`.

@@ -18,6 +18,6 @@ Stopping at the reserve itself would never let a lost disk be rebuilt beside equ
 **Cost.** Placement still ignores room, so the receivers take no uploads while such a move waits. The first version also held up
 [a lost voter's replacement](bug-tight-disk-is-never-rebuilt.md).
 
-**Test.** `tests/cases/move-spends-the-reserve`. The receivers kept 47 MB free, where they had 5.
+**Test.** `tests/cases/disks/move-spends-the-reserve`. The receivers kept 47 MB free, where they had 5.
 Its disks now have 320 MB and not 300. On a busy machine few reports count before the Helper stops, and the rest did not fit, with or without the fix.
 The case has since [changed again](one-outcome-for-each-run.md).

@@ -11,4 +11,4 @@
 - **Not built.** Letting a status exchange with the new token undo that. The outgoing Leader is given that token for its last
   batches, and would take the task back. A safe fix needs the Helper's operator to say that the task moves.
 - **Fix.** [The hand-over](hand-over.md). The Helper's operator now says that the task moves, and a job counts only in its token's buckets.
-- **Test.** `tests/cases/move-to-other-software-leaves-two-leaders`, which now moves the task that way.
+- **Test.** `tests/cases/moves/move-to-other-software-leaves-two-leaders`, which now moves the task that way.

@@ -14,5 +14,5 @@
   not seem worth one. A new Helper of other software cannot be asked. Uploads before the first answer are still taken.
 - **Cost.** In an outage, a small request to the Helper's URL every three seconds, and one for each partner if that answers.
   The simulator had forbidden every request to an address outside the link, and now allows this one.
-- **Test.** `tests/cases/moved-helper-loses-cached-keys`. `moved-task-loses-cached-keys --helper --untrusted --dap9 --own-key`
+- **Test.** `tests/cases/moves/moved-helper-loses-cached-keys`. `moved-task-loses-cached-keys --helper --untrusted --dap9 --own-key`
   is expected to fail.

@@ -19,5 +19,5 @@ node is lost. A new node in that zone relieves it. No node joins a third triple 
 
 **Cost.** That node carries two triples. Nodes that join zone by zone cause some more moves.
 
-**Test.** `tests/cases/moved-pod-leaves-two-voters-in-a-zone`, in which a note no longer suffices, and
+**Test.** `tests/cases/deploy/moved-pod-leaves-two-voters-in-a-zone`, in which a note no longer suffices, and
 `triples_share_a_zones_last_node_until_it_has_another`.

@@ -11,4 +11,4 @@ agreement.
 
 **Cost.** None.
 
-**Test.** `tests/cases/moved-task-cannot-keep-results`.
+**Test.** `tests/cases/moves/moved-task-cannot-keep-results`.

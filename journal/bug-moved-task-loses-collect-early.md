@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/moved-task-loses-collect-early`.
+**Test.** `tests/cases/moves/moved-task-loses-collect-early`.

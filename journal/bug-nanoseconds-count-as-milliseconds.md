@@ -10,4 +10,4 @@ NumPy if that is missing.
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/nanoseconds-count-as-milliseconds`, expected to fail.
+**Test.** `tests/cases/upload/nanoseconds-count-as-milliseconds`, expected to fail.

@@ -8,4 +8,4 @@ new. A's retry then counted 65 lines again.
 **Fix.** The message gives options that name a new origin, so both states stay. It offers the deletion only for an upload
 that will never be run again.
 
-**Test.** `tests/cases/new-upload-advice-counts-the-retry-twice`.
+**Test.** `tests/cases/upload/new-upload-advice-counts-the-retry-twice`.

@@ -24,5 +24,5 @@ every node after each power cut. It would also take control down for one halted 
 
 **Cost.** None. An operator who replaces every disk all the same still gets the halt, which stays a known issue, with `--all` as its test.
 
-**Test.** `tests/cases/newest-disks-halt-six-nodes`. It was changed: it replaced all six disks, and now spares those that `status` tells it to.
+**Test.** `tests/cases/recovery/newest-disks-halt-six-nodes`. It was changed: it replaced all six disks, and now spares those that `status` tells it to.
 It also fails now, and no longer misses, if `status` has no word of old disks after 8 s. It used to ask at the very moment of the start.

@@ -10,4 +10,4 @@ Found by a model tester, on release 0.6.0.
 
 **Cost.** None.
 
-**Test.** `tests/cases/next-repeats-a-batch`.
+**Test.** `tests/cases/collect/next-repeats-a-batch`.

@@ -12,4 +12,4 @@ file is synced before that. A hash without a job, as 0.6.0 wrote it, counts as h
 **Cost.** Two more syncs for each batch. A run that is killed between printing and noting it has not exited with 0, and
 the next prints that number again.
 
-**Test.** `tests/cases/next-skips-unprinted-batch`.
+**Test.** `tests/cases/collect/next-skips-unprinted-batch`.

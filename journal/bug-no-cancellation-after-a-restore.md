@@ -5,4 +5,4 @@
 - **Cause.** A shard takes a commit only if it names the task's resets. The cancellation's empty commit named none.
 - **Fix.** It names them.
 - **Cost.** None.
-- **Test.** `tests/cases/no-cancellation-after-a-restore`.
+- **Test.** `tests/cases/restore/no-cancellation-after-a-restore`.

@@ -9,4 +9,4 @@ under 5 s.
 
 **Cost.** A silent address takes 5 s to fail from its second try on.
 
-**Test.** `tests/cases/no-connection-over-a-long-queue`.
+**Test.** `tests/cases/http/no-connection-over-a-long-queue`.

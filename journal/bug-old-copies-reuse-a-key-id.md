@@ -5,4 +5,4 @@
 - **Cause.** Key IDs count on, and an old copy begins no era, so it counted the same way again.
 - **Fix.** Once a copy is exposed, format 7 draws each ID from the 128 that lie farthest from the newest.
 - **Cost.** A cluster that already draws its IDs can still meet a lost one, about once in 128 times for each lost key.
-- **Test.** `tests/cases/old-copies-reuse-a-key-id`.
+- **Test.** `tests/cases/recovery/old-copies-reuse-a-key-id`.

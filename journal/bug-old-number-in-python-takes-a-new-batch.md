@@ -20,5 +20,5 @@ it holds a result.
 **Cost.** A collector holds one job in memory for each batch. Under DAP-18 and later, a batch that `--all` had from other
 software cannot be fetched again with that `--state`.
 
-**Test.** `tests/cases/old-number-in-python-takes-a-new-batch` with and without `--all`. With `--restart`, only the caller's
+**Test.** `tests/cases/packages/old-number-in-python-takes-a-new-batch` with and without `--all`. With `--restart`, only the caller's
 position remembers.

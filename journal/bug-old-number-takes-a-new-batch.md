@@ -13,4 +13,4 @@ and a repeated one alike, and so a forgotten number and an unused one.
 **Cost.** Under DAP-18 and later only the stored job has the path, so a batch that 0.6.0 or a follower fetched from
 other software cannot be fetched again with that state folder.
 
-**Test.** `tests/cases/old-number-takes-a-new-batch`.
+**Test.** `tests/cases/collect/old-number-takes-a-new-batch`.

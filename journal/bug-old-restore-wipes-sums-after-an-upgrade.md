@@ -6,4 +6,4 @@
 - **Cause.** Format 6 had forgotten the earlier Leader's generation, so format 7 took it for news.
 - **Fix.** As format 7 begins, each moved task counts its earlier Leaders' restores so far as heard.
 - **Cost.** One that was never heard, or comes within five minutes, leaves its bucket mismatched.
-- **Test.** `tests/cases/old-restore-wipes-sums-after-an-upgrade`.
+- **Test.** `tests/cases/upgrade/old-restore-wipes-sums-after-an-upgrade`.

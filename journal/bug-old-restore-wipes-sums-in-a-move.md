@@ -8,4 +8,4 @@
   format 7, a successor no longer makes the Helper forget.
 - **Not enough.** Never forgetting: a job that names neither a generation nor its Leader could be the lost cluster's.
 - **Cost.** A map in control, in format 7.
-- **Test.** `tests/cases/old-restore-wipes-sums-in-a-move`, also with `--called-off`.
+- **Test.** `tests/cases/moves/old-restore-wipes-sums-in-a-move`, also with `--called-off`.

@@ -12,4 +12,4 @@
 - **What stays open.** With `--drop-reports` the earlier Leader is not asked. The Helper then holds just what it would if no move had
   happened, and only the new Leader's word differs. Believing that word was the guess behind two of the faults that the hand-over ends.
   By reading, the same goes for an earlier Leader of 0.7.0 or of other software, and for a task with a `batch_size`.
-- **Test.** `tests/cases/older-backup-locks-a-new-leader-out`. It is expected to fail with `--drop-reports`.
+- **Test.** `tests/cases/restore/older-backup-locks-a-new-leader-out`. It is expected to fail with `--drop-reports`.

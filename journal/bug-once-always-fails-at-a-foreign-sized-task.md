@@ -7,4 +7,4 @@
 
 **Fix.** That refusal has the stage `short`, unless the Leader names another.
 
-**Test.** `tests/cases/once-always-fails-at-a-foreign-sized-task`.
+**Test.** `tests/cases/collect/once-always-fails-at-a-foreign-sized-task`.

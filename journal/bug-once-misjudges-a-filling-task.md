@@ -14,4 +14,4 @@ Repeated: 2 of 2 each. Both controls pass.
 
 **Cost.** A batch that fills during that hold is given up to 2 s later. A Leader whose reports always wait longer, or one of 0.6.0, still gives exit code 1.
 
-**Test.** `tests/cases/once-misjudges-a-filling-task`.
+**Test.** `tests/cases/collect/once-misjudges-a-filling-task`.

@@ -10,4 +10,4 @@ a batch holds only reports from after that. All that was full at the start has t
 
 **What was not done.** Stopping at the first batch that is not full would leave a backlog that is just being counted to the next run.
 
-**Test.** `tests/cases/once-never-ends`.
+**Test.** `tests/cases/collect/once-never-ends`.

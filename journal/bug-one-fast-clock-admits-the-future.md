@@ -16,4 +16,4 @@ would stop tasks with time intervals, which are tested to go on with one voter d
 **Cost.** Such a task waits while a voter is down and another's clock is far behind after a restart. The alarm about the
 clocks names the node.
 
-**Test.** `tests/cases/one-fast-clock-admits-the-future`.
+**Test.** `tests/cases/clocks/one-fast-clock-admits-the-future`.

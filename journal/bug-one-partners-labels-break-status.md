@@ -9,4 +9,4 @@ agreement. The Helper's operator must still get answers from `status` and `task 
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/one-partners-labels-break-status`, expected to fail.
+**Test.** `tests/cases/partners/one-partners-labels-break-status`, expected to fail.

@@ -22,4 +22,4 @@ still failed, so that was reverted.
 
 While batches fill one after another and the slow disk must hold each job before it leaves, that disk bounds their rate.
 
-**Test.** `tests/cases/one-slow-disk-throttles-a-sized-task`, which is expected to fail.
+**Test.** `tests/cases/batches/one-slow-disk-throttles-a-sized-task`, which is expected to fail.

@@ -10,4 +10,4 @@
 
 **Cost.** None was seen.
 
-**Test.** `tests/cases/one-stalled-stream-cuts-its-neighbours`, and `a_body_that_never_ends_fails_no_other_request`.
+**Test.** `tests/cases/http/one-stalled-stream-cuts-its-neighbours`, and `a_body_that_never_ends_fails_no_other_request`.

@@ -12,6 +12,6 @@ before the upload had its input, or if `timeout` stood between them.
 **Still open:** the wrapper. Comparing every ancestor was not coded, since it would refuse the parallel uploads of any
 script whose terminal has closed.
 
-**Test.** `tests/cases/orphan-goes-unseen`. With `--wrapped` it is expected to fail.
+**Test.** `tests/cases/upload/orphan-goes-unseen`. With `--wrapped` it is expected to fail.
 
 **Fixed by [tickets](upload-tickets.md),** which look at no process. `--wrapped` passes.

@@ -18,7 +18,7 @@ by an equal upload on purpose, makes the same system calls with the same results
 state would refuse all of such a script's later uploads. Only the caller knows, and it can say so: by signalling the whole
 job, or with the options that the first run printed.
 
-**Test.** `tests/cases/orphaned-upload-counts-twice`. With `--late` it is expected to fail.
+**Test.** `tests/cases/upload/orphaned-upload-counts-twice`. With `--late` it is expected to fail.
 
 **Since [tickets](upload-tickets.md).** No process is looked at. A plain retry is refused beside any running upload of its lines, even one of a single
 line. With a ticket it counts once, early or late. `--late` with no ticket still fails, for the reason above.

@@ -9,4 +9,4 @@ alike.
 
 **Cost.** A file that has grown since its upload failed needs the options that the refusal prints.
 
-**Test.** `tests/cases/other-piped-input-passes-for-a-retry`.
+**Test.** `tests/cases/upload/other-piped-input-passes-for-a-retry`.

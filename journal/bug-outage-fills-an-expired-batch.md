@@ -11,4 +11,4 @@ filled that batch, which gave no result.
 
 **Cost.** If most voters' clocks are ahead, an unfilled batch can end that much before its time.
 
-**Test.** `tests/cases/outage-fills-an-expired-batch`.
+**Test.** `tests/cases/batches/outage-fills-an-expired-batch`.

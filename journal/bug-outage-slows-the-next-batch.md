@@ -7,4 +7,4 @@ result, and the command lacked six after a minute.
 
 **Fix.** That answer starts the pauses afresh.
 
-**Test.** `tests/cases/outage-slows-the-next-batch`.
+**Test.** `tests/cases/collect/outage-slows-the-next-batch`.

@@ -9,4 +9,4 @@ refused for good.
 
 **Cost.** The queue of a deleted task stays on the device, and is tried about once an hour.
 
-**Test.** `tests/cases/outbox-after-a-restore`. Also `a_dated_value_outlasts_a_leader_that_has_forgotten_its_task`.
+**Test.** `tests/cases/packages/outbox-after-a-restore`. Also `a_dated_value_outlasts_a_leader_that_has_forgotten_its_task`.

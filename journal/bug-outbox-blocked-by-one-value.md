@@ -8,4 +8,4 @@
 
 **Cost.** 17 bytes for each value, so 1 MB holds about 13,000 in place of 16,000.
 
-**Test.** `tests/cases/outbox-blocked-by-one-value`. Also `a_flipped_bit_changes_no_value_and_costs_at_most_its_own`.
+**Test.** `tests/cases/packages/outbox-blocked-by-one-value`. Also `a_flipped_bit_changes_no_value_and_costs_at_most_its_own`.

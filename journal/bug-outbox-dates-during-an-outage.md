@@ -15,5 +15,5 @@ a new date after a 503 or a 429, since the report may have been stored.
 **Cost.** An extension to the protocol, and one more request for a client that has no saved key. At other Leaders, a flush has one
 more upload and one more rewrite of its queue.
 
-**Test.** `tests/cases/outbox-dates-during-an-outage`. Also
+**Test.** `tests/cases/packages/outbox-dates-during-an-outage`. Also
 `a_leader_that_answers_no_probe_gets_one_value_until_it_has_taken_that`.

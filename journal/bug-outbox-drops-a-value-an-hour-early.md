@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/outbox-drops-a-value-an-hour-early`.
+**Test.** `tests/cases/packages/outbox-drops-a-value-an-hour-early`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/outbox-folder-is-cleared`.
+**Test.** `tests/cases/packages/outbox-folder-is-cleared`.

@@ -9,4 +9,4 @@ still take that room first, and a file system that compresses holds back less.
 
 **Cost.** An outbox takes three times its queue's size, and at least 16 KB.
 
-**Test.** `tests/cases/outbox-on-a-full-disk`.
+**Test.** `tests/cases/packages/outbox-on-a-full-disk`.

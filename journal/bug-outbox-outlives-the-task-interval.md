@@ -6,4 +6,4 @@
 
 **Fix.** It raises none either once proven time has passed the interval's end.
 
-**Test.** `tests/cases/outbox-outlives-the-task-interval`.
+**Test.** `tests/cases/packages/outbox-outlives-the-task-interval`.

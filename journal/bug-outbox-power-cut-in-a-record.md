@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/outbox-power-cut-in-a-record`. Also `a_queue_of_release_0_6_0_opens_whole_even_with_zeros_after_it`.
+**Test.** `tests/cases/packages/outbox-power-cut-in-a-record`. Also `a_queue_of_release_0_6_0_opens_whole_even_with_zeros_after_it`.

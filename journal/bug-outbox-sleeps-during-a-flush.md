@@ -18,5 +18,5 @@ that is cleared again after a refusal is used for all.
 **Cost.** A round that crosses a bucket's end makes its remaining reports twice. A request that is under way when the device
 falls asleep still keeps its date, since it may have counted.
 
-**Test.** `tests/cases/outbox-sleeps-during-a-flush`, and
+**Test.** `tests/cases/packages/outbox-sleeps-during-a-flush`, and
 `a_bucket_that_closes_during_a_round_costs_only_the_values_that_find_it_closed`.

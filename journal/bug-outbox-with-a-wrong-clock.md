@@ -12,5 +12,5 @@
 **Cost.** A device whose clock is always hours ahead sends nothing undated until the clock is set. Before, its values counted
 late.
 
-**Test.** `tests/cases/outbox-with-a-wrong-clock`. Also
+**Test.** `tests/cases/packages/outbox-with-a-wrong-clock`. Also
 `while_the_date_of_the_leaders_replies_differs_only_dated_values_are_sent`.

@@ -11,7 +11,7 @@ node has no time for overflow the kernel's queue, or are closed after 5 s.
 **No fix was tried.** A node that could answer them all could nearly store them all. Nothing is acknowledged, so nothing that
 was promised is lost.
 
-**Test.** `tests/cases/overload-resets-browsers --all-answered`, which [is expected to fail](one-outcome-for-each-run.md).
+**Test.** `tests/cases/http/overload-resets-browsers --all-answered`, which [is expected to fail](one-outcome-for-each-run.md).
 
 ## Stalled strangers keep bulk uploads out
 
@@ -27,7 +27,7 @@ starve large uploads under honest load, and strangers can announce any size. A s
 `distant_senders_that_outnumber_the_memory_take_turns_and_do_not_evict_each_other` requires it not to. The 503 says to come back,
 and uploads of up to 16 KB do not queue. A proxy that buffers requests, as nginx does, keeps stalled ones from the node.
 
-**Test.** `tests/cases/stalled-strangers`, which may fail.
+**Test.** `tests/cases/http/stalled-strangers`, which may fail.
 
 ## The manual's relay failed uploads around a pause (fixed in the manual)
 

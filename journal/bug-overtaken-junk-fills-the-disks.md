@@ -26,4 +26,4 @@ A fix to try: move only a job's own positions, or move the jobs that share stret
 
 **Fix.** Overtaking is taken out again, since this was worse than the stall that it mended. No release had it.
 
-**Test.** `tests/cases/overtaken-junk-fills-the-disks`.
+**Test.** `tests/cases/batches/overtaken-junk-fills-the-disks`.

@@ -13,4 +13,4 @@ whatever FILE holds. It cannot tell this from a repeat after a restore. Apply it
 
 **Fix.** That change is undone. The command goes only by tokens that this credential's file has had.
 
-**Test.** `tests/cases/own-credential-takes-other-tasks`.
+**Test.** `tests/cases/keys/own-credential-takes-other-tasks`.

@@ -7,4 +7,4 @@ browser hid it and its `Retry-After`.
 
 **Fix.** Both use one function. It costs nothing.
 
-**Test.** `tests/cases/full-node-503-without-cors`.
+**Test.** `tests/cases/http/full-node-503-without-cors`.

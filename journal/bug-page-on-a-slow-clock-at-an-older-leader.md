@@ -15,4 +15,4 @@ value too late, which is kept until the Leader takes it, and the rest wait.
 
 **What remains.** A page whose site gives no `Date`, as an extension's, or cannot be reached, is as before.
 
-**Test.** `tests/cases/page-on-a-slow-clock-at-an-older-leader`, also with a right clock.
+**Test.** `tests/cases/packages/page-on-a-slow-clock-at-an-older-leader`, also with a right clock.

@@ -13,5 +13,5 @@ batch.
 
 **Cost.** A node that cannot read control answers collectors and jobs with 503. Reports then wait at the Leader.
 
-**Test.** `tests/cases/paused-node-takes-revoked-token`, `paused-helper-takes-revoked-token` and
+**Test.** `tests/cases/keys/paused-node-takes-revoked-token`, `paused-helper-takes-revoked-token` and
 `paused-helper-takes-revoked-leader`.

@@ -10,4 +10,4 @@ connection that it has kept, and the node goes on. It must answer 401 or 503, or
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/paused-node-takes-revoked-token`, expected to fail.
+**Test.** `tests/cases/keys/paused-node-takes-revoked-token`, expected to fail.

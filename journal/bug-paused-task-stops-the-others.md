@@ -21,4 +21,4 @@ reason gets none.
 
 **Cost.** One more copy of the backlog in such a standstill.
 
-**Test.** `tests/cases/paused-task-stops-the-others`.
+**Test.** `tests/cases/tasks/paused-task-stops-the-others`.

@@ -8,4 +8,4 @@
   has never sent a report gives way by itself.
 - **Not enough.** Only waiting for the overlap's end: other software with the new token would have had its reports rejected.
 - **Cost.** A map in the metadata, in format 7. A successor names itself after its token until the overlap is over.
-- **Test.** `tests/cases/peer-rotation-readmits-old-leader`, and the tests of `helper/status.rs`.
+- **Test.** `tests/cases/moves/peer-rotation-readmits-old-leader`, and the tests of `helper/status.rs`.

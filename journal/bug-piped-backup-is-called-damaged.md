@@ -5,4 +5,4 @@
 - **Cause.** `restore` reads a backup twice, so that it writes nothing unless all is sound. The second reading got an empty pipe.
 - **Fix.** It refuses whatever is not a file, and says why. A backup's results need not fit in memory, so it is not buffered.
 - **Cost.** None.
-- **Test.** `tests/cases/restore-from-a-pipe`.
+- **Test.** `tests/cases/restore/restore-from-a-pipe`.

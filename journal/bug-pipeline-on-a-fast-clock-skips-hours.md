@@ -13,4 +13,4 @@ latest that is not in the future.
 **Cost.** After a wrong clock, a new task can start earlier than it need. A wrong time that has passed by the next run cannot be
 told from a right one.
 
-**Test.** `tests/cases/pipeline-on-a-fast-clock-skips-hours`, and `scans_on_a_clock_that_was_ahead_give_way_to_an_earlier_one`.
+**Test.** `tests/cases/clocks/pipeline-on-a-fast-clock-skips-hours`, and `scans_on_a_clock_that_was_ahead_give_way_to_an_earlier_one`.

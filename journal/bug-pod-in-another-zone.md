@@ -10,4 +10,4 @@ and the old node could be neither drained nor removed.
 **Fix.** From format 7, the name and address decide, and the other fields are updated. The check that the old machine
 has stopped, and `recover`'s list of members, use the same rule.
 
-**Test.** `tests/cases/pod-in-another-zone`.
+**Test.** `tests/cases/deploy/pod-in-another-zone`.

@@ -16,7 +16,7 @@ second history. So `recover` in another pod still does not work, and must be rep
 
 **Cost.** A needless `recover --accept-risk` in a pod restarts that node, with the usual notice.
 
-**Test.** `tests/cases/pods-cannot-be-recovered` was rewritten for that procedure. It allows one run where it allowed
+**Test.** `tests/cases/recovery/pods-cannot-be-recovered` was rewritten for that procedure. It allows one run where it allowed
 three, and demands that the process survives. `--after-another-pod` begins with the first case's steps.
 
 **Why a run from another pod cannot be enough.** All that it can hand to the node's pod is the two volumes, and the other voters are

@@ -10,4 +10,4 @@ port was on IPv4 alone, too.
 **Fix.** The manifest gives `--admin-listen=:8444` and `--metrics-listen=:8445`. A port alone means every address of the
 host's family. The default is unchanged, so that no machine exposes the port unasked.
 
-**Test.** `tests/cases/pods-with-public-addresses`, also with `--ipv6`.
+**Test.** `tests/cases/deploy/pods-with-public-addresses`, also with `--ipv6`.

@@ -36,5 +36,5 @@ as far as a day, and a task that needs less is refused as before.
 **Its cost.** Tasks in buckets of a few seconds refuse late reports sooner: a histogram of 32 in buckets of 4 s after 2.9 days. The scenario
 `ci-browsers` dates that task's late reports within two days, in place of six.
 
-**Test.** `tests/cases/proposal-skips-the-limit-on-sums`, also across an upgrade, and
+**Test.** `tests/cases/tasks/proposal-skips-the-limit-on-sums`, also across an upgrade, and
 `the_default_age_is_a_week_or_the_most_whole_buckets_that_pass`.

@@ -14,5 +14,5 @@ That this was also the test's failure is inferred: its error fits a GOAWAY betwe
 **Cost.** A stranger can earn the same with seven requests, and newcomers may then wait those 2 s. It could already keep its place by always having one
 request under way. A proxy's new connection still looks like a stranger's until a request of its has arrived whole.
 
-**Tests.** `tests/cases/proxy-beside-stalled-strangers`, which was seen to fail without the fix, and
+**Tests.** `tests/cases/http/proxy-beside-stalled-strangers`, which was seen to fail without the fix, and
 `a_proxy_in_use_outlasts_strangers_that_hoard_but_not_the_patience_of_any_request`.

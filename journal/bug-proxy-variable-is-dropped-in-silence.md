@@ -10,4 +10,4 @@ connected directly. With an e-mail address as the account, an error showed the p
 
 **Cost.** None.
 
-**Test.** `tests/cases/proxy-variable-is-dropped-in-silence`.
+**Test.** `tests/cases/deploy/proxy-variable-is-dropped-in-silence`.

@@ -11,4 +11,4 @@ file of all tasks was refused.
 
 **Cost.** The tasks of a former collector must be ended with that collector's key, or with `task end`.
 
-**Test.** `tests/cases/prune-ends-another-collectors-tasks`.
+**Test.** `tests/cases/tasks/prune-ends-another-collectors-tasks`.

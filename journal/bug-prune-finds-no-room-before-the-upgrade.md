@@ -12,4 +12,4 @@ Found by a model tester, before 0.7.0. Its report:
 
 **Fix.** The caution is meant: a task that takes no room would be ended for nothing. The refusal now says to finish the upgrade. The tester's case demanded success, and now follows that advice.
 
-**Test.** `tests/cases/prune-finds-no-room-before-the-upgrade`.
+**Test.** `tests/cases/upgrade/prune-finds-no-room-before-the-upgrade`.

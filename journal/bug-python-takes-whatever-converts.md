@@ -10,5 +10,5 @@ those. All else raises `ValueError`.
 
 **Cost.** Tensors, bytes and series with an index of their own must be converted by the caller.
 
-**Test.** `tests/cases/frame-counts-its-column-numbers`, `nanoseconds-count-as-milliseconds` and
+**Test.** `tests/cases/packages/frame-counts-its-column-numbers`, `nanoseconds-count-as-milliseconds` and
 `test_what_does_not_fit_is_refused_with_its_cause`.

@@ -10,4 +10,4 @@ since it may discard a result with its job.
 
 **Cost.** One more request for each join. A follower that is killed just then, or whose withdrawal fails, still leaves one request.
 
-**Test.** `tests/cases/quiet-tasks-slow-every-batch`.
+**Test.** `tests/cases/batches/quiet-tasks-slow-every-batch`.

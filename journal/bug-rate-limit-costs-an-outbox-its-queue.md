@@ -11,6 +11,6 @@ pause, and the next flush deleted them all.
 
 **What remains.** A 503 proves nothing, so a proxy that sheds with that still costs a flush's first round.
 
-**Test.** `tests/cases/rate-limit-costs-an-outbox-its-queue`.
+**Test.** `tests/cases/packages/rate-limit-costs-an-outbox-its-queue`.
 
 **Replaced after 0.7.0,** since [a 429 proves nothing either](bug-delivered-429-counts-twice.md). One value goes first, and only it is at stake.

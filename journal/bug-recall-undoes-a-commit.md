@@ -13,4 +13,4 @@ its own log. A witness that does sends it into a recovery. The recovery model lo
 
 **Cost.** With five copies, a recall waits for every present voter.
 
-**Test.** `tests/cases/recall-undoes-a-commit`.
+**Test.** `tests/cases/replication/recall-undoes-a-commit`.

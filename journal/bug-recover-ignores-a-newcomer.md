@@ -15,4 +15,4 @@ An hour was released with 100 of its 200 reports, all of which l4 held, and `sta
 **What remains.** A node that l3 never knew must call in the 3 s for which it listens. One whose control is down calls three of the members that it knows each second, so in a
 large cluster it can be missed, as it is if it is stopped. No more can be done from l3, which has no other way to learn that it exists.
 
-**Test.** `tests/cases/recover-beside-a-newcomer`. Its first form failed before the fix.
+**Test.** `tests/cases/recovery/recover-beside-a-newcomer`. Its first form failed before the fix.

@@ -12,4 +12,4 @@ How often: 3 of 3. --control (node stopped) passes. Not a regression.
 
 **Cost.** None.
 
-**Test.** `tests/cases/recover-in-a-pod-has-no-preview`.
+**Test.** `tests/cases/recovery/recover-in-a-pod-has-no-preview`.

@@ -13,7 +13,7 @@ passes, the reports go into a new job. The Helper rejects those that have counte
 **Cost.** After a recovery, a proxy that passes a job on and then answers 409 to it and its fence, but not to test jobs,
 could have one batch withheld.
 
-**Test.** `tests/cases/recover-stalls-a-sized-task`, and
+**Test.** `tests/cases/recovery/recover-stalls-a-sized-task`, and
 `a_job_whose_id_has_another_body_is_remade_only_after_a_recovery_and_if_a_test_passes`.
 
 **The case's own fault.** It later failed in CI with 460 reports pending and no 409, and then in three runs of three. Load was

@@ -20,5 +20,5 @@ was down, or over a second behind, still costs the buckets of the jobs that it l
 **Cost.** The gain of [the thin standby](thin-standby.md): by its figures, 3.3 KB a report between nodes where it was
 2.2. A job waits for the slowest voter, and for one second when a voter stops answering.
 
-**Test.** `tests/cases/recover-under-load-withholds-hours`, and
+**Test.** `tests/cases/recovery/recover-under-load-withholds-hours`, and
 `a_standby_that_alone_survives_has_every_entry_that_was_shared_outside`.

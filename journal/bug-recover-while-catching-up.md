@@ -17,7 +17,7 @@ names.
 **Cost.** One reading of the lane's late runs after such a recovery.
 
 **Test.** The case passes with `--leave-old-hour`. Without that it failed at times, for the withheld hour's alarm.
-See `tests/cases/recover-while-catching-up`, and two tests of `WriteOff` in `state/tests/machines/late.rs`.
+See `tests/cases/recovery/recover-while-catching-up`, and two tests of `WriteOff` in `state/tests/machines/late.rs`.
 
 **Why the withheld hour stays open.** The Leader's shares of those reports were only on the lost disks, so no exact total exists, and the alarm is true. What could
 be mended is that `task recover --drop-reports` does not end the alarm. Buckets expire only from the oldest on, so that would also destroy every earlier hour that is sound. It was not built.

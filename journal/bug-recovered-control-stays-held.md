@@ -17,4 +17,4 @@ answers, and names the groups that have halted.
 
 **Cost.** Control's new learners stay held until those groups are recovered too.
 
-**Test.** `tests/cases/recovered-control-stays-held`.
+**Test.** `tests/cases/recovery/recovered-control-stays-held`.

@@ -14,4 +14,4 @@ refusal also names the state to delete. Ignoring settled uploads would not do, s
 A later fix also doubts it if the shared lines hold 32 different runs of eight values. Lines that are all alike show no tie,
 so no fix is possible for those. (`a_longer_file_of_another_name_is_in_doubt_unless_any_file_might_begin_so`)
 
-**Test.** `tests/cases/refused-file-blocks-every-longer-one`.
+**Test.** `tests/cases/upload/refused-file-blocks-every-longer-one`.

@@ -12,4 +12,4 @@ release adds an empty share correctly, so no format is needed.
 
 **Cost.** None. Vectors that 0.6.0 has stored stay until their buckets expire.
 
-**Test.** `tests/cases/rejected-reports-fill-helpers-memory`.
+**Test.** `tests/cases/partners/rejected-reports-fill-helpers-memory`.

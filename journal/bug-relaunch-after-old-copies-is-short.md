@@ -8,4 +8,4 @@
   Recording it when the partner speaks would let a lying partner put off other partners' tasks.
 - **Cost.** One time in the metadata, in format 7. Such a task starts five minutes after the copy was noticed, or a day after
   if it releases early.
-- **Test.** `tests/cases/relaunch-after-old-copies-is-short`.
+- **Test.** `tests/cases/recovery/relaunch-after-old-copies-is-short`.

@@ -5,4 +5,4 @@
 - **Cause.** The Helper's mark of forgotten buckets dissolved batches by their intervals, and a selected batch has none
   in time.
 - **Fix.** Once the Leader has sent reports, it takes that mark as a loss, as if the backup had held the task.
-- **Test.** `tests/cases/relaunched-batch-size-task-stalls`.
+- **Test.** `tests/cases/batches/relaunched-batch-size-task-stalls`.

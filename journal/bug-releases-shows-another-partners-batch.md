@@ -9,4 +9,4 @@ Found by a model tester, on release 0.6.0. The cause comes from reading the code
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/releases-shows-another-partners-batch`, expected to fail.
+**Test.** `tests/cases/batches/releases-shows-another-partners-batch`, expected to fail.

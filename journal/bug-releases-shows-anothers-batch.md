@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/releases-shows-another-partners-batch`.
+**Test.** `tests/cases/batches/releases-shows-another-partners-batch`.

@@ -13,5 +13,5 @@ collector at a time.
 **Cost.** A collector's tasks must be ended first. So a taskprov partner changes its collector only while it has no
 running task.
 
-**Test.** `tests/cases/removed-collector-gets-results`, and `taskprov-skips-the-limit-on-sums --new-collector`. No test
+**Test.** `tests/cases/collect/removed-collector-gets-results`, and `taskprov-skips-the-limit-on-sums --new-collector`. No test
 times the race.

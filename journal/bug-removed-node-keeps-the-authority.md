@@ -12,4 +12,4 @@ tokens, and a certificate for the cluster's URL that is good for ten years, whic
 renewal would stop. What ends the theft is a new `ca.pem` at every client and partner, and new tasks, since a verify key never changes. That is
 founding a new cluster, which works today. A command that replaces only the authority is possible, and was not built.
 
-**Test.** `tests/cases/removed-node-keeps-the-authority`, expected to fail. [Swap](bug-shares-can-reach-swap.md) has its own entry.
+**Test.** `tests/cases/deploy/removed-node-keeps-the-authority`, expected to fail. [Swap](bug-shares-can-reach-swap.md) has its own entry.

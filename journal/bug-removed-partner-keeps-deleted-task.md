@@ -11,4 +11,4 @@
 **Cost.** A Helper that is gone, or has removed the agreement first, cannot confirm. The refusal names
 `--helper-is-gone` for that.
 
-**Test.** `tests/cases/removed-partner-keeps-deleted-task`, also with `--outage` and `--gone`.
+**Test.** `tests/cases/tasks/removed-partner-keeps-deleted-task`, also with `--outage` and `--gone`.

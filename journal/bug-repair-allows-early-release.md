@@ -9,4 +9,4 @@
   settings allow: `collect_early` at a Leader, a `batch_size`, or buckets that are not whole multiples of the old. The
   last two were found by reading.
 - **Cost.** Such a repair needs `backup stop --all-are-deleted` first.
-- **Test.** `tests/cases/repair-allows-early-release`, also with `--leader`.
+- **Test.** `tests/cases/tasks/repair-allows-early-release`, also with `--leader`.

@@ -18,4 +18,4 @@ include its withdrawal.
 
 **Cost.** One more call for a proposal that finds an old offer, and one option.
 
-**Test.** `tests/cases/repeated-proposal-makes-another-task`, also with `--agreement`. Both fail without the fix.
+**Test.** `tests/cases/tasks/repeated-proposal-makes-another-task`, also with `--agreement`. Both fail without the fix.

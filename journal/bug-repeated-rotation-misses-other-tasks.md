@@ -12,4 +12,4 @@ Found by a model tester, before 0.7.0. Its report:
 
 **Fix.** The command keeps the hashes of the credential's earlier tokens beside it, and also rotates the tasks that hold one. A first fix went by the named task's present token, and [caused a hole](bug-own-credential-takes-other-tasks.md).
 
-**Test.** `tests/cases/repeated-rotation-misses-other-tasks`.
+**Test.** `tests/cases/keys/repeated-rotation-misses-other-tasks`.

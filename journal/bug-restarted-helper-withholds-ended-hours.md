@@ -10,4 +10,4 @@
   then know how long the stop was. Believing them would let a lying Leader get a bucket twice from a Helper that boots on
   fast clocks.
 - **Cost.** A Helper's node reads one small file in memory twice a second.
-- **Test.** `tests/cases/restarted-helper-withholds-ended-hours`, which is expected to fail with `--reboot`.
+- **Test.** `tests/cases/clocks/restarted-helper-withholds-ended-hours`, which is expected to fail with `--reboot`.

@@ -20,5 +20,5 @@ for up to a minute more than it lasted. The time is then in doubt, as after one 
 
 **Cost.** Two small calls every 3 s, while a new voter's proven time lags. A voter of 0.6.0 gives no answer.
 
-**Tests.** `tests/cases/restarts-of-one-node-stop-time`, which fails without the fix, and
+**Tests.** `tests/cases/clocks/restarts-of-one-node-stop-time`, which fails without the fix, and
 `restarts_of_controls_leader_add_up_to_no_lag_of_the_watermark`.

@@ -9,4 +9,4 @@
 - **Cost.** After a restore, jobs wait for as long as its clocks are ahead of the partner's.
 - **What is left.** A second restore on clocks that are slow, by more than the time since the first, still [passes for an
   earlier one](bug-second-restore-on-slow-clocks-stalls.md). A third on right clocks ends that.
-- **Test.** `tests/cases/restore-again-on-right-clocks-stalls`, also with `--leader`.
+- **Test.** `tests/cases/restore/restore-again-on-right-clocks-stalls`, also with `--leader`.

@@ -8,4 +8,4 @@
   it has.
 - **Cost.** A later restore still cost the earlier Leader its last bucket, since a reset would drop the successor's
   sums too. That [has been fixed](bug-restore-at-a-move-mismatches.md).
-- **Test.** `tests/cases/restore-ahead-of-a-move-mismatches`.
+- **Test.** `tests/cases/moves/restore-ahead-of-a-move-mismatches`.

@@ -7,4 +7,4 @@
 - **Fix.** A reset can reach an interval of buckets. `HearOutgoingRestore` resets those between the restored Leader's start and
   its end, once, and its jobs wait until then.
 - **Cost.** A command and a field in format 7.
-- **Test.** `tests/cases/restore-at-a-move-mismatches`. `machines/succession.rs` shows that the successor's buckets are spared.
+- **Test.** `tests/cases/moves/restore-at-a-move-mismatches`. `machines/succession.rs` shows that the successor's buckets are spared.

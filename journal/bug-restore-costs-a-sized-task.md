@@ -42,5 +42,5 @@ gets no coarser buckets from a repair, since the restore would go by the backup'
 
 The backup is the same whether or not the lost cluster released one, and a second release could show a measurement.
 
-**Tests.** `tests/cases/restore-costs-a-sized-task` is expected to fail. `tests/cases/sized-batch-of-corrected-clocks-releases-twice` and
+**Tests.** `tests/cases/restore/restore-costs-a-sized-task` is expected to fail. `tests/cases/clocks/sized-batch-of-corrected-clocks-releases-twice` and
 the simulator's `reopening` hold the day in place, with a backup from after the fast clocks and one from before.

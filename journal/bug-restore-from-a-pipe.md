@@ -9,4 +9,4 @@ be restored, or refused for being a pipe. It must not be called damaged: `backup
 
 **Fix.** None has been tried yet.
 
-**Test.** `tests/cases/restore-from-a-pipe`, expected to fail.
+**Test.** `tests/cases/restore/restore-from-a-pipe`, expected to fail.

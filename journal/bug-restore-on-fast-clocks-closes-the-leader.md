@@ -9,5 +9,5 @@
 - **Not taken.** Dating by proven time, or clamping the edge. Both could release a bucket twice.
 - **Cost.** Ten minutes for an old backup without `--lost-at`. Clocks that are less far ahead, or stay so, need that
   second restore.
-- **Test.** `tests/cases/restore-on-fast-clocks-closes-the-leader`, also with `--again` and `--a-day`. The last showed
+- **Test.** `tests/cases/restore/restore-on-fast-clocks-closes-the-leader`, also with `--again` and `--a-day`. The last showed
   that refusing the generation is not enough: the testimony made the Leader call the second restore an old copy.

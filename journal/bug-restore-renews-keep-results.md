@@ -5,4 +5,4 @@
 - **Cause.** A backup did not say when each result was stored, so a restore stored them all as new.
 - **Fix.** At format 7 each page of results comes with their ages.
 - **Cost.** One more call for each page of a backup.
-- **Test.** `tests/cases/restore-renews-keep-results`.
+- **Test.** `tests/cases/restore/restore-renews-keep-results`.

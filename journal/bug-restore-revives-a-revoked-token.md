@@ -24,10 +24,10 @@ must not wait for the Helper, so one during an outage would still be undone. So 
 **Cost.** One more step after a restore. The suspended hashes travel with each change of the metadata, 32 bytes each, until they are
 replaced or kept.
 
-**Tests.** `tests/cases/restore-revives-a-revoked-token`, also with `--helper`, and
+**Tests.** `tests/cases/restore/restore-revives-a-revoked-token`, also with `--helper`, and
 `a_suspended_token_works_again_only_where_it_has_been_kept_and_not_replaced`.
 
 **Two slips.** A backup that is made while tokens are suspended holds the suspensions, and `key keep-tokens` did not outdate it. It does
 now. Having `restore --keep-tokens` lift them was turned down: the option speaks of what came after the backup, and those tokens were in
-doubt before it. So they stay suspended, and `restore` says so (`tests/cases/keep-tokens-leaves-tokens-suspended`). And the alarm's advice
-left 11 of its 400 characters for the tasks' names, so it is shorter now (`tests/cases/suspended-tokens-alarm-cuts-its-tasks`).
+doubt before it. So they stay suspended, and `restore` says so (`tests/cases/keys/keep-tokens-leaves-tokens-suspended`). And the alarm's advice
+left 11 of its 400 characters for the tasks' names, so it is shorter now (`tests/cases/keys/suspended-tokens-alarm-cuts-its-tasks`).

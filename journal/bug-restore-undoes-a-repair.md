@@ -11,4 +11,4 @@
 - **Not taken.** Letting the restored task be repaired. The lost cluster may have verified reports under the old
   settings.
 - **Cost.** The alarm comes more often, and once when format 7 is raised.
-- **Test.** `tests/cases/restore-undoes-a-repair`.
+- **Test.** `tests/cases/restore/restore-undoes-a-repair`.

@@ -10,4 +10,4 @@ Found by a model tester, on release 0.6.0.
 After a restore at new addresses nothing can know them, so the manual has the operator run `member list`, which adds
 them.
 
-**Test.** `tests/cases/restored-first-pod-never-joins`.
+**Test.** `tests/cases/restore/restored-first-pod-never-joins`.

@@ -12,4 +12,4 @@
 - **Fixed beside it.** [Uploads for buckets that a Helper has dropped](bug-leader-takes-uploads-for-dropped-buckets.md).
 - **Made visible.** The running bucket's result, and any that an `--accept-risk` may have shortened, is
   [marked as incomplete](incomplete-results.md).
-- **Test.** `tests/cases/restored-helper-costs-counted-reports`, expected to fail.
+- **Test.** `tests/cases/restore/restored-helper-costs-counted-reports`, expected to fail.

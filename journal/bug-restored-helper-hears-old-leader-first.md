@@ -11,4 +11,4 @@
   such as one that has ended the task and still has a backlog.
 - **Cost.** A command and a field in format 7. If a move is called off and the Helper is lost before the earlier Leader hears of
   that, it needs a new token, which `task check` says.
-- **Test.** `tests/cases/restored-helper-hears-old-leader-first`. It now waits for conditions, and has a held report too.
+- **Test.** `tests/cases/moves/restored-helper-hears-old-leader-first`. It now waits for conditions, and has a held report too.

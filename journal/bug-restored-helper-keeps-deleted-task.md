@@ -4,4 +4,4 @@
 - **How it showed.** Its secrets and results stayed for good.
 - **Cause.** The Leader notices a restore in the exchange about its tasks, and makes none when it has no task.
 - **Fix.** A Leader with no task left under an agreement repeats its deletions every 30 seconds.
-- **Test.** `tests/cases/restored-helper-keeps-deleted-task`.
+- **Test.** `tests/cases/restore/restored-helper-keeps-deleted-task`.

@@ -9,4 +9,4 @@
 - **Fix, for a backup from before the move.** A Leader that led the task until the restore takes it again, if its start is
   the latest. An earlier Leader that says the same has an earlier start.
 - **Cost.** With such a backup, the earlier Leader is let in until the new one has spoken.
-- **Test.** `tests/cases/restored-helper-readmits-old-leader`, also with `--stale`.
+- **Test.** `tests/cases/moves/restored-helper-readmits-old-leader`, also with `--stale`.

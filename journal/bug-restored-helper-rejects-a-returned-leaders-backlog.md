@@ -6,4 +6,4 @@
 - **Cause.** The token made the Leader the successor from the next edge, though it had led since its own start.
 - **Fix.** A Leader that tells of a forgotten move only spends the token, and keeps its start.
 - **Cost.** None.
-- **Test.** `tests/cases/restored-helper-rejects-a-returned-leaders-backlog`.
+- **Test.** `tests/cases/restore/restored-helper-rejects-a-returned-leaders-backlog`.

@@ -6,4 +6,4 @@
 - **Cause.** That fix. The Helper remembered the start that it had given, and knew a stale start only by an exact match.
 - **Fix.** Any start up to the remembered one is overtaken.
 - **Cost.** None.
-- **Test.** `tests/cases/restored-late-leader-takes-the-task-again`.
+- **Test.** `tests/cases/moves/restored-late-leader-takes-the-task-again`.

@@ -14,4 +14,4 @@ Repeated: 2 of 2. The control passes, and so does 0.6.0.
 
 **Fix.** The deadline is never more than one timeout away.
 
-**Test.** `tests/cases/result-that-stalls-late-hangs-collect`.
+**Test.** `tests/cases/collect/result-that-stalls-late-hangs-collect`.

@@ -14,4 +14,4 @@ and names both ways on.
 **Cost.** Of two files with equal lines, the second is refused while the first is unfinished. States that 0.6.0 wrote
 are still found only by their path.
 
-**Test.** `tests/cases/retry-after-a-deployment-counts-twice`, also with `--respelled` and `--copied`.
+**Test.** `tests/cases/upload/retry-after-a-deployment-counts-twice`, also with `--respelled` and `--copied`.

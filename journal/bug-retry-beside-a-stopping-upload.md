@@ -17,4 +17,4 @@ has had a signal keeps its state and fails, even if every line was accepted.
 **What is left.** A caller that kills only a shell, and leaves `upload` running with no signal, still starts a second
 upload.
 
-**Test.** `tests/cases/retry-beside-a-stopping-upload`, also with `--finished`.
+**Test.** `tests/cases/upload/retry-beside-a-stopping-upload`, also with `--finished`.

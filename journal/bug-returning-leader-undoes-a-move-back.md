@@ -12,4 +12,4 @@ Found by a model tester, before 0.7.0. Its report:
 
 **Fix.** [The hand-over](hand-over.md). No Leader takes a task by its own word any more.
 
-**Test.** `tests/cases/returning-leader-undoes-a-move-back`, which now moves the task that way.
+**Test.** `tests/cases/moves/returning-leader-undoes-a-move-back`, which now moves the task that way.

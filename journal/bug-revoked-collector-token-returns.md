@@ -15,4 +15,4 @@ collector's tasks has.
 
 **Cost.** Control keeps 32 bytes for each replaced token.
 
-**Test.** `tests/cases/revoked-collector-token-returns`, plain and with `--idle-partner` and `--stale-file`.
+**Test.** `tests/cases/keys/revoked-collector-token-returns`, plain and with `--idle-partner` and `--stale-file`.

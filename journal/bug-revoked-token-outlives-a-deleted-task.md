@@ -12,4 +12,4 @@ keep theirs.
 
 **Cost.** New tasks of every such agreement need the new credential.
 
-**Test.** `tests/cases/revoked-token-outlives-a-deleted-task`.
+**Test.** `tests/cases/keys/revoked-token-outlives-a-deleted-task`.

@@ -8,4 +8,4 @@
 
 **Fix.** When root replaces a user's file in that user's own folder, or in one that only its owner can write, the new one gets the same owner. So does a follower's position. A second tester found that the first fix missed those two. In a shared folder, such as `/tmp`, it does not, since anybody could have put the old file there.
 
-**Test.** `tests/cases/root-keeps-the-owner`, which failed before the fix. With `--follower` it shows the position.
+**Test.** `tests/cases/deploy/root-keeps-the-owner`, which failed before the fix. With `--follower` it shows the position.

@@ -16,4 +16,4 @@ inode number can be used again once the rotated file is compressed.
 
 **Cost.** A hard link for each entry. The record must be on the position's file system, and that must have hard links.
 
-**Test.** `tests/cases/rotated-record-repeats`.
+**Test.** `tests/cases/collect/rotated-record-repeats`.

@@ -10,4 +10,4 @@ After a kill, its absence shows that the line is recorded.
 **What did not work.** Trying again was ruled out. A sync lies between making the record and appending to it, so a quick
 loader could take an empty file every time.
 
-**Test.** `tests/cases/rotation-ends-the-follower`.
+**Test.** `tests/cases/collect/rotation-ends-the-follower`.

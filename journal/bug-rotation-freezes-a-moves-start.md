@@ -6,4 +6,4 @@
 - **Cause.** To keep a returning Leader from naming its old start, the Helper ignored every start during a token's overlap.
 - **Fix.** It remembers the start with which a Leader came back, and ignores only that.
 - **Cost.** None.
-- **Test.** `tests/cases/rotation-freezes-a-moves-start`.
+- **Test.** `tests/cases/moves/rotation-freezes-a-moves-start`.

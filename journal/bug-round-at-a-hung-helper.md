@@ -14,5 +14,5 @@ bounded too.
 **Cost.** With 4,096 files, a node has at most 256 requests at one address. If a Helper leaves that many unanswered, its
 other tasks' requests wait too. The speed of a round was not measured.
 
-**Test.** `tests/cases/round-at-a-hung-helper`, and
+**Test.** `tests/cases/partners/round-at-a-hung-helper`, and
 `many_requests_do_not_each_hold_a_connection_to_every_address_that_hangs`.

@@ -13,4 +13,4 @@ first. Failing the check alone is not enough, since a small drain ends within a 
 
 **Cost.** `member remove` takes up to `stop_notice_secs` longer, where something polls `/readyz`.
 
-**Test.** `tests/cases/scaling-down-fails-uploads`.
+**Test.** `tests/cases/deploy/scaling-down-fails-uploads`.

@@ -7,4 +7,4 @@
 - **Way out.** Link the earlier token, and then the newer again. The reports then count. A backup after the Leader's confirmation, which
   `backup_outdated` asks for, prevents it.
 - **Why it stays open.** No time. The Leader could name the edge that it was handed, and claim the unclaimed ownership that has it.
-- **Test.** `tests/cases/second-hand-over-strands-a-backlog`, expected to fail.
+- **Test.** `tests/cases/moves/second-hand-over-strands-a-backlog`, expected to fail.

@@ -8,4 +8,4 @@
   two restores runs again, and taking that for news would drop the sums of the cluster that is in use. The restored cluster cannot tell
   the two apart either, so letting it date itself anew would let the earlier restore take over. Waiting also protects it: its slow
   clocks have left buckets open that the first restore may have released, and the third closes them.
-- **Test.** `tests/cases/second-restore-on-slow-clocks-stalls`, expected to fail.
+- **Test.** `tests/cases/restore/second-restore-on-slow-clocks-stalls`, expected to fail.

@@ -6,4 +6,4 @@
   Helper knew the first one's, and took the jobs for the lost cluster's.
 - **Fix.** At format 7 a task under an agreement always gets a generation. A Helper also sets one aside if the Leader's
   testimony shows a later restore.
-- **Test.** `tests/cases/second-restore-stalls-for-good`.
+- **Test.** `tests/cases/restore/second-restore-stalls-for-good`.

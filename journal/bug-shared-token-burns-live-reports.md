@@ -8,4 +8,4 @@
 - **Fix.** A Leader keeps its name while any of the task's tokens would mistake it. A job without a name is not held to the
   returning Leader's absence.
 - **Cost.** A returning Leader of 0.6.0 is let into the other's buckets once that one's token has lapsed.
-- **Test.** `tests/cases/shared-token-burns-live-reports`, also with `--at-once`.
+- **Test.** `tests/cases/keys/shared-token-burns-live-reports`, also with `--at-once`.

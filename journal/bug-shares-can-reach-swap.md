@@ -17,4 +17,4 @@ Locking only the pages with secrets would miss their copies on stacks, in librar
 **What was done.** The systemd unit has `MemorySwapMax=0`, and the manual's `docker run` now forbids swap too. A Kubernetes manifest can do so only by a hard limit on memory equal
 to its request, which would kill a node under a load that it can bear. That was left to the machine's own setting.
 
-**Test.** `tests/cases/shares-can-reach-swap`, expected to fail. It looks at what a node has locked, and causes no swapping.
+**Test.** `tests/cases/deploy/shares-can-reach-swap`, expected to fail. It looks at what a node has locked, and causes no swapping.

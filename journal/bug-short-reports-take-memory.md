@@ -11,4 +11,4 @@ would have hidden a mistyped client's reasons from the ledger.
 
 **Cost.** A bulk upload's lengths are read three times. Each report's verdict still takes about 48 bytes.
 
-**Test.** `tests/cases/short-reports-memory`. The node now grew by 331 and 339 MB.
+**Test.** `tests/cases/http/short-reports-memory`. The node now grew by 331 and 339 MB.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/signal-fails-record`.
+**Test.** `tests/cases/packages/signal-fails-record`.

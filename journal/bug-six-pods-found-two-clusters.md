@@ -11,5 +11,5 @@ still had no node, so it founded another.
 
 **Cost.** A first rollout waits for every founder.
 
-**Test.** `tests/cases/six-pods-found-two-clusters`. Its setup demanded the cluster that no longer forms. It now goes on
+**Test.** `tests/cases/deploy/six-pods-found-two-clusters`. Its setup demanded the cluster that no longer forms. It now goes on
 without one, and then demands that all six pods become ready.

@@ -11,4 +11,4 @@ one job. Each of the others waited 2 s for a place.
 
 **Cost.** None.
 
-**Test.** `tests/cases/sized-task-stalls-after-a-refusal`, whose limit is now about half as long.
+**Test.** `tests/cases/batches/sized-task-stalls-after-a-refusal`, whose limit is now about half as long.

@@ -12,4 +12,4 @@ one job. Each of the others waited 2 s for a place.
 
 **Cost.** None.
 
-**Test.** `tests/cases/sized-task-stalls-after-a-restart`, whose limit is now about half as long.
+**Test.** `tests/cases/batches/sized-task-stalls-after-a-restart`, whose limit is now about half as long.

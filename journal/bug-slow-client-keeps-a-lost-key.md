@@ -8,4 +8,4 @@
 
 **Cost.** If the Leader's key is outdated while the Helper is silent, one upload waits 15 s in place of 2.
 
-**Test.** `tests/cases/slow-client-keeps-a-lost-key`.
+**Test.** `tests/cases/keys/slow-client-keeps-a-lost-key`.

@@ -10,4 +10,4 @@
 
 **Cost.** If a folder's very first run is further ahead than that, new tasks start one bucket back until that time has come.
 
-**Test.** `tests/cases/slow-clock-holds-a-new-task`.
+**Test.** `tests/cases/clocks/slow-clock-holds-a-new-task`.

@@ -10,4 +10,4 @@ Leaders.
 
 **Cost.** A device whose clock stays that slow sends nothing undated until it is set.
 
-**Test.** `tests/cases/slow-clock-passes-the-probe`.
+**Test.** `tests/cases/packages/slow-clock-passes-the-probe`.

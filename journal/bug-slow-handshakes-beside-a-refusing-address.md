@@ -16,6 +16,6 @@ quickly as before. Clients share the code.
 
 **Wrong guess.** That the 1.5 s were the whole cause. With only that mended, two runs of five failed.
 
-**Test.** `tests/cases/slow-handshakes-beside-a-refusing-address`, and
+**Test.** `tests/cases/http/slow-handshakes-beside-a-refusing-address`, and
 `hurried_and_brief_requests_come_to_wait_for_an_address_that_is_only_slow`. That replaces an expected failure in
 `addresses.rs`, which had its own copy of the fixed wait.

@@ -17,4 +17,4 @@ pause` or a new link ends that wait. A new leader of the lane learns the time af
 narrow window. So a job may now start beside those that have run for two minutes. `job_refused` came late too, so a
 long send that fails is compared with a test job at once.
 
-**Test.** `tests/cases/slow-helper-never-finishes-a-large-job`.
+**Test.** `tests/cases/partners/slow-helper-never-finishes-a-large-job`.

@@ -10,4 +10,4 @@ them all together would leave the Leader its own key's reply to delay.
 
 **Cost.** One more write of the cache on a run that fetches keys.
 
-**Test.** `tests/cases/slow-reply-unmasks-a-relayed-client`.
+**Test.** `tests/cases/http/slow-reply-unmasks-a-relayed-client`.

@@ -17,4 +17,4 @@ off only if a bucket has fewer jobs than there are shards.
 
 **Fix.** A begun batch has room for a sum in each bucket until it expires, up to `batch_size`. The cost is that a Leader can make a shard hold that many more sums, at once, by spreading them over begun batches.
 
-**Test.** `tests/cases/slow-sized-batch-never-fills`.
+**Test.** `tests/cases/batches/slow-sized-batch-never-fills`.

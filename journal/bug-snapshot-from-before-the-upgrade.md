@@ -27,4 +27,4 @@ accuse a pod whose marks were cleared without a reboot.
 
 **Cost.** None.
 
-**Test.** `tests/cases/snapshot-from-before-the-upgrade`.
+**Test.** `tests/cases/upgrade/snapshot-from-before-the-upgrade`.

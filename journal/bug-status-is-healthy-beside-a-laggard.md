@@ -10,7 +10,7 @@ stopped, as the manual says, and 6,307 of 39,000 uploads got 503.
 **Fix.** A leader times how long each follower takes to sync and apply what the leader had applied. After 40 ticks the follower is behind, until that takes 16 or fewer. `status` then
 names it, and `followers_behind` counts it. Comparing the nodes' indexes in `status` was rejected on paper: they are read at different moments, and entries come at any rate.
 A first attempt went by what the follower had applied, and missed one whose log hung. The same tester then found that a leader that was cut off called the two sound nodes behind.
-Only one with a quorum now speaks, which `tests/cases/commands-believe-a-cut-node` checks.
+Only one with a quorum now speaks, which `tests/cases/commands/commands-believe-a-cut-node` checks.
 The alert first added the two gauges, and so could not fire for a node without the new one. The test of the alerts caught that.
 
 **What remains.** A new leader needs those 40 ticks to notice, and one of 0.4.0 does not look.

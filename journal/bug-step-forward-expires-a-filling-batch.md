@@ -18,4 +18,4 @@ A fix to try: while the batch is overdue by cluster time only, give no places (w
 
 **Fix.** Places are taken by a time without any step that the node has seen. By reading, nodes that start on fast clocks still end the batch, since that looks like an outage.
 
-**Test.** `tests/cases/step-forward-expires-a-filling-batch`.
+**Test.** `tests/cases/clocks/step-forward-expires-a-filling-batch`.

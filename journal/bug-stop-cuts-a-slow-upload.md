@@ -14,4 +14,4 @@ outlast the 40 s that the manual gave Docker, which is now 70 s.
 
 **Cost.** A slow or stalled client can make a stop take 30 s longer, so the systemd unit allows 70 s.
 
-**Test.** `tests/cases/slow-upload-at-stop`.
+**Test.** `tests/cases/upload/slow-upload-at-stop`.

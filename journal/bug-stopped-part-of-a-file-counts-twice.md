@@ -11,5 +11,5 @@
 
 **Cost.** A small file stays for each such upload that is never run again.
 
-**Test.** `tests/cases/stopped-part-of-a-file-counts-twice`, and
+**Test.** `tests/cases/upload/stopped-part-of-a-file-counts-twice`, and
 `an_upload_that_was_stopped_at_its_end_outlasts_one_of_the_same_lines_for_another_time`.

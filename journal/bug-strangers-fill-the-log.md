@@ -8,4 +8,4 @@ and real lines were dropped.
 **Fix.** `h2`'s lines are off, unless `SPLITSUM_LOG` names it. The other lines that a stranger can cause, for a failed
 handshake between nodes, were already limited in rate. It costs nothing.
 
-**Test.** `tests/cases/log-flood`.
+**Test.** `tests/cases/commands/log-flood`.

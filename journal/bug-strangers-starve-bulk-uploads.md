@@ -20,4 +20,4 @@ disk.
 With the usual memory and 900 strangers that announce 4 MB, 25 of 27, 4 of 7 and 28 of 28 uploads got 200 in three runs on
 a busy machine. Those 503s [probably came from the case itself](one-outcome-for-each-run.md), and that run must now pass.
 
-**Test.** `tests/cases/strangers-starve-bulk-uploads`. With `--announce 500000 --strangers 900` it is expected to fail.
+**Test.** `tests/cases/http/strangers-starve-bulk-uploads`. With `--announce 500000 --strangers 900` it is expected to fail.

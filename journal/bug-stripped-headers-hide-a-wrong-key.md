@@ -19,5 +19,5 @@ Leader's token would get through, but one under both secrets does not fit a repo
 
 **Cost.** If such a proxy damages an inquiry before the Helper is known to vouch, a sound task can pause until the next test, five seconds later.
 
-**Tests.** `tests/cases/stripped-headers-hide-a-wrong-key`, and `so_does_a_wrong_verify_key` in the simulator.
+**Tests.** `tests/cases/keys/stripped-headers-hide-a-wrong-key`, and `so_does_a_wrong_verify_key` in the simulator.
 `so_does_a_wrong_verify_key_if_the_proxy_blocks_inquiries_too` is expected to fail.

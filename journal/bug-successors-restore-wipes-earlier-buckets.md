@@ -9,5 +9,5 @@
   backup names, which may be later than the one under which the Leader had counted.
 - **Not enough.** That order alone. A restored Leader named its start before it had dated its restore, and now waits.
 - **Cost.** One more command in format 7, and a few bytes of metadata for each such reset.
-- **Test.** `tests/cases/successors-restore-wipes-earlier-buckets`, also with `--waiting` and `--brought-forward`, and
+- **Test.** `tests/cases/moves/successors-restore-wipes-earlier-buckets`, also with `--waiting` and `--brought-forward`, and
   `a_successors_restore_drops_the_sums_from_its_start_on`.

@@ -6,4 +6,4 @@
 - **Fix.** `AcceptRestoreOf` names a task. If the stop was the partner's, it first becomes a stop of each of its tasks. Before
   format 7, the call is refused if it would touch another task.
 - **Cost.** A new command in format 7.
-- **Test.** `tests/cases/task-recover-hits-other-tasks`.
+- **Test.** `tests/cases/recovery/task-recover-hits-other-tasks`.

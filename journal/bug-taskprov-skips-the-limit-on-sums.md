@@ -11,6 +11,6 @@
 **Cost.** A launched vector in short buckets needs a shorter `max_report_age`. With the default, a histogram of 32 needs
 buckets of 10 s, and one of 1,000 just over five minutes. Running tasks stay.
 
-**Test.** `tests/cases/taskprov-skips-the-limit-on-sums`, also with `--shorter`.
+**Test.** `tests/cases/tasks/taskprov-skips-the-limit-on-sums`, also with `--shorter`.
 
 **Later.** [The default age now shrinks to fit](bug-proposal-skips-the-limit-on-sums.md), and tasks that an operator adds by hand have the same limit.

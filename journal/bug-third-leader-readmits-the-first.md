@@ -5,4 +5,4 @@
 - **Cause.** The Helper took the unspent token for a sign that other software might lead, and forgot the earlier move.
 - **Fix.** A new Leader spends its token before its start is noted.
 - **Cost.** None.
-- **Test.** `tests/cases/third-leader-readmits-the-first`.
+- **Test.** `tests/cases/moves/third-leader-readmits-the-first`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cases/leader-cannot-repair-new-types`.
+**Test.** `tests/cases/tasks/leader-cannot-repair-new-types`.

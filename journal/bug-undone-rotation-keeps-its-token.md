@@ -12,4 +12,4 @@ Found by a model tester, before 0.7.0. Its report:
 
 **Fix.** At format 7, going back to a token that still overlaps replaces the agreement's too.
 
-**Test.** `tests/cases/undone-rotation-keeps-its-token`.
+**Test.** `tests/cases/keys/undone-rotation-keeps-its-token`.

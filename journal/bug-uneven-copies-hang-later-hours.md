@@ -16,5 +16,5 @@ restore of the same copy goes higher still.
 
 **What remains.** By reading: a group that holds more resets than control still ignores it, and a forgotten group's ID can be given out again.
 
-**Test.** `tests/cases/uneven-copies-hang-later-hours`.
+**Test.** `tests/cases/recovery/uneven-copies-hang-later-hours`.
 `going_on_from_an_old_copy_gives_an_unchanged_task_no_revision` now runs at format 6, the only one with the replicas of 0.6.0 that it is about.

@@ -25,7 +25,7 @@ Skipping in silence would have left a forgotten lane's reports out of every tota
 | Random keys | Backups, feeds and sweeps rely on keys that count up. |
 
 **A slip.** The Leader told a new task by its ID, which `task apply` leaves at zero. So an unchanged file, `--prune` and `--dry-run` waited for
-every group too. Both operators now ask only in a real launch of a task that they lack (`tests/cases/apply-waits-for-a-group-with-nothing-new`).
+every group too. Both operators now ask only in a real launch of a task that they lack (`tests/cases/replication/apply-waits-for-a-group-with-nothing-new`).
 
 **Cost.** Each call that adds tasks, or repairs a Helper's, reads every lane and shard once, and waits while one has no majority. New groups wait
 while as many members are silent as a group has copies.
@@ -33,4 +33,4 @@ while as many members are silent as a group has copies.
 **What remains.** By reading: a forgotten lane is noticed only when the next group is made, and not at all if it is on nodes that control has
 forgotten too. Only a splitsum partner shows those. A cluster that has gone on from one old copy skips the numbers of a second without an alarm.
 
-**Tests.** `tests/cases/uneven-copies-spoil-a-new-task`, and the simulator's `old_control`.
+**Tests.** `tests/cases/recovery/uneven-copies-spoil-a-new-task`, and the simulator's `old_control`.

@@ -15,4 +15,4 @@ allows 20,000 uncollected batches whose reports are still young enough to count.
 
 **Cost.** One more read for each job of a task with a `batch_size`. It needs format 7 at the Helper.
 
-**Test.** `tests/cases/unfilled-batches-stop-the-helper`.
+**Test.** `tests/cases/batches/unfilled-batches-stop-the-helper`.

@@ -17,7 +17,7 @@ The data's own mark says so. It applies only without a `witness_dir`, where the 
 
 **Cost.** One command when a `witness_dir` is added, and for a node that an earlier release joined but never started.
 
-**Tests.** `tests/cases/unmounted-witness-beside-unnoted-data`, and `only_a_set_up_or_the_operator_makes_a_witness`.
+**Tests.** `tests/cases/recovery/unmounted-witness-beside-unnoted-data`, and `only_a_set_up_or_the_operator_makes_a_witness`.
 
 ## The witness's default place
 

@@ -14,4 +14,4 @@ data that an earlier release left has no such file, which took [another fix](bug
 
 **Cost.** A node that has lost that volume needs its operator.
 
-**Test.** `tests/cases/unmounted-witness-hides-old-disks`.
+**Test.** `tests/cases/recovery/unmounted-witness-hides-old-disks`.

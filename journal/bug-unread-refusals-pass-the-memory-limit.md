@@ -12,4 +12,4 @@
 **Cost.** While memory is tight, a proxy that is slow to read a long reply has that connection's unfinished uploads
 refused.
 
-**Test.** `tests/cases/unread-refusals-pass-the-memory-limit`.
+**Test.** `tests/cases/http/unread-refusals-pass-the-memory-limit`.

@@ -12,4 +12,4 @@ says how to go on.
 
 **Cost.** A node whose witness has a bad sector needs its operator.
 
-**Test.** `tests/cases/unreadable-witness-counts-as-none`.
+**Test.** `tests/cases/recovery/unreadable-witness-counts-as-none`.

@@ -8,4 +8,4 @@
 
 **Fix.** None was needed: this release does not run beside 0.5.0, and the same steps pass across the upgrade from 0.6.0.
 
-**Test.** `tests/cases/upgraded-helper-cannot-end-a-task`, which the upgrade tests now run against the last release.
+**Test.** `tests/cases/upgrade/upgraded-helper-cannot-end-a-task`, which the upgrade tests now run against the last release.

@@ -22,4 +22,4 @@ Leader alone. Its job had 459 bytes both times. Those bytes cost the Helper noth
 
 **Cost.** A lane keeps 24 bytes more for each open bucket, and makes one more look-up for each bucket of an entry.
 
-**Test.** `tests/cases/usage-ignores-x-wing`, to the byte. With `--whole` it is expected to fail.
+**Test.** `tests/cases/partners/usage-ignores-x-wing`, to the byte. With `--whole` it is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause.** Counts live in lanes and shards, which no backup holds.
 - **Fix.** Like the ledger, the command now says that its figures are incomplete, for a range that begins before a
   restore or an old copy. The counts themselves are gone.
-- **Test.** `tests/cases/usage-is-zero-after-a-restore`.
+- **Test.** `tests/cases/restore/usage-is-zero-after-a-restore`.

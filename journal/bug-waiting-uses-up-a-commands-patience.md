@@ -8,4 +8,4 @@ Found by a model that read the code, before 0.7.0.
 
 **Fix.** They are counted from when another call last came first.
 
-**Test.** `tests/cases/waiting-uses-up-a-commands-patience`, which fails on the build before.
+**Test.** `tests/cases/commands/waiting-uses-up-a-commands-patience`, which fails on the build before.

@@ -11,4 +11,4 @@ body unread.
 
 **Cost.** None was seen.
 
-**Test.** `tests/cases/whole-http2-upload-goes-with-its-client`.
+**Test.** `tests/cases/http/whole-http2-upload-goes-with-its-client`.

@@ -13,4 +13,4 @@ Leader's reports.
 
 **Cost.** Scripts must use the other command.
 
-**Test.** `tests/cases/withdrawn-name-stays-taken`.
+**Test.** `tests/cases/tasks/withdrawn-name-stays-taken`.

@@ -5,7 +5,7 @@ import json, os, pathlib, shutil, subprocess, sys, tempfile, textwrap, unittest
 FOLDER = pathlib.Path(__file__).resolve().parent
 CASE = """
 {lines}
-from rig import *
+from rig.base import *
 HERE = pathlib.Path(os.environ["FAKES"])
 def log(event):
     with open(HERE / "events", "a") as file:
@@ -27,12 +27,16 @@ LINGER = f"time.sleep(1)\n{PASS}"
 class Fakes(unittest.TestCase):
     def setUp(self):
         self.folder = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
-        for name in "run", "rig.py":
-            shutil.copy(FOLDER / name, self.folder)
+        shutil.copy(FOLDER / "run", self.folder)
+        shutil.copytree(FOLDER / "rig", self.folder / "rig")
+        (self.folder / "subject").mkdir()
+        (self.folder / "subject/rig").symlink_to("../rig")
 
     def case(self, name, body, *lines):
         lines = "".join(f"# This case {line}.\n" for line in lines or ["passes"])
-        (self.folder / name).write_text(CASE.format(lines=lines, name=name, body=textwrap.indent(body, "    ")))
+        (self.folder / "subject" / name).write_text(
+            CASE.format(lines=lines, name=name, body=textwrap.indent(body, "    "))
+        )
 
     def run_all(self, *words, first="/bin/false", **settings):
         """Whether `run` succeeds. The binary under test always fails."""

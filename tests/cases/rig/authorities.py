@@ -1,7 +1,7 @@
 """Public certificates that a case issues itself, and a store of the system's authorities that it controls."""
 
 import datetime, ipaddress, socket
-from machines import *
+from rig.machines import *
 
 STORE = WORK / "system-authorities.pem"
 (WORK / "no-authorities").mkdir()

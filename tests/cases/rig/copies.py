@@ -1,8 +1,8 @@
 """What the cases about copied and mixed data directories share, beyond `rig` and `disks`."""
 
 import struct
-from disks import *
-from wire import folder_via, head_of, plain_front, receipt, status_on, tls_socket
+from rig.disks import *
+from rig.wire import folder_via, head_of, plain_front, receipt, status_on, tls_socket
 
 LANE = 1
 

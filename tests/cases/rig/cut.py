@@ -1,6 +1,6 @@
 """Kills a command between two of its steps."""
 
-from rig import *
+from rig.base import *
 
 
 def kill_after(file, delay, *args):

@@ -1,8 +1,8 @@
 """Gives a node of `machines` an ext4 file system of its own, which can be frozen so that every write to it hangs. Needs root."""
 
 import fcntl
-from machines import *
-from disks import own_mounts, run
+from rig.machines import *
+from rig.disks import own_mounts, run
 
 FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
 

@@ -1,12 +1,12 @@
 """What the cases about stated limits share, beyond `machines`."""
 
 import fcntl, re, struct
-import rig
-from machines import *
-from disks import need, own_mounts, run
+from rig import base
+from rig.machines import *
+from rig.disks import need, own_mounts, run
 
 HISTOGRAM = '{ type = "histogram", length = 4, chunk_length = 2 }'
-CASES = pathlib.Path(rig.__file__).parent
+RIG = pathlib.Path(base.__file__).parent
 
 
 def option(name, default):

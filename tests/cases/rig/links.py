@@ -1,6 +1,6 @@
 """TCP relays in front of the ports on which a cluster's nodes call each other, so that single links can be cut or slowed."""
 
-from wire import *
+from rig.wire import *
 import queue
 
 

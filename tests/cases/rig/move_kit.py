@@ -1,10 +1,10 @@
 """What the cases share in which a task moves between two Leaders that have one URL."""
 
 import select
-from restore_kit import *
-from upgrade_kit import both
-from years import Clock
-import restore_kit
+from rig.restore_kit import *
+from rig.upgrade_kit import both
+from rig.years import Clock
+from rig import restore_kit
 
 URL = f"https://{NETWORK}.250:8443/"
 # A hand-over is at least six minutes ahead, so these cases skip time.

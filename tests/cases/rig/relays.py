@@ -1,8 +1,8 @@
 """The manual's nginx relay, with only its names and files filled in."""
 
-from between import *
+from rig.between import *
 
-MANUAL = pathlib.Path(__file__).resolve().parents[2] / "docs/guides/relay.md"
+MANUAL = pathlib.Path(__file__).resolve().parents[3] / "docs/guides/relay.md"
 
 
 def start_relay(leader, workers=1, change=lambda block: block):

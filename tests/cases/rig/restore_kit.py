@@ -1,7 +1,7 @@
 """What the cases about backups, restores and `task recover` share."""
 
 import glob
-from machines import *
+from rig.machines import *
 
 HISTOGRAM = '{ type = "histogram", length = 4 }'
 # An import must give every parameter.
