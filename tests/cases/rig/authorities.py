@@ -3,7 +3,6 @@
 import datetime, ipaddress, socket
 from rig.machines import *
 
-STORE = WORK / "system-authorities.pem"
 (WORK / "no-authorities").mkdir()
 ENVIRONMENT.update(SSL_CERT_FILE=str(STORE), SSL_CERT_DIR=str(WORK / "no-authorities"))
 HOURS = [hour(ago) for ago in range(4)]
@@ -65,18 +64,13 @@ def working_pair(issuer, *chain):
     url = f"https://{helper['h1'].host}:8443/"
     leader.run("task", "propose", "tasks.toml", "--helper-url", url, "--collector-key", "collector.pub.json")
     helper.run("task", "accept", "t.offer.json")
-    submit(leader, HOURS[2], "30s").check_returncode()
+    submit_to(leader, HOURS[2], "30s").check_returncode()
     if total(leader, HOURS[2]).get("count") != 100:
         raise RuntimeError("nothing was counted before the fault")
     return leader, helper
 
 
-def submit(leader, at, timeout="4s"):
+def submit_to(leader, at, timeout="4s"):
     """Uploads 100 reports, and returns the finished command."""
     options = "--ca", leader.ca, "--input", "-", "--at", at, "--timeout", timeout
     return splitsum("upload", "t.task.json", *options, input="1\n" * 100, must=False)
-
-
-def restart(node):
-    node.kill(signal.SIGINT)
-    node.start()

@@ -5,21 +5,21 @@ from rig import base
 from rig.machines import *
 from rig.disks import need, own_mounts, run
 
-HISTOGRAM = '{ type = "histogram", length = 4, chunk_length = 2 }'
+CHUNKED_HISTOGRAM = '{ type = "histogram", length = 4, chunk_length = 2 }'
 RIG = pathlib.Path(base.__file__).parent
 
 
-def option(name, default):
+def joined_option(name, default):
     return next((type(default)(word.split("=", 1)[1]) for word in sys.argv if word.startswith(name + "=")), default)
 
 
-def rows(cluster, name="t"):
+def ledger_rows(cluster, name="t"):
     return json.loads(cluster.run("ledger", name, "--json", must=False).stdout or "[]")
 
 
-def column(cluster, what, name="t", at=None):
+def bucket_column(cluster, what, name="t", at=None):
     count = lambda cell: sum(cell.values()) if isinstance(cell, dict) else cell
-    return sum(count(row.get(what, 0)) for row in rows(cluster, name) if at in (None, row["start"]))
+    return sum(count(row.get(what, 0)) for row in ledger_rows(cluster, name) if at in (None, row["start"]))
 
 
 def replicas(cluster, group):
@@ -28,12 +28,7 @@ def replicas(cluster, group):
     return {node["name"]: one for node in nodes for one in node.get("replicas") or [] if one["group"] == group}
 
 
-def is_whole(cluster):
-    groups = cluster.status()["groups"]
-    return len(groups) > 1 and all(group["stage"] == "settled" for group in groups)
-
-
-def problems(cluster, most=3, width=330):
+def first_problems(cluster, most=3, width=330):
     return [one[:width] for one in cluster.status()["problems"][:most]]
 
 
@@ -167,7 +162,7 @@ def summary(child):
     return json.loads(child.communicate()[0])
 
 
-class Imported:
+class ImportedAtDraft:
     """A task that each operator writes out by hand, as in docs/guides/importing.md."""
 
     def __init__(self, leader, helper, dap=18):
@@ -190,13 +185,7 @@ class Imported:
         return cluster.run("task", verb, "import.toml", *["--never-ran-elsewhere"] * (verb == "import"))
 
 
-def back_up(cluster):
-    if not (WORK / "key").exists():
-        splitsum("backup", "keygen", "key")
-    cluster.run("backup", f"{cluster.role}.backup", "--to", "key.pub")
-
-
-def lose(cluster):
+def lose_at_once(cluster):
     """Destroys every node. Returns a true time for --lost-at."""
     power_off(cluster.nodes.values())
     for node in cluster.nodes.values():
@@ -206,7 +195,7 @@ def lose(cluster):
     return int(time.time())
 
 
-def restore(cluster, lost_at):
+def restore_on_right_clocks(cluster, lost_at):
     """Steps 2 and 3 of docs/guides/backups.md."""
     first, *others = cluster.nodes.values()
     access = f"{cluster.role}.backup", "--key", "key", "--old-cluster-is-gone", "--keep-tokens"

@@ -85,7 +85,7 @@ def owns(pid, inode):
     return False
 
 
-def leads(operator):
+def local_leads(operator):
     """How many groups each node leads, as `status` prints it."""
     rows = splitsum("status", "--profile", operator["profile"], must=False).stdout.splitlines()
     return {row.split()[0]: row.split()[6] for row in rows if re.match(r"(leader|helper)-\d+ .* ready ", row)}
@@ -93,6 +93,6 @@ def leads(operator):
 
 def settle(operator):
     """Waits until the cluster is healthy, and each of its first three nodes leads its share again."""
-    is_even = lambda: sum(int(count) >= 5 for count in leads(operator).values()) >= 3
+    is_even = lambda: sum(int(count) >= 5 for count in local_leads(operator).values()) >= 3
     if not within(60, lambda: is_healthy(operator["profile"], len(operator["nodes"])) and is_even()):
         raise RuntimeError("the cluster did not settle")

@@ -23,7 +23,7 @@ def await_time():
     pass_until(now() + 660)
 
 
-def lose(cluster):
+def lose_now(cluster):
     restore_kit.lose(cluster)
     return now()
 
@@ -45,7 +45,7 @@ def hand_over(helper, *options, file="token", name="t"):
     return done["at"]
 
 
-def link(cluster, file="token"):
+def link_with_token(cluster, file="token"):
     """The link is set even if the check after it fails."""
     return cluster.run("task", "link", "t", "--token-file", file, must=False).returncode == 0
 
@@ -59,7 +59,7 @@ def with_token(text, file="token"):
 def give_token(leader, file="token"):
     """Links the token, or imports `import.toml` with it. Returns once the Helper has confirmed the task."""
     if info(leader):
-        link(leader, file)
+        link_with_token(leader, file)
     else:
         (WORK / "move.toml").write_text(with_token((WORK / "import.toml").read_text(), file))
         leader.run("task", "import", "move.toml")
@@ -80,7 +80,7 @@ def cut_off(leader):
     agreed = tomllib.loads((WORK / "import.toml").read_text())["task"][0]["agreed"]
     (WORK / "first-token").write_text(agreed["aggregator_token"])
     (WORK / "wrong").write_text(base64url(os.urandom(24)))
-    link(leader, "wrong")
+    link_with_token(leader, "wrong")
 
 
 def second_leader(url):

@@ -8,15 +8,6 @@ HISTOGRAM = '{ type = "histogram", length = 4 }'
 CHUNKED = '{ type = "histogram", length = 4, chunk_length = 2 }'
 
 
-def need(seconds, holds, what):
-    if not within(seconds, holds):
-        raise RuntimeError(f"timed out waiting for {what}")
-
-
-def pair(shards=1):
-    return Cluster("leader", 3, shards=shards), Cluster("helper", 3, shards=shards)
-
-
 def make_agreement(leader, helper):
     splitsum("key", "new-collector", "collector.json")
     link = ["--helper-url", f"https://{helper['h1'].host}:8443/", "--helper-ca", helper.ca]
@@ -25,26 +16,9 @@ def make_agreement(leader, helper):
     helper.run("partner", "accept", "q.agreement.json", "--name", "l")
 
 
-def apply(leader, tasks, **options):
+def apply_file(leader, tasks, **options):
     (WORK / "tasks.toml").write_text(tasks)
     return leader.run("task", "apply", "tasks.toml", **options)
-
-
-def back_up(cluster, name=None, *extra):
-    if not (WORK / "key").exists():
-        splitsum("backup", "keygen", "key")
-    return cluster.run("backup", name or f"{cluster.role}.backup", "--to", "key.pub", *extra)
-
-
-def lose(cluster):
-    """Destroys every node. Returns a true time for --lost-at."""
-    for node in cluster.nodes.values():
-        node.kill()
-    for node in cluster.nodes.values():
-        node.destroy()
-    cluster.profile.unlink()
-    time.sleep(1)
-    return int(time.time())
 
 
 def restore(cluster, lost_at=None, name=None, environment={}, keeps_tokens=True):
@@ -62,11 +36,6 @@ def restore(cluster, lost_at=None, name=None, environment={}, keeps_tokens=True)
         node.start()
     need(90, lambda: is_whole(cluster), "the restored cluster")
     return done.stdout
-
-
-def is_whole(cluster):
-    groups = cluster.status()["groups"]
-    return len(groups) > 1 and all(group["stage"] == "settled" for group in groups)
 
 
 def ledger(cluster, name="t"):
