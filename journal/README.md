@@ -173,7 +173,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`audit` omitted what `task apply` had changed](bug-audit-omits-applied-changes.md)
 - [After a move back, a waiting report spoiled the other Leader's batch](bug-backlog-after-a-move-back.md)
 - [A Leader with many tasks stayed busy while its Helper was away](bug-backlog-is-listed-during-an-outage.md)
-- [A backlog on a narrow link to the Helper fills the link and counts nothing](bug-backlog-never-crosses-a-narrow-link.md)
+- [Open: a backlog on a narrow link to the Helper fills the link and counts nothing](bug-backlog-never-crosses-a-narrow-link.md)
 - [A backup kept a step of the clocks](bug-backup-in-a-step-forward.md)
 - [`backup -` succeeded, and the pipe got no backup](bug-backup-to-a-dash.md)
 - [`backup s3://…` reported success, and stayed on the local disk](bug-backup-to-a-url-stays-local.md)
@@ -188,7 +188,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Behind a limit on size, failures by chance made `upload` send a file four times over](bug-bulk-forgets-a-size-limit.md)
 - [A bundle froze a task that had sent nothing](bug-bundle-freezes-an-unused-task.md)
 - [The npm package did not open under Vite's development server](bug-bundler-loses-the-module.md)
-- [A cache's `Age` stopped an outbox with a right clock](bug-cache-age-stops-the-outbox.md)
+- [A cache's `Age` stopped an outbox with a right clock (partly open)](bug-cache-age-stops-the-outbox.md)
 - [A caching proxy stored DAP-18 polls](bug-cached-poll-holds-collect.md)
 - [Callers of one `Client` added up their patience](bug-callers-add-up-their-patience.md)
 - [A cancelled job counted after all, and its earlier hour was lost](bug-cancelled-job-counts-after-all.md)
@@ -228,7 +228,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One flipped bit at the Helper blocked a resent job](bug-damaged-verdict-blocks-its-job.md)
 - [A damaged voter that was due to leave kept control on two voters](bug-damaged-voter-blocks-control.md)
 - [Under DAP-21, the Leader did not see that its Helper had ended a task](bug-dap-21-end-is-not-seen.md)
-- [Open: dap 21 uploads outlive the helpers end](bug-dap-21-uploads-outlive-the-helpers-end.md)
+- [DAP-21 uploads outlived the Helper's end (the first report)](bug-dap-21-uploads-outlive-the-helpers-end.md)
 - [A date without hyphens was read as Unix seconds](bug-date-read-as-seconds.md)
 - [Values with one ID were all called accepted](bug-dated-twins-are-both-accepted.md)
 - [Ending a task at a Janus 0.9 Helper cost the whole backlog](bug-deactivated-janus-burns-the-backlog.md)
@@ -240,7 +240,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Nothing counted with a DAP-18 Helper that deferred for long](bug-deferring-helper-never-counts.md)
 - [An asynchronous Janus below a path never confirmed a task](bug-deferring-janus-below-a-path.md)
 - [A Leader doubted the time without end](bug-deleted-first-tasks-keep-time-in-doubt.md)
-- [One upload for a deleted key held up its bucket](bug-deleted-key-holds-a-job.md)
+- [One upload for a deleted key held up its bucket (partly open)](bug-deleted-key-holds-a-job.md)
 - [Deleted tasks used up a partner's limit](bug-deleted-tasks-use-up-the-limit.md)
 - [An outbox dates a stored report again after a 429, so it can count twice](bug-delivered-429-counts-twice.md)
 - [A distant end freed a partner's limit on tasks](bug-distant-end-frees-the-limit.md)
@@ -324,7 +324,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A forked process sharded with its parent's masks](bug-forked-sharders-share-masks.md)
 - [Forked workers drew the same report IDs](bug-forked-workers-share-report-ids.md)
 - [An import during a step forward of the clocks expired the buckets to come](bug-forward-step-misdates-a-start.md)
-- [Open: frame counts its column numbers](bug-frame-counts-its-column-numbers.md)
+- [A pandas table counted its column numbers (the first report)](bug-frame-counts-its-column-numbers.md)
 - [A full disk never got rid of a damaged replica](bug-full-disk-keeps-a-damaged-replica.md)
 - [One full disk and a power cut stopped two sound nodes](bug-full-disk-stops-recovery.md)
 - [A Leader whose disks are full cannot replace a lost voter of control](bug-full-leader-cannot-replace-a-control-voter.md)
@@ -359,23 +359,23 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An imported DAP-18 sum could pass 64 bits](bug-imported-sum-can-overflow.md)
 - [During an upgrade, one lost disk and one lagging node stopped a triple](bug-inherited-replica-waits.md)
 - [An invitation outlived `key rotate-admin`](bug-invitation-outlives-a-rotation.md)
-- [Open: invitation outlives rotation](bug-invitation-outlives-rotation.md)
+- [An invitation outlived a rotation (the first report)](bug-invitation-outlives-rotation.md)
 - [A job was sent after `task pause` had returned](bug-job-follows-a-pause.md)
 - [A job that waited for a place was sent after `task pause`](bug-job-leaves-after-a-pause.md)
 - [`join` took the name of a running member whose disk hung](bug-join-over-a-hung-disk.md)
 - [A burst of junk stopped a task with a batch size](bug-junk-burst-stops-a-sized-task.md)
 - [An invalid old report expired a batch of new ones](bug-junk-expires-a-sized-batch.md)
 - [Five junk uploads made a quiet task unhealthy](bug-junk-makes-quiet-task-unhealthy.md)
-- [After `recover control`, a kept lane held up an hour that was collected meanwhile (partly open)](bug-kept-lane-hangs-a-collected-hour.md)
+- [After `recover control`, a kept lane held up an hour that was collected meanwhile](bug-kept-lane-hangs-a-collected-hour.md)
 - [After a stop, keys were dated by the lagging watermark](bug-key-dated-by-the-watermark.md)
 - [Open: a key that is made and lost in one outage costs its reports](bug-key-from-an-outage-is-lost-unseen.md)
 - [Open: under DAP-18, the loss of a key that was retired before format 7 goes unseen](bug-key-retired-before-format-7.md)
 - [A pod that could not join flooded the audit log](bug-keyless-pod-floods-the-audit.md)
 - [A killed `collect` left its request](bug-killed-collect-leaves-its-request.md)
-- [A killed follower repeated a batch into a pipe (partly open)](bug-killed-follower-repeats-into-a-pipe.md)
+- [A killed follower repeated a batch into a pipe](bug-killed-follower-repeats-into-a-pipe.md)
 - [A founding that was killed could not be run again](bug-killed-founding-leaves-a-witness.md)
-- [Open: an upload that is killed as it exits counts twice](bug-killed-upload-counts-twice.md)
-- [A label for each user showed each user's answer](bug-label-for-each-user.md)
+- [Partly open: an upload that is killed as it exits counts twice](bug-killed-upload-counts-twice.md)
+- [A label for each user showed each user's answer (partly open)](bug-label-for-each-user.md)
 - [One partner's labels broke `status`](bug-labels-break-status.md)
 - [A long `--lag` let full batches expire](bug-lag-outlasts-the-expiry.md)
 - [After an outage, a follower kept showing a lapsed token for ten minutes](bug-lapsed-token-gets-503.md)
@@ -386,12 +386,12 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A move that was confirmed after its start cost both Leaders a bucket](bug-late-confirmation-spoils-a-moves-bucket.md)
 - [A late copy of a test job spoiled its bucket](bug-late-own-job-spoils-its-bucket.md)
 - [After a move back, a late report spoiled the other Leader's batch](bug-late-report-after-a-move-back.md)
-- [A paused node revived a request that its collector had withdrawn (partly open)](bug-late-request-outlives-withdrawal.md)
+- [A paused node revived a request that its collector had withdrawn](bug-late-request-outlives-withdrawal.md)
 - [A late admin call undid a partner's pause](bug-late-resume-undoes-a-partners-pause.md)
 - [A late `token revoke` ended the token that replaced it](bug-late-revoke-ends-the-new-token.md)
 - [After `recover control`, a late token rotation locked its user out](bug-late-rotation-after-recover.md)
 - [A rotation that arrived late replaced the token of a later one](bug-late-rotation-locks-out.md)
-- [Open: leader cannot repair new types](bug-leader-cannot-repair-new-types.md)
+- [A Leader could not repair the new types (the first report)](bug-leader-cannot-repair-new-types.md)
 - [A Leader acknowledged uploads for buckets that its Helper had dropped](bug-leader-takes-uploads-for-dropped-buckets.md)
 - [The ledger called a bucket collected beside counts from before that](bug-ledger-calls-old-counts-collected.md)
 - [A page that Firefox had left kept the outbox busy](bug-left-page-keeps-the-outbox-busy.md)
@@ -412,7 +412,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Under DAP-21, or with Janus 0.9, a lost key got the backlog rejected](bug-lost-key-burns-a-later-drafts-backlog.md)
 - [Draining a dead node filled the other triple's disks](bug-lost-node-spends-the-reserve.md)
 - [A lost or old segment brought cut entries back](bug-lost-segment-revives-cut-entries.md)
-- [A snapshot of one machine undid commits](bug-machine-snapshot-undoes-commits.md)
+- [A snapshot of one machine undid commits (partly open)](bug-machine-snapshot-undoes-commits.md)
 - [Many commands at once crawled](bug-many-proposals-crawl.md)
 - [Reports stayed held if a verify key was mended after the task's end](bug-mend-after-the-interval-holds-reports.md)
 - [Misleading errors of connections](bug-misleading-errors-of-connections.md)
@@ -426,7 +426,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A move whose start falls in a Helper's outage costs both Leaders a bucket](bug-move-during-an-outage-spoils-a-bucket.md)
 - [Two commands took a move for a fault](bug-move-passes-for-a-fault.md)
 - [`task move` passed `--max-tasks`](bug-move-passes-max-tasks.md)
-- [Open: move skips the agreements terms](bug-move-skips-the-agreements-terms.md)
+- [A move skipped the agreement's terms (the first report)](bug-move-skips-the-agreements-terms.md)
 - [`task move` skipped the agreement's terms](bug-move-skips-the-terms.md)
 - [A move filled the receiver's disk](bug-move-spends-the-reserve.md)
 - [A move on to other software does not shut the earlier Leader out](bug-move-to-other-software-leaves-two-leaders.md)
@@ -434,14 +434,14 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A node that was moved to another machine and back lost acknowledged reports](bug-moved-node-comes-home.md)
 - [A pod that came up in another zone left two of control's voters in one zone](bug-moved-pod-leaves-two-voters-in-a-zone.md)
 - [A moved task could not get `keep_results`](bug-moved-task-cannot-keep-results.md)
-- [A task that moved to a new splitsum cluster lost the reports of clients with saved keys](bug-moved-task-loses-cached-keys.md)
+- [A task that moved to a new splitsum cluster lost the reports of clients with saved keys (partly open)](bug-moved-task-loses-cached-keys.md)
 - [A moved task lost `collect_early`](bug-moved-task-loses-collect-early.md)
-- [Open: nanoseconds count as milliseconds](bug-nanoseconds-count-as-milliseconds.md)
+- [Nanoseconds counted as milliseconds (the first report)](bug-nanoseconds-count-as-milliseconds.md)
 - [Go's HTTP/2 client lost an upload when a window narrowed](bug-narrowed-window-resets-go.md)
 - [`partner collectors` asked for no backup](bug-new-collector-asks-for-no-backup.md)
 - [A moved Helper's first key is refused if the old one had its ID](bug-new-helpers-first-key-is-refused.md)
-- [A new key under a lost key's ID got the backlog rejected](bug-new-key-under-a-lost-id-burns-the-backlog.md)
-- [The limits on new tasks stranded tasks of 0.7.0](bug-new-limits-strand-older-tasks.md)
+- [A new key under a lost key's ID got the backlog rejected (partly open)](bug-new-key-under-a-lost-id-burns-the-backlog.md)
+- [The limits on new tasks stranded tasks of 0.7.0 (partly open)](bug-new-limits-strand-older-tasks.md)
 - [A busy node closed a new proxy whose requests were whole](bug-new-proxy-is-closed.md)
 - [`task import --never-ran-elsewhere` ignored the file's `starts_at`](bug-new-task-ignores-its-start.md)
 - [Each new task read every partner](bug-new-task-reads-every-partner.md)
@@ -449,7 +449,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A new watcher sealed a held hour in the middle of a rush](bug-new-watcher-ends-a-hold.md)
 - [After `recover control`, the newest disks were called old copies](bug-newest-disks-after-recover-control-raise-an-alarm.md)
 - [Putting the newest disks back halted control](bug-newest-disks-halt-control.md)
-- [With six nodes, following `status` halted control](bug-newest-disks-halt-six-nodes.md)
+- [With six nodes, following `status` halted control (partly open)](bug-newest-disks-halt-six-nodes.md)
 - [Overlapping runs of `--next` each printed the same batch](bug-next-repeats-a-batch.md)
 - [`--next` skipped a batch that it could not print](bug-next-skips-unprinted-batch.md)
 - [After a Leader's restore, a job that had begun could not be cancelled](bug-no-cancellation-after-a-restore.md)
@@ -483,10 +483,10 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One bad header failed every upload on a proxy's connection](bug-one-bad-header-fails-a-proxy.md)
 - [One HTTP/2 connection stalled a whole node](bug-one-connection-stalls-a-node.md)
 - [One empty share cost a Janus Leader's whole job](bug-one-empty-share-costs-a-janus-job.md)
-- [One job that always gets 500 holds up its task in that lane (partly open)](bug-one-failing-job-stalls-its-lane.md)
+- [One job that always gets 500 holds up its task in that lane](bug-one-failing-job-stalls-its-lane.md)
 - [One fast clock at a Helper blocked a selected batch](bug-one-fast-clock-admits-the-future.md)
 - [A client encrypted both shares to one key](bug-one-key-for-both-shares.md)
-- [Open: one partners labels break status](bug-one-partners-labels-break-status.md)
+- [One partner's labels broke `status` (the first report)](bug-one-partners-labels-break-status.md)
 - [One failed read at a start dropped the shared log](bug-one-read-error-drops-the-shared-log.md)
 - [One passing refusal by the Helper reached collectors as final](bug-one-refusal-is-final.md)
 - [One address of the Helper's that answered 4xx stopped the counting](bug-one-refusing-helper-address.md)
@@ -499,9 +499,9 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The other operator can cost acknowledged reports](bug-other-operator-costs-reports.md)
 - [Other piped input passed for a retry](bug-other-piped-input-passes-for-a-retry.md)
 - [Open: other software can cost reports](bug-other-software-costs-reports.md)
-- [After a Leader's outage, new reports went into a batch that had expired at the Helper](bug-outage-fills-an-expired-batch.md)
+- [After a Leader's outage, new reports went into a batch that had expired at the Helper (partly open)](bug-outage-fills-an-expired-batch.md)
 - [An outage could outlast `max_report_age` with no warning](bug-outage-gives-no-deadline.md)
-- [An outage of the Helper can look like a move (partly open)](bug-outage-looks-like-a-move.md)
+- [An outage of the Helper can look like a move](bug-outage-looks-like-a-move.md)
 - [An outage slowed the next batch of `collect --all`](bug-outage-slows-the-next-batch.md)
 - [An outbox deleted its queue at a restored Leader](bug-outbox-after-a-restore.md)
 - [One damaged value blocked an outbox](bug-outbox-blocked-by-one-value.md)
@@ -516,8 +516,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A device that slept during a flush lost its queue](bug-outbox-sleeps-during-a-flush.md)
 - [One flush on a wrong clock lost the queue](bug-outbox-with-a-wrong-clock.md)
 - [Disks filled sooner than the outlook of `status` said](bug-outlook-leaves-out-the-log.md)
-- [Open: overload and deadlines give no warning](bug-overload-and-deadlines-give-no-warning.md)
-- [Uploads that fail under overload](bug-overload-resets-browsers.md)
+- [Partly open: overload and deadlines give no warning](bug-overload-and-deadlines-give-no-warning.md)
+- [Uploads that fail under overload (partly open)](bug-overload-resets-browsers.md)
 - [Fixed: overtaken junk fills the disks](bug-overtaken-junk-fills-the-disks.md)
 - [`key rotate-collector a --credential FILE` gives FILE's holder tasks that never had that credential](bug-own-credential-takes-other-tasks.md)
 - [Open: a padded batch shows a measurement](bug-padded-batch-shows-a-measurement.md)
@@ -528,18 +528,18 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The status page showed what it did not know as fact](bug-page-shows-unknown-as-known.md)
 - [A passed test outlived a wrong repair of the Helper](bug-passed-test-outlives-repair.md)
 - [A paused node took a revoked token](bug-paused-node-takes-a-revoked-token.md)
-- [Open: paused node takes revoked token](bug-paused-node-takes-revoked-token.md)
+- [A paused node took a revoked token (the first report)](bug-paused-node-takes-revoked-token.md)
 - [A paused task's old reports stayed queued](bug-paused-task-keeps-old-reports.md)
 - [A paused task stopped other uploads for good](bug-paused-task-stops-the-others.md)
 - [A gateway's error put the Helper's token into logs](bug-peer-error-logs-token.md)
 - [A routine rotation let an earlier Leader spoil batches](bug-peer-rotation-readmits-old-leader.md)
 - [`restore` called a piped backup damaged](bug-piped-backup-is-called-damaged.md)
-- [A pipeline whose first runs had a fast clock silently skips a later task's first batches](bug-pipeline-born-on-a-fast-clock-skips-batches.md)
+- [A pipeline whose first runs had a fast clock silently skips a later task's first batches (partly open)](bug-pipeline-born-on-a-fast-clock-skips-batches.md)
 - [After a run on a fast clock, `collect --all` left out a new task's first batches](bug-pipeline-on-a-fast-clock-skips-hours.md)
 - [Lead: a selected batch seems to keep its places after an expiry](bug-places-held-after-an-expiry.md)
 - [A planned end that passed in an outage took effect late](bug-planned-end-passes-in-an-outage.md)
 - [A replaced pod never joined from another zone](bug-pod-in-another-zone.md)
-- [`recover` could not succeed under the manifest](bug-pods-cannot-be-recovered.md)
+- [`recover` could not succeed under the manifest (partly open)](bug-pods-cannot-be-recovered.md)
 - [Pods with public addresses never founded a cluster](bug-pods-with-public-addresses.md)
 - [A power cut in a move waited for an unrelated spare](bug-power-cut-in-a-move-needs-recover.md)
 - [A power cut while groups were founded cost two minutes](bug-power-cut-while-founding.md)
@@ -559,9 +559,9 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A triple that was down was given to spares, and then waited for strangers](bug-quorumless-triple-is-moved.md)
 - [A range of times was read as a time with an offset](bug-range-read-as-an-offset.md)
 - [Open: rare stalls and ceilings](bug-rare-stalls-and-ceilings.md)
-- [A spell of 429s cost an outbox its queue](bug-rate-limit-costs-an-outbox-its-queue.md)
+- [A spell of 429s cost an outbox its queue (partly open)](bug-rate-limit-costs-an-outbox-its-queue.md)
 - [A reboot 35 s after a death stopped groups](bug-reboot-after-35-s-stops-groups.md)
-- [Open: a reboot just as the excuse falls due](bug-reboot-as-the-excuse-falls-due.md)
+- [A reboot just as the excuse fell due](bug-reboot-as-the-excuse-falls-due.md)
 - [Three waits that only the operator ends](bug-rebooted-voter-waits-for-a-silent-one.md)
 - [A node that had rebuilt a replica with a bad inode never started again](bug-rebuilt-node-never-starts-again.md)
 - [The end of a recall could undo a commit](bug-recall-ends-before-a-sync.md)
@@ -582,7 +582,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Control stayed held after `recover control`](bug-recovered-control-stays-held.md)
 - [A recovered Helper forgets a release](bug-recovered-helper-forgets-a-release.md)
 - [A recovery waited for a learner that would never answer](bug-recovery-waits-for-a-removed-learner.md)
-- [A cluster that is founded again loses a new task's reports for its cached key (partly open)](bug-refounded-cluster-loses-cached-keys.md)
+- [A cluster that is founded again loses a new task's reports for its cached key](bug-refounded-cluster-loses-cached-keys.md)
 - [A lane's refusal was sent before it was written](bug-refusal-replied-before-written.md)
 - [A proxy's refusal split a job that the Helper had counted](bug-refusal-splits-counted-job.md)
 - [Some refused uploads were in no metric or alarm](bug-refusals-missing-from-metrics.md)
@@ -597,7 +597,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A relay could make a counted report look unsent](bug-relay-forges-retry.md)
 - [Behind a relay, a counted report was called refused](bug-relay-retry-looks-like-a-refusal.md)
 - [Behind the manual's relay, one silent node failed a third of all uploads](bug-relay-waits-on-a-silent-node.md)
-- [Open: releases shows another partners batch](bug-releases-shows-another-partners-batch.md)
+- [`releases` showed another partner's batch (the first report)](bug-releases-shows-another-partners-batch.md)
 - [`releases` showed another partner's batch](bug-releases-shows-anothers-batch.md)
 - [Behind nginx, a report that was made again counted twice](bug-remade-report-counts-twice.md)
 - [`member remove` was refused because of the wait that it was to end](bug-removal-refused-for-its-own-wait.md)
@@ -625,7 +625,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A Helper ignored its Leader's restore ahead of a move](bug-restore-ahead-of-a-move-mismatches.md)
 - [A Leader that was restored just before a move lost its open bucket](bug-restore-at-a-move-mismatches.md)
 - [Open: a restore costs a `batch_size` task its uncollected batches, and a day](bug-restore-costs-a-sized-task.md)
-- [Open: restore from a pipe](bug-restore-from-a-pipe.md)
+- [A restore from a pipe failed (the first report)](bug-restore-from-a-pipe.md)
 - [A restore on fast clocks closed 30 days at the healthy Leader](bug-restore-on-fast-clocks-closes-the-leader.md)
 - [A restore renewed `keep_results`](bug-restore-renews-keep-results.md)
 - [A restore revived a revoked token](bug-restore-revives-a-revoked-token.md)
@@ -638,7 +638,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A restored Helper kept an agreement's only deleted task](bug-restored-helper-keeps-deleted-task.md)
 - [A restored Helper let an earlier Leader in again](bug-restored-helper-readmits-old-leader.md)
 - [A Helper that was restored from before a move back rejected the backlog](bug-restored-helper-rejects-a-returned-leaders-backlog.md)
-- [A restored Helper withholds every new batch if its backup is over two minutes old (a regression from 0.6.0)](bug-restored-helper-withholds-new-batches.md)
+- [Open: a restored Helper withholds every new batch if its backup is over two minutes old (a regression from 0.6.0)](bug-restored-helper-withholds-new-batches.md)
 - [A restored Leader whose start had been put off took the task again](bug-restored-late-leader-takes-the-task-again.md)
 - [A result that stalled late hung `collect`](bug-result-that-stalls-late-hangs-collect.md)
 - [A resumed upload never fetched the new key](bug-resume-keeps-a-closed-key.md)
@@ -711,7 +711,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An overloaded Leader stored uploads only for senders that had left](bug-starved-leader-stops-accepting.md)
 - [`status` was healthy while a restarted node was far behind](bug-status-is-healthy-beside-a-laggard.md)
 - [The status page misled in five ways](bug-status-page-misleads.md)
-- [A step of the clocks after an outage expired a batch](bug-step-after-an-outage-expires-a-batch.md)
+- [A step of the clocks after an outage expired a batch (partly open)](bug-step-after-an-outage-expires-a-batch.md)
 - [Fixed: step forward expires a filling batch](bug-step-forward-expires-a-filling-batch.md)
 - [A brief step forward of the clocks stopped rotation](bug-step-forward-stops-rotation.md)
 - [A step of the clocks misdated a token's overlap and a task's end](bug-step-misdates-an-overlap.md)
@@ -721,9 +721,9 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A stopped upload's state outlives its file for good: a later batch exits with 0 and counts nothing](bug-stopped-upload-swallows-a-later-batch.md)
 - [Nodes at new addresses exited, and a name on loopback formed no cluster](bug-stored-address-outlives-its-name.md)
 - [Any client could fill the log](bug-strangers-fill-the-log.md)
-- [Strangers that stall starved bulk uploads](bug-strangers-starve-bulk-uploads.md)
+- [Strangers that stall starved bulk uploads (partly open)](bug-strangers-starve-bulk-uploads.md)
 - [A stripped header turned held reports into rejected ones](bug-stripped-header-rejects-held-reports.md)
-- [Behind a proxy that strips headers, a mistyped verify key costs reports (partly open)](bug-stripped-headers-hide-a-wrong-key.md)
+- [Behind a proxy that strips headers, a mistyped verify key costs reports](bug-stripped-headers-hide-a-wrong-key.md)
 - [A follower whose disk hung held a proposal until its deadline](bug-stuck-follower-holds-a-proposal.md)
 - [A proxy's success was taken for the Leader's](bug-success-page-taken-for-dap.md)
 - [A new Leader's restore dropped the earlier Leader's sums](bug-successors-restore-wipes-earlier-buckets.md)
@@ -750,7 +750,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [After old copies of different ages, later hours gave no result](bug-uneven-copies-hang-later-hours.md)
 - [After old copies of different ages, a new task took a forgotten task's key](bug-uneven-copies-spoil-a-new-task.md)
 - [Unfilled batches of other software stopped a task at the Helper](bug-unfilled-batches-stop-the-helper.md)
-- [Open: an upload is taken for a Helper that has moved without its key](bug-unlinked-helper-with-new-keys.md)
+- [Partly open: an upload is taken for a Helper that has moved without its key](bug-unlinked-helper-with-new-keys.md)
 - [An unmounted witness was made anew beside an empty `data_dir`, or one of 0.6.0](bug-unmounted-witness-beside-unnoted-data.md)
 - [A witness whose volume was not mounted was made anew](bug-unmounted-witness-hides-old-disks.md)
 - [Unread HTTP/2 replies took a node past its memory](bug-unread-refusals-pass-the-memory-limit.md)
@@ -772,7 +772,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Waiting for its turn used up a command's patience](bug-waiting-uses-up-a-commands-patience.md)
 - [The watermark stood still while control's lead kept changing](bug-watermark-waits-for-steady-control.md)
 - [A whole HTTP/2 upload went with its client](bug-whole-http2-upload-goes-with-its-client.md)
-- [A restore of every disk and witness went unnoticed](bug-whole-restore-goes-unnoticed.md)
+- [A restore of every disk and witness went unnoticed (partly open)](bug-whole-restore-goes-unnoticed.md)
 - [A withdrawn name stayed taken](bug-withdrawn-name-stays-taken.md)
 - [A write-off never ended if the lost part of a run had no report](bug-write-off-never-ends.md)
 - [One wrong Helper address made the Leader refuse a sound key for a week](bug-wrong-address-condemns-a-key.md)
@@ -780,5 +780,5 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One wrong clock admitted reports from years ahead](bug-wrong-clock-admits-the-far-future.md)
 - [One wrong clock refused uploads after a long stop](bug-wrong-clock-after-a-stop.md)
 - [One wrong clock refused every token that was in its overlap](bug-wrong-clock-ends-an-overlap.md)
-- [A wrong verify key at other software went on costing reports](bug-wrong-verify-key-keeps-costing.md)
+- [A wrong verify key at other software went on costing reports (partly open)](bug-wrong-verify-key-keeps-costing.md)
 - [A time with a zone's name was read as UTC](bug-zone-name-is-ignored.md)

@@ -1,4 +1,4 @@
-# A backlog on a narrow link to the Helper fills the link and counts nothing
+# Open: a backlog on a narrow link to the Helper fills the link and counts nothing
 
 Found by a model tester, before 0.7.0. Its report:
 

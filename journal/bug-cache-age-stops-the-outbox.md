@@ -1,4 +1,4 @@
-# A cache's `Age` stopped an outbox with a right clock
+# A cache's `Age` stopped an outbox with a right clock (partly open)
 
 **Found by** a model tester, in 0.7.0. Behind a cache that sends `Age` with the present `Date`, as nginx does before another cache, the outbox said that the
 clocks differed by that age, and sent nothing.

@@ -1,4 +1,4 @@
-# Open: dap 21 uploads outlive the helpers end
+# DAP-21 uploads outlived the Helper's end (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -9,3 +9,5 @@ Found by a model tester, on release 0.6.0. The cause comes from reading the code
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/partners/dap-21-uploads-outlive-the-helpers-end`, expected to fail.
+
+**Later.** [It was fixed](bug-dap-21-end-is-not-seen.md), and the case passes.

@@ -1,4 +1,4 @@
-# One upload for a deleted key held up its bucket
+# One upload for a deleted key held up its bucket (partly open)
 
 **Found by** a model, by reading [an unreleased fix](bug-retired-key-is-lost-unseen.md).
 

@@ -1,4 +1,4 @@
-# Open: frame counts its column numbers
+# A pandas table counted its column numbers (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -11,3 +11,5 @@ missing.
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/packages/frame-counts-its-column-numbers`, expected to fail.
+
+**Later.** [It was fixed](bug-python-takes-whatever-converts.md), and the case passes.

@@ -1,4 +1,4 @@
-# Open: invitation outlives rotation
+# An invitation outlived a rotation (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -10,3 +10,5 @@ Found by a model tester, on release 0.6.0. The cause comes from reading the code
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/keys/invitation-outlives-rotation`, expected to fail.
+
+**Later.** [It was fixed](bug-invitation-outlives-a-rotation.md), and the case passes.

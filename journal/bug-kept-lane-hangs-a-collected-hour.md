@@ -1,4 +1,4 @@
-# After `recover control`, a kept lane held up an hour that was collected meanwhile (partly open)
+# After `recover control`, a kept lane held up an hour that was collected meanwhile
 
 **Found by** a model tester of the fix that keeps the lanes which a recovered control had not heard of. That fix caused it, and is kept, since those lanes' reports were lost without it.
 
@@ -18,3 +18,5 @@ The hour was released a second time, and the difference was that client's measur
 **Cost.** Such an hour cannot be collected again, even if the old lanes still have all its sums. The alarm lasts until the batch expires.
 
 **Tests.** The case `kept-lane-hangs-a-collected-hour`, and the other two in the simulator's `forgotten.rs`.
+
+**Later.** `a_batch_that_the_helper_has_forgotten_fails` passes.

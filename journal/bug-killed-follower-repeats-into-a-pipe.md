@@ -1,4 +1,4 @@
-# A killed follower repeated a batch into a pipe (partly open)
+# A killed follower repeated a batch into a pipe
 
 Found by a model tester of an earlier release.
 
@@ -37,3 +37,5 @@ is in the pipe, which can now be one whole batch of over 64 KB.
 `a_follower_that_is_killed_repeats_nothing_into_a_pipe`, and `a_follower_that_is_killed_repeats_no_batch_of_50_kb_into_a_small_socket`.
 `a_follower_that_is_killed_repeats_nothing_into_a_socket` is expected to fail. Both of those use TCP, and have a twin for a Unix socket.
 `a_socket_with_the_smallest_buffers_takes_each_text_at_once` is a unit test.
+
+**Later.** The follower [keeps a record of its own](following-on-proof.md), which has each batch once. A pipe is promised no more than a copy, and the tests of pipes and sockets are gone.

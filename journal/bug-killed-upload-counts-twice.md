@@ -1,4 +1,4 @@
-# Open: an upload that is killed as it exits counts twice
+# Partly open: an upload that is killed as it exits counts twice
 
 **Found by.** A model that tested release 0.6.0.
 

@@ -1,4 +1,4 @@
-# A label for each user showed each user's answer
+# A label for each user showed each user's answer (partly open)
 
 **Found by** a model that read release 0.7.0.
 

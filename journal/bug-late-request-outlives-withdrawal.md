@@ -1,4 +1,4 @@
-# A paused node revived a request that its collector had withdrawn (partly open)
+# A paused node revived a request that its collector had withdrawn
 
 **Found by** a model tester of the clients.
 
@@ -17,3 +17,5 @@ a new one, and DAP has no place for that. The case `late-request-outlives-withdr
 **Cost.** A collector that shuts down its sending half right after such a request can get 503.
 
 **Test.** The case `late-request-outlives-withdrawal`.
+
+**Later.** [Only a live poll seals a batch](live-polls.md), and `--kept-open` passes.

@@ -1,4 +1,4 @@
-# Open: leader cannot repair new types
+# A Leader could not repair the new types (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -11,3 +11,5 @@ nothing else can.
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/tasks/leader-cannot-repair-new-types`, expected to fail.
+
+**Later.** [It was fixed](bug-two-types-cannot-be-repaired.md), and the case passes.

@@ -11,4 +11,7 @@ The Helper takes no report for those buckets, so they wait until they expire.
 **Not fixed.** The Leader would have to expire the buckets once the mark is certain. That deletes acknowledged reports on the Helper's word,
 and has not been designed.
 
+**The way out.** At the Leader, `task start --expire-earlier` with `--at` the Helper's start. In one run all 120 reports then showed as expired,
+and the alarm ended.
+
 **Test.** `tests/cases/tasks/lost-bucket-holds-its-reports` is expected to fail.

@@ -1,4 +1,4 @@
-# A snapshot of one machine undid commits
+# A snapshot of one machine undid commits (partly open)
 
 **Found by** a model tester, on release 0.6.0. It is prevented unless the machine's uptime runs on, and no running partner has heard from it since the snapshot. Then
 [the group halts](never-cut-off-a-commit.md) when the node that knows better is back.

@@ -1,4 +1,4 @@
-# Open: move skips the agreements terms
+# A move skipped the agreement's terms (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -9,3 +9,5 @@ Found by a model tester, on release 0.6.0. The cause comes from reading the code
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/moves/move-skips-the-agreements-terms`, expected to fail.
+
+**Later.** [It was fixed](bug-move-skips-the-terms.md), and the case passes.

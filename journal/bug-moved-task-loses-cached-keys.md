@@ -1,4 +1,4 @@
-# A task that moved to a new splitsum cluster lost the reports of clients with saved keys
+# A task that moved to a new splitsum cluster lost the reports of clients with saved keys (partly open)
 
 **Found by** a model tester, working on the operator's tools.
 

@@ -1,4 +1,4 @@
-# Open: nanoseconds count as milliseconds
+# Nanoseconds counted as milliseconds (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -11,3 +11,5 @@ NumPy if that is missing.
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/upload/nanoseconds-count-as-milliseconds`, expected to fail.
+
+**Later.** [It was fixed](bug-python-takes-whatever-converts.md), and the case passes.

@@ -1,4 +1,4 @@
-# A new key under a lost key's ID got the backlog rejected
+# A new key under a lost key's ID got the backlog rejected (partly open)
 
 **Found by** a model tester, with a real Janus 0.9.
 

@@ -1,4 +1,4 @@
-# The limits on new tasks stranded tasks of 0.7.0
+# The limits on new tasks stranded tasks of 0.7.0 (partly open)
 
 **Found by** a model that tested the limit on open sums and the [floor for each group](bug-label-for-each-user.md) with tasks of 0.7.0.
 

@@ -1,4 +1,4 @@
-# With six nodes, following `status` halted control
+# With six nodes, following `status` halted control (partly open)
 
 Found by a model tester, who tried to break a fix. Its report:
 

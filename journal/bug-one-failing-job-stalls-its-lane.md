@@ -1,4 +1,4 @@
-# One job that always gets 500 holds up its task in that lane (partly open)
+# One job that always gets 500 holds up its task in that lane
 
 **Found by** a model tester, with a real Janus 0.7.135. 0.4.0 was not tried.
 
@@ -16,3 +16,5 @@ more jobs in doubt in every real one.
 
 **Tests.** In the simulator, `a_job_that_always_gets_500_holds_up_no_other` and `an_outage_puts_few_jobs_in_doubt_even_if_it_gives_500`.
 `nor_does_one_that_always_gets_502` is expected to fail.
+
+**Later.** A job that always fails holds up no other, whatever its status. `a_job_that_always_fails_holds_up_no_other_whatever_its_status` pins that.

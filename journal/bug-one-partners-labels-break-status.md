@@ -1,4 +1,4 @@
-# Open: one partners labels break status
+# One partner's labels broke `status` (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -10,3 +10,5 @@ agreement. The Helper's operator must still get answers from `status` and `task 
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/partners/one-partners-labels-break-status`, expected to fail.
+
+**Later.** [It was fixed](bug-labels-break-status.md), and the case passes.

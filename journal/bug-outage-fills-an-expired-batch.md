@@ -1,4 +1,4 @@
-# After a Leader's outage, new reports went into a batch that had expired at the Helper
+# After a Leader's outage, new reports went into a batch that had expired at the Helper (partly open)
 
 Found by a model tester, after the [fix for a like bug](bug-expired-batch-takes-new-reports.md).
 
@@ -12,3 +12,5 @@ filled that batch, which gave no result.
 **Cost.** If most voters' clocks are ahead, an unfilled batch can end that much before its time.
 
 **Test.** `tests/cases/batches/outage-fills-an-expired-batch`.
+
+**Later.** [Only proven time ends a batch](bug-step-after-an-outage-expires-a-batch.md), so new reports wait ten minutes. `--at-once` is expected to fail.

@@ -1,4 +1,4 @@
-# An outage of the Helper can look like a move (partly open)
+# An outage of the Helper can look like a move
 
 **Found by** a model tester of [the fix for a moved Helper](bug-moved-task-loses-cached-keys.md), which caused it. That fix is kept, since the old bug lost acknowledged reports, and this one gives 503.
 
@@ -22,3 +22,5 @@ acknowledged reports for a key that was gone, so the change was taken out. Count
 **Tests.** `tests/cases/moves/outage-looks-like-a-move`, which is expected to fail with `--stranger`. In the simulator, `a_rotation_at_a_helper_that_answers_no_job_in_time_stops_no_upload` and
 `a_move_that_takes_one_address_first_is_seen_once_the_others_fail`. `nor_does_one_behind_a_proxy_that_strips_headers` is expected to fail.
 `so_do_they_while_a_helper_with_only_new_keys_answers_nothing_for_the_task` had a plain rotation stand for a move. It now has one with no header, and a Helper that names another key.
+
+**Later.** The Leader [no longer guesses at a move](keys-go-with-the-task.md), and `--stranger` passes.

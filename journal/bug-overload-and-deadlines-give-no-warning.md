@@ -1,4 +1,4 @@
-# Open: overload and deadlines give no warning
+# Partly open: overload and deadlines give no warning
 
 Listed by a model, from the limits of release 0.6.0.
 
@@ -8,4 +8,4 @@ The deadline of an outage [now has an alarm](bug-outage-gives-no-deadline.md).
 
 **Fix.** None has been tried since that release.
 
-**Test.** None is expected to fail yet.
+**Test.** `tests/cases/http/overload-resets-browsers --all-answered` is expected to fail.

@@ -1,4 +1,4 @@
-# Uploads that fail under overload
+# Uploads that fail under overload (partly open)
 
 ## A node resets browsers, with no signal to retry (open)
 

@@ -1,4 +1,4 @@
-# Open: paused node takes revoked token
+# A paused node took a revoked token (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -11,3 +11,5 @@ connection that it has kept, and the node goes on. It must answer 401 or 503, or
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/keys/paused-node-takes-revoked-token`, expected to fail.
+
+**Later.** [It was fixed](bug-paused-node-takes-a-revoked-token.md), and the case passes.

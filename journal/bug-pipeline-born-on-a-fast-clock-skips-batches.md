@@ -1,4 +1,4 @@
-# A pipeline whose first runs had a fast clock silently skips a later task's first batches
+# A pipeline whose first runs had a fast clock silently skips a later task's first batches (partly open)
 
 Found by a model tester, before 0.7.0. Its report:
 

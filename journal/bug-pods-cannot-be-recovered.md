@@ -1,4 +1,4 @@
-# `recover` could not succeed under the manifest
+# `recover` could not succeed under the manifest (partly open)
 
 Found by a model tester, on release 0.6.0.
 

@@ -1,4 +1,4 @@
-# A spell of 429s cost an outbox its queue
+# A spell of 429s cost an outbox its queue (partly open)
 
 **Found by** a model tester, before 0.7.0.
 
@@ -14,3 +14,5 @@ pause, and the next flush deleted them all.
 **Test.** `tests/cases/packages/rate-limit-costs-an-outbox-its-queue`.
 
 **Replaced after 0.7.0,** since [a 429 proves nothing either](bug-delivered-429-counts-twice.md). One value goes first, and only it is at stake.
+
+**Later.** If the 429s begin in mid-flush, a whole request is at stake: one run lost 53 of 300 values. `--all` and `burst-limit-costs-an-outbox-its-queue` are expected to fail.

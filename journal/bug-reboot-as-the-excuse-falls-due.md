@@ -1,4 +1,4 @@
-# Open: a reboot just as the excuse falls due
+# A reboot just as the excuse fell due
 
 Found by a model, which put back what a loosened test had once demanded.
 
@@ -11,3 +11,5 @@ election first if the silent member led.
 **Fix.** None has been tried. The groups wait until the silent node is back.
 
 **Test.** `one-down-one-reboots --sharp`, which may fail.
+
+**Later.** [The excuse begins 5 s earlier](bug-a-majority-runs-and-waits.md), and that run passes.

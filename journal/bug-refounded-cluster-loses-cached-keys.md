@@ -1,4 +1,4 @@
-# A cluster that is founded again loses a new task's reports for its cached key (partly open)
+# A cluster that is founded again loses a new task's reports for its cached key
 
 **Found by** a model tester, working on the operator's tools.
 
@@ -22,3 +22,5 @@ A random first ID would only make the loss rarer, and scripts name the first key
 
 **Tests.** The case `refounded-cluster-loses-cached-keys` passes with `--helper`, and is expected to fail without it, or with `--early` too. In the simulator,
 `so_it_does_for_a_new_task_if_only_an_older_one_knew_the_earlier_helper`.
+
+**Later.** All three runs of the case pass.

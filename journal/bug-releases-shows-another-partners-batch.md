@@ -1,4 +1,4 @@
-# Open: releases shows another partners batch
+# `releases` showed another partner's batch (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -10,3 +10,5 @@ Found by a model tester, on release 0.6.0. The cause comes from reading the code
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/batches/releases-shows-another-partners-batch`, expected to fail.
+
+**Later.** [It was fixed](bug-releases-shows-anothers-batch.md), and the case passes.

@@ -1,4 +1,4 @@
-# Open: restore from a pipe
+# A restore from a pipe failed (the first report)
 
 Found by a model tester, on release 0.6.0. The cause comes from reading the code.
 
@@ -10,3 +10,5 @@ be restored, or refused for being a pipe. It must not be called damaged: `backup
 **Fix.** None has been tried yet.
 
 **Test.** `tests/cases/restore/restore-from-a-pipe`, expected to fail.
+
+**Later.** [It was fixed](bug-piped-backup-is-called-damaged.md), and the case passes.

@@ -1,4 +1,4 @@
-# A restored Helper withholds every new batch if its backup is over two minutes old (a regression from 0.6.0)
+# Open: a restored Helper withholds every new batch if its backup is over two minutes old (a regression from 0.6.0)
 
 Found by a model tester, before 0.7.0. Its report:
 

@@ -1,4 +1,4 @@
-# A step of the clocks after an outage expired a batch
+# A step of the clocks after an outage expired a batch (partly open)
 
 **Found by** a model tester, who tried to break an unreleased fix.
 

@@ -1,4 +1,4 @@
-# Strangers that stall starved bulk uploads
+# Strangers that stall starved bulk uploads (partly open)
 
 **Found by.** A model tester, on release 0.6.0.
 

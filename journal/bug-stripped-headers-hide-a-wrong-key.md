@@ -1,4 +1,4 @@
-# Behind a proxy that strips headers, a mistyped verify key costs reports (partly open)
+# Behind a proxy that strips headers, a mistyped verify key costs reports
 
 **Found by** a model tester of the path to the Helper.
 
@@ -21,3 +21,5 @@ Leader's token would get through, but one under both secrets does not fit a repo
 
 **Tests.** `tests/cases/keys/stripped-headers-hide-a-wrong-key`, and `so_does_a_wrong_verify_key` in the simulator.
 `so_does_a_wrong_verify_key_if_the_proxy_blocks_inquiries_too` is expected to fail.
+
+**Later.** The Leader [is told what its Helper runs](be-told-by-the-partner.md). `a_wrong_verify_key_costs_no_report_whatever_a_proxy_strips_or_blocks` pins the rest.

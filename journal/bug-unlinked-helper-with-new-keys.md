@@ -1,4 +1,4 @@
-# Open: an upload is taken for a Helper that has moved without its key
+# Partly open: an upload is taken for a Helper that has moved without its key
 
 Found by a model, which put back what a loosened test had once demanded.
 
@@ -11,3 +11,5 @@ changed so that both Helpers had one key.
 **Fix.** An earlier one guessed at a move, refused uploads in ordinary outages, and was removed. No other has been tried.
 
 **Test.** `moved-task-loses-cached-keys --helper --unlinked --own-key`, expected to fail.
+
+**Later.** The Leader [asks at the public URL](bug-moved-helper-loses-cached-keys.md), and that run passes. `--helper --untrusted --dap9 --own-key` is still expected to fail.

@@ -1,4 +1,4 @@
-# A restore of every disk and witness went unnoticed
+# A restore of every disk and witness went unnoticed (partly open)
 
 Listed by a model, from the limits of release 0.6.0.
 

@@ -1,4 +1,4 @@
-# A wrong verify key at other software went on costing reports
+# A wrong verify key at other software went on costing reports (partly open)
 
 **Found by** a model tester, on release 0.6.0.
 

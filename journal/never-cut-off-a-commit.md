@@ -58,7 +58,7 @@ unnoticed. Groups that another node led still halt. The test is
 |---|---|
 | Comparing the entries' bytes | They may be purged, or thin. |
 | The leader says how much it has ever sent to each follower | It is forgotten at the next election, and calls on dead connections inflate it. |
-| A new term before a voter that was silent takes part again, unless the others confirm the lead first; and a random step between terms | This would close it. It changes every election, so it needs the model and the drills first. It has not been built. |
+| A new term before a voter that was silent takes part again, unless the others confirm the lead first; and a random step between terms | This would close it. It changes every election, so it needs the model and the drills first. This form of it has not been built. |
 
 [Another design](one-term-one-history.md) was built, closed this fork in the tests, and was taken out again.
 

@@ -21,7 +21,7 @@ same term twice, with a different voter each time. Or it is resumed from memory,
 | A new term before a voter that was silent takes part again | This was the plan too. It needs a record for each connection, and an idle one that is closed would cause an election. |
 | The resumed leader cuts off what it has appended since | Not needed, as the next section shows. |
 
-## Chosen
+## What was built
 
 **Each term names two voters,** neighbours in a ring, and nobody wins it without both. One of them is not the restored machine, so two
 majorities that share only that machine never win the same term. Every majority has such a pair, so a candidate skips at most a few terms.
