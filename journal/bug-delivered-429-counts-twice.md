@@ -2,7 +2,7 @@
 
 Found by a model tester, before 0.7.0. Its report:
 
-**Tester:** fixd. **Build:** e426fefa, with its Python package. **Kind:** double count. **A regression of ceb227c8,** by reading: no older package was built.
+**Build:** e426fefa, with its Python package. **Kind:** double count. **A regression of ceb227c8,** by reading: no older package was built.
 
 **Promise:** CT4, and the brief's "No report is ever counted twice". docs/guides/clients.md itself says "A proxy may send an upload twice unseen, as nginx does by default".
 

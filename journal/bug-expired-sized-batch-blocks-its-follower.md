@@ -2,7 +2,7 @@
 
 Found by a model tester, before 0.7.0. Its report:
 
-**Tester:** core. **Build:** 26f0b409 (splitsum-start). **Kind:** hang, with a wrong reason. It needs late reports, a batch that is uncollected at its expiry, and one outage of the Leader.
+**Build:** 26f0b409. **Kind:** hang, with a wrong reason. It needs late reports, a batch that is uncollected at its expiry, and one outage of the Leader.
 
 **Promise:** BS3 (an uncollected batch expires with its oldest valid report), CL12, FL3 and FL4.
 

@@ -2,7 +2,7 @@
 
 Found by a model tester, before 0.7.0. Its report:
 
-**Tester:** fixd. **Build:** e426fefa. **Kind:** acknowledged reports are rejected. No regression: 26f0b409 fails alike. It is a sibling of the known `returning-leader-undoes-a-move-back`, one move later.
+**Build:** e426fefa. **Kind:** acknowledged reports are rejected. No regression: 26f0b409 fails alike. It is a sibling of the known `returning-leader-undoes-a-move-back`, one move later.
 
 **Promise:** docs/guides/importing.md#moving-a-task: the first Leader to show a new token leads, and "the other Leader can be given the token too, to release its last batches".
 

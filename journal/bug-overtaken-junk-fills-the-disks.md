@@ -18,7 +18,7 @@ the whole run's stretches. `move_one` (relocate.rs) copies all of a job's stretc
 
 `Backlog::bytes` counts only `own_bytes` (state/src/lane/work.rs), so nine tenths look like finished log, `is_worth_moving` stays
 
-true, and the copying never ends. BUGS.md has the lead "`relocate.rs` may copy cut jobs without end"; overtaking makes it easy.
+true, and the copying never ends. It had been suspected that `relocate.rs` may copy cut jobs without end; overtaking makes it easy.
 
 With plenty of room, the same endless copying should begin at about 45 MB of overtaken junk a lane (not run).
 

@@ -2,7 +2,7 @@
 
 Found by a model tester, before 0.7.0. Its report:
 
-**Tester:** fixd. **Build:** e426fefa. **Kind:** missing results. db40a23e undoes part of 91a807ac: ec11c23b passes, and 26f0b409 fails alike.
+**Build:** e426fefa. **Kind:** missing results. db40a23e undoes part of 91a807ac: ec11c23b passes, and 26f0b409 fails alike.
 
 **Promise:** FL5, and the CHANGELOG's fix "Without a new task's first batches, after `collect --all` had run on a clock that was ahead".
 

@@ -2,7 +2,7 @@
 
 Found by a model tester, before 0.7.0. Its report:
 
-**Tester:** core. **Build:** 26f0b409 (splitsum-start). 0.6.0 passes. **Kind:** a delay of up to ten minutes, by reading. Nothing is lost.
+**Build:** 26f0b409. 0.6.0 passes. **Kind:** a delay of up to ten minutes, by reading. Nothing is lost.
 It is akin to the known `restarted-helper-withholds-ended-hours --reboot`, but the trigger is any ordinary `restore`, which the code means to spare.
 
 **Promise:** BK1 (collectors change nothing). docs/guides/backups.md names a wait of ten minutes only for clocks that are two days ahead.

@@ -2,7 +2,7 @@
 
 Found by a model tester, before 0.7.0. Its report:
 
-**Tester:** fixd. **Build:** e426fefa. **Kind:** loss. **A regression of db40a23e:** ec11c23b and 26f0b409 give 140 of 140.
+**Build:** e426fefa. **Kind:** loss. **A regression of db40a23e:** ec11c23b and 26f0b409 give 140 of 140.
 
 **Promise:** CM1, CM3; docs/guides/clients.md#running-it-again. Its warning about equal measurements names only the "run after a failure". Here two uploads of other lines from that path have succeeded in between.
 
