@@ -26,6 +26,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Idle and stalled connections](connections.md)
 - [Copying a stuck backlog fast enough](copying-a-backlog.md)
 - [What a request costs at the door, and what binds it](cost-of-a-request.md)
+- [What format 8's fixes cost a report](cost-of-ending-the-losses.md)
 - [What the fixes after 0.6.0 cost](cost-of-the-fixes-after-0.6.0.md)
 - [Deleting tasks and results](deleting.md)
 - [The threads that wait for the disk](disk-threads.md)

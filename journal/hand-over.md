@@ -51,3 +51,8 @@ These were weighed by reading, and only the chosen ones were built.
 - A task under an agreement can no longer be taken over by importing it elsewhere.
 - [A backup from before the hand-over](bug-older-backup-locks-a-new-leader-out.md) locks the new Leader out until the task is handed over again.
 - The metadata holds eight bytes and a key for each of a Helper's partners.
+
+**Open, and caused by refusing a batch that crosses the edge.** A follower that stopped before the edge is now refused for each of the earlier
+Leader's buckets, and not only for those that hold reports. Each refusal must last before the follower hears of it, so it passed six buckets in
+130 s, of 18. Nothing is lost. The refusal stays, since without it acknowledged uploads were rejected. The new Leader could name the edge in its
+first refusal, which was not tried. `follower-stops-at-a-move` passed before, and is now expected to fail.
