@@ -17,3 +17,8 @@ between nodes did not change.
 
 On a busy machine, with debug builds, launching 2,000 tasks took 10.7 to 15.1 s against 9.4 to 9.9 s. Each launch now asks every group which
 numbers are in use.
+
+**Open: many proposals at once.** `many-proposals-crawl` takes 88 and 89 s on a nearly idle machine, against 13 s for 0.7.0 and a limit of 60. It is
+now expected to fail. The likely cause is the same round of questions, which lies between a command's reading of the revision and its change, so
+that more commands are overtaken. Letting concurrent calls share one round was built, did not finish within 75 s, and was dropped. That suggests that
+the round's delay matters, and not its load. Asking before the revision is read, or once for each leader of control, has not been tried.
