@@ -63,14 +63,14 @@ pub enum RequestError {
     AlreadyFinished,
     /// An aggregation job with this ID was made with another body.
     JobIdReused,
-    /// The Leader has had this aggregation job [cancelled](crate::vouching::Ask::Cancel).
+    /// The Leader has had this aggregation job [cancelled](crate::wire::vouching::Ask::Cancel).
     JobCancelled,
     /// The aggregation job would need too much memory.
     JobTooLarge {
         /// The most reports that a job of the task may hold.
         reports: usize,
     },
-    /// A [test job](crate::test_job) does not hold exactly one report.
+    /// A [test job](crate::wire::test_job) does not hold exactly one report.
     InvalidTestJob,
     /// Nothing is wrong with the request. It may or may not have taken effect, and should be sent again.
     Transient(TransientError),

@@ -1,6 +1,6 @@
 //! Has the other operator remember how far this cluster has come, so that a restore of the whole cluster is noticed.
 //!
-//! Each side's [`Testimony`] rides on the [status exchange](crate::status). Control holds the [rule](state::control::Timeline).
+//! Each side's [`Testimony`] rides on the [status exchange](crate::wire::status). Control holds the [rule](state::control::Timeline).
 //!
 //! It also tells control of each [recovery](NoteRecoveries) of a lane or a shard, which stops some tasks in the same way.
 
@@ -25,8 +25,7 @@ use crate::{
     background::era,
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
     error::TransientError,
-    generations,
-    status::leader_id,
+    wire::{generations, status::leader_id},
 };
 
 /// About how many partners' beats control records each minute. With more partners, each is recorded less often.

@@ -146,7 +146,7 @@ pub struct PartnerTask {
 pub struct LaunchTasks {
     /// The partner's name.
     pub partner: String,
-    /// At most [`aggregator::agreement::MAX_TASKS`]. Their IDs are ignored.
+    /// At most [`aggregator::wire::agreement::MAX_TASKS`]. Their IDs are ignored.
     pub tasks: Vec<Launch>,
 }
 

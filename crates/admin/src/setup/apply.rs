@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use aggregator::agreement::{MAX_BODY_BYTES, MAX_TASKS};
+use aggregator::wire::agreement::{MAX_BODY_BYTES, MAX_TASKS};
 use anyhow::{Context, Result, bail, ensure};
 use dap::{HpkeConfig, Role, Task, TaskId, Time};
 use serde::Serialize;

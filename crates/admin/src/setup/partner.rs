@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use aggregator::{agreement, token_hash};
+use aggregator::{token_hash, wire::agreement};
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use dap::{HpkeConfig, Role, Secret};

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use aggregator::{agreement, token_hash};
+use aggregator::{token_hash, wire::agreement};
 use anyhow::{Context, Result, ensure};
 use dap::{Draft, Secret, taskprov::SECRET_BYTES};
 use serde::Deserialize;

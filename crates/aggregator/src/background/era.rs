@@ -31,7 +31,7 @@ pub(super) async fn date(core: &Core, metadata: &ClusterMetadata) -> Result<(), 
         if may_be_far_ahead(core, metadata) {
             return Err(TransientError::Busy("the clocks may be ahead"));
         }
-        let cluster = crate::status::leader_id(&metadata.identity).0;
+        let cluster = crate::wire::status::leader_id(&metadata.identity).0;
         core.propose(GroupId::CONTROL, &DateEra { era: metadata.era(), now, cluster }).await?;
     }
     Ok(())

@@ -49,9 +49,9 @@ impl LazyVerifier {
         Arc::new(Self { record: record.clone(), verifier: OnceLock::new(), fingerprint: OnceLock::new() })
     }
 
-    /// See [`crate::bundle::fingerprint`].
+    /// See [`crate::wire::bundle::fingerprint`].
     pub(crate) fn fingerprint(&self) -> [u8; 16] {
-        *self.fingerprint.get_or_init(|| crate::bundle::fingerprint(&self.record.settings))
+        *self.fingerprint.get_or_init(|| crate::wire::bundle::fingerprint(&self.record.settings))
     }
 }
 

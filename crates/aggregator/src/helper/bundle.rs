@@ -1,4 +1,4 @@
-//! Answers a [bundle](crate::bundle), after the checks that each of its jobs would meet by itself.
+//! Answers a [bundle](crate::wire::bundle), after the checks that each of its jobs would meet by itself.
 
 use std::sync::Arc;
 
@@ -7,9 +7,9 @@ use state::control::PartnerKey;
 
 use super::{Helper, JobReader, JobResponse};
 use crate::{
-    bundle::{Answers, Bundle, BundledJob, JobAnswer},
     core::metadata::{KnownTask, MetadataCache},
     error::{RequestError, TransientError},
+    wire::bundle::{Answers, Bundle, BundledJob, JobAnswer},
 };
 
 impl Helper {

@@ -1,4 +1,4 @@
-//! Each job's *gate*, by which the Helper answers [inquiries](crate::vouching) without the job's body.
+//! Each job's *gate*, by which the Helper answers [inquiries](crate::wire::vouching) without the job's body.
 //!
 //! A gate is three claims in the ID index, under the job's [name](JobName). A send of the job claims them before it
 //! claims any report, and stores the job's key as their owners. A cancellation claims the first for nobody. So the log
@@ -29,7 +29,7 @@ use crate::{
         metadata::{KnownTask, MetadataCache},
     },
     error::TransientError,
-    vouching::{Ask, JobName, Outcome},
+    wire::vouching::{Ask, JobName, Outcome},
 };
 
 /// The owner of a gate that a cancellation reached first. A job's key is a keyed hash, so none has this.

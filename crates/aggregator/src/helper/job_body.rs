@@ -8,7 +8,7 @@ use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
 use dap::{JobId, Trimmer};
 
-use crate::{core::metadata::KnownTask, vouching::Digest};
+use crate::{core::metadata::KnownTask, wire::vouching::Digest};
 
 /// A job's request, as the Helper works on it.
 pub struct JobBody {

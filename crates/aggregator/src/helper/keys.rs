@@ -1,4 +1,4 @@
-//! The Helper's part in finding the keys that it has [lost](crate::lost_keys).
+//! The Helper's part in finding the keys that it has [lost](crate::wire::lost_keys).
 
 use crypto::hpke::PrivateKey;
 use state::control::{HelperKey, Key, KeyName, KeyState};
@@ -7,7 +7,7 @@ use crate::{
     background,
     core::{Core, metadata::MetadataCache},
     error::TransientError,
-    lost_keys::{self, AllOwnKeys, Answer},
+    wire::lost_keys::{self, AllOwnKeys, Answer},
 };
 
 /// A cluster with this many keys makes no more at a Leader's word, so that no Leader can use up the room for them. What is

@@ -44,10 +44,12 @@ use crate::{
         metadata::{KnownTask, MetadataCache},
     },
     error::{RequestError, TransientError},
-    generations::Generations,
     readiness::{Readiness, ShardProbes},
-    test_job::Description,
-    vouching::{Digest, Inquiry, KnowsMark, UNSOUND_INQUIRY, seal},
+    wire::{
+        generations::Generations,
+        test_job::Description,
+        vouching::{Digest, Inquiry, KnowsMark, UNSOUND_INQUIRY, seal},
+    },
 };
 
 pub use self::{
@@ -78,7 +80,7 @@ impl Helper {
     }
 
     /// Answers the Leader's request for this operator's share of a batch, and seals the batch. The request may
-    /// [name the collector's key](crate::collector_key).
+    /// [name the collector's key](crate::wire::collector_key).
     pub async fn aggregate_share(
         &self,
         task: &Arc<KnownTask>,
@@ -107,7 +109,7 @@ impl Helper {
         token: Option<TokenHash>,
     ) -> Result<(), TransientError> {
         let cache = self.core.cache_with(|cache| cache.is_ready).await?;
-        let awaits_move = crate::generations::awaited_successor(&self.core, &task.handshake).is_some();
+        let awaits_move = crate::wire::generations::awaited_successor(&self.core, &task.handshake).is_some();
         let sender = task.handshake.successor.and_then(|_| {
             let owners = cache.metadata.owners(task.key);
             owners.id(owners.sender(leader, token)?)
@@ -176,7 +178,7 @@ impl Helper {
                 None => {
                     let cache = self.core.refresh().await?;
                     status::record_of(&cache, task.key)?;
-                    let term = crate::test_job::term_of(&cache.metadata, task.key, token);
+                    let term = crate::wire::test_job::term_of(&cache.metadata, task.key, token);
                     seal(settings, name, &Description::of(&cache.metadata, task.key, term))
                 }
             },
@@ -207,7 +209,7 @@ impl Helper {
         })
     }
 
-    /// The body of the reply to an [`Inquiry::Keys`] that has come with only the [token for that](crate::lost_keys::token_to_ask).
+    /// The body of the reply to an [`Inquiry::Keys`] that has come with only the [token for that](crate::wire::lost_keys::token_to_ask).
     pub async fn name_lost_keys(
         &self,
         task: &KnownTask,

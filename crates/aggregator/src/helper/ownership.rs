@@ -14,7 +14,7 @@ use super::status::{is_same_task, record_of};
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::TransientError,
-    status::{Remark, StatusAsk},
+    wire::status::{Remark, StatusAsk},
 };
 
 /// How long an earlier Leader's nodes have to hear of its end from their control, and the Helper's of the hand-over from theirs.

@@ -30,7 +30,7 @@ use crate::{
         metadata::{KnownTask, MetadataCache},
     },
     error::TransientError,
-    lost_keys::is_unread,
+    wire::lost_keys::is_unread,
 };
 
 /// Writes a release for each report that the job's committed verdicts reject, though another send may have claimed its ID. It

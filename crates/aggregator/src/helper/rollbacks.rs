@@ -18,7 +18,7 @@ use crate::{
     error::RequestError,
     incomplete::{ANY_DATE, is_incomplete, may_lack},
     share::{read_sums, spread_seals},
-    vouching::{Comparison, UNSOUND_INQUIRY},
+    wire::vouching::{Comparison, UNSOUND_INQUIRY},
 };
 
 /// Compares the Leader's count and checksum of some buckets with the Helper's. The Leader has chosen every report, and has had

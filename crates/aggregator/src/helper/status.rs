@@ -1,4 +1,4 @@
-//! The Helper's half of the [status exchange](crate::status).
+//! The Helper's half of the [status exchange](crate::wire::status).
 
 use dap::{Problem, Time};
 use state::{
@@ -14,10 +14,12 @@ use super::ownership;
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::{RequestError, TransientError},
-    generations,
     restores::Hearing,
-    status::{Remark, Status, StatusAsk},
-    test_job::{self, Description, Harm},
+    wire::{
+        generations,
+        status::{Remark, Status, StatusAsk},
+        test_job::{self, Description, Harm},
+    },
 };
 
 /// What the Helper makes of the Leader's word.

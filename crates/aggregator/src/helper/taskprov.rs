@@ -8,7 +8,8 @@ use state::{
 
 use super::Partners;
 use crate::{
-    agreement::steady_time, background::numbers, error::TransientError, limits::quota::check_not_suspended,
+    background::numbers, error::TransientError, limits::quota::check_not_suspended,
+    wire::agreement::steady_time,
 };
 
 /// How far the limit on open sums may shorten a task's `max_report_age`.

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use aggregator::{AlarmKind, agreement, leader::Verdict, token_hash};
+use aggregator::{AlarmKind, leader::Verdict, token_hash, wire::agreement};
 use bytes::Bytes;
 use dap::{Draft, Secret};
 use futures::FutureExt;

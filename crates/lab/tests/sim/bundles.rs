@@ -2,7 +2,10 @@
 
 use std::{num::NonZeroU32, sync::Arc};
 
-use aggregator::{AlarmKind, Trouble, agreement, bundle::JobAnswer};
+use aggregator::{
+    AlarmKind, Trouble,
+    wire::{agreement, bundle::JobAnswer},
+};
 use bytes::Bytes;
 use dap::{Draft, Interval, Media};
 use parking_lot::Mutex;

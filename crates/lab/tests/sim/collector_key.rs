@@ -1,6 +1,6 @@
 //! Repairs of the collector's key while its task is in use.
 
-use aggregator::{AlarmKind, vouching::Inquiry};
+use aggregator::{AlarmKind, wire::vouching::Inquiry};
 use crypto::hpke::PrivateKey;
 use dap::{HpkeConfig, Problem, Role};
 use state::control::{Declined, Put, PutTask, Software, TaskSettings};

@@ -78,7 +78,7 @@ fn assert_fails_after_the_helper_forgets(strips: Option<&'static str>) {
         // A Leader of 0.5.0 would take a refusal with a receipt for an expiry.
         let leader = ForeignLeader::new(sim, &task);
         let refusal = leader.send(&leader.share_request(interval, &Default::default())).await;
-        assert!(!refusal.headers().contains_key(aggregator::vouching::RECEIPT_HEADER));
+        assert!(!refusal.headers().contains_key(aggregator::wire::vouching::RECEIPT_HEADER));
         assert_is_called_lost(problem(&refusal));
     });
 }

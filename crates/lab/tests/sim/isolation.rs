@@ -190,7 +190,7 @@ fn requests_that_wait_to_add_a_task_by_taskprov_count_against_that_quarter() {
     scenario(Setup::new([]), async |sim| {
         let mut partner = sim.agree("a", LIMITS).await;
         let (agreement, secret) = (&mut partner.agreement, dap::Secret::new([5; 32]));
-        (agreement.id, agreement.secret) = (aggregator::agreement::id_of(&secret), secret);
+        (agreement.id, agreement.secret) = (aggregator::wire::agreement::id_of(&secret), secret);
         (agreement.leader_url, agreement.is_taskprov) = ("https://other.example/".into(), true);
         (partner.name, partner.token) = ("b".into(), "b-token".into());
         sim.helper.order(&partner.acceptance(LIMITS)).await.unwrap();

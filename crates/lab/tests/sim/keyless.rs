@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use aggregator::{AlarmKind, lost_keys::name_of, vouching::Inquiry};
+use aggregator::{
+    AlarmKind,
+    wire::{lost_keys::name_of, vouching::Inquiry},
+};
 use crypto::{Forgery, hpke::PrivateKey};
 use dap::{Draft, KeyKind, Problem, Secret, Time};
 use state::{

@@ -262,7 +262,7 @@ fn an_earlier_helpers_key_is_taken_again_once_the_helper_has_imported_it() {
         let known = || sim.leader.metadata().partner_of(task.key).unwrap().helper_keys.clone();
         until("the Leader has seen the Helper's key", async || known().len() == 1).await;
         let key = PrivateKey::generate();
-        let name = aggregator::lost_keys::name_of(&key.config(77));
+        let name = aggregator::wire::lost_keys::name_of(&key.config(77));
         let new = [vec![HelperKey { name, lost_at: None, is_in_doubt: false }], known()].concat();
         assert!(sim.leader.order(&NoteHelperKeys { task: task.key, old: known(), new }).await);
         until("the key is lost", async || known()[0].lost_at.is_some()).await;

@@ -69,7 +69,7 @@ fn reports_from_before_the_helpers_start_wait_unsent_and_count_once_it_is_lifted
 
 #[test]
 fn a_job_that_spans_the_helpers_start_counts_its_later_reports_and_keeps_the_others() {
-    let stripped = Some(aggregator::test_job::NOT_STARTED_HEADER);
+    let stripped = Some(aggregator::wire::test_job::NOT_STARTED_HEADER);
     let paths = [(Format::LATEST, None), (Format::LATEST, stripped), (Format::PREVIOUS, stripped)];
     for (draft, (format, strips)) in DRAFTS.into_iter().flat_map(|draft| paths.map(|path| (draft, path))) {
         scenario(Setup { format, ..Setup::new([]) }, async |sim| {

@@ -136,7 +136,8 @@ fn bundles_whose_replies_were_lost_are_sent_again_by_the_next_leader_and_count_o
 #[test]
 fn jobs_pass_a_proxy_that_takes_only_short_bodies_or_no_bundle_with_jobs() {
     let too_long = |sent: &Sent| (sent.request.body().len() > 3000).then_some(413);
-    let is_bundle = |sent: &Sent| aggregator::agreement::named_by(sent.request.uri().path()).map(|_| 403);
+    let is_bundle =
+        |sent: &Sent| aggregator::wire::agreement::named_by(sent.request.uri().path()).map(|_| 403);
     for refusal in [too_long, is_bundle] {
         among(0, async |sim, tasks| {
             sim.wire.proxy(move |sent| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use admin::api::{self, Call};
-use aggregator::agreement::MAX_TASKS;
+use aggregator::wire::agreement::MAX_TASKS;
 use serde_json::Value;
 use state::{
     Capability, GroupId,

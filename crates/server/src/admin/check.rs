@@ -5,7 +5,7 @@ use std::time::Duration;
 use admin::api;
 use aggregator::{
     leader::{Agreement, Call, PeerError, Prober, Purpose, addresses_of, usable_key},
-    test_job,
+    wire::test_job,
 };
 use anyhow::{Result, bail};
 use bytes::Bytes;

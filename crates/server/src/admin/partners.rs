@@ -4,7 +4,7 @@ use admin::{
     api,
     setup::{agreement_fingerprint, base_url, check_sum_fits, collector_fingerprint},
 };
-use aggregator::{agreement, leader::PeerError};
+use aggregator::{leader::PeerError, wire::agreement};
 use dap::{Role, Time};
 use http::StatusCode;
 use state::control::{self, ClusterMetadata, Partner, PartnerChange, PartnerKey, Phase, TaskRecord};

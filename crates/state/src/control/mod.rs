@@ -6,60 +6,17 @@
 /// Gives a module its [`Handler`], from the methods of [`Founded`] that apply its commands.
 macro_rules! handlers {
     ($($method:ident,)*) => {
-        pub(super) const HANDLER: super::Handler =
+        pub(super) const HANDLER: crate::control::Handler =
             |state, message| None$(.or_else(|| message.answer_if(|command| state.$method(command))))*;
     };
 }
 
-mod ages;
-mod agreements;
-mod audit;
-mod backups;
-mod batches;
-mod collection_jobs;
-mod condition;
-mod deletion;
-mod demands;
-mod era;
+mod catalog;
+mod cluster;
+mod collection;
 mod feed;
-mod forgotten;
-mod grants;
-mod groups;
-mod guard;
-mod handshake;
-mod helper_keys;
-mod incomplete;
-mod keys;
-mod launches;
-mod losses;
-mod members;
-mod open_sums;
-mod outdating;
-mod overlap;
-mod own_reports;
-mod ownership;
-mod partners;
-mod placement;
-mod policy;
-mod put;
-mod recoveries;
-mod repair;
-mod requests;
-mod restores;
-mod results;
-mod second_copies;
-mod selection;
-mod standing;
-mod start;
-mod succession;
-mod sweep;
+mod history;
 mod table;
-mod takeover;
-mod task_table;
-mod tasks;
-mod timeline;
-mod tokens;
-mod tries;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -70,91 +27,13 @@ use dap::{Role, Secret, Time};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-pub(crate) use self::{
-    ages::Ages,
-    audit::Audit,
-    batches::Batches,
-    guard::LatestCalls,
-    requests::Holds,
-    restores::{ExposedCopy, Timelines},
-    selection::Selection,
-    succession::Succession,
-};
 pub use self::{
-    ages::KeepResults,
-    agreements::{
-        AddPartner, Agreement, AgreementId, ChangePartner, Collector, Limits, MoveTask, PartnerChange,
-    },
-    audit::{
-        AuditEntry, AuditPage, EarlierCollector, ReadAudit, ReadEarlierCollectors, RecordCall, RecordOutcome,
-    },
-    backups::{Backups, Coverage, IsBackupOutdated, NoteBackup, ReadSnapshot, RotateKeyOnSchedule},
-    batches::{
-        AskHelper, Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished,
-        GiveUp, IsJobAging, KeepShare, NoteSpoiled, PendingCollections, Progress, ReadBatch,
-        ReadPendingCollections, ReadProgress, RenewJob, ResultKey, Seal,
-    },
-    condition::IfUnchanged,
-    deletion::{DeleteTasks, DeletedIndexes, DeletedTask, DeletedTasks, TaskLabel},
-    demands::{Confirmation, Demands, IsDemanded, NoteDemand, ReadDemands},
-    era::{BeginEra, SkipNumbers, split_version},
+    catalog::*,
+    cluster::*,
+    collection::*,
     feed::{MetadataChanges, ReadChanges},
-    forgotten::{Blank, HearOfPast, Past},
-    grants::{ChangeGrants, Grant},
-    groups::PutTaskIn,
-    guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
-    handshake::{AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, NoteDifference, NoteNamed},
-    helper_keys::{
-        AbandonKeys, HelperConfig, HelperKey, KeyName, NoteHelperConfigs, NoteHelperKeys, ReadHelperConfigs,
-    },
-    incomplete::{
-        HearPartnersTime, IsIncomplete, LoseBuckets, NoteRisk, PartnersTime, ReadLostBuckets,
-        ReadPartnersTime, UnknownRecovery,
-    },
-    keys::{
-        CloseKey, HoldKey, ImportKey, ImportXWingKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt,
-        NumberFirstKey, ReopenKey, RotateKey, RotateKeyAvoiding, RotateKeyPair, ScheduleKeys,
-    },
-    launches::{Launch, LaunchTasks, RetireTasks, Room},
-    losses::{DateEra, Generation, HearGeneration, Loss, Losses, Restore, Restored, TaskRestores},
-    members::{
-        AreInvitationsDated, Authority, DateInvitations, Drain, Invite, IsInvited, Join, JoinWithKey,
-        KeepMembers, KeyPin, Member, Remove, RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
-    },
-    own_reports::{DoubtOwnReport, DoubtedReport, NoteOwnReport, OwnReport, ReadOwnReport},
-    ownership::{
-        ClaimTask, HandOver, HandOverWait, HearOfDeparture, HearOfEnd, NoteEarliestStart, NoteHeldEdge,
-        Owners, Ownership, Term,
-    },
-    partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
-    placement::{
-        Arrange, ArrangeAroundControl, Copies, Group, Placement, ReturnOrder, SetCopies, Settled, Stage,
-        TakeOrder,
-    },
-    policy::{ChangePolicy, DemandNoise, Policy},
-    put::{Put, PutTask},
-    recoveries::{HearOfLoss, NoteRecoveries, RecallReleases},
-    requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
-    restores::{AcceptRestore, AcceptRestoreOf, BeginEpoch, HearTestimony, ReadTimeline},
-    results::{ListReleasesOf, ListResults, ReadFirstResult, ReadResultAges, Release, ResultBody},
-    second_copies::{FindResult, SetSecondCopy},
-    selection::{
-        AbandonBatch, AssignBatch, FindBatch, FindSuccessor, ListEndedBatches, MayHaveExpired, NumberBatch,
-        Occupancy, Places, ReadNumberDue, ReadPlaces, ReadSelector, ReturnPlaces, TakePlaces,
-        TakeTimelyPlaces,
-    },
-    standing::{
-        FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
-    },
-    start::{ImportTask, Start, StartTask},
-    succession::{Departure, HearOutgoingRestore, LeaderId, NoteDeparture, ResumeTask, Successor},
+    history::*,
     table::{Changes, Checksum, Followed, Indexes, Table},
-    takeover::{NoteSuccessor, TakeOverByToken, TakeOverLate},
-    task_table::{TaskIndexes, Tasks},
-    tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
-    timeline::{EarlyEpochs, Recollection, Testimony, Timeline},
-    tokens::{AsAdmin, Bearer, KeepTokens, RotateToken, RotateTokenUnlessOvertaken, SuspendTokens},
-    tries::{NoteTry, Try, UnlessRetried},
 };
 use crate::{
     Format, GroupId, Machine, NodeId, Request, Step, TaskKey,
@@ -176,44 +55,8 @@ requests! {
 /// Applies a command and returns its encoded reply, or `None` if the command is another module's.
 type Handler = fn(&mut Founded, &Message<'_>) -> Option<io::Result<Vec<u8>>>;
 
-const HANDLERS: &[Handler] = &[
-    ages::HANDLER,
-    agreements::HANDLER,
-    audit::HANDLER,
-    backups::HANDLER,
-    batches::HANDLER,
-    deletion::HANDLER,
-    demands::HANDLER,
-    era::HANDLER,
-    forgotten::HANDLER,
-    grants::HANDLER,
-    groups::HANDLER,
-    handshake::HANDLER,
-    helper_keys::HANDLER,
-    incomplete::HANDLER,
-    own_reports::HANDLER,
-    ownership::HANDLER,
-    keys::HANDLER,
-    launches::HANDLER,
-    losses::HANDLER,
-    members::HANDLER,
-    partners::HANDLER,
-    placement::HANDLER,
-    policy::HANDLER,
-    put::HANDLER,
-    recoveries::HANDLER,
-    requests::HANDLER,
-    second_copies::HANDLER,
-    restores::HANDLER,
-    selection::HANDLER,
-    standing::HANDLER,
-    start::HANDLER,
-    succession::HANDLER,
-    takeover::HANDLER,
-    tasks::HANDLER,
-    tokens::HANDLER,
-    tries::HANDLER,
-];
+const HANDLERS: [&[Handler]; 4] =
+    [cluster::HANDLERS, history::HANDLERS, catalog::HANDLERS, collection::HANDLERS];
 
 /// The SHA-256 hash of a bearer token. Only the party that presents a token holds the token itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -351,7 +194,7 @@ pub struct ClusterMetadata {
     /// The last task that another group has [shown](SkipNumbers) to have been forgotten.
     pub(crate) last_forgotten_task: Option<TaskKey>,
     /// Which Leader owns which of each task's buckets, from format 8 on.
-    pub(crate) ownerships: ownership::Ownerships,
+    pub(crate) ownerships: catalog::ownership::Ownerships,
 }
 
 /// Control's state machine. It is empty until the cluster is founded.
@@ -406,7 +249,7 @@ pub(crate) struct Founded {
     pub exposed_copies: BTreeMap<PartnerKey, ExposedCopy>,
     /// The latest restore of each cluster for which a task's sums were reset, before the one in the task's record.
     pub generations: BTreeMap<TaskKey, BTreeMap<[u8; 8], Time>>,
-    pub incomplete: incomplete::Incomplete,
+    pub incomplete: history::incomplete::Incomplete,
 }
 
 impl Machine for Control {
@@ -445,8 +288,8 @@ impl Machine for Control {
                 })
             }
             _ => {
-                let before = outdating::Before::of(&state.metadata);
-                let reply = HANDLERS.iter().find_map(|apply| apply(state, &message));
+                let before = history::outdating::Before::of(&state.metadata);
+                let reply = HANDLERS.into_iter().flatten().find_map(|apply| apply(state, &message));
                 state.metadata.tasks.settle();
                 state.metadata.partners.settle();
                 before.inspect(|before| state.outdate_backups(before));

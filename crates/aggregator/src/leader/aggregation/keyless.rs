@@ -1,4 +1,4 @@
-//! Holding back acknowledged reports for a key that the Helper has [lost](crate::lost_keys). They count once it is back.
+//! Holding back acknowledged reports for a key that the Helper has [lost](crate::wire::lost_keys). They count once it is back.
 //!
 //! A job of such reports is not sent. It waits until the key is back or abandoned, or its IDs expire. A loss takes a moment to
 //! be recorded, and a job may have other reports too. So a splitsum Helper's verdict on a report for a lost key is not final,
@@ -24,8 +24,10 @@ use super::{
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
     leader::{log_reader::Head, peer::client::PeerError},
-    lost_keys::{AllOwnKeys, Answer, is_unread, names_to_ask},
-    vouching::Inquiry,
+    wire::{
+        lost_keys::{AllOwnKeys, Answer, is_unread, names_to_ask},
+        vouching::Inquiry,
+    },
 };
 
 /// Why a job waits.

@@ -26,7 +26,7 @@ use super::{
     keyless,
     prepare::PreparedJob,
 };
-use crate::{core::metadata::KnownTask, leader::peer::client::PeerError, vouching::Inquiry};
+use crate::{core::metadata::KnownTask, leader::peer::client::PeerError, wire::vouching::Inquiry};
 
 /// Sifting begins once this many jobs in a row have been mostly junk, and ends with one that is not.
 const JUNK_JOBS: u32 = 8;

@@ -22,7 +22,7 @@ use crate::{
     incomplete::{counts, is_incomplete},
     leader::peer::client::{HelperClient, PeerError},
     share::{NamedRequest, read_sums, spread_seals},
-    vouching::{Comparison, Inquiry},
+    wire::vouching::{Comparison, Inquiry},
 };
 
 /// How long each of the Helper's addresses has to answer.

@@ -8,7 +8,7 @@ use dap::Time;
 use state::{TaskKey, control::TaskRecord};
 
 use super::finding::Finding;
-use crate::agreement::MAX_TASKS;
+use crate::wire::agreement::MAX_TASKS;
 
 /// What is still to do for one partner.
 #[derive(Default)]

@@ -27,7 +27,7 @@ use crate::{
     error::TransientError,
     ledger,
     limits::patience::Patience,
-    test_job::{self, Harm},
+    wire::test_job::{self, Harm},
 };
 
 /// For how long a reading of the ledger stands, for each of its rows. That is over ten times what a row takes to read.

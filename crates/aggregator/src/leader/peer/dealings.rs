@@ -24,7 +24,7 @@ pub(super) const ALARM_AFTER: Duration = Duration::from_secs(10);
 /// What an answer depends on. When any of it changes, the Helper is asked again at once.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(super) struct Circumstances {
-    /// The [digest](crate::test_job::digest_spans) that has come with the Helper's keys. It only prompts a question.
+    /// The [digest](crate::wire::test_job::digest_spans) that has come with the Helper's keys. It only prompts a question.
     pub digest: Option<HeaderValue>,
     pub format: Format,
     pub is_splitsum: bool,
@@ -134,7 +134,7 @@ impl Dealings {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::status::Status;
+    use crate::wire::status::Status;
 
     fn splitsum() -> Circumstances {
         Circumstances {

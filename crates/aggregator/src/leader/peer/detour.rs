@@ -20,7 +20,10 @@ use tokio::time::{Instant, sleep};
 use transport::http::Error;
 
 use super::ways::Ways;
-use crate::{core::Core, test_job::TEST_HEADER, vouching::INQUIRY_RESOURCE};
+use crate::{
+    core::Core,
+    wire::{test_job::TEST_HEADER, vouching::INQUIRY_RESOURCE},
+};
 
 /// The first byte of a [call](crate::env::Groups::call) that carries a request.
 pub(crate) const CALL_TAG: u8 = b'h';

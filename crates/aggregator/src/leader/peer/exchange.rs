@@ -1,4 +1,4 @@
-//! The Leader's half of the [status exchange](crate::status), and how control is told what a Helper has shown.
+//! The Leader's half of the [status exchange](crate::wire::status), and how control is told what a Helper has shown.
 
 use dap::Time;
 use state::{
@@ -19,11 +19,13 @@ use super::{
 use crate::{
     core::{Core, metadata::KnownTask},
     error::TransientError,
-    generations,
     restores::{self, Hearing},
-    status::{Remark, Status, StatusAsk},
-    test_job::{self, Description},
-    vouching::Inquiry,
+    wire::{
+        generations,
+        status::{Remark, Status, StatusAsk},
+        test_job::{self, Description},
+        vouching::Inquiry,
+    },
 };
 
 /// What the Leader has to tell, beyond the task's record.

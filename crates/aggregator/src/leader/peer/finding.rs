@@ -4,7 +4,7 @@
 
 use dap::{Draft, Reason, Time};
 
-use crate::{
+use crate::wire::{
     status::Status,
     test_job::{Comparison, Harm, VERIFY_KEY},
 };

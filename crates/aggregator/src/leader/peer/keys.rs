@@ -1,4 +1,4 @@
-//! The Leader's part in finding the keys that its Helper has [lost](crate::lost_keys).
+//! The Leader's part in finding the keys that its Helper has [lost](crate::wire::lost_keys).
 
 use std::{sync::Arc, time::Duration};
 
@@ -20,8 +20,10 @@ use super::{
 use crate::{
     core::metadata::KnownTask,
     error::TransientError,
-    lost_keys::{self, Answer},
-    vouching::Inquiry,
+    wire::{
+        lost_keys::{self, Answer},
+        vouching::Inquiry,
+    },
 };
 
 /// How often a Helper is asked again about keys that are being refused. It may import them, which no poll shows.

@@ -1,4 +1,4 @@
-//! The Leader's half of launching tasks under an [agreement](crate::agreement).
+//! The Leader's half of launching tasks under an [agreement](crate::wire::agreement).
 //!
 //! The Helper admits a task before the Leader adds it, so a refusal leaves nothing behind here.
 
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use state::control::{ClusterMetadata, Launch, LaunchTasks, Partner, PartnerKey, Room};
 
 use super::client::{HelperClient, PeerError};
-use crate::{
+use crate::wire::{
     agreement::{Admissions, Deriver, MAX_TASKS, Question, steady_time},
     status::leader_id,
 };

@@ -1,4 +1,4 @@
-//! Keeps control's record of a Helper with an [agreement](crate::agreement) up to date. It runs on control's leader.
+//! Keeps control's record of a Helper with an [agreement](crate::wire::agreement) up to date. It runs on control's leader.
 //!
 //! Each second, one request asks what has changed. It also carries the Helper's keys, and the status of the tasks that the
 //! [`Agenda`] has due. A partner has one alarm for each cause, however many tasks it has.
@@ -24,11 +24,13 @@ use super::{
     watch::{POLL_EVERY, TIMEOUT, closing_time},
 };
 use crate::{
-    agreement::{Changes, ChangesAsk, Cursor, MAX_TASKS, Question},
     core::{alarms::AlarmKind, metadata::MetadataCache},
     limits::patience::Patience,
     restores::Hearing,
-    status::leader_id,
+    wire::{
+        agreement::{Changes, ChangesAsk, Cursor, MAX_TASKS, Question},
+        status::leader_id,
+    },
 };
 
 /// How often a Helper with no task left is told again of those that were deleted.
@@ -166,7 +168,7 @@ impl PartnerWatcher {
         let ask = ChangesAsk {
             since: self.cursor,
             tasks: asks,
-            keys: crate::lost_keys::names_to_ask(&known_keys),
+            keys: crate::wire::lost_keys::names_to_ask(&known_keys),
             testimony: hearing.testimony(),
         };
         let began = Instant::now();

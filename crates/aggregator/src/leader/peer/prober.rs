@@ -1,4 +1,4 @@
-//! Makes and sends [test jobs](crate::test_job), which find out what the Helper would do with real ones.
+//! Makes and sends [test jobs](crate::wire::test_job), which find out what the Helper would do with real ones.
 //!
 //! A test report's proof is broken, so it counts nowhere. The one that confirms a Helper of other software is valid, and
 //! is [dated](VALID_REPORT_TIME) where no batch can hold it. So is the [last resort](super::own_report), but for its date.
@@ -25,7 +25,10 @@ use super::{
     finding::{Agreement, Finding},
     keys::{self, KeyTest},
 };
-use crate::{core::metadata::KnownTask, lost_keys, test_job};
+use crate::{
+    core::metadata::KnownTask,
+    wire::{lost_keys, test_job},
+};
 
 /// The start of the year 2000. The Helper counts a valid report, so its bucket can never match. This one has expired here, and
 /// is in no batch that an earlier Leader has yet to collect.

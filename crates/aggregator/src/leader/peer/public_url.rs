@@ -1,4 +1,4 @@
-//! While a splitsum Helper's link is down, asks at the URL that clients use whether it has [lost a key](crate::lost_keys).
+//! While a splitsum Helper's link is down, asks at the URL that clients use whether it has [lost a key](crate::wire::lost_keys).
 //!
 //! Another cluster may have taken that URL before the link has been changed, and uploads for the old keys could never count. The
 //! operator has not linked that URL, so the request carries no report and not the Leader's token. Only an answer with a MAC is
@@ -21,8 +21,10 @@ use tokio_util::task::AbortOnDropHandle;
 use super::client::{addresses_of, link_of};
 use crate::{
     core::{Core, metadata::KnownTask},
-    lost_keys,
-    vouching::{self, Digest, INQUIRY_RESOURCE, Inquiry},
+    wire::{
+        lost_keys,
+        vouching::{self, Digest, INQUIRY_RESOURCE, Inquiry},
+    },
 };
 
 /// The pause before each round of questions.

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use state::{Capability, GroupId, TaskKey, control::ListReleasesOf};
 
 use super::client::HelperClient;
-use crate::{share::NamedRequest, vouching::Inquiry};
+use crate::{share::NamedRequest, wire::vouching::Inquiry};
 
 /// How long each of the Helper's addresses has to take one page.
 const TIMEOUT: Duration = Duration::from_secs(10);

@@ -8,7 +8,7 @@ use super::finding::Difference;
 use crate::{
     core::{Core, metadata::KnownTask},
     leader::sample::{Tally, try_settings},
-    test_job::VERIFY_KEY,
+    wire::test_job::VERIFY_KEY,
 };
 
 /// What the alarm tells the operator to do.

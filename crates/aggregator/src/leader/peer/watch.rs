@@ -2,7 +2,7 @@
 //!
 //! It confirms new tasks, learns when each starts and ends at its Helper, and agrees to the ends that Helpers ask for.
 //! [`Dealings`] makes the decisions. Each Helper's `hpke_config` is polled too, which is one small request however many tasks
-//! there are. That shows its keys, and prompts a question when its [digest](crate::test_job::digest_spans) changes.
+//! there are. That shows its keys, and prompts a question when its [digest](crate::wire::test_job::digest_spans) changes.
 //!
 //! The tasks of a partner with an agreement are left to its [`PartnerWatcher`].
 
@@ -44,7 +44,7 @@ use crate::{
     error::TransientError,
     limits::patience::Patience,
     share::close_lanes,
-    test_job::SPANS_HEADER,
+    wire::test_job::SPANS_HEADER,
 };
 
 /// How often a splitsum Helper's keys are polled.

@@ -7,7 +7,7 @@ use std::{
 
 use aggregator::{
     AlarmKind,
-    test_job::{PARAMETERS_HEADER, describe},
+    wire::test_job::{PARAMETERS_HEADER, describe},
 };
 use crypto::{Forgery, Measurement, Sharder};
 use dap::{Draft, Reason, ReportId, Role, Secret, Task, Time, Vdaf};

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use aggregator::{
     AlarmKind,
-    vouching::{Ask, Digest, Inquiry, JobName, Outcome},
+    wire::vouching::{Ask, Digest, Inquiry, JobName, Outcome},
 };
 use bytes::Bytes;
 use dap::{

@@ -46,7 +46,7 @@ fn the_helpers_end_is_heard_after_a_test_was_refused() {
 #[test]
 fn the_helpers_end_is_heard_through_a_proxy_that_strips_its_digest() {
     each_draft(async |sim, task| {
-        *sim.wire.strips.lock() = Some(aggregator::test_job::SPANS_HEADER);
+        *sim.wire.strips.lock() = Some(aggregator::wire::test_job::SPANS_HEADER);
         sleep(secs(100)).await;
         hears_of_the_end(sim, task, async || ()).await;
     });

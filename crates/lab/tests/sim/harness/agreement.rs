@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use aggregator::{agreement, leader::Verdict, token_hash};
+use aggregator::{leader::Verdict, token_hash, wire::agreement};
 use crypto::hpke::PrivateKey;
 use dap::Secret;
 use state::{

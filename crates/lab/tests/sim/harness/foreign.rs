@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use aggregator::vouching::{self, Digest, INQUIRY_RESOURCE, Inquiry, Outcome};
+use aggregator::wire::vouching::{self, Digest, INQUIRY_RESOURCE, Inquiry, Outcome};
 use bytes::Bytes;
 use crypto::{BatchAggregation, Leading, Verifier, hpke::Keyring};
 use dap::{

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use aggregator::{
+use aggregator::wire::{
     test_job::not_started_before,
     vouching::{self, Ask, Digest, Inquiry, JobName, Outcome},
 };

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use aggregator::test_job::{TEST_HEADER, describe};
+use aggregator::wire::test_job::{TEST_HEADER, describe};
 use bytes::Bytes;
 use dap::{
     Problem, Reason, ReportId, Secret,

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use aggregator::{
+use aggregator::wire::{
     agreement,
     bundle::{BundledJob, JobAnswer},
     test_job::NOT_STARTED_HEADER,
@@ -278,7 +278,7 @@ impl Wire {
             let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };
             let mut reply = reply.ok_or_else(broken)?;
             if self.is_foreign.load(Relaxed) {
-                reply.headers_mut().remove(aggregator::test_job::SPANS_HEADER);
+                reply.headers_mut().remove(aggregator::wire::test_job::SPANS_HEADER);
             }
             return Ok(reply);
         }
@@ -344,7 +344,7 @@ impl Wire {
                 Ok(reply)
             }
             Act::FailAsJanus => {
-                let id = aggregator::vouching::Digest::of(sent.request.body()).job_id();
+                let id = aggregator::wire::vouching::Digest::of(sent.request.body()).job_id();
                 let answer = self.exchange(to, &sent).await;
                 self.deferred.lock().insert(format!("{}/{id}", sent.request.uri().path()), Some(answer));
                 Ok(refusal(&Problem::plain(500, "no")))

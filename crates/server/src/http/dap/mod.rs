@@ -20,11 +20,13 @@ use aggregator::{
     KnownTask, MetadataCache, Node, RequestError,
     helper::{AggregationJobs, Helper, JobBody, JobReader},
     leader::{Leader, Uploads},
-    lost_keys::token_to_ask,
-    status::split_token,
-    test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
     token_hash,
-    vouching::{self, Digest, Inquiry, RECEIPT_HEADER},
+    wire::{
+        lost_keys::token_to_ask,
+        status::split_token,
+        test_job::{self, SPANS_HEADER, TEST_HEADER, TIME_HEADER},
+        vouching::{self, Digest, Inquiry, RECEIPT_HEADER},
+    },
 };
 use bytes::Bytes;
 use dap::{JobId, JobNaming, Media, Problem, ProblemType, Role, TaskId, Time};
@@ -121,7 +123,7 @@ impl DapEndpoint {
 
     async fn handle_dap<B: Content>(&self, request: Request<B>) -> Reply {
         let (head, body) = request.into_parts();
-        if let Some(agreement) = aggregator::agreement::named_by(head.uri.path()) {
+        if let Some(agreement) = aggregator::wire::agreement::named_by(head.uri.path()) {
             return conclude(
                 &self.node,
                 Box::pin(self.serve_partner(agreement, &head, body)).await,

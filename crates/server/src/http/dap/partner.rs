@@ -1,6 +1,6 @@
-//! The resource at which a Helper answers a partner under their [agreement](aggregator::agreement).
+//! The resource at which a Helper answers a partner under their [agreement](aggregator::wire::agreement).
 
-use aggregator::{MetadataCache, Shares, TransientError, agreement::MAX_BODY_BYTES, token_hash};
+use aggregator::{MetadataCache, Shares, TransientError, token_hash, wire::agreement::MAX_BODY_BYTES};
 use dap::{Draft, Media, Problem};
 use http::{HeaderValue, Method, StatusCode, header::CACHE_CONTROL, request::Parts};
 use state::control::{AgreementId, Bearer, PartnerKey};

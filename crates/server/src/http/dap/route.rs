@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use aggregator::{KnownTask, MetadataCache, collector_key, vouching::INQUIRY_RESOURCE};
+use aggregator::{
+    KnownTask, MetadataCache,
+    wire::{collector_key, vouching::INQUIRY_RESOURCE},
+};
 use dap::{Draft, JobId, JobNaming, Problem, ProblemType, Role, TaskId, Uploads};
 use http::{Method, Uri};
 
@@ -28,7 +31,7 @@ pub(super) enum Resource {
     Collections(Option<JobId>),
     Jobs(Option<JobId>),
     Shares(Option<JobId>),
-    /// It is no part of DAP: see [`aggregator::vouching`].
+    /// It is no part of DAP: see [`aggregator::wire::vouching`].
     Inquiries,
 }
 

@@ -12,7 +12,7 @@ use crate::{
         aggregation::{attempt::Attempt, held::latest_bucket},
         peer::client::{Call, PeerError},
     },
-    test_job,
+    wire::test_job,
 };
 
 /// Sends the job's fence or, as another `variant`, another body under the same ID. The bytes follow from the stored job, so

@@ -1,4 +1,4 @@
-//! Asks a Helper that [vouches](crate::vouching) what has become of a job, and has it cancel one.
+//! Asks a Helper that [vouches](crate::wire::vouching) what has become of a job, and has it cancel one.
 
 use dap::{JobNaming, Reason};
 
@@ -11,7 +11,7 @@ use crate::{
         },
         peer::client::PeerError,
     },
-    vouching::{Ask, Digest, Inquiry, JobName, Outcome},
+    wire::vouching::{Ask, Digest, Inquiry, JobName, Outcome},
 };
 
 /// The most that one report adds to a cancellation: its ID and its timestamp.

@@ -6,7 +6,7 @@
 //!
 //! | Helper | Proof |
 //! |---|---|
-//! | splitsum | It [vouches](crate::vouching) that it has cancelled the job, or has another request under a selected job's ID. |
+//! | splitsum | It [vouches](crate::wire::vouching) that it has cancelled the job, or has another request under a selected job's ID. |
 //! | Other software, DAP-09 | It has taken a [fence](super::fence) under the job's ID, and refuses another body there. |
 //! | Other software, DAP-18 | There is none, since a job is named by its body. |
 //!

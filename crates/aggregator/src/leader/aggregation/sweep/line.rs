@@ -21,12 +21,14 @@ use state::{
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    agreement::{MAX_BODY_BYTES, Question},
-    bundle::{Answers, Bundle, BundledJob, JobAnswer},
     core::alarms::{AlarmKind, Trouble},
     failure_watch::FailureWatch,
     leader::{aggregation::attempt::JobContext, peer::client::PeerError},
     limits::patience::Patience,
+    wire::{
+        agreement::{MAX_BODY_BYTES, Question},
+        bundle::{Answers, Bundle, BundledJob, JobAnswer},
+    },
 };
 
 /// The time that a quick Helper has to answer a bundle.

@@ -10,10 +10,10 @@ use state::{
 };
 
 use crate::{
-    bundle::MAX_JOBS,
     core::metadata::{KnownTask, MetadataCache},
     leader::aggregation::{delivery::GATED_ENCODING, held::latest_bucket},
     limits::verify::weight,
+    wire::bundle::MAX_JOBS,
 };
 
 /// A task with reports of more [weight] than this in one span is busy, and worth jobs of its own.

@@ -1,7 +1,7 @@
 //! Takes the jobs of one load through the [usual steps](crate::leader::aggregation::job_driver) side by side.
 //!
 //! Their claims, creations and outcomes thereby share entries, they are verified in one go, and they travel as a
-//! [bundle](crate::bundle). Each has its send counted before it leaves, and none is ever changed here.
+//! [bundle](crate::wire::bundle). Each has its send counted before it leaves, and none is ever changed here.
 
 use std::{
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
@@ -20,10 +20,8 @@ use super::{
     packing::{Load, Parcel, may_bundle},
 };
 use crate::{
-    bundle::{BundledJob, JobAnswer},
     core::metadata::{KnownTask, MetadataCache},
     error::TransientError,
-    generations::Generations,
     leader::{
         aggregation::{
             attempt::{Attempt, Failure},
@@ -35,7 +33,11 @@ use crate::{
         peer::client::PeerError,
     },
     limits::job_memory::JobPermit,
-    lost_keys,
+    wire::{
+        bundle::{BundledJob, JobAnswer},
+        generations::Generations,
+        lost_keys,
+    },
 };
 
 /// The wait before a bundle is sent again doubles from the first to the second.

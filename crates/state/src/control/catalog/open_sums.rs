@@ -1,0 +1,68 @@
+//! The limit on the memory that a task's open buckets can take.
+//!
+//! Anybody can upload to each bucket that is still open, and each lane and shard then keeps a sum for it in memory. Every
+//! function here needs a task that has passed its own checks.
+
+use dap::{Field, Task};
+
+use crate::control::TaskSettings;
+
+/// With the default of 16 shards on three nodes, this is half of the gigabyte that a node is sized for.
+const MAX_OPEN_SUMS_BYTES: u64 = 32_000_000;
+/// About what a bucket takes however short its sum is, with its counts, its checksum and its place in a map.
+const LEAST_BUCKET_BYTES: u64 = 256;
+/// Earlier releases took tasks of this length with any ages.
+const ONCE_UNLIMITED_LENGTH: u32 = 10_000;
+
+/// The length of one sum. That of a single number counts as nothing.
+fn sum_bytes(task: &Task) -> u64 {
+    let length = task.vdaf.vector().map_or(0, |(length, _)| length);
+    u64::from(length) * Field::of(task.draft, &task.vdaf).bytes() as u64
+}
+
+fn bucket_bytes(task: &Task) -> u64 {
+    sum_bytes(task).max(LEAST_BUCKET_BYTES)
+}
+
+/// What the open buckets take, at `each` bytes for one.
+fn open_bytes(task: &Task, max_report_age_secs: u64, each: u64) -> u64 {
+    let earlier = max_report_age_secs.saturating_add(TaskSettings::MAX_LEAD_SECS) / task.time_precision_secs;
+    earlier.saturating_add(1).saturating_mul(each)
+}
+
+fn check(bytes: u64) -> Result<(), &'static str> {
+    (bytes <= MAX_OPEN_SUMS_BYTES).then_some(()).ok_or(
+        "max_report_age: the buckets that take uploads would hold over 32 MB of sums in each lane or shard; \
+         shorten it, lengthen time_precision, or lower vdaf.length",
+    )
+}
+
+impl TaskSettings {
+    /// The `max_report_age_secs` of a new task that names none: a week, or as many whole buckets as the limit allows. If that is
+    /// none, it is one bucket, which [is refused](Self::check_new_sums).
+    pub fn default_report_age_secs(task: &Task) -> u64 {
+        let (week, precision) = (Self::DEFAULT_MAX_REPORT_AGE_SECS, task.time_precision_secs);
+        if check(open_bytes(task, week, bucket_bytes(task))).is_ok() {
+            return week;
+        }
+        let ahead = Self::MAX_LEAD_SECS / precision + 1;
+        (MAX_OPEN_SUMS_BYTES / bucket_bytes(task)).saturating_sub(ahead).max(1) * precision
+    }
+
+    /// Refuses a new task that is over the limit. If it is to replace a `held` one, it may take as much as that.
+    pub fn check_new_sums(&self, held: Option<&Self>) -> Result<(), &'static str> {
+        let bytes = |it: &Self| open_bytes(&it.task, it.max_report_age_secs, bucket_bytes(&it.task));
+        if held.is_some_and(|held| bytes(self) <= bytes(held)) { Ok(()) } else { check(bytes(self)) }
+    }
+
+    /// Refuses a task that no release has taken. It is for files and log entries, which may name a task of an earlier release.
+    pub fn check_held_sums(task: &Task, max_report_age_secs: u64) -> Result<(), &'static str> {
+        let is_long = task.vdaf.vector().is_some_and(|(length, _)| length > ONCE_UNLIMITED_LENGTH);
+        if is_long { check(open_bytes(task, max_report_age_secs, sum_bytes(task))) } else { Ok(()) }
+    }
+
+    /// The limit on a launch in format 7, or after a loss. It counts the sums alone.
+    pub(super) fn check_bare_sums(&self) -> Result<(), &'static str> {
+        check(open_bytes(&self.task, self.max_report_age_secs, sum_bytes(&self.task)))
+    }
+}

@@ -1,0 +1,453 @@
+//! Which Leader owns which of a task's buckets, as its Helper keeps it.
+//!
+//! If two Leaders' reports counted in one bucket, neither's sum would match the Helper's. So each bucket has one [`Ownership`], and a
+//! job counts only in the buckets of the token that it comes with. The first splitsum Leader to show a token [claims](ClaimTask)
+//! its ownership. No other is then confirmed with that token, and this one keeps its buckets with any token, by naming itself.
+//!
+//! Only the Helper's operator adds an ownership, with [`HandOver`]. Its token works once two things have happened:
+//!
+//! - Each splitsum Leader that loses buckets has [answered](HearOfEnd) that it knows its end. If that took long, the edge is put
+//!   off, so that it has acknowledged no report beyond it.
+//! - If backups are in use, one holds the hand-over. Otherwise a restore would give the buckets back to the earlier Leader.
+
+use std::{borrow::Cow, collections::BTreeMap, ops::Range};
+
+use dap::{Role, Time};
+use serde::{Deserialize, Serialize};
+
+use super::start::{edge_after, round_up};
+use crate::control::{
+    Bearer, ClusterMetadata, Declined, Founded, LeaderId, PartnerKey, Successor, TokenHash,
+    cluster::tokens::MAX_TOKENS,
+};
+use crate::{TaskKey, message::requests};
+
+requests! {
+    since V8;
+    Command HandOver => Result<(), Declined>;
+    Command HearOfEnd => ();
+    Command ClaimTask => ();
+    Command NoteEarliestStart => ();
+    Command NoteHeldEdge => ();
+    Command HearOfDeparture => ();
+}
+
+handlers! {
+    hand_over,
+    hear_of_end,
+    claim_task,
+    note_earliest_start,
+    note_held_edge,
+    hear_of_departure,
+}
+
+/// The end of the buckets that no later ownership cuts short.
+const NEVER: Time = Time(u64::MAX);
+
+/// All that control stores of this.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ownerships {
+    /// On a Helper, those of each task that has moved, the oldest first.
+    pub(in crate::control) moved: BTreeMap<TaskKey, Vec<Ownership>>,
+    /// On a Helper, the Leader that has claimed each partner's tasks which have not moved.
+    pub(in crate::control) leaders: BTreeMap<PartnerKey, LeaderId>,
+    /// On a Leader, the edge from which its Helper has handed it each task.
+    pub(super) earliest_starts: BTreeMap<TaskKey, Time>,
+    /// On a Leader, the edge of the last hand-over of each task that it has claimed.
+    pub(super) held_edges: BTreeMap<TaskKey, Time>,
+}
+
+/// The right to a task's buckets from one edge on, until the earliest edge of any later ownership.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ownership {
+    /// That edge.
+    pub from: Time,
+    /// The tokens that stand for it. One that no ownership lists stands for the last, so a rotation changes nothing here.
+    pub tokens: Vec<TokenHash>,
+    /// The splitsum Leader that has claimed it.
+    pub leader: Option<LeaderId>,
+    /// The Leaders that have yet to answer. Until all have, the buckets are still theirs.
+    pub(super) awaited: Vec<LeaderId>,
+    /// The version of the metadata that a backup must hold before its tokens work.
+    pub(super) backup_version: Option<u64>,
+}
+
+/// What a hand-over still waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HandOverWait {
+    /// An earlier Leader's answer.
+    EarlierLeader,
+    /// A backup that holds it.
+    Backup,
+}
+
+/// Gives a task's buckets from an edge on to a new token. It replaces a hand-over that still awaits an answer, and can be repeated.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HandOver {
+    /// The task.
+    pub task: TaskKey,
+    /// The new token.
+    pub token: TokenHash,
+    /// It is rounded up to a bucket's edge. No report that has counted, or is in a job under way, is as late.
+    pub at: Time,
+    /// No earlier Leader is waited for, although the reports that one takes after the edge are lost.
+    pub drops_reports: bool,
+    /// Cluster time when the request was made.
+    pub now: Time,
+}
+
+/// A Leader's answer to the hand-over that awaits it: it takes no more uploads of that edge or later.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HearOfEnd {
+    /// The task.
+    pub task: TaskKey,
+    /// The Leader.
+    pub leader: LeaderId,
+    /// The end that it knows of.
+    pub end: Time,
+    /// No report that it has taken is dated later than this.
+    pub latest: Time,
+}
+
+/// Gives a Leader the ownership that it [may claim](Owners::claimable). Under an agreement, it takes another's place.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ClaimTask {
+    /// The task.
+    pub task: TaskKey,
+    /// The Leader.
+    pub leader: LeaderId,
+    /// The token that it has shown, unless that was an agreement's.
+    pub token: Option<TokenHash>,
+}
+
+/// Tells a Leader the edge before which the buckets are another's, so that no start of its own reaches back into them.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteEarliestStart(pub TaskKey, pub Option<Time>);
+
+/// Tells a Leader the edge of a hand-over that it has claimed. It names that to a Helper whose backup lacks the claim.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteHeldEdge(pub TaskKey, pub Time);
+
+/// The answer of a Leader that has left the task by a move which this Helper's backup lacks. The hand-over that awaits it then
+/// [begins at that move's edge](Owners::may_reach_back), so that the waiting reports of the Leader that took over still count.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HearOfDeparture {
+    /// The task.
+    pub task: TaskKey,
+    /// The Leader.
+    pub leader: LeaderId,
+    /// That edge. No report as late has counted here, and the Leader sends none.
+    pub at: Time,
+}
+
+/// A task's ownerships, the oldest first. There is always one, and each is known by its place in the list.
+pub struct Owners<'a> {
+    metadata: &'a ClusterMetadata,
+    task: TaskKey,
+    list: Cow<'a, [Ownership]>,
+}
+
+impl Ownerships {
+    /// A restored cluster has no latest backup, but the one that it came from holds every hand-over that it knows of.
+    pub(in crate::control) fn note_restore(&mut self) {
+        self.moved.values_mut().flatten().for_each(|it| it.backup_version = None);
+    }
+}
+
+impl ClusterMetadata {
+    /// Whether more than one Leader may have had a task that this Helper holds.
+    pub fn has_moved(&self, task: TaskKey) -> bool {
+        self.ownerships.moved.contains_key(&task) || self.successor(task).is_some()
+    }
+
+    /// The ownerships of a task that this Helper holds.
+    pub fn owners(&self, task: TaskKey) -> Owners<'_> {
+        let list = match self.ownerships.moved.get(&task) {
+            Some(list) => list.into(),
+            None if self.has_moved(task) => self.ownerships_of_v7(task).into(),
+            None => {
+                // Two Leaders may each have tasks of their own under one agreement.
+                let is_alone = self.tasks.get(&task).is_some_and(|it| !it.partner.has_agreement());
+                let leader = self.partners_leader(task).filter(|_| is_alone);
+                vec![Ownership { leader, ..Ownership::default() }].into()
+            }
+        };
+        Owners { metadata: self, task, list }
+    }
+
+    /// The Leader that has claimed those tasks of this one's partner which have not moved.
+    pub fn partners_leader(&self, task: TaskKey) -> Option<LeaderId> {
+        self.ownerships.leaders.get(&self.tasks.get(&task)?.partner).copied()
+    }
+
+    /// See [`NoteHeldEdge`].
+    pub fn held_edge(&self, task: TaskKey) -> Option<Time> {
+        self.ownerships.held_edges.get(&task).copied()
+    }
+
+    /// See [`NoteEarliestStart`].
+    pub fn earliest_start(&self, task: TaskKey) -> Option<Time> {
+        self.ownerships.earliest_starts.get(&task).copied()
+    }
+}
+
+impl Owners<'_> {
+    /// All of them.
+    pub fn list(&self) -> &[Ownership] {
+        &self.list
+    }
+
+    /// What the ownership at `place` waits for, before its tokens work.
+    pub fn wait(&self, place: usize) -> Option<HandOverWait> {
+        let (Ownership { awaited, backup_version, .. }, backups) =
+            (&self.list[place], &self.metadata.backups);
+        if !awaited.is_empty() {
+            return Some(HandOverWait::EarlierLeader);
+        }
+        let is_missing = backups.are_in_use && backups.latest.as_ref().map(|it| it.version) < *backup_version;
+        is_missing.then_some(HandOverWait::Backup)
+    }
+
+    /// The ownership that a token stands for. A request under an agreement passes for one with the newest token.
+    pub fn of_token(&self, token: Option<TokenHash>) -> usize {
+        let token = token.or_else(|| self.metadata.tokens(Bearer::Task(self.task)).last().copied());
+        let listed = self.list.iter().position(|it| token.is_some_and(|token| it.tokens.contains(&token)));
+        listed.unwrap_or(self.list.len() - 1)
+    }
+
+    fn claimed_by(&self, leader: LeaderId) -> Option<usize> {
+        self.list.iter().rposition(|it| it.leader == Some(leader))
+    }
+
+    /// The ownership that `leader` may claim with this `token`. A Leader that has none, and shows another's token, can only be
+    /// the first one, whose ID format 7 did not keep.
+    pub fn claimable(&self, leader: LeaderId, token: Option<TokenHash>) -> Option<usize> {
+        let is_free = |place: usize| self.list[place].leader.is_none() && self.wait(place).is_none();
+        match self.of_token(token) {
+            place if place > 0 && is_free(place) => Some(place),
+            _ => (self.claimed_by(leader).is_none() && is_free(0)).then_some(0),
+        }
+    }
+
+    /// An ownership of whoever has sent a request with this `token`, and may have `named` itself. A sender that has none must wait.
+    pub fn sender(&self, named: Option<LeaderId>, token: Option<TokenHash>) -> Option<usize> {
+        match named {
+            Some(leader) => self.claimed_by(leader).or_else(|| self.claimable(leader, token)),
+            // It has been revoked since its request was admitted.
+            None if token.is_some_and(|it| !self.metadata.tokens(Bearer::Task(self.task)).contains(&it)) => {
+                None
+            }
+            None => Some(self.of_token(token)).filter(|&place| self.wait(place).is_none()),
+        }
+    }
+
+    fn is_same_leader(&self, one: usize, other: usize) -> bool {
+        one == other || self.list[one].leader.is_some() && self.list[one].leader == self.list[other].leader
+    }
+
+    /// Whether the jobs of the `sender` would pass for another's without its name. It may be given any token at any time.
+    pub fn needs_name(&self, sender: Option<usize>) -> bool {
+        let is_own = |&token| sender.is_some_and(|it| self.is_same_leader(it, self.of_token(Some(token))));
+        !self.metadata.tokens(Bearer::Task(self.task)).iter().all(is_own)
+    }
+
+    /// Each stretch of time that has one Leader, in order, with an ownership of that Leader.
+    fn stretches(&self) -> Vec<(usize, Range<Time>)> {
+        let (mut all, mut end) = (Vec::<(usize, Range<Time>)>::new(), NEVER);
+        for (place, &Ownership { from, ref awaited, .. }) in self.list.iter().enumerate().rev() {
+            if awaited.is_empty() && from < end {
+                match all.last_mut().filter(|(later, _)| self.is_same_leader(*later, place)) {
+                    Some((_, later)) => later.start = from,
+                    None => all.push((place, from..end)),
+                }
+                end = from;
+            }
+        }
+        all.reverse();
+        all
+    }
+
+    /// The times whose reports count if they come from the `sender`, in order.
+    pub fn spans(&self, sender: usize) -> Vec<Range<Time>> {
+        let own = self.stretches().into_iter().filter(|&(place, _)| self.is_same_leader(place, sender));
+        own.map(|(_, span)| span).collect()
+    }
+
+    /// What to tell the `sender` at the time `now`.
+    pub fn term(&self, sender: Option<usize>, now: Time) -> Term {
+        let spans = sender.map(|it| self.spans(it)).unwrap_or_default();
+        let Some(span) = spans.iter().find(|it| now < it.end).or(spans.last()) else {
+            return Term { first_start: None, start: None, end: Some(Time(0)) };
+        };
+        let unless_zero = |time| Some(time).filter(|&it| it > Time(0));
+        let asked = self.list.last().filter(|it| !it.awaited.is_empty()).map_or(NEVER, |it| it.from);
+        Term {
+            first_start: unless_zero(spans[0].start),
+            start: unless_zero(span.start),
+            end: Some(span.end.min(asked)).filter(|&end| end < NEVER),
+        }
+    }
+
+    /// Whether the last hand-over awaits an answer from `leader`.
+    pub fn awaits(&self, leader: LeaderId) -> bool {
+        self.list.last().is_some_and(|it| it.awaited.contains(&leader))
+    }
+
+    /// Whether the last hand-over would take buckets only from `leader`, if it began as early as `at`, and awaits that one alone.
+    pub fn may_reach_back(&self, leader: LeaderId, at: Time) -> bool {
+        let [.., before, last] = self.list() else { return false };
+        last.awaited == [leader] && before.leader == Some(leader) && before.from < at && at < last.from
+    }
+
+    /// Whether some of these `times` belong to another Leader than the time `own` does. A first Leader of which nothing is known
+    /// is passed over, since format 7 took any Leader's start for a move.
+    pub fn is_shared(&self, times: Range<Time>, own: Time) -> bool {
+        let stretches = self.stretches();
+        let Some(&(owner, _)) = stretches.iter().find(|(_, span)| span.contains(&own)) else { return false };
+        stretches.iter().any(|(place, span)| {
+            let overlaps = span.start < times.end && times.start < span.end;
+            overlaps && !self.is_same_leader(*place, owner) && self.id(*place).is_some()
+        })
+    }
+
+    /// How restores tell the Leader at `place` from the others. A later ownership that nobody has claimed goes by its edge.
+    pub fn id(&self, place: usize) -> Option<LeaderId> {
+        let Ownership { leader, from, .. } = self.list[place];
+        leader.or((place > 0).then(|| LeaderId(from.0.to_be_bytes())))
+    }
+
+    /// Each Leader that takes the task over from another, in order.
+    pub(in crate::control) fn successors(&self) -> Vec<Successor> {
+        let later = self.stretches().into_iter().skip(1);
+        later.filter_map(|(place, span)| Some(Successor { id: self.id(place)?, from: span.start })).collect()
+    }
+}
+
+/// A Leader's present or next stretch of buckets, or else its last. That of a Leader which owns none ends at zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Term {
+    /// The edge before which it owns no bucket. Its earlier reports may still be waiting.
+    pub first_start: Option<Time>,
+    /// The edge from which it is to take uploads.
+    pub start: Option<Time>,
+    /// The edge from which another Leader has the task, or is to have it.
+    pub end: Option<Time>,
+}
+
+impl Founded {
+    fn hand_over(&mut self, command: HandOver) -> Result<(), Declined> {
+        let HandOver { task, token, at, drops_reports, now } = command;
+        let metadata = &self.metadata;
+        let record = metadata.tasks.get(&task).ok_or_else(|| Declined("there is no such task".into()))?;
+        Declined::unless(metadata.identity.role == Role::Helper, "only the Helper hands a task over")?;
+        Declined::unless(
+            !record.partner.has_agreement(),
+            "the task is under an agreement, whose tasks all have one Leader and one token: agree on a new task with the \
+             new Leader",
+        )?;
+        let mut tokens = metadata.tokens(Bearer::Task(task)).to_vec();
+        let mut owners = metadata.owners(task);
+        if tokens.contains(&token) {
+            return Declined::unless(
+                owners.list.last().is_some_and(|it| it.tokens == [token]),
+                "the task has that token already",
+            );
+        }
+        let from = round_up(&record.settings.task, at, now)?;
+        let replaced = owners.list.to_mut().pop_if(|it| !it.awaited.is_empty()).unwrap_or_default();
+        tokens.retain(|it| !replaced.tokens.contains(it));
+        Declined::unless(
+            tokens.len() < MAX_TOKENS,
+            "the task has too many tokens: end the earlier ones with `splitsum key rotate-peer`",
+        )?;
+        let losers = owners.stretches().into_iter().filter(|(_, span)| from < span.end && !drops_reports);
+        let awaited = losers.map(|(place, _)| owners.list[place].leader).collect::<Option<_>>();
+        let awaited = awaited.ok_or_else(|| {
+            Declined(
+                "the task's Leader is not known to run splitsum, so it cannot be asked, and any report that it takes after \
+                 the hand-over would be lost: have its operator end the task by then, and give --drop-reports"
+                    .into(),
+            )
+        })?;
+        let places = Vec::from_iter(tokens.iter().map(|&it| (it, owners.of_token(Some(it)))));
+        let mut list = owners.list.into_owned();
+        for (place, ownership) in list.iter_mut().enumerate() {
+            ownership.tokens = places.iter().filter(|it| it.1 == place).map(|it| it.0).collect();
+        }
+        list.push(Ownership { from, tokens: vec![token], leader: None, awaited, backup_version: None });
+        tokens.push(token);
+        let metadata = self.change_metadata();
+        metadata.lapsing.retain(|&(bearer, old), _| bearer != Bearer::Task(task) || tokens.contains(&old));
+        metadata.partner_of_mut(task).expect("each task has a partner").leader_tokens = tokens;
+        self.store_hand_over(task, list);
+        Ok(())
+    }
+
+    fn hear_of_end(&mut self, HearOfEnd { task, leader, end, latest }: HearOfEnd) {
+        let owners = self.metadata.owners(task);
+        if !owners.awaits(leader) {
+            return;
+        }
+        let mut list = owners.list.into_owned();
+        let Some(last) = list.last_mut().filter(|it| end <= it.from) else { return };
+        last.awaited.retain(|&it| it != leader);
+        last.from = last.from.max(edge_after(&self.metadata.tasks[&task].settings.task, latest));
+        self.store_hand_over(task, list);
+    }
+
+    fn claim_task(&mut self, ClaimTask { task, leader, token }: ClaimTask) {
+        let owners = self.metadata.owners(task);
+        let (Some(record), Some(place)) = (self.metadata.tasks.get(&task), owners.claimable(leader, token))
+        else {
+            return;
+        };
+        if self.metadata.has_moved(task) {
+            let mut list = owners.list.into_owned();
+            list[place].leader = Some(leader);
+            self.store_ownerships(task, list);
+        } else if self.metadata.partners_leader(task) != Some(leader) {
+            let partner = record.partner;
+            self.change_metadata().ownerships.leaders.insert(partner, leader);
+        }
+    }
+
+    fn note_earliest_start(&mut self, NoteEarliestStart(task, start): NoteEarliestStart) {
+        if self.metadata.tasks.contains_key(&task) && self.metadata.earliest_start(task) != start {
+            let starts = &mut self.change_metadata().ownerships.earliest_starts;
+            starts.remove(&task);
+            starts.extend(start.map(|start| (task, start)));
+        }
+    }
+
+    fn note_held_edge(&mut self, NoteHeldEdge(task, edge): NoteHeldEdge) {
+        if self.metadata.tasks.contains_key(&task) && self.metadata.held_edge(task) != Some(edge) {
+            self.change_metadata().ownerships.held_edges.insert(task, edge);
+        }
+    }
+
+    fn hear_of_departure(&mut self, HearOfDeparture { task, leader, at }: HearOfDeparture) {
+        let owners = self.metadata.owners(task);
+        if owners.may_reach_back(leader, at) {
+            let mut list = owners.list.into_owned();
+            let last = list.last_mut().expect("there is always one");
+            (last.from, last.awaited) = (at, Vec::new());
+            self.store_hand_over(task, list);
+        }
+    }
+
+    /// Stores a `list` whose last ownership has changed, so that a backup must hold it.
+    fn store_hand_over(&mut self, task: TaskKey, mut list: Vec<Ownership>) {
+        let version = self.change_metadata().version;
+        if let Some(last) = list.last_mut().filter(|_| self.metadata.backups.are_in_use) {
+            (last.backup_version, self.backups_outdated_at) = (Some(version), version);
+        }
+        self.store_ownerships(task, list);
+    }
+
+    fn store_ownerships(&mut self, task: TaskKey, list: Vec<Ownership>) {
+        self.forget_move_of_v7(task);
+        self.change_metadata().ownerships.moved.insert(task, list);
+        self.change_task(task).handshake.successor = self.metadata.owners(task).successors().pop();
+    }
+}

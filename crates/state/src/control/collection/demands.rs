@@ -1,0 +1,70 @@
+//! Which full batches a collector is known to want now.
+//!
+//! A job outlives its collector, and any one request may reach control long after its sender has gone. So it takes two to
+//! seal a batch: a request that finds it full, and then a poll that began after that had been recorded.
+
+use std::collections::BTreeMap;
+
+use dap::{Interval, JobId};
+use serde::{Deserialize, Serialize};
+
+use crate::control::{Founded, Progress, ReadProgress};
+use crate::{TaskKey, message::requests};
+
+requests! {
+    since V6;
+    Command NoteDemand => ();
+    Query IsDemanded => bool;
+    Query ReadDemands => Demands;
+}
+
+handlers! {
+    note_demand,
+}
+
+/// The pending intervals that a request has found full, each with the latest poll that has confirmed it.
+pub type Demands = BTreeMap<(TaskKey, Interval), Option<Confirmation>>;
+
+/// A poll's place in control's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Confirmation(u64);
+
+/// Records that a request has found a waiting job's batch due, and at its minimum size.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NoteDemand {
+    /// The task that the job collects from.
+    pub task: TaskKey,
+    /// The collection job's ID.
+    pub job: JobId,
+    /// Whether the request is a poll, and the batch was [demanded](IsDemanded) already when it began.
+    pub confirms: bool,
+}
+
+/// Asks whether a request has found a pending interval full.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct IsDemanded(pub TaskKey, pub Interval);
+
+/// Asks for every task's demands.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadDemands;
+
+impl Founded {
+    fn note_demand(&mut self, NoteDemand { task, job, confirms }: NoteDemand) {
+        let Some((interval, Ok(Progress::Waiting))) = self.progress(ReadProgress { task, job }) else {
+            return;
+        };
+        // Those that are no longer pending are cleared out once they are the greater part.
+        if self.demands.len() >= 2 * self.batches.pending.len() {
+            self.demands.retain(|key, _| self.batches.pending.contains(key));
+        }
+        let confirmation = confirms.then_some(Confirmation(self.index));
+        self.demands
+            .entry((task, interval))
+            .and_modify(|latest| *latest = confirmation.or(*latest))
+            .or_default();
+    }
+
+    pub(in crate::control) fn is_demanded(&self, IsDemanded(task, interval): IsDemanded) -> bool {
+        self.demands.contains_key(&(task, interval))
+    }
+}

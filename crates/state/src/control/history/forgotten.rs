@@ -1,0 +1,89 @@
+//! Tasks that are added after a [loss](super::losses), and that control may therefore have had before.
+//!
+//! The reports of such a task's earlier buckets are gone, and nothing else would say so: those buckets would look empty. So they
+//! are marked as lost from the start, and the mark is lifted only if a splitsum partner shows that the task is new. The Leader
+//! also takes over its Helper's mark, since collectors ask only the Leader. A mark deletes nothing.
+
+use dap::{Bucket, Interval, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::control::{Founded, TaskSettings};
+use crate::{TaskKey, message::requests};
+
+requests! {
+    since V6;
+    Command HearOfPast => ();
+}
+
+handlers! {
+    hear_of_past,
+}
+
+/// A span of cluster time that holds every moment at which control may have added a task that it has since forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blank {
+    /// Its start.
+    pub from: Time,
+    /// Its end.
+    pub to: Time,
+}
+
+/// What is known of a task from before control added it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Past {
+    /// Control added it at this time or later.
+    pub added_at: Time,
+    /// When control may have had it before, and the buckets that it has then lost.
+    pub forgotten: Option<(Blank, Interval)>,
+    /// On the Leader, the buckets of which the Helper says so.
+    pub forgotten_by_helper: Option<Interval>,
+}
+
+/// Takes in what a task's partner has said under its MAC.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HearOfPast {
+    /// The task.
+    pub task: TaskKey,
+    /// This cluster cannot have had it before.
+    pub is_new: bool,
+    /// See [`Past::forgotten_by_helper`].
+    pub forgotten_by_helper: Option<Interval>,
+}
+
+impl Past {
+    /// Whether either operator may have forgotten reports of `bucket` along with the task.
+    pub fn has_lost(&self, bucket: Bucket) -> bool {
+        [self.lost(), self.forgotten_by_helper].into_iter().flatten().any(|it| it.contains(bucket))
+    }
+
+    /// The buckets that this cluster may have forgotten.
+    pub fn lost(&self) -> Option<Interval> {
+        self.forgotten.map(|(_, lost)| lost)
+    }
+
+    /// Whether both operators may have had the task, and forgotten it. Their clocks may differ a little.
+    pub fn may_share(&self, partners: Blank) -> bool {
+        let precedes = |first: Blank, second: Blank| first.to.plus(TaskSettings::MAX_LEAD_SECS) < second.from;
+        self.forgotten.is_some_and(|(own, _)| !precedes(own, partners) && !precedes(partners, own))
+    }
+
+    /// Whether this Helper first had the task after the Leader's blank. Its clock is at most `lead_secs` ahead of the Leader's.
+    pub fn begins_after(&self, leaders: Blank, lead_secs: u64) -> bool {
+        self.added_at.minus(lead_secs) > leaders.to && !self.may_share(leaders)
+    }
+
+    /// What it is once control has heard this.
+    pub fn after(self, heard: &HearOfPast) -> Self {
+        let forgotten = self.forgotten.filter(|_| !heard.is_new);
+        Self { forgotten, forgotten_by_helper: heard.forgotten_by_helper, ..self }
+    }
+}
+
+impl Founded {
+    fn hear_of_past(&mut self, heard: HearOfPast) {
+        self.change_handshake(heard.task, |it| it.restores.past = it.restores.past.after(&heard));
+        if let Some(lost) = heard.forgotten_by_helper {
+            self.batches.dissolve_where(heard.task, |interval| lost.contains(interval.start));
+        }
+    }
+}

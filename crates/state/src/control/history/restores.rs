@@ -1,0 +1,261 @@
+//! What control does about its [`Timeline`]: it keeps it, remembers its partners', and stops the tasks of a partner that
+//! shows that the cluster has been restored from a copy. Since a partner may lie, the others stop only once the operator
+//! has confirmed that.
+
+use std::collections::BTreeMap;
+
+use dap::Time;
+use serde::{Deserialize, Serialize};
+
+use super::timeline::{Recollection, Testimony, Timeline};
+use crate::control::{Founded, PartnerKey, TaskSettings};
+use crate::{Capability, GroupId, TaskKey, message::requests};
+
+requests! {
+    since V6;
+    Command BeginEpoch => ();
+    Command HearTestimony => ();
+    Command AcceptRestore => ();
+    Query ReadTimeline => (Timeline, Recollection);
+}
+
+requests! {
+    since V7;
+    Command AcceptRestoreOf => ();
+}
+
+handlers! {
+    begin_epoch,
+    hear_testimony,
+    accept_restore,
+    accept_restore_of,
+}
+
+/// It changes each minute, so it is no part of the metadata.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Timelines {
+    pub(in crate::control) own: Timeline,
+    partners: BTreeMap<PartnerKey, Recollection>,
+    /// How often each lane and shard is known to have been [recovered](super::recoveries).
+    pub(in crate::control) recoveries: BTreeMap<GroupId, u16>,
+}
+
+impl Timelines {
+    pub(in crate::control) fn forget(&mut self, partner: PartnerKey) {
+        self.partners.remove(&partner);
+    }
+
+    /// Whether the partner has given its testimony, which only a splitsum at format 6 or later does.
+    pub(super) fn has_heard(&self, partner: PartnerKey) -> bool {
+        self.partners.contains_key(&partner)
+    }
+}
+
+/// An old copy that a partner has exposed, and that the cluster has gone on from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ExposedCopy {
+    noticed_at: Time,
+    /// The cluster's [epochs](Timeline::epochs) when it went on. A copy that is put back later has more, or lacks this record.
+    epochs: u64,
+    /// The tasks after this one were added in the knowledge of the loss.
+    last_task: Option<TaskKey>,
+}
+
+impl ExposedCopy {
+    /// Whether it may be a later copy than the one for which a partner's tasks have been stopped.
+    fn is_news_after(&self, known: Option<&Self>) -> bool {
+        known.is_none_or(|known| known.epochs < self.epochs)
+    }
+}
+
+/// Begins an epoch. Each leader of control does so before it moves the watermark.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BeginEpoch {
+    /// The ID by which partners know this cluster.
+    pub cluster: [u8; 8],
+    /// The epoch's ID, which is random.
+    pub id: [u8; 8],
+}
+
+/// Takes in what a partner has said under its MAC.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HearTestimony {
+    /// Who said it.
+    pub partner: PartnerKey,
+    /// What it said.
+    pub testimony: Testimony,
+    /// The latest that cluster time may be.
+    pub now: Time,
+}
+
+/// Lets the tasks go on that were stopped because the cluster had been restored, or a group [recovered](crate::control::NoteRecoveries).
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AcceptRestore {
+    /// Whose tasks.
+    pub partners: Vec<PartnerKey>,
+    /// Whether every bucket expires that may have lost a report, or a result.
+    pub expires: bool,
+}
+
+/// Like [`AcceptRestore`], for one task. Its partner's other tasks stay stopped.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AcceptRestoreOf {
+    /// The task.
+    pub task: TaskKey,
+    /// See [`AcceptRestore::expires`].
+    pub expires: bool,
+}
+
+/// Asks for the cluster's timeline, and what it remembers of a partner.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadTimeline(pub PartnerKey);
+
+impl Founded {
+    pub(in crate::control) fn timeline(
+        &self,
+        ReadTimeline(partner): ReadTimeline,
+    ) -> (Timeline, Recollection) {
+        let mut own = self.timelines.own.clone();
+        if self.metadata.format.has(Capability::EarlyEpochs) {
+            own.note_lanes(self.metadata.placement.lanes().count());
+        }
+        own.era = (self.metadata.restored_at(), self.metadata.era());
+        (own, self.timelines.partners.get(&partner).cloned().unwrap_or_default())
+    }
+
+    fn begin_epoch(&mut self, BeginEpoch { cluster, id }: BeginEpoch) {
+        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&mut self.early_epochs);
+        if early.is_some() {
+            // Partners may have been told as much of the epoch that ends.
+            self.timelines.own.note_lanes(self.metadata.placement.lanes().count());
+        }
+        self.timelines.own.begin_epoch(cluster, id, early);
+    }
+
+    fn hear_testimony(&mut self, HearTestimony { partner, testimony, now }: HearTestimony) {
+        let Some(known) = self.metadata.partners.get(&partner).map(|it| it.showed_restore_at) else { return };
+        let (own, mut recollection) = self.timeline(ReadTimeline(partner));
+        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&self.early_epochs);
+        recollection.hear(&own, early, &testimony, 1);
+        if recollection.shows_loss() && known.is_none() {
+            self.change_metadata().partners.get_mut(&partner).expect("it was just found").showed_restore_at =
+                Some(now);
+            self.await_time_of(partner);
+        }
+        self.timelines.partners.insert(partner, recollection);
+    }
+
+    fn accept_restore(&mut self, AcceptRestore { partners, expires }: AcceptRestore) {
+        self.outrun_copy(&partners);
+        let mut confirmed = None;
+        for partner in partners {
+            let shown_at = self.give_up_loss(partner);
+            for task in self.tasks_of(partner) {
+                confirmed = self.let_go_on(task, shown_at, expires).or(confirmed);
+            }
+        }
+        confirmed.inspect(|&copy| self.stop_all_others(copy));
+    }
+
+    fn accept_restore_of(&mut self, AcceptRestoreOf { task, expires }: AcceptRestoreOf) {
+        if let Some(partner) = self.metadata.tasks.get(&task).map(|record| record.partner) {
+            self.outrun_copy(&[partner]);
+            if let Some(shown_at) = self.give_up_loss(partner) {
+                self.tasks_of(partner).into_iter().for_each(|task| self.stop_for_copy(task, shown_at));
+            }
+            self.let_go_on(task, None, expires).inspect(|&copy| self.stop_all_others(copy));
+        }
+    }
+
+    /// Other groups' disks may be later copies than control's, if one of these partners has exposed that.
+    fn outrun_copy(&mut self, partners: &[PartnerKey]) {
+        let shown = partners.iter().filter_map(|key| self.metadata.partners.get(key)?.showed_restore_at);
+        if let Some(shown_at) = shown.max().filter(|_| self.metadata.format.has(Capability::LossesByTask)) {
+            self.outrun_revisions(shown_at);
+        }
+    }
+
+    /// Each old copy that the cluster has gone on from, with its last task, and any that `partner` has exposed. Each comes with
+    /// the time at which it was noticed.
+    pub(super) fn known_copies(
+        &self,
+        partner: Option<PartnerKey>,
+    ) -> impl Iterator<Item = (Option<TaskKey>, Time)> {
+        let shown =
+            partner.and_then(|key| Some((None, self.metadata.partners.get(&key)?.showed_restore_at?)));
+        let accepted = self.exposed_copies.values().map(|copy| (copy.last_task, copy.noticed_at));
+        accepted.chain(shown).filter(|_| self.metadata.format.has(Capability::LossesByTask))
+    }
+
+    fn tasks_of(&self, partner: PartnerKey) -> Vec<TaskKey> {
+        self.metadata.tasks.of_partner(partner).map(|(task, _)| task).collect()
+    }
+
+    /// Goes on from the copy that a partner has exposed, if it has, and returns when it did.
+    fn give_up_loss(&mut self, partner: PartnerKey) -> Option<Time> {
+        let record = self.change_metadata().partners.get_mut(&partner);
+        let shown_at = record?.showed_restore_at.take()?;
+        self.timelines.partners.entry(partner).and_modify(Recollection::give_up_loss);
+        if self.metadata.format.has(Capability::LossesByTask) {
+            let known = &mut self.metadata.copy_noticed_at;
+            *known = Some(shown_at).max(*known);
+            self.note_rollback();
+            let (epochs, last_task) = (self.timelines.own.epochs(), self.metadata.tasks.last_key_used());
+            self.exposed_copies.insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
+        }
+        Some(shown_at)
+    }
+
+    pub(super) fn stop_for_copy(&mut self, task: TaskKey, shown_at: Time) {
+        let noticed_at = &mut self.change_task(task).handshake.restores.recovery_noticed_at;
+        *noticed_at = Some(shown_at).max(*noticed_at);
+        let latest = noticed_at.unwrap_or(shown_at).plus(TaskSettings::MAX_LEAD_SECS);
+        self.skip_numbers(task, latest);
+    }
+
+    /// Stops a task that moves between partners, if only the new one has exposed an old copy. It will not do so again.
+    pub(in crate::control) fn stop_if_copy_was_missed(
+        &mut self,
+        task: TaskKey,
+        from: PartnerKey,
+        to: PartnerKey,
+    ) {
+        let [known, exposed] = [from, to].map(|partner| self.exposed_copies.get(&partner));
+        if let Some(&copy) = exposed.filter(|copy| Some(task) <= copy.last_task && copy.is_news_after(known))
+        {
+            self.stop_for_copy(task, copy.noticed_at);
+        }
+    }
+
+    /// An operator who drops reports for an old copy confirms it. The tasks of partners that could not tell have lost as much.
+    fn stop_all_others(&mut self, copy: ExposedCopy) {
+        let unaware = self.metadata.partners.iter().filter(|(key, partner)| {
+            partner.showed_restore_at.is_none() && copy.is_news_after(self.exposed_copies.get(key))
+        });
+        for partner in Vec::from_iter(unaware.map(|(&key, _)| key)) {
+            self.exposed_copies.insert(partner, copy);
+            self.await_time_of(partner);
+            let older = self.tasks_of(partner).into_iter().filter(|&task| Some(task) <= copy.last_task);
+            older.for_each(|task| self.stop_for_copy(task, copy.noticed_at));
+        }
+    }
+
+    /// Returns the old copy for which this has dropped reports, if any. `shown_at` is of one that has not stopped the task by
+    /// itself. Stopping it first would give its row revisions that replicas of 0.6.0 lack.
+    fn let_go_on(&mut self, task: TaskKey, shown_at: Option<Time>, expires: bool) -> Option<ExposedCopy> {
+        let noticed_at = self.change_task(task).handshake.restores.recovery_noticed_at.take();
+        let time = noticed_at.max(shown_at)?;
+        if shown_at.is_some() {
+            self.skip_numbers(task, time.plus(TaskSettings::MAX_LEAD_SECS));
+        }
+        if !expires {
+            return None;
+        }
+        match &self.metadata.tasks[&task].settings.task {
+            dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
+            dap => self.drop_before(task, dap.bucket_of(time.plus(TaskSettings::MAX_LEAD_SECS)).next()),
+        }
+        let exposed = self.exposed_copies.get(&self.metadata.tasks[&task].partner);
+        exposed.copied().filter(|copy| copy.noticed_at == time)
+    }
+}
