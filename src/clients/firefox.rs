@@ -108,7 +108,7 @@ mod tests {
             (Draft::V09, Vdaf::Histogram { length: 32, chunk_length: 6 }, "chunk_length of 5"),
             (Draft::V09, Vdaf::SumVec { length: 8, max: 255, chunk_length: 8 }, "chunk_length of 10"),
         ] {
-            assert!(define(&task(draft, vdaf)).unwrap_err().to_string().contains(cause), "{vdaf:?}");
+            assert!(define(&task(draft, vdaf.clone())).unwrap_err().to_string().contains(cause), "{vdaf:?}");
         }
     }
 }

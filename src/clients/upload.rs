@@ -93,7 +93,7 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         }
         client = client.through(relay);
     }
-    let vdaf = client.task().vdaf;
+    let vdaf = &client.task().vdaf.clone();
     let input =
         args.input.as_deref().map_or_else(|| Ok(Input::of_arguments(&args.measurements)), Input::open)?;
     let input = input.with_values(args.notation.of(client.task())?);

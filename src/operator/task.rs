@@ -222,8 +222,10 @@ fn report(
                     },
                     u8::from(task.draft).to_string(),
                     match task.options.privacy {
-                        None => VdafSpec(task.vdaf).to_string(),
-                        Some(privacy) => format!("{}, epsilon {}", VdafSpec(task.vdaf), privacy.epsilon),
+                        None => VdafSpec(task.vdaf.clone()).to_string(),
+                        Some(privacy) => {
+                            format!("{}, epsilon {}", VdafSpec(task.vdaf.clone()), privacy.epsilon)
+                        }
                     },
                     print::span(task.time_precision_secs),
                     task.min_batch_size.to_string(),
@@ -434,7 +436,7 @@ fn describe(
     let lines = [
         ("fingerprint", fingerprint.into()),
         ("id", format!("{}{caveat}", task.id)),
-        ("measurement", format!("{}, under DAP-{:02}", VdafSpec(task.vdaf), u8::from(task.draft))),
+        ("measurement", format!("{}, under DAP-{:02}", VdafSpec(task.vdaf.clone()), u8::from(task.draft))),
         ("time_precision", print::span(task.time_precision_secs)),
         ("min_batch_size", task.min_batch_size.to_string()),
         ("leader", task.leader_url.clone()),
@@ -445,13 +447,13 @@ fn describe(
     let options = [
         batch_size.map(|size| ("batch_size", size.to_string())),
         meaning.as_ref().map(|meaning| ("meaning", json!(meaning).to_string())),
-        privacy.zip(task.noise_scale()).map(|(privacy, scale)| {
+        privacy.zip(task.noise_scales()).map(|(privacy, scales)| {
             (
                 "privacy",
                 format!(
                     "epsilon {}: noise with a standard deviation of {:.1}",
                     privacy.epsilon,
-                    scale.stddev()
+                    scales[0].stddev()
                 ),
             )
         }),

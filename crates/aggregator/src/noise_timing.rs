@@ -19,7 +19,7 @@ pub(crate) fn timed<T>(draw: impl FnOnce() -> T) -> impl FnOnce() -> (Instant, T
 }
 
 /// Returns the `share` a whole number of steps after its drawing `began`, which is one unless the machine stalls.
-pub(crate) async fn hide<T>(vdaf: Vdaf, (began, share): (Instant, T)) -> T {
+pub(crate) async fn hide<T>(vdaf: &Vdaf, (began, share): (Instant, T)) -> T {
     let step = LEAST_STEP + STEP_PER_ENTRY * vdaf.vector().map_or(1, |(length, _)| length);
     sleep_until(began + step * (began.elapsed().div_duration_f64(step) as u32 + 1)).await;
     share
@@ -34,7 +34,7 @@ mod tests {
         let released_after = async |millis| {
             let (began, ()) = timed(|| ())();
             tokio::time::advance(Duration::from_millis(millis)).await;
-            hide(Vdaf::Count, (began, ())).await;
+            hide(&Vdaf::Count, (began, ())).await;
             began.elapsed()
         };
         assert_eq!(released_after(0).await, released_after(15).await);

@@ -66,7 +66,7 @@ pub(crate) async fn encrypt_share(
     let (dap, aggregation, span) = (task.dap().clone(), sums.aggregation.clone(), sums.span);
     let release = move || aggregation.share_to_release(&dap, span, &secret);
     let share = if task.dap().options.privacy.is_some() {
-        noise_timing::hide(task.dap().vdaf, core.compute(noise_timing::timed(release)).await).await
+        noise_timing::hide(&task.dap().vdaf, core.compute(noise_timing::timed(release)).await).await
     } else {
         release()
     };

@@ -213,7 +213,7 @@ pub struct Batch {
     pub count: u64,
     /// The smallest interval that holds every report.
     pub span: Interval,
-    /// One total for a count or a sum, and one for each position otherwise. With [noise](Task::noise_scale) they may be negative.
+    /// One total for a count or a sum, and one for each position otherwise. With [noise](Task::noise_scales) they may be negative.
     pub totals: Vec<i128>,
     /// The batch may lack reports that were acknowledged, because an operator has recovered or restored its cluster. The totals
     /// are still those of `count` reports. Only a splitsum Leader says so.

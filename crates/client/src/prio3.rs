@@ -3,6 +3,8 @@
 //! Each release of `prio` implements one version of the VDAF, so two are linked. [`Prio3::new`] is the only place
 //! that chooses between them.
 
+mod ping;
+
 use dap::{ConfigError, Measurement, MeasurementError, ReportId, Shape, ShareError, Task, Vdaf, VdafVersion};
 use prio::vdaf::prio3 as v18;
 use prio16::vdaf::prio3 as v08;
@@ -31,6 +33,7 @@ enum Instance {
     Multihot18(v18::Prio3MultihotCountVec),
     L1BoundSum18(v18::Prio3L1BoundSum),
     Multiproof18(Multiproof18),
+    Ping18(v18::Prio3<ping::Circuit, prio::vdaf::xof::XofTurboShake128, 32>),
 }
 
 /// The multi-proof SumVec, of which `prio` has only the parts.
@@ -57,8 +60,8 @@ impl Prio3 {
     pub(crate) fn new(task: &Task) -> Result<Self, ConfigError> {
         let shape = Shape::of_task(task)?;
         let instance = match shape.version {
-            VdafVersion::V08 => Instance::v08(task.vdaf).map_err(|error| error.to_string()),
-            VdafVersion::V18 => Instance::v18(task.vdaf).map_err(|error| error.to_string()),
+            VdafVersion::V08 => Instance::v08(&task.vdaf).map_err(|error| error.to_string()),
+            VdafVersion::V18 => Instance::v18(&shape).map_err(|error| error.to_string()),
         };
         let instance = instance.map_err(|cause| ConfigError { key: "vdaf", cause })?;
         Ok(Self { instance, task: task.clone(), context: task.vdaf_context() })
@@ -85,6 +88,7 @@ impl Prio3 {
             (L1BoundSum18(vdaf), SumVec(values)) => shard18(vdaf, context, &widen(values), id),
             (Multiproof08(vdaf), SumVec(values)) => shard08(vdaf, values, id),
             (Multiproof18(vdaf), SumVec(values)) => shard18(vdaf, context, values, id),
+            (Ping18(vdaf), Ping(_)) => shard18(vdaf, context, &measurement.digits(&self.task.vdaf)?, id),
             _ => return Err(MeasurementError::WrongType),
         })
     }
@@ -107,6 +111,7 @@ impl Prio3 {
             L1BoundSum18(vdaf) => unshard18(vdaf, shares, reports),
             Multiproof08(vdaf) => unshard08(vdaf, shares, reports).as_deref().map(widen),
             Multiproof18(vdaf) => unshard18(vdaf, shares, reports).as_deref().map(widen),
+            Ping18(vdaf) => unshard18(vdaf, shares, reports).as_deref().map(widen),
         };
         let totals = totals.ok_or(ShareError::Malformed)?;
         self.task.read_totals(&totals, count)
@@ -118,10 +123,10 @@ fn widen(values: &[u64]) -> Vec<u128> {
 }
 
 impl Instance {
-    fn v08(vdaf: Vdaf) -> Result<Self, prio16::vdaf::VdafError> {
+    fn v08(vdaf: &Vdaf) -> Result<Self, prio16::vdaf::VdafError> {
         // The limits make each maximum one less than a power of two.
         let bits = |max: u64| max.count_ones() as usize;
-        match vdaf {
+        match *vdaf {
             Vdaf::Count => v08::Prio3::new_count(AGGREGATORS).map(Self::Count08),
             Vdaf::Sum { max } => v08::Prio3::new_sum(AGGREGATORS, bits(max)).map(Self::Sum08),
             Vdaf::SumVec { length, max, chunk_length } => {
@@ -138,14 +143,15 @@ impl Instance {
                 v08::Prio3::new(AGGREGATORS, proofs, vdaf.algorithm_id(VdafVersion::V08), circuit)
                     .map(Self::Multiproof08)
             }
-            Vdaf::Multihot { .. } | Vdaf::L1BoundSum { .. } => {
+            Vdaf::Multihot { .. } | Vdaf::L1BoundSum { .. } | Vdaf::Ping { .. } => {
                 unreachable!("the limits refuse a type that VDAF-08 lacks")
             }
         }
     }
 
-    fn v18(vdaf: Vdaf) -> Result<Self, prio::vdaf::VdafError> {
-        match vdaf {
+    fn v18(shape: &Shape) -> Result<Self, prio::vdaf::VdafError> {
+        let vdaf = &shape.vdaf;
+        match *vdaf {
             Vdaf::Count => v18::Prio3::new_count(AGGREGATORS).map(Self::Count18),
             Vdaf::Sum { max } => v18::Prio3::new_sum(AGGREGATORS, max).map(Self::Sum18),
             Vdaf::SumVec { length, max, chunk_length } => {
@@ -171,6 +177,11 @@ impl Instance {
                 let circuit = prio::flp::types::SumVec::new(max, length as usize, chunk_length as usize)?;
                 v18::Prio3::new(AGGREGATORS, proofs, vdaf.algorithm_id(VdafVersion::V18), circuit)
                     .map(Self::Multiproof18)
+            }
+            Vdaf::Ping { ref layout, proofs, .. } => {
+                let circuit = ping::Circuit::new(layout, shape);
+                v18::Prio3::new(AGGREGATORS, proofs, vdaf.algorithm_id(VdafVersion::V18), circuit)
+                    .map(Self::Ping18)
             }
         }
     }

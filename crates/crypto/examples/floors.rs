@@ -60,7 +60,7 @@ fn cases() -> Vec<(String, Draft, Vdaf)> {
     });
     let all = Draft::ALL
         .into_iter()
-        .flat_map(|draft| types.iter().map(move |(name, vdaf)| (String::clone(name), draft, *vdaf)));
+        .flat_map(|draft| types.iter().map(move |(name, vdaf)| (String::clone(name), draft, vdaf.clone())));
     all.filter(|(_, draft, vdaf)| Shape::new(*draft, vdaf).is_ok()).collect()
 }
 
@@ -101,7 +101,7 @@ impl Costs {
         let joint =
             if shape.joint_rand_len > 0 { measurement + 1.0 + blocks(shape.joint_rand_len) } else { 0.0 };
         let keccak_blocks = measurement + proof + 2.0 * (joint + blocks(shape.query_rand_len()));
-        let products_for_each_element = match (shape.vdaf, shape.version) {
+        let products_for_each_element = match (&shape.vdaf, shape.version) {
             (Vdaf::Count | Vdaf::Sum { .. }, _) => 1,
             (_, VdafVersion::V08) => 2,
             (_, VdafVersion::V18) => 3,

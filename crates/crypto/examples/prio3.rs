@@ -104,7 +104,7 @@ fn row(draft: Draft, vdaf: Vdaf, measurement: &Measurement) -> Vec<String> {
     let helpers: Vec<_> = (0..count).map(|i| input(1, i, started.verifier_shares.get(i))).collect();
     let sides = [(Role::Leader, leaders), (Role::Helper, helpers)];
 
-    let stock = stock::new(draft, vdaf, context);
+    let stock = stock::new(draft, &vdaf, context);
     let verifying = sides.each_ref().map(|(role, inputs)| {
         time(1, || assert!(stock.verify(&key, *role, &inputs[0].expect("a whole report")).is_ok()))
     });

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use dap::{Field, Shape, ShareError, Task, Vdaf};
+use dap::{Field, Shape, ShareError, Task};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -55,11 +55,11 @@ impl BatchAggregation {
     }
 
     /// Turns the Leader's aggregation of [any valid report](crate::Sharder::any_valid_report) into its offset, whose share is
-    /// minus the Helper's. That report measures zero, or else a histogram's first bucket.
+    /// minus the Helper's. That report's measurement is [blank](dap::Vdaf::blank_totals).
     pub fn into_offset(mut self, task: &Task) -> Self {
-        if matches!(task.vdaf, Vdaf::Histogram { .. }) {
-            let minus_one = self.field.encode(&[self.field.modulus() - 1]);
-            self.field.add_encoded(&mut self.share[..minus_one.len()], &minus_one);
+        let minus_one = self.field.encode(&[self.field.modulus() - 1]);
+        for total in task.vdaf.blank_totals() {
+            self.field.add_encoded(&mut self.share[total * minus_one.len()..][..minus_one.len()], &minus_one);
         }
         self
     }

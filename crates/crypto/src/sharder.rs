@@ -24,7 +24,8 @@ pub enum Forgery {
     HelperUndecryptable,
     /// The Helper's ciphertext decrypts, but holds no input share.
     Undecodable,
-    /// Passes the proof check although the aggregators' joint randomness differs (promise R9). Both SumVecs have it.
+    /// Passes the proof check although the aggregators' joint randomness differs (promise R9). Both SumVecs have it, and
+    /// so has a ping that holds only counters, none of them optional.
     FalseJointRandomness,
 }
 
@@ -93,21 +94,26 @@ impl Sharder {
 
     /// Makes a valid report, whatever the task's type.
     pub fn any_valid_report(&self, id: ReportId, time: Time) -> Vec<u8> {
-        let shares = self.shard(&[(id, self.valid_digits())], false).remove(0);
+        let shares = self.shard(&[(id, self.task.vdaf.blank_digits())], false).remove(0);
         self.encrypt([((id, time), &shares)].into_iter()).remove(0)
     }
 
     /// Makes a report that the aggregators must reject, if the task's type has such a forgery.
     pub fn forge(&self, id: ReportId, time: Time, forgery: Forgery) -> Option<Vec<u8>> {
         let shape = self.prio3.shape();
-        let digits = match (forgery, shape.vdaf) {
+        let digits = match (forgery, &shape.vdaf) {
             (Forgery::OutOfRange, _) => self.invalid_digits(),
             // With every digit set, the gadget gives zero whatever the joint randomness is.
             (Forgery::FalseJointRandomness, Vdaf::SumVec { .. } | Vdaf::MultiproofSumVec { .. }) => {
                 vec![1; shape.measurement_len]
             }
+            (Forgery::FalseJointRandomness, ping @ Vdaf::Ping { .. })
+                if ping.is_open_to_false_joint_randomness() =>
+            {
+                vec![1; shape.measurement_len]
+            }
             (Forgery::FalseJointRandomness, _) => return None,
-            _ => self.valid_digits(),
+            _ => self.task.vdaf.blank_digits(),
         };
         let mut shares = self.shard(&[(id, digits)], forgery == Forgery::FalseJointRandomness).remove(0);
         match forgery {
@@ -142,14 +148,8 @@ impl Sharder {
         self.prio3.shard(&Vec::from_iter(measurements), false_part)
     }
 
-    fn valid_digits(&self) -> Vec<u8> {
-        let mut digits = vec![0; self.prio3.shape().measurement_len];
-        digits[0] = u8::from(matches!(self.task.vdaf, Vdaf::Histogram { .. }));
-        digits
-    }
-
     fn invalid_digits(&self) -> Vec<u8> {
-        let mut digits = self.valid_digits();
+        let mut digits = self.task.vdaf.blank_digits();
         let last = digits.len() - 1;
         match self.task.vdaf {
             Vdaf::Histogram { .. } => digits[last] += 1,
@@ -166,7 +166,9 @@ impl Sharder {
                 digits[last + 1 - Digits::up_to(max).len..].fill(1);
                 digits[last] = 2;
             }
-            Vdaf::Count | Vdaf::Multihot { .. } => digits[0] = 2,
+            // A second bucket, or a value for an absent counter.
+            Vdaf::Ping { ref layout, .. } if layout.parts()[0].has_sum_check() => digits[0] = 1,
+            Vdaf::Count | Vdaf::Multihot { .. } | Vdaf::Ping { .. } => digits[0] = 2,
         }
         digits
     }

@@ -7,7 +7,7 @@ use std::{fmt, num::NonZeroU32};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dialect, Task, Vdaf};
+use crate::{Dialect, Layout, PartKind, Task, Vdaf};
 
 const MILLION: u32 = 1_000_000;
 
@@ -52,15 +52,19 @@ impl fmt::Display for Epsilon {
 }
 
 /// The scale of one operator's noise, as a fraction. The chance of the noise `x` is in proportion to e^(-|x| / scale).
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoiseScale {
-    /// A million times the type's sensitivity.
+    /// A million times the sensitivity. For a ping, it is also multiplied by the sum of the weights.
     pub numerator: u128,
-    /// A million times epsilon.
+    /// A million times epsilon. For a ping, it is also multiplied by the part's weight.
     pub denominator: u128,
 }
 
 impl NoiseScale {
+    fn new(sensitivity: u128, epsilon: Epsilon) -> Self {
+        Self { numerator: sensitivity * u128::from(MILLION), denominator: epsilon.millionths.get().into() }
+    }
+
     /// The standard deviation of both operators' noise together.
     pub fn stddev(self) -> f64 {
         // Each has the variance 1 / (2 sinh²(1 / (2 scale))).
@@ -74,16 +78,14 @@ impl NoiseScale {
 }
 
 impl Task {
-    /// The scale of the noise in this task's totals, unless they are exact.
-    pub fn noise_scale(&self) -> Option<NoiseScale> {
-        let denominator = self.options.privacy?.epsilon.millionths.get().into();
-        Some(NoiseScale { numerator: self.sensitivity() * u128::from(MILLION), denominator })
-    }
-
-    /// How far all totals together can move when one measurement is replaced. The count is public, so a report's absence
-    /// needs no hiding.
-    fn sensitivity(&self) -> u128 {
-        match self.vdaf {
+    /// The scale of the noise in each of this task's totals, unless they are exact. Only a ping's differ from each other.
+    ///
+    /// They rest on how far all totals together can move when one measurement is replaced, which is the sensitivity. The count
+    /// is public, so a report's absence needs no hiding.
+    pub fn noise_scales(&self) -> Option<Vec<NoiseScale>> {
+        let epsilon = self.options.privacy?.epsilon;
+        let sensitivity = match self.vdaf {
+            Vdaf::Ping { ref layout, .. } => return Some(ping_scales(layout, epsilon)),
             Vdaf::Count => 1,
             Vdaf::Sum { max } => max.into(),
             Vdaf::L1BoundSum { max, .. } => 2 * u128::from(max),
@@ -97,6 +99,25 @@ impl Task {
             }
             Vdaf::Histogram { .. } => 2,
             Vdaf::Multihot { length, max_weight, .. } => u128::from(length).min(2 * u128::from(max_weight)),
-        }
+        };
+        let totals = self.vdaf.vector().map_or(1, |(length, _)| length as usize);
+        Some(vec![NoiseScale::new(sensitivity, epsilon); totals])
     }
+}
+
+/// Shares out epsilon among a ping's parts by their weights, and a counter's share evenly among its totals.
+fn ping_scales(layout: &Layout, epsilon: Epsilon) -> Vec<NoiseScale> {
+    let all_weights: u128 = layout.parts().iter().map(|part| u128::from(part.noise_weight)).sum();
+    let mut scales = Vec::with_capacity(layout.totals());
+    for part in layout.parts() {
+        let scale = |sensitivity: u128| {
+            let NoiseScale { numerator, denominator } = NoiseScale::new(sensitivity * all_weights, epsilon);
+            NoiseScale { numerator, denominator: denominator * u128::from(part.noise_weight) }
+        };
+        scales.extend(part.maxima().map(|max| match part.kind {
+            PartKind::Histogram { .. } => scale(2),
+            PartKind::Counter { .. } => scale(u128::from(max) * part.totals() as u128),
+        }));
+    }
+    scales
 }

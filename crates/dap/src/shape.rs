@@ -2,10 +2,10 @@
 //!
 //! Clients, aggregators and collectors all check a task here, so they agree on which tasks exist.
 
-use crate::{Draft, Field, Role, Task, Vdaf, VdafVersion, input_share_len};
+use crate::{Draft, Field, Role, Task, Vdaf, VdafVersion, input_share_len, vdaf::PING_PROOFS};
 
 /// The most entries in a vector, or buckets in a histogram.
-const MAX_LENGTH: u32 = 100_000;
+pub(crate) const MAX_LENGTH: u32 = 100_000;
 /// The largest encoded report. An aggregator holds whole reports in memory, and in one entry of its log.
 const MAX_REPORT_BYTES: usize = 4_000_000;
 /// The tag of every AEAD in HPKE.
@@ -39,7 +39,7 @@ pub fn verify_key_len(draft: Draft, vdaf: &Vdaf) -> usize {
 /// A Prio3 type that is within the limits, with the sizes of its shares and proofs.
 ///
 /// Lengths count field elements, unless they say bytes. Those of proofs, verifiers and randomness are for one proof.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Shape {
     /// The task's draft of DAP.
     pub draft: Draft,
@@ -65,6 +65,8 @@ pub struct Shape {
     pub points: usize,
     /// The length of the joint randomness, which is derived from both shares. Zero if the type needs none.
     pub joint_rand_len: usize,
+    /// How many values the validity circuit gives, each of which must be zero.
+    pub checks: usize,
 }
 
 impl Shape {
@@ -86,19 +88,31 @@ impl Shape {
             (Vdaf::Histogram { .. }, VdafVersion::V08) => 2,
             (_, VdafVersion::V08) => 1,
         };
+        let checks = match vdaf {
+            Vdaf::Count | Vdaf::SumVec { .. } | Vdaf::MultiproofSumVec { .. } => 1,
+            Vdaf::Sum { .. } => calls,
+            Vdaf::Histogram { .. } | Vdaf::Multihot { .. } | Vdaf::L1BoundSum { .. } => 2,
+            Vdaf::Ping { layout, .. } => {
+                1 + layout.parts().iter().filter(|part| part.has_sum_check()).count()
+            }
+        };
         let shape = Self {
             draft,
             version,
-            vdaf: *vdaf,
+            vdaf: vdaf.clone(),
             field: Field::of(draft, vdaf),
             seed_bytes: verify_key_len(draft, vdaf),
-            proofs: if let Vdaf::MultiproofSumVec { proofs, .. } = *vdaf { proofs.into() } else { 1 },
+            proofs: match *vdaf {
+                Vdaf::MultiproofSumVec { proofs, .. } | Vdaf::Ping { proofs, .. } => proofs.into(),
+                _ => 1,
+            },
             measurement_len,
             output_len,
             wires,
             calls,
             points: (calls + 1).next_power_of_two(),
             joint_rand_len,
+            checks,
         };
         let bytes = shape.report_bytes();
         let cause = format!(
@@ -129,9 +143,8 @@ impl Shape {
     /// The test point. VDAF-18 draws a weight for each of the circuit's checks before it, if there are several.
     #[inline]
     pub fn query_rand_len(&self) -> usize {
-        1 + match (self.version, self.vdaf) {
-            (VdafVersion::V18, Vdaf::Sum { max: 2.. }) => self.calls,
-            (VdafVersion::V18, Vdaf::Histogram { .. } | Vdaf::Multihot { .. } | Vdaf::L1BoundSum { .. }) => 2,
+        1 + match (self.version, self.checks) {
+            (VdafVersion::V18, 2..) => self.checks,
             (VdafVersion::V08 | VdafVersion::V18, _) => 0,
         }
     }
@@ -224,10 +237,16 @@ fn check_parameters(draft: Draft, vdaf: &Vdaf) -> Result<(), ConfigError> {
             VdafVersion::V18 => {}
         }
     }
-    match (*vdaf, version) {
+    match (vdaf, version) {
         // With one proof in so small a field, a client could search for an invalid report that passes.
-        (Vdaf::MultiproofSumVec { proofs, .. }, _) => {
+        (&Vdaf::MultiproofSumVec { proofs, .. }, _) => {
             require(proofs >= 2, "vdaf.proofs", "must be at least 2".into())
+        }
+        (Vdaf::Ping { .. }, VdafVersion::V08) => {
+            require(false, "dap", "DAP-09 has no pings; use DAP-18".into())
+        }
+        (&Vdaf::Ping { proofs, .. }, VdafVersion::V18) => {
+            require(proofs >= PING_PROOFS, "vdaf.proofs", format!("must be at least {PING_PROOFS}"))
         }
         (Vdaf::L1BoundSum { .. }, VdafVersion::V08) => {
             require(false, "vdaf.type", "DAP-09 has no l1-bound-sum type; use DAP-18".into())
@@ -235,7 +254,7 @@ fn check_parameters(draft: Draft, vdaf: &Vdaf) -> Result<(), ConfigError> {
         (Vdaf::Multihot { .. }, VdafVersion::V08) => {
             require(false, "vdaf.type", "DAP-09 has no multihot type; use DAP-18".into())
         }
-        (Vdaf::Multihot { length, max_weight, .. }, VdafVersion::V18) => {
+        (&Vdaf::Multihot { length, max_weight, .. }, VdafVersion::V18) => {
             let cause = format!("must be from 1 to the length, {length}, not {max_weight}");
             require((1..=length.into()).contains(&max_weight), "vdaf.max_weight", cause)
         }

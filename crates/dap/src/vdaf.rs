@@ -7,10 +7,13 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Draft, VdafVersion};
+use crate::{Draft, Layout, Part, PartKind, Reading, VdafVersion, codec::Writer};
+
+/// The fewest proofs that a ping has. Prio3 needs three for a circuit that takes joint randomness in `Field64`.
+pub(crate) const PING_PROOFS: u8 = 3;
 
 /// A Prio3 type with its parameters.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Vdaf {
     /// Counts the clients that say yes.
@@ -66,10 +69,24 @@ pub enum Vdaf {
         /// How many independent proofs a report has.
         proofs: u8,
     },
+    /// Adds up many histograms and counters, all of which are in each report. It is splitsum's own type, and VDAF-08 lacks it.
+    Ping {
+        /// The histograms and counters.
+        layout: Layout,
+        /// How many elements one call of the proof's gadget checks. It changes only the size of the proof.
+        chunk_length: u32,
+        /// How many independent proofs a report has: at least three.
+        proofs: u8,
+    },
 }
 
 impl Vdaf {
-    /// The length and chunk length of a vector type.
+    /// The ping with this layout that takes the fewest bytes.
+    pub fn ping(layout: Layout) -> Self {
+        Self::Ping { chunk_length: layout.chunk_length(), layout, proofs: PING_PROOFS }
+    }
+
+    /// The number of totals and the chunk length of a vector type.
     pub fn vector(&self) -> Option<(u32, u32)> {
         match *self {
             Self::Count | Self::Sum { .. } => None,
@@ -78,13 +95,14 @@ impl Vdaf {
             | Self::Multihot { length, chunk_length, .. }
             | Self::L1BoundSum { length, chunk_length, .. }
             | Self::MultiproofSumVec { length, chunk_length, .. } => Some((length, chunk_length)),
+            Self::Ping { ref layout, chunk_length, .. } => Some((layout.totals() as u32, chunk_length)),
         }
     }
 
-    /// The largest value of an entry, if the entries are integers and not flags.
+    /// The largest value of an entry, if the entries are integers and not flags. A ping's parts have their own.
     pub fn max(&self) -> Option<u64> {
         match *self {
-            Self::Count | Self::Histogram { .. } | Self::Multihot { .. } => None,
+            Self::Count | Self::Histogram { .. } | Self::Multihot { .. } | Self::Ping { .. } => None,
             Self::Sum { max }
             | Self::SumVec { max, .. }
             | Self::L1BoundSum { max, .. }
@@ -106,6 +124,7 @@ impl Vdaf {
             Self::Multihot { .. } => 5,
             Self::L1BoundSum { .. } => 7,
             Self::MultiproofSumVec { .. } => 0xffff_1003,
+            Self::Ping { .. } => 0xffff_5301,
         }
     }
 
@@ -120,6 +139,32 @@ impl Vdaf {
             Self::L1BoundSum { length, max, .. } => (length as usize + 1) * Digits::up_to(max).len,
             Self::Histogram { length, .. } => length as usize,
             Self::Multihot { length, max_weight, .. } => length as usize + Digits::up_to(max_weight).len,
+            Self::Ping { ref layout, .. } => layout.digits(),
+        }
+    }
+
+    /// The digits of the simplest valid measurement: zero, a histogram's first bucket, or a ping in which all is absent.
+    pub fn blank_digits(&self) -> Vec<u8> {
+        if let Self::Ping { layout, .. } = self {
+            return layout.encode_readings(&vec![Reading::Absent; layout.parts().len()]);
+        }
+        let mut digits = vec![0; self.measurement_len()];
+        digits[0] = u8::from(matches!(self, Self::Histogram { .. }));
+        digits
+    }
+
+    /// The totals to which the [blank measurement](Self::blank_digits) adds one. It adds nothing to the others.
+    pub fn blank_totals(&self) -> Vec<usize> {
+        match self {
+            Self::Histogram { .. } => vec![0],
+            Self::Ping { layout, .. } => {
+                let numbers = Vec::from_iter(0..layout.totals());
+                let histograms = layout
+                    .split(&numbers)
+                    .filter(|(part, _)| matches!(part.kind, PartKind::Histogram { .. }));
+                histograms.filter_map(|(_, numbers)| numbers.last().copied()).collect()
+            }
+            _ => Vec::new(),
         }
     }
 
@@ -131,6 +176,8 @@ impl Vdaf {
             Self::SumVec { .. } | Self::MultiproofSumVec { .. } => true,
             Self::Histogram { length, .. } | Self::L1BoundSum { length, .. } => length == 1,
             Self::Multihot { length, max_weight, .. } => max_weight == u64::from(length),
+            // A histogram has a bucket that is not set, and an optional counter has no slack left for a full value.
+            Self::Ping { ref layout, .. } => !layout.parts().iter().any(Part::has_sum_check),
         }
     }
 
@@ -150,6 +197,13 @@ impl Vdaf {
             }
             Self::MultiproofSumVec { length, max, chunk_length, proofs } => {
                 [Self::SumVec { length, max, chunk_length }.encode(), vec![proofs]].concat()
+            }
+            Self::Ping { ref layout, chunk_length, proofs } => {
+                let mut out = Vec::new();
+                out.put_opaque16(&layout.encode());
+                out.extend(chunk_length.to_be_bytes());
+                out.push(proofs);
+                out
             }
         }
     }
@@ -171,9 +225,8 @@ impl Field {
     /// The field in which `draft` computes this type.
     pub fn of(draft: Draft, vdaf: &Vdaf) -> Self {
         match (vdaf, draft.rules().vdaf) {
-            (Vdaf::Count | Vdaf::MultiproofSumVec { .. }, _) | (Vdaf::Sum { .. }, VdafVersion::V18) => {
-                Self::F64
-            }
+            (Vdaf::Count | Vdaf::MultiproofSumVec { .. } | Vdaf::Ping { .. }, _)
+            | (Vdaf::Sum { .. }, VdafVersion::V18) => Self::F64,
             (_, VdafVersion::V08 | VdafVersion::V18) => Self::F128,
         }
     }
@@ -240,6 +293,8 @@ pub enum Measurement {
     Histogram(usize),
     /// As many flags as the task's `length`, of which at most `max_weight` are set.
     Multihot(Vec<bool>),
+    /// One reading for each part of the task's layout.
+    Ping(Vec<Reading>),
 }
 
 /// A measurement that does not fit its task. The message never holds the measurement.
@@ -270,16 +325,22 @@ pub enum MeasurementError {
     TooManySet(u64),
 }
 
+impl MeasurementError {
+    pub(crate) fn unless_sized(found: usize, expected: u32) -> Result<(), Self> {
+        if found == expected as usize { Ok(()) } else { Err(Self::WrongLength { found, expected }) }
+    }
+}
+
 impl Measurement {
     /// Checks that this is a valid measurement of the type.
     pub fn check(&self, vdaf: &Vdaf) -> Result<(), MeasurementError> {
         use MeasurementError::*;
         let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
-        let sized = |found, expected| require(found == expected as usize, WrongLength { found, expected });
-        match (self, *vdaf) {
+        let sized = MeasurementError::unless_sized;
+        match (self, vdaf) {
             (Self::Count(_), Vdaf::Count) => Ok(()),
-            (Self::Sum(value), Vdaf::Sum { max }) => require(*value <= max, AboveMax(max)),
-            (Self::SumVec(values), Vdaf::L1BoundSum { length, max, .. }) => {
+            (Self::Sum(value), &Vdaf::Sum { max }) => require(*value <= max, AboveMax(max)),
+            (Self::SumVec(values), &Vdaf::L1BoundSum { length, max, .. }) => {
                 sized(values.len(), length)?;
                 require(
                     values.iter().map(|&value| u128::from(value)).sum::<u128>() <= max.into(),
@@ -288,18 +349,19 @@ impl Measurement {
             }
             (
                 Self::SumVec(values),
-                Vdaf::SumVec { length, max, .. } | Vdaf::MultiproofSumVec { length, max, .. },
+                &Vdaf::SumVec { length, max, .. } | &Vdaf::MultiproofSumVec { length, max, .. },
             ) => {
                 sized(values.len(), length)?;
                 require(values.iter().all(|&value| value <= max), AboveMax(max))
             }
-            (Self::Histogram(bucket), Vdaf::Histogram { length, .. }) => {
+            (Self::Histogram(bucket), &Vdaf::Histogram { length, .. }) => {
                 require(*bucket < length as usize, NoSuchBucket(length.saturating_sub(1)))
             }
-            (Self::Multihot(flags), Vdaf::Multihot { length, max_weight, .. }) => {
+            (Self::Multihot(flags), &Vdaf::Multihot { length, max_weight, .. }) => {
                 sized(flags.len(), length)?;
                 require(weight(flags) <= max_weight, TooManySet(max_weight))
             }
+            (Self::Ping(readings), Vdaf::Ping { layout, .. }) => layout.check_readings(readings),
             _ => Err(WrongType),
         }
     }
@@ -307,23 +369,24 @@ impl Measurement {
     /// The encoded measurement, whose elements are all 0 or 1.
     pub fn digits(&self, vdaf: &Vdaf) -> Result<Vec<u8>, MeasurementError> {
         self.check(vdaf)?;
-        Ok(match (self, *vdaf) {
+        Ok(match (self, vdaf) {
             (Self::Count(flag), _) => vec![u8::from(*flag)],
-            (Self::Sum(value), Vdaf::Sum { max }) => Digits::up_to(max).encode(*value).collect(),
-            (Self::SumVec(values), Vdaf::L1BoundSum { max, .. }) => {
+            (Self::Sum(value), &Vdaf::Sum { max }) => Digits::up_to(max).encode(*value).collect(),
+            (Self::SumVec(values), &Vdaf::L1BoundSum { max, .. }) => {
                 let with_sum = values.iter().copied().chain([values.iter().sum()]);
                 with_sum.flat_map(|value| Digits::up_to(max).encode(value)).collect()
             }
-            (Self::SumVec(values), Vdaf::SumVec { max, .. } | Vdaf::MultiproofSumVec { max, .. }) => {
+            (Self::SumVec(values), &Vdaf::SumVec { max, .. } | &Vdaf::MultiproofSumVec { max, .. }) => {
                 values.iter().flat_map(|&value| Digits::up_to(max).encode(value)).collect()
             }
-            (Self::Histogram(bucket), Vdaf::Histogram { length, .. }) => {
+            (Self::Histogram(bucket), &Vdaf::Histogram { length, .. }) => {
                 (0..length as usize).map(|i| u8::from(i == *bucket)).collect()
             }
-            (Self::Multihot(flags), Vdaf::Multihot { max_weight, .. }) => {
+            (Self::Multihot(flags), &Vdaf::Multihot { max_weight, .. }) => {
                 let claimed = Digits::up_to(max_weight).encode(weight(flags));
                 flags.iter().map(|&flag| u8::from(flag)).chain(claimed).collect()
             }
+            (Self::Ping(readings), Vdaf::Ping { layout, .. }) => layout.encode_readings(readings),
             _ => unreachable!("the check matched the type"),
         })
     }

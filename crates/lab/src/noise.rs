@@ -23,7 +23,7 @@ pub struct Noise {
 impl Noise {
     /// It is `None` if the task's totals are exact.
     pub fn of(task: &Task) -> Option<Self> {
-        let scale = task.noise_scale()?;
+        let scale = task.noise_scales()?[0];
         let reach = REACH_SCALES * scale.numerator as f64 / scale.denominator as f64;
         Some(Self { stddev: scale.stddev(), reach: reach.ceil() as u128 })
     }

@@ -10,7 +10,7 @@ use client::{
     follow::{Entry, Gap},
     metric::{Cell, Group, Metric, Percent, Quantile, Range, Row},
 };
-use dap::{Bucket, Interval, NoiseScale, Task, Vdaf};
+use dap::{Bucket, Interval, Task, Vdaf};
 use indicatif::HumanCount;
 
 use crate::print;
@@ -193,7 +193,7 @@ impl<'a> Printer<'a> {
         if self.fields == Fields::All && !task.is_leader_selected() && batch.span != query {
             writeln!(out, "They are all from {}.", edges(task, batch.span).join(" to "))?;
         }
-        if let Some(stddev) = task.noise_scale().map(NoiseScale::stddev) {
+        if let Some(stddev) = task.noise_scales().map(|scales| scales[0].stddev()) {
             writeln!(out, "Each total has noise, with a standard deviation of {stddev:.1}.")?;
         }
         if task.options.meaning.is_none() {

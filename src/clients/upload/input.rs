@@ -91,7 +91,7 @@ impl Input {
     }
 
     /// Checks the first measurements on the `selected` lines, up to `most`, and hashes them.
-    pub(super) fn digest(&self, vdaf: Vdaf, selected: &Lines, most: u64) -> Result<Digest> {
+    pub(super) fn digest(&self, vdaf: &Vdaf, selected: &Lines, most: u64) -> Result<Digest> {
         let (mut hasher, mut count, mut last_line) = (BufWriter::new(blake3::Hasher::new()), 0, 0);
         for read in self.read(vdaf, selected).take(most as usize) {
             let (line, measurement) = read?;
@@ -103,6 +103,7 @@ impl Input {
                 Measurement::Histogram(bucket) => add(bucket as u64),
                 Measurement::SumVec(values) => values.into_iter().try_for_each(add),
                 Measurement::Multihot(flags) => flags.into_iter().map(u64::from).try_for_each(add),
+                Measurement::Ping(_) => unreachable!("the parser reads no pings"),
             }?;
             (count, last_line) = (count + 1, line);
         }
@@ -112,7 +113,7 @@ impl Input {
     /// The measurements on the `selected` lines, each with its line's number, from the start of the input.
     pub(super) fn read(
         &self,
-        vdaf: Vdaf,
+        vdaf: &Vdaf,
         selected: &Lines,
     ) -> impl Iterator<Item = Result<(u64, Measurement)>> {
         let bytes: Box<dyn Read> = match &self.text {
@@ -124,7 +125,7 @@ impl Input {
             .bom_override(true)
             .build(bytes);
         let lines = split_lines(BufReader::new(decoder));
-        let mut parser = measurement::Parser::new(vdaf);
+        let mut parser = measurement::Parser::new(vdaf.clone());
         if self.values.as_ref().is_some_and(Values::has_decimal_comma) {
             parser.spare_commas();
         }
@@ -193,7 +194,7 @@ fn split_lines(text: impl BufRead) -> impl Iterator<Item = Result<String>> {
 mod tests {
     use super::*;
 
-    const COUNTERS: Vdaf = Vdaf::SumVec { length: 3, max: 255, chunk_length: 4 };
+    const COUNTERS: &Vdaf = &Vdaf::SumVec { length: 3, max: 255, chunk_length: 4 };
 
     fn read(bytes: &[u8], lines: &str) -> Result<Vec<(u64, Measurement)>> {
         let file = tempfile::NamedTempFile::new().unwrap();
@@ -229,7 +230,7 @@ mod tests {
 
     #[test]
     fn a_file_that_changes_after_its_check_gives_no_line_that_was_not_checked() {
-        let (sum, all) = (Vdaf::Sum { max: 1 << 31 }, "1-".parse().unwrap());
+        let (sum, all) = (&Vdaf::Sum { max: 1 << 31 }, "1-".parse().unwrap());
         let whole = "1234567890\n".repeat(100_000);
         let changes = [
             (&whole[..], &whole[..700_005]),
@@ -251,7 +252,7 @@ mod tests {
 
     #[test]
     fn half_a_line_of_utf_16_is_no_measurement() {
-        let (sum, all) = (Vdaf::Sum { max: 1 << 31 }, "1-".parse().unwrap());
+        let (sum, all) = (&Vdaf::Sum { max: 1 << 31 }, "1-".parse().unwrap());
         for spell in [u16::to_le_bytes, u16::to_be_bytes] {
             let whole = Vec::from_iter("\u{feff}1234\n1234\n1234\n".encode_utf16().flat_map(spell));
             // The file is cut at each byte of its second line, and the rest is written once it is open, or never.
@@ -272,7 +273,7 @@ mod tests {
     #[test]
     fn a_file_that_states_no_length_is_read_whole() {
         let (input, all) = (Input::open("/proc/self/statm".as_ref()).unwrap(), "1-".parse().unwrap());
-        let sizes = Vdaf::SumVec { length: 7, max: u64::MAX >> 1, chunk_length: 4 };
+        let sizes = &Vdaf::SumVec { length: 7, max: u64::MAX >> 1, chunk_length: 4 };
         assert_eq!(input.read(sizes, &all).map(Result::unwrap).count(), 1);
     }
 

@@ -52,7 +52,7 @@ impl Parser {
     pub(super) fn parse(&mut self, line: &str) -> Result<Option<Measurement>> {
         let values = self.values(line)?;
         let flag = |value: u64| (value <= 1).then_some(value == 1).context("expected 0 or 1");
-        let measurement = match (self.vdaf, &values[..]) {
+        let measurement = match (&self.vdaf, &values[..]) {
             (_, []) => return Ok(None),
             (Vdaf::Count, &[value]) => Measurement::Count(flag(value)?),
             (Vdaf::Sum { .. }, &[value]) => Measurement::Sum(value),

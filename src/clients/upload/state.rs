@@ -58,9 +58,9 @@ pub(super) struct Destination {
 impl State {
     /// That of a new upload of the `selected` lines, all of which it checks.
     pub(super) fn new(task: &Task, input: &Input, selected: Lines, at: (Time, String)) -> Result<Self> {
-        let digest = input.digest(task.vdaf, &selected, u64::MAX)?;
+        let digest = input.digest(&task.vdaf, &selected, u64::MAX)?;
         ensure!(digest.count > 0, "there is no measurement to upload");
-        let parameters = serde_json::to_value((task.draft, task.vdaf, task.time_precision_secs))?;
+        let parameters = serde_json::to_value((task.draft, &task.vdaf, task.time_precision_secs))?;
         Ok(Self {
             origin: Origin::fresh(at.0),
             typed_time: at.1,
@@ -119,7 +119,7 @@ impl State {
 
     /// Whether `input` has this upload's measurements, on their lines.
     pub(super) fn is_in(&self, task: &Task, input: &Input) -> bool {
-        input.digest(task.vdaf, &self.selected, self.digest.count).is_ok_and(|it| it == self.digest)
+        input.digest(&task.vdaf, &self.selected, self.digest.count).is_ok_and(|it| it == self.digest)
     }
 
     /// Tells how to send the lines of this command that none of the `earlier` uploads has, if there are any. Line numbers

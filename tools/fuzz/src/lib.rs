@@ -15,7 +15,7 @@ pub fn tasks() -> Vec<Task> {
         Vdaf::L1BoundSum { length: 2, max: 2, chunk_length: 3 },
         Vdaf::MultiproofSumVec { length: 2, max: 3, chunk_length: 3, proofs: 2 },
     ];
-    let pairs = Draft::ALL.into_iter().flat_map(|draft| vdafs.map(|vdaf| (draft, vdaf)));
+    let pairs = Draft::ALL.into_iter().flat_map(|draft| vdafs.clone().map(|vdaf| (draft, vdaf)));
     let task = |(draft, vdaf)| Task {
         id: TaskId([1; 32]),
         name: "fuzz".into(),

@@ -200,7 +200,7 @@ impl TaskSpec {
         }
         // A cluster may hold an imported task from before this limit, so it judges those itself.
         if self.agreed.is_none() {
-            check_sum_fits(self.dap, self.vdaf())?;
+            check_sum_fits(self.dap, &self.vdaf())?;
         }
         let task = self.unplaced_task();
         check_task(&task)?;
@@ -247,7 +247,7 @@ impl TaskSpec {
     /// The type that is written, or else the one that the meaning implies.
     fn vdaf(&self) -> Vdaf {
         let implied = || self.meaning().unwrap_or_default().vdaf(self.dap, crypto::default_chunk_length);
-        self.vdaf.map_or_else(implied, |VdafSpec(vdaf)| vdaf)
+        self.vdaf.clone().map_or_else(implied, |VdafSpec(vdaf)| vdaf)
     }
 
     pub(super) fn keep_results_secs(&self) -> Option<u64> {
@@ -306,18 +306,18 @@ pub(super) fn file_stem(name: &str) -> String {
 }
 
 /// Refuses a sum whose total can pass the field's modulus. Nobody could tell before its batch was closed.
-pub fn check_sum_fits(draft: Draft, vdaf: Vdaf) -> Result<()> {
+pub fn check_sum_fits(draft: Draft, vdaf: &Vdaf) -> Result<()> {
     let sums_in_64_bits = match draft.rules().vdaf {
         dap::VdafVersion::V08 => false,
         dap::VdafVersion::V18 => true,
     };
     ensure!(
-        !(sums_in_64_bits && matches!(vdaf, Vdaf::Sum { max } if max > 1 << 32)),
+        !(sums_in_64_bits && matches!(*vdaf, Vdaf::Sum { max } if max > 1 << 32)),
         "vdaf.max: above 4294967296, a DAP-18 sum can overflow its 64 bits and lose its batch; \
          use type \"sumvec\" with length = 1, which cannot"
     );
     ensure!(
-        !matches!(vdaf, Vdaf::MultiproofSumVec { max, .. } if max > 1 << 32),
+        !matches!(*vdaf, Vdaf::MultiproofSumVec { max, .. } if max > 1 << 32),
         "vdaf.max: above 4294967296, this type can overflow its 64 bits and lose its batch; use type \"sumvec\""
     );
     Ok(())
@@ -333,7 +333,7 @@ pub fn check_task(task: &Task) -> Result<()> {
 }
 
 /// A [`Vdaf`] as task files write it: `{ type = "histogram", length = 32 }`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "VdafTable", into = "VdafTable")]
 pub struct VdafSpec(pub Vdaf);
 
@@ -397,7 +397,7 @@ impl TryFrom<VdafTable> for VdafSpec {
                 return Err(format!("type {kind:?} is none of {known}"));
             }
         };
-        let unchunked = vdaf;
+        let unchunked = vdaf.clone();
         if let Vdaf::SumVec { chunk_length: slot, .. }
         | Vdaf::Histogram { chunk_length: slot, .. }
         | Vdaf::L1BoundSum { chunk_length: slot, .. }
@@ -443,6 +443,7 @@ impl From<VdafSpec> for VdafTable {
             Vdaf::Multihot { length, max_weight, chunk_length } => {
                 Self { max_weight: Some(max_weight), ..vector("multihot", length, chunk_length) }
             }
+            Vdaf::Ping { .. } => of("ping"),
         }
     }
 }
@@ -459,6 +460,7 @@ impl std::fmt::Display for VdafSpec {
             }
             Vdaf::Histogram { length, .. } => write!(f, "histogram of {length}"),
             Vdaf::Multihot { length, max_weight, .. } => write!(f, "up to {max_weight} of {length} flags"),
+            Vdaf::Ping { ref layout, .. } => write!(f, "ping of {} metrics", layout.parts().len()),
         }
     }
 }

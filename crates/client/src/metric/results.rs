@@ -2,7 +2,7 @@
 
 use std::{borrow::Cow, collections::BTreeMap, fmt};
 
-use dap::{Edge, Meaning, NoiseScale, Vdaf};
+use dap::{Edge, Meaning, Vdaf};
 use serde::Serialize;
 
 use super::Metric;
@@ -68,14 +68,14 @@ impl fmt::Display for Range {
 impl<'a> Metric<'a> {
     /// The groups of one of this task's batches.
     pub fn groups(&self, batch: &Batch) -> Vec<Group<'a>> {
+        let noise = self.task.noise_scales().map_or(0.0, |scales| scales[0].stddev());
         let groups = batch.totals.chunks(self.meaning.totals_per_group()).enumerate();
-        groups.map(|(number, totals)| self.read_group(number, totals, batch.count)).collect()
+        groups.map(|(number, totals)| self.read_group(number, totals, batch.count, noise)).collect()
     }
 
-    fn read_group(&self, number: usize, totals: &[i128], batch_count: u64) -> Group<'a> {
+    fn read_group(&self, number: usize, totals: &[i128], batch_count: u64, noise: f64) -> Group<'a> {
         let Meaning { buckets, labels, mean, rate, by, .. } = self.meaning;
-        let noise = self.task.noise_scale().map_or(0.0, NoiseScale::stddev);
-        let most = match (mean, self.task.vdaf) {
+        let most = match (mean, &self.task.vdaf) {
             (Some(mean), _) => mean.max as f64,
             (_, Vdaf::Count | Vdaf::Histogram { .. } | Vdaf::Multihot { .. }) => 1.0,
             _ => f64::INFINITY,

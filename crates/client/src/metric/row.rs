@@ -1,6 +1,6 @@
 //! A batch as the command and the packages give it to programs.
 
-use dap::{Interval, NoiseScale, Task, TaskId};
+use dap::{Interval, Task, TaskId};
 use serde::Serialize;
 
 use super::{Group, Metric, Percent, Quantile};
@@ -82,7 +82,7 @@ impl<'a> Row<'a> {
                 reports_end: task.start_of(batch.span.end).0,
                 incomplete: batch.incomplete,
             }),
-            noise_stddev: task.noise_scale().map(NoiseScale::stddev),
+            noise_stddev: task.noise_scales().map(|scales| scales[0].stddev()),
             unit: metric.and_then(|metric| metric.meaning().unit.as_deref()),
             groups: metric.iter().flat_map(|metric| metric.groups(batch)).map(with_quantiles).collect(),
         });

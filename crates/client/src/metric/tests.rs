@@ -31,7 +31,7 @@ fn sum(task: &Task, measurements: &[Measurement]) -> Batch {
             Measurement::SumVec(values) => {
                 totals.iter_mut().zip(values).for_each(|(to, &it)| *to += i128::from(it))
             }
-            Measurement::Multihot(_) => unreachable!("no meaning implies it"),
+            Measurement::Multihot(_) | Measurement::Ping(_) => unreachable!("no meaning implies it"),
         }
     }
     batch(measurements.len() as u64, totals)

@@ -39,6 +39,7 @@ enum StoredMeasurement {
     SumVec(Vec<u64>),
     Histogram(usize),
     Multihot(Vec<bool>),
+    Ping(Vec<dap::Reading>),
 }
 
 impl Item {

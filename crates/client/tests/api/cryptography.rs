@@ -7,8 +7,8 @@ use crypto::{
     hpke::{Keyring, PrivateKey},
 };
 use dap::{
-    Bucket, Ciphertext, Draft, Field, HpkeConfig, Interval, Report, ReportId, Role, Secret, Task, TaskId,
-    Time, Vdaf, collect::Collection, job::Init,
+    Bucket, Ciphertext, Draft, Field, HpkeConfig, Interval, Layout, Part, PartKind, Reading, Report,
+    ReportId, Role, Secret, Task, TaskId, Time, Vdaf, collect::Collection, job::Init,
 };
 use splitsum_client::{Client, Collector, CollectorCredential, Error, Measurement, Sharder};
 
@@ -94,6 +94,17 @@ async fn reports_of_every_type_verify_and_their_totals_decode() {
     let multihot = |length, max_weight, chunk_length| Vdaf::Multihot { length, max_weight, chunk_length };
     let multiproof = |max| Vdaf::MultiproofSumVec { length: 3, max, chunk_length: 4, proofs: 3 };
     let budget = Vdaf::L1BoundSum { length: 3, max: 10, chunk_length: 4 };
+    let parts = [
+        PartKind::Histogram { buckets: 2 },
+        PartKind::Counter { entries: 1, max: 1000, optional: false },
+        PartKind::Counter { entries: 2, max: 9, optional: true },
+    ];
+    let ping = Vdaf::ping(Layout::new(parts.map(|kind| Part { kind, noise_weight: 1 }).into()).unwrap());
+    let pings = vec![
+        Ping(vec![Reading::Bucket(1), Reading::Counts(vec![1000]), Reading::Counts(vec![9, 8])]),
+        Ping(vec![Reading::Bucket(1), Reading::Counts(vec![512]), Reading::Counts(vec![0, 0])]),
+        Ping(vec![Reading::Absent; 3]),
+    ];
     let both = &Draft::ALL[..];
     let older = &[Draft::V09][..];
     let newer = &[Draft::V18][..];
@@ -127,10 +138,12 @@ async fn reports_of_every_type_verify_and_their_totals_decode() {
         ),
         (newer, multihot(4, 4, 7), vec![Multihot(vec![true; 4])], vec![1; 4]),
         (newer, multihot(1, 1, 1), vec![Multihot(vec![true])], vec![1]),
+        (&[Draft::V18, Draft::V21], ping, pings, vec![0, 2, 1, 1512, 9, 8, 2]),
     ] {
         for &draft in drafts {
-            let found =
-                collect(draft, vdaf, measurements.len() as u64, |task| aggregate(task, &measurements));
+            let found = collect(draft, vdaf.clone(), measurements.len() as u64, |task| {
+                aggregate(task, &measurements)
+            });
             assert_eq!(found.await.as_ref(), Ok(&totals), "{draft:?} {vdaf:?}");
         }
     }
@@ -144,7 +157,7 @@ async fn shares_that_cannot_be_right_give_no_totals() {
     for (draft, vdaf, share, cause) in [
         (Draft::V18, sum(10), element(31), "cannot have"),
         (Draft::V09, Vdaf::Count, element(4), "cannot have"),
-        (Draft::V09, histogram, vec![0; 32], "cannot have"),
+        (Draft::V09, histogram.clone(), vec![0; 32], "cannot have"),
         (Draft::V18, histogram, vec![0; 32], "cannot have"),
         (Draft::V18, sum(1 << 63), element(5), "modulus"),
         (Draft::V18, sum(10), vec![0; 7], "not a vector"),
@@ -154,7 +167,7 @@ async fn shares_that_cannot_be_right_give_no_totals() {
         (Draft::V09, sum(1), vec![0xff; 16], "not a vector"),
     ] {
         let zero = vec![0; share.len()];
-        let error = collect(draft, vdaf, 3, |_| [share, zero]).await.unwrap_err();
+        let error = collect(draft, vdaf.clone(), 3, |_| [share, zero]).await.unwrap_err();
         assert!(matches!(&error, Error::Reply(text) if text.contains(cause)), "{draft:?} {vdaf:?}: {error}");
     }
 }
@@ -191,7 +204,7 @@ async fn nothing_is_sent_for_a_task_or_a_measurement_outside_the_limits() {
         (Draft::V18, Vdaf::Sum { max: 100 }, Measurement::Sum(101), "above the task's max"),
         (Draft::V18, Vdaf::Count, Measurement::Sum(1), "not of the task's type"),
     ] {
-        let client = Client::new(task(draft, vdaf, &server.url), http(), http()).unwrap();
+        let client = Client::new(task(draft, vdaf.clone(), &server.url), http(), http()).unwrap();
         let error = client.upload(&measurement).await.unwrap_err();
         assert!(matches!(&error, Error::Input(text) if text.contains(cause)), "{draft:?} {vdaf:?}: {error}");
     }

@@ -11,7 +11,7 @@ use splitsum_crypto::{
 };
 
 use crate::{
-    pair::{measurement, types},
+    pair::{counter, fifty_metrics, histogram, layout, measurement, optional, types},
     stock::{self, Accepted, Stock},
 };
 
@@ -36,12 +36,12 @@ impl Rig {
     fn new(draft: Draft, vdaf: Vdaf, context: &[u8]) -> Self {
         let backends =
             Backend::available().map(|backend| Prio3::new(draft, &vdaf, context, backend).unwrap());
-        let (key, stock) = (vec![5; verify_key_len(draft, &vdaf)], stock::new(draft, vdaf, context));
-        Self { draft, vdaf, key, stock, backends: backends.collect() }
+        let (key, stock) = (vec![5; verify_key_len(draft, &vdaf)], stock::new(draft, &vdaf, context));
+        Self { backends: backends.collect(), draft, vdaf, key, stock }
     }
 
     fn source(&self, rng: &mut StdRng) -> Source {
-        let digits = measurement(self.vdaf, rng).0.digits(&self.vdaf).unwrap();
+        let digits = measurement(&self.vdaf, rng).0.digits(&self.vdaf).unwrap();
         (rng.random(), digits, random_bytes(self.backends[0].random_len(), rng))
     }
 
@@ -169,6 +169,19 @@ fn random_vector_sum(rng: &mut StdRng) -> (Draft, Vdaf) {
     }
 }
 
+fn random_ping(rng: &mut StdRng) -> (Draft, Vdaf) {
+    let part = |rng: &mut StdRng| {
+        let all_ones = u64::from(u32::MAX) >> rng.random_range(0..32);
+        let max = if rng.random() { all_ones } else { rng.random_range(1..=all_ones) };
+        let entries = rng.random_range(1..4);
+        [histogram(rng.random_range(1..40)), counter(entries, max), optional(entries, max)]
+            [rng.random_range(0..3)]
+    };
+    let layout = layout((0..rng.random_range(1..7)).map(|_| part(rng)));
+    let vdaf = Vdaf::Ping { layout, chunk_length: rng.random_range(1..24), proofs: rng.random_range(3..5) };
+    ([Draft::V18, Draft::V21][rng.random_range(0..2)], vdaf)
+}
+
 /// Each seed picks a type, a context whose length shifts every hash input, and a batch.
 fn fuzz(random_type: fn(&mut StdRng) -> (Draft, Vdaf), seeds: std::ops::Range<u64>) {
     let mut outcomes = VerdictCounts::new();
@@ -190,10 +203,28 @@ fn random_types_and_damaged_reports_match_prio() {
 }
 
 #[test]
+fn random_pings_and_damaged_reports_match_the_reference() {
+    fuzz(random_ping, 0..150);
+}
+
+#[test]
+fn pings_of_fifty_metrics_and_of_the_most_metrics_match_the_reference() {
+    let rng = &mut StdRng::seed_from_u64(9);
+    // More sum checks than one run of products holds, and the longest sum of digits.
+    let most = Vdaf::ping(layout([histogram(1), optional(1, 2)].repeat(500)));
+    let longest = Vdaf::ping(layout([optional(500, u32::MAX.into()), histogram(10_000)]));
+    for vdaf in [fifty_metrics(counter), fifty_metrics(optional), most, longest] {
+        let rig = Rig::new(Draft::V18, vdaf, &[]);
+        rig.accept(&[rig.source(rng), rig.source(rng)]);
+    }
+}
+
+#[test]
 #[ignore = "takes about half a minute"]
 fn many_more_random_types_and_damaged_reports_match_prio() {
     fuzz(random_type, 600..20_000);
     fuzz(random_vector_sum, 150..2_000);
+    fuzz(random_ping, 150..2_000);
 }
 
 #[test]
@@ -240,7 +271,7 @@ fn the_longest_vectors_match_prio() {
 #[test]
 fn a_report_is_rejected_if_any_one_of_its_proofs_is_false() {
     let vdaf = Vdaf::MultiproofSumVec { length: 5, max: 7, chunk_length: 4, proofs: 3 };
-    let (rig, shape) = (Rig::new(Draft::V18, vdaf, &[]), dap::Shape::new(Draft::V18, &vdaf).unwrap());
+    let (rig, shape) = (Rig::new(Draft::V18, vdaf.clone(), &[]), dap::Shape::new(Draft::V18, &vdaf).unwrap());
     let sources = vec![rig.source(&mut StdRng::seed_from_u64(8)); 3];
     let mut shares = rig.shard(&sources);
     for (proof, shares) in shares.iter_mut().enumerate() {

@@ -58,12 +58,12 @@ fn a_measurement_that_does_not_fit_is_refused() {
     for (vdaf, measurement, error) in [
         (Vdaf::Count, Measurement::Sum(1), WrongType),
         (Vdaf::Sum { max: 100 }, Measurement::Sum(101), AboveMax(100)),
-        (sum_vec, Measurement::SumVec(vec![0, 101]), AboveMax(100)),
+        (sum_vec.clone(), Measurement::SumVec(vec![0, 101]), AboveMax(100)),
         (sum_vec, Measurement::SumVec(vec![0]), WrongLength { found: 1, expected: 2 }),
         (Vdaf::Histogram { length: 4, chunk_length: 2 }, Measurement::Histogram(4), NoSuchBucket(3)),
         (budget(100), Measurement::SumVec(vec![50, 51]), SumAboveMax(100)),
         (budget(u64::MAX), Measurement::SumVec(vec![u64::MAX, 1]), SumAboveMax(u64::MAX)),
-        (multihot, Measurement::Multihot(vec![true, true]), TooManySet(1)),
+        (multihot.clone(), Measurement::Multihot(vec![true, true]), TooManySet(1)),
     ] {
         let items = [(ReportId([0; 16]), TIME, measurement)];
         assert_eq!(Pair::new(Draft::V18, vdaf).sharder.reports(&items), Err(error));

@@ -58,7 +58,7 @@ fn over_10_000_batches_each_operator_s_noise_is_laplace_at_the_type_s_sensitivit
         (newer, multiproof(9), Some(Dialect::Janus09), 1.0, 45.0),
     ] {
         for &draft in drafts {
-            let mut task = noisy(pair::task(draft, vdaf), epsilon);
+            let mut task = noisy(pair::task(draft, vdaf.clone()), epsilon);
             task.options.dialect = dialect;
             let (mut alone, mut squares) = (Vec::new(), 0.0);
             for bucket in 0..BATCHES {
@@ -75,7 +75,7 @@ fn over_10_000_batches_each_operator_s_noise_is_laplace_at_the_type_s_sensitivit
                 right < MAX_DISTANCE && narrower.min(wider) > MAX_DISTANCE,
                 "{task:?}: {narrower} {right} {wider}"
             );
-            let ratio = (squares / BATCHES as f64).sqrt() / task.noise_scale().unwrap().stddev();
+            let ratio = (squares / BATCHES as f64).sqrt() / task.noise_scales().unwrap()[0].stddev();
             assert!((0.95..1.05).contains(&ratio), "{task:?}: {ratio} times the stated deviation");
         }
     }
@@ -122,10 +122,8 @@ fn every_type_s_totals_are_exact_without_privacy_and_near_the_truth_with_it() {
         };
         assert_eq!(totals(&pair.task), truth);
         let task = noisy(pair.task.clone(), 4.0);
-        let most = 30.0 * task.noise_scale().unwrap().stddev();
-        assert!(
-            totals(&task).iter().zip(&truth).all(|(total, &truth)| total.abs_diff(truth) as f64 <= most),
-            "{task:?}"
-        );
+        for ((total, truth), scale) in totals(&task).iter().zip(truth).zip(task.noise_scales().unwrap()) {
+            assert!(total.abs_diff(truth) as f64 <= 30.0 * scale.stddev(), "{task:?}");
+        }
     }
 }

@@ -1,6 +1,9 @@
 //! A client and both aggregators of one task, joined without a network.
 
-use dap::{Draft, HpkeConfig, Reason, Report, ReportId, Role, Secret, Task, TaskId, Time, Vdaf, job::Init};
+use dap::{
+    Draft, HpkeConfig, Layout, Part, PartKind, Reading, Reason, Report, ReportId, Role, Secret, Task, TaskId,
+    Time, Vdaf, job::Init,
+};
 use rand::Rng;
 use splitsum_crypto::{
     BatchAggregation, Measurement, Sharder, Verifier,
@@ -28,9 +31,38 @@ pub fn types() -> impl Iterator<Item = (Draft, Vdaf)> {
         Vdaf::SumVec { length: 3, max: 1000, chunk_length: 1 },
         Vdaf::Multihot { length: 10, max_weight: 3, chunk_length: 4 },
         Vdaf::Multihot { length: 4, max_weight: 4, chunk_length: 7 },
+        ping([histogram(3), counter(1, 1000), optional(2, 255), histogram(1), optional(1, 1)]),
+        ping([optional(3, 5), counter(2, u32::MAX.into())]),
+        ping([counter(1, 255), counter(3, 9)]),
     ];
-    let both = both.into_iter().flat_map(|vdaf| Draft::ALL.map(|draft| (draft, vdaf)));
+    let both = both.into_iter().flat_map(|vdaf| Draft::ALL.map(|draft| (draft, vdaf.clone())));
     both.chain(newer.map(|vdaf| (Draft::V18, vdaf)))
+}
+
+pub fn histogram(buckets: u32) -> PartKind {
+    PartKind::Histogram { buckets }
+}
+
+pub fn counter(entries: u32, max: u64) -> PartKind {
+    PartKind::Counter { entries, max, optional: false }
+}
+
+pub fn optional(entries: u32, max: u64) -> PartKind {
+    PartKind::Counter { entries, max, optional: true }
+}
+
+/// A layout whose parts have equal shares of epsilon.
+pub fn layout(kinds: impl IntoIterator<Item = PartKind>) -> Layout {
+    Layout::new(kinds.into_iter().map(|kind| Part { kind, noise_weight: 1 }).collect()).unwrap()
+}
+
+pub fn ping(kinds: impl IntoIterator<Item = PartKind>) -> Vdaf {
+    Vdaf::ping(layout(kinds))
+}
+
+/// Fifty metrics: 20 timings, and 30 counters of which half have labels.
+pub fn fifty_metrics(counter: fn(u32, u64) -> PartKind) -> Vdaf {
+    ping([vec![histogram(32); 20], vec![counter(1, 255); 15], vec![counter(8, 255); 15]].concat())
 }
 
 pub fn task(draft: Draft, vdaf: Vdaf) -> Task {
@@ -48,9 +80,9 @@ pub fn task(draft: Draft, vdaf: Vdaf) -> Task {
 }
 
 /// A valid measurement, often an extreme one, and what it adds to the totals.
-pub fn measurement(vdaf: Vdaf, rng: &mut impl Rng) -> (Measurement, Vec<i128>) {
+pub fn measurement(vdaf: &Vdaf, rng: &mut impl Rng) -> (Measurement, Vec<i128>) {
     let mut up_to = |max: u64| [0, max, rng.random_range(0..=max)][rng.random_range(0..3)];
-    let (measurement, adds) = match vdaf {
+    let (measurement, adds) = match *vdaf {
         Vdaf::Count => {
             let value = up_to(1);
             (Measurement::Count(value == 1), vec![value])
@@ -84,6 +116,28 @@ pub fn measurement(vdaf: Vdaf, rng: &mut impl Rng) -> (Measurement, Vec<i128>) {
             (0..up_to(max_weight)).for_each(|_| flags[rng.random_range(0..length as usize)] = true);
             (Measurement::Multihot(flags.clone()), flags.into_iter().map(u64::from).collect())
         }
+        Vdaf::Ping { ref layout, .. } => {
+            let read = |part: &Part| match (part.kind, up_to(3) > 0) {
+                (PartKind::Histogram { buckets }, _) => {
+                    let bucket = up_to(buckets.into());
+                    let reading = if bucket < u64::from(buckets) {
+                        Reading::Bucket(bucket as usize)
+                    } else {
+                        Reading::Absent
+                    };
+                    (reading, Vec::from_iter((0..=buckets.into()).map(|i| u64::from(i == bucket))))
+                }
+                (PartKind::Counter { entries, max, optional }, true) => {
+                    let counts = Vec::from_iter((0..entries).map(|_| up_to(max)));
+                    (Reading::Counts(counts.clone()), [counts, vec![1; optional.into()]].concat())
+                }
+                (PartKind::Counter { entries, optional, .. }, false) => {
+                    (Reading::Absent, vec![0; entries as usize + usize::from(optional)])
+                }
+            };
+            let (readings, adds): (_, Vec<_>) = layout.parts().iter().map(read).unzip();
+            (Measurement::Ping(readings), adds.concat())
+        }
     };
     (measurement, adds.into_iter().map(i128::from).collect())
 }
@@ -99,7 +153,7 @@ pub struct Pair {
 
 impl Pair {
     pub fn new(draft: Draft, vdaf: Vdaf) -> Self {
-        let task = task(draft, vdaf);
+        let task = task(draft, vdaf.clone());
         let private = [PrivateKey::generate(), PrivateKey::generate()];
         let configs = private.each_ref().map(|key| key.config(1));
         let verify_key = vec![9; splitsum_crypto::verify_key_len(draft, &vdaf)];
@@ -117,7 +171,7 @@ impl Pair {
     pub fn items(&self, count: usize, rng: &mut impl Rng) -> (Vec<(ReportId, Time, Measurement)>, Vec<i128>) {
         let (items, adds): (Vec<_>, Vec<_>) = (0..count)
             .map(|_| {
-                let (measurement, adds) = measurement(self.task.vdaf, rng);
+                let (measurement, adds) = measurement(&self.task.vdaf, rng);
                 ((ReportId(rng.random()), TIME, measurement), adds)
             })
             .unzip();

@@ -61,7 +61,7 @@ fn jobs_of_many_tasks_give_the_same_together_as_alone_and_after_their_keys_were_
 #[test]
 fn valid_reports_give_exact_totals() {
     for (draft, vdaf) in types() {
-        let pair = Pair::new(draft, vdaf);
+        let pair = Pair::new(draft, vdaf.clone());
         for count in [1, 19] {
             let (reports, totals) = pair.reports(count, &mut rng());
             assert!(reports.iter().all(|report| report.len() == pair.verifier.report_len()));
@@ -84,7 +84,7 @@ fn a_job_of_long_vectors_gives_exact_totals() {
 #[test]
 fn every_forgery_is_rejected_alone() {
     for (draft, vdaf) in types() {
-        let pair = Pair::new(draft, vdaf);
+        let pair = Pair::new(draft, vdaf.clone());
         let (valid, totals) = pair.reports(9, &mut rng());
         for (position, forgery) in Forgery::ALL.into_iter().enumerate() {
             let Some(forged) = pair.sharder.forge(ReportId([0; 16]), TIME, forgery) else {
@@ -104,7 +104,7 @@ fn every_forgery_is_rejected_alone() {
 #[test]
 fn an_offset_cancels_a_report_that_only_the_helper_has_counted() {
     for (draft, vdaf) in types() {
-        let pair = Pair::new(draft, vdaf);
+        let pair = Pair::new(draft, vdaf.clone());
         let (reports, totals) = pair.reports(9, &mut rng());
         let [mut leader, mut helper] = pair.run(&reports).1;
         let [ours, theirs] = pair.run(&[pair.sharder.any_valid_report(ReportId([0; 16]), TIME)]).1;
@@ -179,7 +179,7 @@ fn the_helper_rejects_false_joint_randomness_that_splits_plain_prio() {
 #[test]
 fn the_leaders_messages_do_not_depend_on_the_batch() {
     for (draft, vdaf) in types() {
-        let pair = Pair::new(draft, vdaf);
+        let pair = Pair::new(draft, vdaf.clone());
         let (reports, _) = pair.reports(11, &mut rng());
         let shares: Vec<_> = reports.iter().map(|report| pair.decode(report).share(Role::Leader)).collect();
         let together = pair.verifier.lead(&pair.keys[0], &shares);
@@ -192,7 +192,7 @@ fn the_leaders_messages_do_not_depend_on_the_batch() {
 #[test]
 fn any_change_to_a_ping_pong_message_is_rejected() {
     for (draft, vdaf) in types().filter(|(_, vdaf)| [Vdaf::Count, HISTOGRAM].contains(vdaf)) {
-        let pair = Pair::new(draft, vdaf);
+        let pair = Pair::new(draft, vdaf.clone());
         let (reports, _) = pair.reports(1, &mut rng());
         let report = pair.decode(&reports[0]);
         let leading = pair.verifier.lead(&pair.keys[0], &[report.share(Role::Leader)]);

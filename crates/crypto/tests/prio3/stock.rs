@@ -6,6 +6,9 @@ use dap::{
 };
 use splitsum_crypto::prio3::{Input, Shares, Unsharded};
 
+#[path = "stock_ping.rs"]
+mod ping;
+
 /// One aggregator's encoded results for a report that it accepts.
 #[derive(Debug, PartialEq)]
 pub struct Accepted {
@@ -22,18 +25,22 @@ pub trait Stock {
     fn shard(&self, item: &Unsharded<'_>) -> Shares;
 }
 
-pub fn new(draft: Draft, vdaf: Vdaf, context: &[u8]) -> Box<dyn Stock> {
+pub fn new(draft: Draft, vdaf: &Vdaf, context: &[u8]) -> Box<dyn Stock> {
     use prio::{flp::types as new, vdaf::prio3::Prio3 as New};
     use prio16::{flp::types as old, vdaf::prio3::Prio3 as Old};
     let bits = |max: u64| max.count_ones() as usize;
     let (length, chunk) = vdaf.vector().map_or((1, 1), |(length, chunk)| (length as usize, chunk as usize));
-    let proofs = if let Vdaf::MultiproofSumVec { proofs, .. } = vdaf { proofs } else { 1 };
+    let proofs = if let Vdaf::MultiproofSumVec { proofs, .. } | Vdaf::Ping { proofs, .. } = *vdaf {
+        proofs
+    } else {
+        1
+    };
     macro_rules! adapt {
         ($vdaf:expr, $circuit:expr) => {
             Box::new(Adapter { vdaf: $vdaf.unwrap(), circuit: $circuit, proofs, context: context.into() })
         };
     }
-    match (draft.rules().vdaf, vdaf) {
+    match (draft.rules().vdaf, vdaf.clone()) {
         (V08, Vdaf::Count) => adapt!(Old::new_count(2), old::Count::new()),
         (V08, Vdaf::Sum { max }) => {
             adapt!(Old::new_sum(2, bits(max)), old::Sum::new(bits(max)).unwrap())
@@ -47,7 +54,9 @@ pub fn new(draft: Draft, vdaf: Vdaf, context: &[u8]) -> Box<dyn Stock> {
         (V08, Vdaf::Histogram { .. }) => {
             adapt!(Old::new_histogram(2, length, chunk), old::Histogram::new(length, chunk).unwrap())
         }
-        (V08, Vdaf::Multihot { .. } | Vdaf::L1BoundSum { .. }) => panic!("VDAF-08 has no such type"),
+        (V08, Vdaf::Multihot { .. } | Vdaf::L1BoundSum { .. } | Vdaf::Ping { .. }) => {
+            panic!("VDAF-08 has no such type")
+        }
         (V08, Vdaf::MultiproofSumVec { max, .. }) => {
             use prio16::{
                 field::Field64,
@@ -71,6 +80,11 @@ pub fn new(draft: Draft, vdaf: Vdaf, context: &[u8]) -> Box<dyn Stock> {
             New::new_l1_bound_sum(2, max.into(), length, chunk),
             new::L1BoundSum::new(max.into(), length, chunk).unwrap()
         ),
+        (V18, Vdaf::Ping { layout, .. }) => {
+            use prio::vdaf::xof::XofTurboShake128;
+            let circuit = ping::Ping::new(layout.parts(), chunk);
+            adapt!(New::<_, XofTurboShake128, 32>::new(2, proofs, 0xffff_5301, circuit.clone()), circuit)
+        }
         (V18, Vdaf::Count) => adapt!(New::new_count(2), new::Count::new()),
         (V18, Vdaf::Sum { max }) => adapt!(New::new_sum(2, max), new::Sum::new(max).unwrap()),
         (V18, Vdaf::SumVec { max, .. }) => {

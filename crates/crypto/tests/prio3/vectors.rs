@@ -90,7 +90,7 @@ fn vdaf(name: &str, file: &Value) -> Vdaf {
     }
 }
 
-fn measurement(vdaf: Vdaf, value: &Value) -> Measurement {
+fn measurement(vdaf: &Vdaf, value: &Value) -> Measurement {
     let numbers = numbers(value);
     match vdaf {
         Vdaf::Count => Measurement::Count(numbers[0] == 1),
@@ -100,6 +100,7 @@ fn measurement(vdaf: Vdaf, value: &Value) -> Measurement {
         }
         Vdaf::Histogram { .. } => Measurement::Histogram(numbers[0] as usize),
         Vdaf::Multihot { .. } => Measurement::Multihot(numbers.iter().map(|&flag| flag == 1).collect()),
+        Vdaf::Ping { .. } => unreachable!("no draft has vectors for it"),
     }
 }
 
@@ -145,7 +146,7 @@ fn check_prio3(backend: Backend, draft: Draft, vdaf: Vdaf, file: &Value) {
                     assert_eq!(side.confirmations.body(0), bytes(&report[messages_key]));
                     assert_eq!(side.expose_output(0), bytes(&report["out_shares"][i]));
                 }
-                let digits = measurement(vdaf, &report["measurement"]).digits(&vdaf).unwrap();
+                let digits = measurement(&vdaf, &report["measurement"]).digits(&vdaf).unwrap();
                 let shares = prio3
                     .shard(
                         &[Unsharded { nonce: &nonce, digits: &digits, random: &bytes(&report["rand"]) }],
@@ -154,7 +155,7 @@ fn check_prio3(backend: Backend, draft: Draft, vdaf: Vdaf, file: &Value) {
                     .remove(0);
                 assert_eq!((&shares.public, &shares.inputs), (public_share, &inputs));
                 totals.push(unshard(
-                    &task(draft, vdaf),
+                    &task(draft, vdaf.clone()),
                     [leader.expose_output(0), helper.expose_output(0)],
                     1,
                 ));
@@ -166,6 +167,9 @@ fn check_prio3(backend: Backend, draft: Draft, vdaf: Vdaf, file: &Value) {
         let sum = |i: usize| totals.iter().map(|one| one.as_ref().unwrap()[i]).sum();
         assert_eq!(Vec::<i128>::from_iter((0..expected.len()).map(sum)), expected);
         let shares = [0, 1].map(|side| bytes(&file["agg_shares"][side]));
-        assert_eq!(unshard(&task(draft, vdaf), [&shares[0], &shares[1]], reports.len() as u64), Ok(expected));
+        assert_eq!(
+            unshard(&task(draft, vdaf.clone()), [&shares[0], &shares[1]], reports.len() as u64),
+            Ok(expected)
+        );
     }
 }

@@ -60,7 +60,7 @@ fn the_task_configuration_of_each_type_is_bound_as_the_draft_lays_it_out() {
             "00000005 0010 00000009 00000003 0000000000000002",
         ),
     ] {
-        assert_eq!(Task { vdaf, ..task() }.aad_prefix(), task_prefix(layout), "{vdaf:?}");
+        assert_eq!(Task { vdaf: vdaf.clone(), ..task() }.aad_prefix(), task_prefix(layout), "{vdaf:?}");
     }
 }
 

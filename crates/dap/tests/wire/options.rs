@@ -115,7 +115,8 @@ fn totals_are_signed_with_noise_and_are_otherwise_refused_with_a_word_on_noise()
             let noisy = with(draft, json!({"vdaf": vdaf, "privacy": {"epsilon": 1.0}})).unwrap();
             for (element, total) in [(modulus - 3, -3), (13, 13)] {
                 assert_eq!(noisy.read_totals(&[element], 10), Ok(vec![total]));
-                let error = Task { vdaf, ..task(draft) }.read_totals(&[element], 10).unwrap_err();
+                let error =
+                    Task { vdaf: vdaf.clone(), ..task(draft) }.read_totals(&[element], 10).unwrap_err();
                 assert!(error.to_string().contains("If an operator adds noise"), "{error}");
             }
             // No noise explains these.

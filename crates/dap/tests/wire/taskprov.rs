@@ -20,7 +20,7 @@ fn every_type_is_read_back_and_no_damaged_header_gives_the_same_id() {
             id: TaskId([0; 32]),
             name: "info".into(),
             draft: Draft::V18,
-            vdaf,
+            vdaf: vdaf.clone(),
             leader_url: "a".into(),
             helper_url: "b".into(),
             time_precision_secs: 60,

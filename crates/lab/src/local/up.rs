@@ -419,7 +419,7 @@ impl Builder<'_> {
             id: task.id,
             dap: task.draft,
             path: task.draft.path().into(),
-            vdaf: VdafSpec(task.vdaf),
+            vdaf: VdafSpec(task.vdaf.clone()),
             time_precision_secs: task.time_precision_secs,
             min_batch_size: task.min_batch_size,
             options: task.options,

@@ -202,6 +202,9 @@ impl Collectors {
 
     async fn send_late(&self, bucket: Bucket) {
         let measurement = match self.task.vdaf {
+            Vdaf::Ping { ref layout, .. } => {
+                Measurement::Ping(vec![dap::Reading::Absent; layout.parts().len()])
+            }
             Vdaf::Count => Measurement::Count(true),
             Vdaf::Sum { max } => Measurement::Sum(max),
             Vdaf::L1BoundSum { length, max, .. } => {

@@ -47,7 +47,7 @@ fn a_report_that_races_the_seal_through_an_empty_lane_is_in_both_shares_or_neith
 #[test]
 fn a_collection_during_a_backlog_includes_every_acknowledged_report() {
     for draft in DRAFTS {
-        let mut setup = Setup::new([TaskSpec { vdaf: Vdaf::Count, ..TaskSpec::new(draft) }]);
+        let mut setup = Setup::new([TaskSpec { vdaf: &Vdaf::Count, ..TaskSpec::new(draft) }]);
         (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (1, 1);
         scenario(setup, async |sim| {
             let task = sim.task(0);
@@ -69,7 +69,7 @@ fn a_collection_during_a_backlog_includes_every_acknowledged_report() {
 
 #[test]
 fn neither_operator_releases_9999_valid_and_500_invalid_reports_with_a_minimum_of_10000() {
-    let spec = TaskSpec { vdaf: Vdaf::Count, min_batch_size: 10_000, ..TaskSpec::new(Draft::V18) };
+    let spec = TaskSpec { vdaf: &Vdaf::Count, min_batch_size: 10_000, ..TaskSpec::new(Draft::V18) };
     scenario(Setup::new([spec]), async |sim| {
         let task = sim.task(0);
         let (time, batch) = sim.past(&task);

@@ -156,7 +156,7 @@ fn tamper(sim: &Sim, change: Tampering) {
 #[test]
 fn the_leader_rejects_what_a_foreign_helper_wrongly_accepts() {
     each_foreign_draft(
-        |task| task.vdaf = TaskSpec::SUM_VEC,
+        |task| task.vdaf = &TaskSpec::SUM_VEC,
         async |sim, task| {
             let (time, batch) = sim.past(task);
             tamper(sim, |answers| {

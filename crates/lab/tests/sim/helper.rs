@@ -77,7 +77,8 @@ fn one_report_in_ten_concurrent_jobs_is_accepted_in_one() {
 
 #[test]
 fn a_thousand_concurrent_jobs_that_meet_crashes_describe_one_set_of_reports() {
-    let spec = TaskSpec { vdaf: Vdaf::Histogram { length: 7, chunk_length: 3 }, ..TaskSpec::new(Draft::V09) };
+    let spec =
+        TaskSpec { vdaf: &Vdaf::Histogram { length: 7, chunk_length: 3 }, ..TaskSpec::new(Draft::V09) };
     scenario(Setup::new([spec]), async |sim| {
         let task = sim.task(0);
         let (leader, (time, batch)) = (ForeignLeader::new(sim, &task), sim.past(&task));
@@ -392,7 +393,7 @@ fn a_job_that_is_under_way_when_the_share_is_released_adds_nothing() {
 #[test]
 fn a_cancelled_job_holds_its_memory_until_its_work_ends() {
     let spec =
-        TaskSpec { vdaf: Vdaf::Histogram { length: 4000, chunk_length: 60 }, ..TaskSpec::new(Draft::V18) };
+        TaskSpec { vdaf: &Vdaf::Histogram { length: 4000, chunk_length: 60 }, ..TaskSpec::new(Draft::V18) };
     let mut setup = Setup::new([spec]);
     setup.settings.jobs_memory_mb = 1;
     scenario(setup, async |sim| {
@@ -422,7 +423,7 @@ fn a_job_that_is_sent_again_is_counted_once_in_the_metrics() {
 
 #[test]
 fn a_job_whose_sums_would_not_fit_one_entry_counts_whole_and_once() {
-    let vdaf = Vdaf::Histogram { length: 10_000, chunk_length: 100 };
+    let vdaf = &Vdaf::Histogram { length: 10_000, chunk_length: 100 };
     for draft in [Draft::V09, Draft::V18] {
         scenario(Setup::new([TaskSpec { vdaf, ..TaskSpec::new(draft) }]), async |sim| {
             let task = sim.task(0);

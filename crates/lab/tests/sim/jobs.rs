@@ -145,7 +145,7 @@ fn entries_from_a_former_leader_change_nothing() {
 #[test]
 fn invalid_reports_are_rejected_alone_by_reason() {
     each_draft_with(
-        |task| task.vdaf = TaskSpec::SUM_VEC,
+        |task| task.vdaf = &TaskSpec::SUM_VEC,
         async |sim, task| {
             let (time, batch) = sim.past(task);
             let mut reasons = BTreeMap::<Reason, u64>::new();
@@ -344,7 +344,7 @@ fn a_costly_tasks_backlog_does_not_queue_before_a_cheap_tasks_job() {
 #[test]
 fn short_reports_are_admitted_to_jobs_by_their_work_and_not_their_bytes() {
     let mut setup = Setup::new([TaskSpec {
-        vdaf: dap::Vdaf::Histogram { length: 2, chunk_length: 1 },
+        vdaf: &dap::Vdaf::Histogram { length: 2, chunk_length: 1 },
         ..TaskSpec::new(Draft::V18)
     }]);
     (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (0, 1);

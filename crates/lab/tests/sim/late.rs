@@ -197,7 +197,7 @@ fn a_lane_that_switches_format_drains_its_queues_of_single_buckets() {
 
 #[test]
 fn the_sums_of_long_vectors_in_many_buckets_fit_one_entry_on_both_sides() {
-    let vdaf = Vdaf::SumVec { length: 10_000, max: 1, chunk_length: 100 };
+    let vdaf = &Vdaf::SumVec { length: 10_000, max: 1, chunk_length: 100 };
     let mut setup = Setup::new([TaskSpec { vdaf, ..TaskSpec::new(Draft::V18) }]);
     (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (1 << 20, 1024);
     scenario(setup, async |sim| {

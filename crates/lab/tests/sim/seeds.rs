@@ -37,7 +37,7 @@ fn draw_setup(env: &Env) -> Setup {
     let task = |_| TaskSpec {
         options: |_| Default::default(),
         draft: *env.pick(drafts).unwrap(),
-        vdaf: env.one_of([TaskSpec::HISTOGRAM, TaskSpec::SUM_VEC]),
+        vdaf: env.one_of([&TaskSpec::HISTOGRAM, &TaskSpec::SUM_VEC]),
         precision_secs: env.one_of([2, 5, 15]),
         min_batch_size: env.one_of([1, 2, 5]),
         max_age_secs: MAX_AGE_SECS,

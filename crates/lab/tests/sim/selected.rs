@@ -354,7 +354,7 @@ fn both_ledgers_expire_a_batch_s_younger_reports_with_its_oldest() {
 fn reports_wait_while_too_many_batches_are_uncollected() {
     let adjust = |task: &mut TaskSpec| {
         task.options = |_| TaskOptions { batch_size: Some(10), ..Default::default() };
-        (task.vdaf, task.max_age_secs) = (dap::Vdaf::Histogram { length: 100_000, chunk_length: 316 }, 600);
+        (task.vdaf, task.max_age_secs) = (&dap::Vdaf::Histogram { length: 100_000, chunk_length: 316 }, 600);
     };
     let mut spec = TaskSpec::new(Draft::V21);
     adjust(&mut spec);
@@ -471,7 +471,7 @@ fn old_junk_that_expires_in_a_waiting_job_does_not_end_its_batch() {
 fn a_helper_that_takes_no_new_batch_still_lets_one_fill() {
     let mut spec = TaskSpec::new(Draft::V21);
     spec.options = |_| TaskOptions { batch_size: Some(10), ..Default::default() };
-    (spec.vdaf, spec.max_age_secs) = (dap::Vdaf::Histogram { length: 100_000, chunk_length: 316 }, 600);
+    (spec.vdaf, spec.max_age_secs) = (&dap::Vdaf::Histogram { length: 100_000, chunk_length: 316 }, 600);
     scenario(Setup { shards: [1, 1], ..Setup::new([spec]) }, async |sim| {
         let task = &sim.task(0);
         let (mut leader, most) = (ForeignLeader::new(sim, task), task.settings.most_selected_sums() as u8);

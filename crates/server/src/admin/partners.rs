@@ -265,7 +265,7 @@ impl Session<'_> {
         }
         tasks
             .iter()
-            .try_for_each(|it| check_sum_fits(it.task.draft, it.task.vdaf))
+            .try_for_each(|it| check_sum_fits(it.task.draft, &it.task.vdaf))
             .map_err(ApiError::invalid)?;
         let is_new = |launch| matches!(self.cache.metadata.judge_launch(agreed.id, launch), Ok(None));
         if !is_trial && tasks.iter().any(is_new) {

@@ -127,11 +127,12 @@ pub(super) fn check_among_others<'t>(
     let old = known(metadata, settings);
     let is_held = old.as_ref().is_some_and(|old| old.task.vdaf == *vdaf);
     check(settings)
+        .and_then(|()| settings.check_format(metadata.format).map_err(anyhow::Error::msg))
         .and_then(|()| settings.check_new_sums(old.as_ref()).map_err(anyhow::Error::msg))
         .and_then(|()| {
             (old.is_some() || !settings.tokens.is_empty()).then_some(()).context("it has no token")
         })
-        .and_then(|()| if is_held { Ok(()) } else { check_sum_fits(*draft, *vdaf) })
+        .and_then(|()| if is_held { Ok(()) } else { check_sum_fits(*draft, vdaf) })
         .and_then(|()| task_name::check_distinct(name, others.iter().copied()))
         .and_then(|()| match metadata.identity.role {
             Role::Leader => Ok(()),

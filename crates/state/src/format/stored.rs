@@ -9,8 +9,8 @@
 use std::{collections::BTreeMap, num::NonZeroU32};
 
 use dap::{
-    Dialect, Draft, Edge, Epsilon, HpkeConfig, Interval, Mean, Meaning, Opaque, Privacy, Reason, Role, Task,
-    TaskId, TaskInterval, TaskOptions, Vdaf, collect::ShareRequest,
+    Dialect, Draft, Edge, Epsilon, HpkeConfig, Interval, Layout, Mean, Meaning, Opaque, Privacy, Reason,
+    Role, Task, TaskId, TaskInterval, TaskOptions, Vdaf, collect::ShareRequest,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_with::{As, DeserializeAs, SerializeAs};
@@ -106,12 +106,53 @@ struct StoredEpsilon {
 #[serde(remote = "Vdaf")]
 enum StoredVdaf {
     Count,
-    Sum { max: u64 },
-    SumVec { length: u32, max: u64, chunk_length: u32 },
-    Histogram { length: u32, chunk_length: u32 },
-    Multihot { length: u32, max_weight: u64, chunk_length: u32 },
-    L1BoundSum { length: u32, max: u64, chunk_length: u32 },
-    MultiproofSumVec { length: u32, max: u64, chunk_length: u32, proofs: u8 },
+    Sum {
+        max: u64,
+    },
+    SumVec {
+        length: u32,
+        max: u64,
+        chunk_length: u32,
+    },
+    Histogram {
+        length: u32,
+        chunk_length: u32,
+    },
+    Multihot {
+        length: u32,
+        max_weight: u64,
+        chunk_length: u32,
+    },
+    L1BoundSum {
+        length: u32,
+        max: u64,
+        chunk_length: u32,
+    },
+    MultiproofSumVec {
+        length: u32,
+        max: u64,
+        chunk_length: u32,
+        proofs: u8,
+    },
+    Ping {
+        #[serde(with = "As::<StoredLayout>")]
+        layout: Layout,
+        chunk_length: u32,
+        proofs: u8,
+    },
+}
+
+/// A ping's layout is stored as it is hashed, which never changes.
+impl SerializeAs<Layout> for StoredLayout {
+    fn serialize_as<S: Serializer>(layout: &Layout, to: S) -> Result<S::Ok, S::Error> {
+        layout.encode().serialize(to)
+    }
+}
+
+impl<'de> DeserializeAs<'de, Layout> for StoredLayout {
+    fn deserialize_as<D: Deserializer<'de>>(from: D) -> Result<Layout, D::Error> {
+        Layout::decode(&Vec::deserialize(from)?).map_err(serde::de::Error::custom)
+    }
 }
 
 #[derive(Serialize, Deserialize)]

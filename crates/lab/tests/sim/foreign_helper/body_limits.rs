@@ -200,7 +200,7 @@ fn a_limit_that_no_report_fits_splits_and_rejects_nothing() {
 #[test]
 fn a_padded_report_that_can_never_pass_does_not_block_its_batch() {
     each_draft_with(
-        |task| task.vdaf = Vdaf::Count,
+        |task| task.vdaf = &Vdaf::Count,
         async |sim, task| {
             let (time, _) = sim.past(task);
             limit_bodies(sim, 800, too_large);

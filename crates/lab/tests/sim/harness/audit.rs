@@ -203,7 +203,7 @@ impl Sim {
             }
         }
         truth.span = buckets.into_iter().map(Interval::of).reduce(Interval::spanning).unwrap_or(interval);
-        if let Some(scale) = task.dap.noise_scale() {
+        if let Some(&[scale, ..]) = task.dap.noise_scales().as_deref() {
             let is_near = |(total, &exact): (&i128, _)| total.abs_diff(exact) as f64 <= 20.0 * scale.stddev();
             assert!(batch.totals.iter().zip(&truth.totals).all(is_near), "P2: no noise explains {batch:?}");
             truth.totals.clone_from(&batch.totals);

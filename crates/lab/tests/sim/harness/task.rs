@@ -30,7 +30,7 @@ pub const DRAFTS: [Draft; 2] = [Draft::V09, Draft::V18];
 #[derive(Clone, Copy, Debug)]
 pub struct TaskSpec {
     pub draft: Draft,
-    pub vdaf: Vdaf,
+    pub vdaf: &'static Vdaf,
     pub precision_secs: u64,
     pub min_batch_size: u64,
     pub max_age_secs: u64,
@@ -47,7 +47,7 @@ impl TaskSpec {
     pub fn new(draft: Draft) -> Self {
         Self {
             draft,
-            vdaf: Self::HISTOGRAM,
+            vdaf: &Self::HISTOGRAM,
             precision_secs: 60,
             min_batch_size: 2,
             max_age_secs: TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS,
@@ -92,7 +92,7 @@ impl TaskInfo {
             id: TaskId(env.bytes()),
             name: format!("task-{}", key.0),
             draft: spec.draft,
-            vdaf: spec.vdaf,
+            vdaf: spec.vdaf.clone(),
             leader_url: format!("https://leader/{}", spec.draft.path()),
             helper_url: format!("https://helper/{}", spec.draft.path()),
             time_precision_secs: spec.precision_secs,
@@ -102,7 +102,7 @@ impl TaskInfo {
         let collector = hpke::PrivateKey::generate();
         let settings = TaskSettings {
             task: dap,
-            verify_key: Secret::new(&env.bytes::<32>()[..crypto::verify_key_len(spec.draft, &spec.vdaf)]),
+            verify_key: Secret::new(&env.bytes::<32>()[..crypto::verify_key_len(spec.draft, spec.vdaf)]),
             collector: collector.config(7),
             max_report_age_secs: spec.max_age_secs,
             expire_after_secs: spec.expire_after_secs,

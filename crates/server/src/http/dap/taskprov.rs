@@ -37,7 +37,7 @@ impl DapEndpoint {
             return Err(problem(ProblemType::InvalidMessage, "the header is that of another task ID").into());
         }
         task.check_id().map_err(opt_out)?;
-        admin::setup::check_sum_fits(task.draft, task.vdaf).map_err(|error| opt_out(&error.to_string()))?;
+        admin::setup::check_sum_fits(task.draft, &task.vdaf).map_err(|error| opt_out(&error.to_string()))?;
         Ok(helper.partners.opt_in(partner, task).await?.map_err(|declined| opt_out(&declined.0))?)
     }
 }

@@ -164,7 +164,10 @@ impl ClusterMetadata {
             ),
         )?;
         let settings = launch.settings(Secret::new([]));
-        settings.check_parameters().and(Task::check_name(&task.name)).map_err(|it| Declined(it.into()))?;
+        settings
+            .check_parameters(self.format)
+            .and(Task::check_name(&task.name))
+            .map_err(|it| Declined(it.into()))?;
         Declined::unless(
             !self.deleted.has_had(partner, task),
             format_args!(

@@ -156,7 +156,8 @@ impl TaskSettings {
         self.task.bucket_of(watermark.minus(self.expire_after_secs))
     }
 
-    pub(super) fn check_parameters(&self) -> Result<(), &'static str> {
+    pub(super) fn check_parameters(&self, format: Format) -> Result<(), &'static str> {
+        self.check_format(format)?;
         self.task.check()?;
         if self.expire_after_secs < self.max_report_age_secs.saturating_add(Self::ID_GRACE_SECS) {
             return Err("expire_after must be at least a day longer than max_report_age");
@@ -164,8 +165,18 @@ impl TaskSettings {
         Ok(())
     }
 
-    fn check(&self, role: Role) -> Result<(), &'static str> {
-        self.check_parameters()?;
+    /// Refuses a task that a node of this `format` could not read.
+    pub fn check_format(&self, format: Format) -> Result<(), &'static str> {
+        match self.task.vdaf {
+            Vdaf::Ping { .. } if !format.has(Capability::Format8) => {
+                Err("a ping needs format version 8: upgrade every node first")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check(&self, role: Role, format: Format) -> Result<(), &'static str> {
+        self.check_parameters(format)?;
         Self::check_held_sums(&self.task, self.max_report_age_secs)?;
         (self.helper.is_some() == (role == Role::Leader))
             .then_some(())
@@ -187,7 +198,7 @@ impl TaskSettings {
 
     /// Whether buckets and sums that were made under one can be used under the other.
     pub(super) fn has_same_aggregates(&self, other: &Self, format: Format) -> bool {
-        let is_same_sum = match (self.task.vdaf, other.task.vdaf) {
+        let is_same_sum = match (&self.task.vdaf, &other.task.vdaf) {
             (Vdaf::Count, Vdaf::Count) | (Vdaf::Sum { .. }, Vdaf::Sum { .. }) => true,
             (Vdaf::SumVec { length, .. }, Vdaf::SumVec { length: other, .. })
             | (Vdaf::Histogram { length, .. }, Vdaf::Histogram { length: other, .. })
@@ -196,6 +207,7 @@ impl TaskSettings {
             | (Vdaf::MultiproofSumVec { length, .. }, Vdaf::MultiproofSumVec { length: other, .. }) => {
                 length == other && format.has(Capability::VectorRepairs)
             }
+            (Vdaf::Ping { layout, .. }, Vdaf::Ping { layout: other, .. }) => layout == other,
             _ => false,
         };
         is_same_sum && self.task.time_precision_secs == other.task.time_precision_secs
@@ -203,7 +215,7 @@ impl TaskSettings {
 
     /// The limits of every repair, however new the task is.
     pub(super) fn check_repair(&self, new: &Self, role: Role, format: Format) -> Result<(), &'static str> {
-        new.check(role)?;
+        new.check(role, format)?;
         new.task.check_id()?;
         if new.task.draft != self.task.draft {
             Err("dap cannot be repaired")
@@ -305,7 +317,9 @@ impl Founded {
         settings: TaskSettings,
         has_new_id: bool,
     ) -> Result<(TaskKey, bool), Declined> {
-        settings.check(self.metadata.identity.role).map_err(|cause| Declined(cause.into()))?;
+        settings
+            .check(self.metadata.identity.role, self.metadata.format)
+            .map_err(|cause| Declined(cause.into()))?;
         self.find_or_insert_task_of(None, settings, has_new_id)
     }
 
