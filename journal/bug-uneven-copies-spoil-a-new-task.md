@@ -27,8 +27,17 @@ Skipping in silence would have left a forgotten lane's reports out of every tota
 **A slip.** The Leader told a new task by its ID, which `task apply` leaves at zero. So an unchanged file, `--prune` and `--dry-run` waited for
 every group too. Both operators now ask only in a real launch of a task that they lack (`tests/cases/replication/apply-waits-for-a-group-with-nothing-new`).
 
-**Cost.** Each call that adds tasks, or repairs a Helper's, reads every lane and shard once, and waits while one has no majority. New groups wait
-while as many members are silent as a group has copies.
+**A slowdown.** 32 commands that proposed 24 tasks each took 88 s, against 13 s with 0.7.0 (`many-proposals-crawl`). The reads of every group were
+blamed, and sharing them between callers changed nothing. The cause was the read of control before them. A node leaves 100 ms between two such reads,
+admin calls take turns, and 768 times 100 ms is 77 s. That read no longer waits.
+
+**Asking less often.** `task propose` makes a call for each task, and each still read every group. Control can go back only if most of its replicas
+are closed and opened again. So each replica draws a random number as it opens, and a node asks the groups again only once a majority of control's
+voters no longer give the numbers that it noted, or the groups or the era have changed. Control's term would not do, since a copy that is started can
+reach the same term again.
+
+**Cost.** A call that adds tasks, or repairs a Helper's, makes one small call to each of control's voters. The first at each node reads every lane and
+shard, and waits while one has no majority. New groups wait while as many members are silent as a group has copies.
 
 **What remains.** By reading: a forgotten lane is noticed only when the next group is made, and not at all if it is on nodes that control has
 forgotten too. Only a splitsum partner shows those. A cluster that has gone on from one old copy skips the numbers of a second without an alarm.

@@ -6,6 +6,7 @@ use aggregator::AlarmKind;
 use dap::Draft;
 use state::{
     GroupId,
+    aggregates::ReadLastTask,
     control::{AcceptRestore, AddTask, DeleteTasks},
 };
 use tokio::time::{sleep, timeout};
@@ -85,5 +86,36 @@ fn a_new_task_waits_while_a_lane_cannot_say_which_keys_it_holds() {
         leader.heal();
         until("a task may be added", may_add).await;
         assert!(!leader.has_alarm(AlarmKind::ClusterRestored));
+    });
+}
+
+#[test]
+fn the_groups_are_asked_once_for_many_tasks_and_again_after_control_has_gone_back_behind_a_running_node() {
+    scenario(Setup { nodes: [6, 3], ..Setup::new([TaskSpec::new(Draft::V18)]) }, async |sim| {
+        let leader = &sim.leader;
+        until("both triples have lanes", async || leader.lanes().len() == 6).await;
+        let control = leader.metadata().placement.nodes(GroupId::CONTROL);
+        let asker = leader.nodes().into_iter().find(|node| !control.contains(&node.id)).unwrap();
+        let may_add = async || asker.free_next_task_key().await.ok();
+        until("a task may be added", may_add).await;
+        let (length, reads) = (length_of_control(leader), leader.sent::<ReadLastTask>());
+        for _ in 0..20 {
+            until("a task may be added", may_add).await;
+        }
+        assert!(reads > 0);
+        assert_eq!(leader.sent::<ReadLastTask>(), reads);
+
+        sim.add_task(&TaskSpec::new(Draft::V18)).await;
+        sleep(secs(5)).await;
+        _ = sim.helper.destroy();
+        control.iter().for_each(|&id| leader.crash(id));
+        leader.group(GroupId::CONTROL, |control| {
+            control.recover(&leader.env, length);
+            control.recoveries = 0;
+        });
+        leader.heal();
+        until("a task may be added", may_add).await;
+        assert!(leader.sent::<ReadLastTask>() > reads);
+        sim.history.record.lock().tasks.clear();
     });
 }

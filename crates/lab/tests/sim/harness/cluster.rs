@@ -52,6 +52,8 @@ impl Drop for Life {
 #[derive(Default)]
 pub struct Host {
     life: Option<Life>,
+    /// How often its process has started.
+    pub starts: u64,
     pub paused_until: Option<Instant>,
     pub clock_error_secs: i64,
     pub disk_is_full: bool,
@@ -329,6 +331,7 @@ impl Cluster {
             return;
         }
         self.env.note(("start", self.role, id));
+        self.host(id, |host| host.starts += 1);
         let (seams, ended) = (Arc::new(Seams { cluster: self.clone(), me: id }), CancellationToken::new());
         let env = NodeEnv { groups: seams.clone(), peer: seams.clone(), platform: seams };
         let node = Node::start(id, self.settings.clone(), env);
