@@ -49,18 +49,8 @@ and that none which was applied is cut off.
 
 ## Still open
 
-**Both histories in one term.** If the restored machine led the group, and leads the same term again, its new entries get the names of the
-lost ones. That happens if it is resumed from memory, or if it was restarted once in each history. The replicas of that group then differ
-unnoticed. Groups that another node led still halt. The test is
-`nor_does_a_fork_go_unnoticed_if_one_leader_writes_both_histories_in_one_term`.
-
-| Weighed, by reasoning | Why not |
-|---|---|
-| Comparing the entries' bytes | They may be purged, or thin. |
-| The leader says how much it has ever sent to each follower | It is forgotten at the next election, and calls on dead connections inflate it. |
-| A new term before a voter that was silent takes part again, unless the others confirm the lead first; and a random step between terms | This would close it. It changes every election, so it needs the model and the drills first. This form of it has not been built. |
-
-[Another design](one-term-one-history.md) was built, closed this fork in the tests, and was taken out again.
+**Both histories in one term** remain possible while the restored machine runs release 0.7.0. See
+[one term, one history](one-term-one-history.md).
 
 **Nobody remembers.** A follower that loses power within 10 s of the first lost commit may have witnessed none of them, and its mark is
 gone. Nor does a node that never comes back tell anything. To close the first, every acknowledgement would wait for a second

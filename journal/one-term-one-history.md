@@ -1,10 +1,4 @@
-# One term, one history (built, and taken out)
-
-**Status.** Commit f8f08b12 has this design, and it was reverted. The five cases that skip a day in steps of 61 s all failed with it, as the
-watermark stood still. To a leader each such step is a pause, so every group held an election at every step: one node logged 1,715 wins. One of
-those cases passed in 96 s on the build before. The design may well be right, since a machine that stands still for a minute should expect an
-election. But the cases' limits may not be changed to suit it, and they need another way to skip time first. So the fork is still open.
-The drills, the main job's tests and the balancer's passed with it.
+# One term, one history
 
 **The problem.** The [halt for two histories](never-cut-off-a-commit.md) compares entries by term and index. If the restored machine led
 the same term in both histories, its new entries got the names of the lost ones, and the replicas differed with no alarm. A hosts test
@@ -16,6 +10,9 @@ same term twice, with a different voter each time. Or it is resumed from memory,
 | Design | Why not |
 |---|---|
 | Compare the entries' bytes | They may be purged, or thin. |
+| A running checksum, compared in each append as terms are | The returning follower needs the leader's checksum at its own last index. A busy group has purged that within minutes, and a table of terms is small only because a term is long. Release 0.7.0 would neither store nor pass on a checksum. |
+| A random number for each term | A resumed machine has drawn it already. |
+| On each new connection, ask enough followers where their logs end, or else give up the term | It needs no clock, but holds an election at each new connection while a voter is down. It still misses a follower that was suspended for the whole time, and keeps its connection. |
 | The leader says how much it has ever sent to each follower | It is forgotten at the next election, and calls on dead connections inflate it. |
 | A random step between terms | This was the plan. But a term also counts how often a group was forced, in steps of 2^20. A step wide enough to make a collision rare would use that up in a few thousand elections. |
 | A new term before a voter that was silent takes part again | This was the plan too. It needs a record for each connection, and an idle one that is closed would cause an election. |
@@ -33,6 +30,15 @@ Raft's lease has then run out, so it appends nothing until a quorum answers, and
 would not do: taking a snapshot pauses the machine too, so both histories would begin with the same new term.
 
 Together they assume that 3 s pass between a snapshot and its restore: 1 s for the partner's tolerance, and 2 s for the pause.
+
+## Taken out, and put back
+
+The first version was reverted. The five cases that skip a day in steps of 61 s all failed with it: each step was a pause to every leader, and one
+node logged 1,715 wins. The rule had read the ordinary monotonic clock, which those cases move. But the argument above is about the machine's raw
+uptime, the clock that partners compare: either that is put back, or it shows the gap. The rule now reads that clock. The cases leave it alone, as
+their nodes do not stand still, and they are unchanged. So they do not test a machine that really pauses a thousand times.
+
+The limit is also 2 s with a short tick, where it had been 20 ticks.
 
 ## What it costs
 

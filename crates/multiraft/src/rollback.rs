@@ -87,7 +87,7 @@ pub(crate) struct Rollbacks {
 }
 
 /// How long the machine has run, by a clock that nothing sets or slews.
-fn uptime() -> Duration {
+pub(crate) fn uptime() -> Duration {
     clock_gettime(ClockId::MonotonicRaw).try_into().unwrap_or_default()
 }
 

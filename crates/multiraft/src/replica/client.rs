@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use openraft::errors::{RPCError, Unreachable};
-use openraft::raft::{AppendEntriesRequest, AppendResult, StreamAppendResult};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, StreamAppendResult, VoteRequest, VoteResponse,
+};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -15,8 +18,10 @@ use tokio_util::sync::CancellationToken;
 
 use super::absence::{Recall, is_absent};
 use super::applier::Applier;
+use super::ballots::{Ballots, Round};
 use super::comparison::Trust;
 use super::incarnations::Incarnations;
+use super::pauses::Pauses;
 use super::standby::Standby;
 use crate::api::GroupId;
 use crate::checkpoint::Verifier;
@@ -24,7 +29,7 @@ use crate::disk::{Disk, FaultLatch};
 use crate::log::Log;
 use crate::message::{Append, RaftMessage, Refusal, Request, decode_reply};
 use crate::net::{ConnectionClass, Net, Packet};
-use crate::raft::{ReplicaId, Types};
+use crate::raft::{ReplicaId, Types, Vote};
 use crate::rollback::Rollbacks;
 
 /// What all of one replica's clients share. `openraft` makes them from it.
@@ -40,6 +45,8 @@ pub(crate) struct Network {
     pub applier: Arc<Applier>,
     pub incarnations: Arc<Incarnations>,
     pub recall: Arc<Recall>,
+    pub ballots: Arc<Ballots>,
+    pub pauses: Arc<Pauses>,
     pub is_whole: Arc<AtomicBool>,
     pub rollbacks: Arc<Rollbacks>,
     pub rolled_back: CancellationToken,
@@ -98,8 +105,36 @@ impl Client {
         Ok(self.send(ConnectionClass::Urgent, message, Vec::new()).await?.await?)
     }
 
+    /// Asks for a vote or a pre-vote, and returns the answer as far as it counts.
+    pub(super) async fn canvass(
+        &self,
+        request: VoteRequest<Types>,
+        round: Round,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let (Network { ballots, log, .. }, vote) = (&self.network, request.vote);
+        let message = match round {
+            Round::PreVote => RaftMessage::PreVote(request),
+            Round::Vote => RaftMessage::Vote(request),
+        };
+        if round == Round::Vote {
+            let (group, term) = (self.network.group, vote.leader_id.term);
+            tracing::info!(%group, term, voter = %self.target.node, "asking for a vote");
+        }
+        ballots.ask(self.target);
+        let asked = Instant::now();
+        let answer = self.call(message).await?;
+        Ok(ballots
+            .count(log.membership().membership(), (vote, round), asked.elapsed(), self.target, answer)
+            .await)
+    }
+
     /// Resolves once the append is queued, to a future of the reply.
     pub(crate) async fn send_append(&self, request: AppendEntriesRequest<Types>) -> AppendReply {
+        let term = request.vote.leader_id.term;
+        if self.network.pauses.look(&self.network.log) >= Some(term) {
+            let next = AppendError::HigherVote(Vote::new(term + 1, ReplicaId::NOBODY));
+            return std::future::ready(Ok(Err(next))).boxed();
+        }
         let (append, blobs) = Append::split(request);
         let sent =
             self.send::<StreamAppendResult<Types>>(self.class, RaftMessage::Append(append), blobs).await;

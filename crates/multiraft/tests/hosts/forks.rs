@@ -230,17 +230,33 @@ fn nor_are_they_cut_off_on_a_follower_that_lost_power_before_it_had_witnessed_an
     });
 }
 
-/// A known issue: both histories then give their entries the same names. A leader that is resumed from memory does the same.
+/// Both histories would then give their entries the same names.
 #[test]
-#[should_panic = "the replicas differ unnoticed"]
 fn nor_does_a_fork_go_unnoticed_if_one_leader_writes_both_histories_in_one_term() {
-    let attempts = std::iter::repeat_with(|| put_back(Rig::grown(3, timing()), Rig::kill));
-    let (mut rig, _) = attempts.take(10).find(|(rig, term)| rig.status(1).unwrap().term == *term).unwrap();
+    for _ in 0..3 {
+        let (mut rig, term) = put_back(Rig::grown(3, timing()), Rig::kill);
+        assert_ne!(rig.status(1).unwrap().term, term);
+        rig.propose(1, "since");
+        rig.propose(1, "more");
+        rig.start(2);
+        await_halt(&rig, &[1, 2, 3]);
+    }
+}
+
+/// To the leader, this is the same as being resumed from a snapshot after it had gone on with node 2.
+#[test]
+fn a_leader_that_has_stood_still_appends_nothing_more_in_its_term() {
+    let mut rig = Rig::grown(3, timing());
+    rig.kill(3);
+    rig.propose(1, "shared");
+    let term = rig.status(1).unwrap().term;
+    let pause = rig.pause(1);
+    rig.kill(2);
+    rig.cut_calls(&[(3, 1)]);
+    rig.start(3);
+    std::thread::sleep(2 * A_WHILE);
+    drop(pause);
+    rig.read(1);
     rig.propose(1, "since");
-    rig.propose(1, "more");
-    rig.start(2);
-    until("it halts or follows", || {
-        assert_ne!(rig.read_stale(2).as_deref(), Some("shared lost more"), "the replicas differ unnoticed");
-        rig.status(2).is_some_and(|it| it.halted.is_some())
-    });
+    assert!(rig.status(1).unwrap().term > term);
 }

@@ -5,7 +5,7 @@ use crate::log::{Id, Log};
 use crate::rules::{Clause, Rules};
 use crate::script::Script;
 use crate::search::{Budget, Promise, Search};
-use crate::system::Step::{Witness, Write};
+use crate::system::Step::{Lead, Witness, Write};
 use crate::system::System;
 
 impl System {
@@ -45,5 +45,24 @@ fn no_witnessed_commit_is_cut_off_after_a_machine_is_put_back_from_a_snapshot() 
         assert!(is_broken(Rules::DATA, Promise::KeepsCommits), "the snapshot does no harm");
         assert!(is_broken(Rules::DATA.without(Clause::HaltForFork), Promise::KeepsWitnessed));
         search(Rules::DATA, Promise::KeepsWitnessed).exhaust().assert_unbroken("a snapshot");
+    }
+}
+
+#[test]
+fn it_leads_no_term_twice_if_each_term_names_two_voters() {
+    for (restored, voter) in (0..3).flat_map(|id| [(id, (id + 1) % 3), (id, (id + 2) % 3)]) {
+        let search = |rules| {
+            let mut script = Script::new(rules, 3);
+            script.system.restart(rules, 0, false, false);
+            let snapshot = script.system[restored].clone();
+            while !script.system[restored].leads() {
+                script = script.canvass(restored, voter).attempt(&[Lead(restored)]);
+            }
+            let mut script = script.commit(restored, &[voter]);
+            script.system[restored] = snapshot;
+            Search::new(script, &[Promise::OneLeader], Budget { elections: 3, ..Budget::NOTHING })
+        };
+        assert!(search(Rules::DATA).nearest_first().broken.is_some());
+        search(Rules::DATA.without(Clause::AnyQuorumElects)).exhaust().assert_unbroken("named voters");
     }
 }

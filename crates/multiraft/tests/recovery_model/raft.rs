@@ -40,7 +40,11 @@ impl System {
                     .iter()
                     .filter(|&to| self[to].takes_part() && matters(to));
                 steps.extend(asked.map(|to| Step::RequestVote { from: id, to }));
-                if membership.is_quorum(votes) {
+                let voters = Vec::from_iter(membership.voters().iter());
+                let mut pair = voters.iter().cycle().skip(vote.term.into()).take(2);
+                if membership.is_quorum(votes)
+                    && (rules.has(Clause::AnyQuorumElects) || pair.all(|&it| votes.has(it)))
+                {
                     steps.push(Step::Lead(id));
                 }
             }

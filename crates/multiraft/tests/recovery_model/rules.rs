@@ -103,6 +103,8 @@ pub enum Clause {
     RecoverBehindWitness,
     /// A replica halts rather than take a log that contradicts its witness.
     HaltForFork,
+    /// Any quorum elects, as under release 0.7.0. Off: only one with the two voters that the term names, which just withholds steps.
+    AnyQuorumElects,
     /// Raft's messages are refused between a superseded incarnation and a replica that knows it to be one.
     RefuseSuperseded,
     /// A replica that recovers learns of the incarnations that its answerers know.
