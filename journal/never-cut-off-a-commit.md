@@ -52,9 +52,8 @@ and that none which was applied is cut off.
 **Both histories in one term** remain possible while the restored machine runs release 0.7.0. See
 [one term, one history](one-term-one-history.md).
 
-**Nobody remembers.** A follower that loses power within 10 s of the first lost commit may have witnessed none of them, and its mark is
-gone. Nor does a node that never comes back tell anything. To close the first, every acknowledgement would wait for a second
-witness's sync. The test is `nor_are_they_cut_off_on_a_follower_that_lost_power_before_it_had_witnessed_any`.
+**Nobody remembers** if the node that knew better never comes back. One that comes back after a power cut now does, through
+[a second witness](a-second-witness.md).
 
 **Before the halt,** a batch can be released without the lost reports.
 

@@ -92,7 +92,9 @@ async fn last_task(
         .buffer_unordered(ASKED_AT_ONCE)
         .try_fold(None, async |last: Option<TaskKey>, held| Ok(last.max(held)))
         .await
-        .map_err(|_: TransientError| TransientError::Busy("a new task waits until every lane and shard answers"))
+        .map_err(|_: TransientError| {
+            TransientError::Busy("a new task waits until every lane and shard answers")
+        })
 }
 
 /// Returns once no member holds a replica under one of control's next numbers for groups.

@@ -1,5 +1,7 @@
 //! A machine is put back from a snapshot unnoticed, and its group goes on without entries that a third node has committed.
 
+use std::path::PathBuf;
+
 use multiraft::{Objection, Traces};
 
 use crate::compaction::eager;
@@ -13,9 +15,7 @@ fn put_back(mut rig: Rig, stop: fn(&mut Rig, u32)) -> (Rig, u64) {
     rig.propose(1, "shared");
     rig.await_state(3, "shared");
     [3, 1].into_iter().for_each(|node| rig.kill(node));
-    let Config { mark_dir, witness_file, .. } = rig.configs[&1].clone();
-    let files = files_under(&mark_dir).into_iter().chain([witness_file]);
-    let snapshot = Vec::from_iter(files.map(|file| (std::fs::read(&file).unwrap(), file)));
+    let files = outside_the_data(&rig);
     rig.back_up(1);
     // Only node 1 can be elected.
     rig.cut_calls(&[(2, 1), (3, 1)]);
@@ -26,12 +26,24 @@ fn put_back(mut rig: Rig, stop: fn(&mut Rig, u32)) -> (Rig, u64) {
     let term = rig.status(2).unwrap().term;
     stop(&mut rig, 2);
     rig.kill(1);
+    go_back(&mut rig, files);
+    (rig, term)
+}
+
+/// What node 1's marks and witness hold.
+fn outside_the_data(rig: &Rig) -> Vec<(Vec<u8>, PathBuf)> {
+    let Config { mark_dir, witness_file, .. } = rig.configs[&1].clone();
+    let files = files_under(&mark_dir).into_iter().chain([witness_file]);
+    files.map(|file| (std::fs::read(&file).unwrap(), file)).collect()
+}
+
+/// Puts those `files` and node 1's data back, and has it lead node 3.
+fn go_back(rig: &mut Rig, files: Vec<(Vec<u8>, PathBuf)>) {
     rig.restore(1);
-    snapshot.into_iter().for_each(|(bytes, file)| std::fs::write(file, bytes).unwrap());
+    files.into_iter().for_each(|(bytes, file)| std::fs::write(file, bytes).unwrap());
     [1, 3].into_iter().for_each(|node| rig.start(node));
     rig.await_leader(1);
     rig.cut(&[]);
-    (rig, term)
 }
 
 /// The same, and the two then commit "since" in a later term.
@@ -216,18 +228,50 @@ fn a_group_that_was_once_forced_halts_for_the_witness_of_a_node_that_it_has_repl
     await_halt(&rig, &[1, 3]);
 }
 
-/// A known issue: a follower's witness lags by up to ten seconds, and after a reboot nothing else says what it knew to be committed.
-#[test]
-#[should_panic = "the lost entry is cut off"]
-fn nor_are_they_cut_off_on_a_follower_that_lost_power_before_it_had_witnessed_any() {
-    let mut rig = forked(Rig::grown(3, timing()), Rig::kill);
+/// Node 1 confirms one entry with node 2, in the term of its snapshot, and node 2 loses power at once. Node 1 goes back, and goes on
+/// with node 3.
+fn forked_just_before_a_power_cut() -> Rig {
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "shared");
+    rig.await_state(3, "shared");
+    [3, 1].into_iter().for_each(|node| rig.kill(node));
+    rig.cut_calls(&[(2, 1), (3, 1)]);
+    rig.start(1);
+    rig.await_leader(1);
+    rig.propose(1, "kept");
+    rig.await_state(2, "shared kept");
+    let pause = rig.pause(1);
+    let files = outside_the_data(&rig);
+    rig.back_up(1);
+    drop(pause);
+    rig.propose(1, "lost");
+    [2, 1].into_iter().for_each(|node| rig.kill(node));
     rig.clear_marks(2);
-    std::fs::remove_file(&rig.configs[&2].witness_file).unwrap();
+    go_back(&mut rig, files);
+    rig.propose(1, "since");
+    rig.await_state(3, "shared kept since");
+    rig
+}
+
+#[test]
+fn nor_are_they_cut_off_on_a_follower_that_lost_power_right_after_the_first() {
+    let mut rig = forked_just_before_a_power_cut();
     rig.start(2);
     until("it halts or follows", || {
-        assert_ne!(rig.read_stale(2).as_deref(), Some("shared since"), "the lost entry is cut off");
+        assert_ne!(rig.read_stale(2).as_deref(), Some("shared kept since"), "the lost entry is cut off");
         rig.status(2).is_some_and(|it| it.halted.is_some())
     });
+    await_halt(&rig, &[1, 2, 3]);
+    assert_goes_on_from(&mut rig, 2, &[1, 2, 3], "shared kept lost");
+}
+
+#[test]
+fn the_group_halts_too_if_that_follower_has_also_lost_its_data() {
+    let mut rig = forked_just_before_a_power_cut();
+    std::fs::remove_dir_all(&rig.configs[&2].data_dir).unwrap();
+    rig.start(2);
+    rig.publish();
+    await_halt(&rig, &[1, 3]);
 }
 
 /// Both histories would then give their entries the same names.
