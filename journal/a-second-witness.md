@@ -17,7 +17,7 @@ So the lost entries are committed while that voter is away. The leader then asks
 A follower refuses an entry that it has not synced.
 
 **Cost.** None in a whole group. Otherwise one small call to each voter for each proposal. The follower's sync runs beside the leader's own, and is shared with
-whatever else that node witnesses.
+whatever else that node witnesses. This was not timed.
 
 **What remains, by reading.** A leader takes a second to count a voter as away, so commits in that second have one witness. A follower of release 0.7.0
 refuses the call, and is not waited for.

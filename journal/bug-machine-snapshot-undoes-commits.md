@@ -26,6 +26,12 @@ time of birth, so marks that are put back as files are void. A sole voter ignore
 keep the uptime running. The two that run hold just what they would if the first two had stopped at the moment of the snapshot. To wait in that
 run would mean that no returning node ever makes a majority. Nor is there a clock to compare at a partner of 0.6.0.
 
+**Tried: a process that has stood still for 2 s recovers,** as after a reboot. A machine that is resumed with its uptime running on sees that gap, so this
+was built (branch `forks-pause-recovers`). In a hosts test the paused node then lent no vote until both others were back. But a plain pause looks the same.
+With one node just dead, a pause of 3 s on another stopped the group for all 30 s of the test, and it would wait until the dead node is back or the operator
+runs `recover`. So swapping or a debugger would turn one lost node into an outage, to guard against a restore that the manual forbids. Nor did it help the
+open test, whose process is stopped at the snapshot. It was not taken. A paused leader only [gives up its term](one-term-one-history.md).
+
 **Cost.** One more round trip on a new connection for entries or snapshots, and one small write to `mark_dir` each beat. A virtual machine whose
 clock stands still for over a second recovers as after a reboot, so its groups wait if another node died in the last 30 s.
 
