@@ -63,7 +63,7 @@ is the old guess. So the user links the two. The new ticket also notes that it w
 Dropping the path had been a mistake: it was a guess only where it made 0.7.0 resume, not where it made it ask. 0.7.0 forgot an upload
 with no line left to send once its file had changed. That is asked about too now, since the script saw a failure.
 Corrected lines from a pipe or another file share nothing with the first run but the task. Only refusing every plain upload beside any
-unfinished one would catch them. `advice-for-a-grown-file-counts-twice --edited --piped` shows it.
+unfinished one would catch them. That is [what is done now](#corrected-lines-and-added-ones).
 
 **Finished tickets piled up.** One of `upload`'s own is kept once a user has named it, and every plain run opened them all.
 `upload-killed-as-it-ends` never ended for that: each kill at the nth `close` left a ticket, which added a `close` to the next run.
@@ -75,9 +75,33 @@ It was stopped at 1,379. Such a ticket is now renamed when it finishes, and is s
   counted 110 lines 210 times. The same file is now refused in that state too.
 - The advice to send the added lines went by their numbers alone. With ten lines added at the top, ten counted twice and ten never. It is now
   given only while the old lines are still in their places.
-- **Open:** the refusal does not know that its advice was followed, since a plain upload that succeeds leaves nothing behind. Keeping
-  the added range in the old ticket would end that, and was not tried. (`advice-for-the-rest-counts-twice --twice`)
-- **Open:** one forgotten upload refuses every later ticket whose lines begin alike, until `--new` is given. That is the price of catching a
-  retry that has just been given a ticket. (`old-failure-refuses-every-ticket`)
+- The refusal did not know that its advice had been followed, and corrected lines from a pipe counted twice. See below.
+- **Open:** one forgotten upload refuses every later ticket whose lines begin alike, until `--new` is given. See below.
 - **Open:** a quota that begins in mid-flush costs an outbox a whole round, 53 of 300 values in the test. They may have been delivered, so
   sending them anew could count twice. (`burst-limit-costs-an-outbox-its-queue`)
+
+## Corrected lines, and added ones
+
+**Corrected lines** from a pipe or another file counted 200 times for 100. Every test of likeness is a guess here, since a correction can
+change any line. So a plain run is now refused beside any upload of its task that has failed, whatever it holds. The price is that a script
+with neither option stops at its first failure, and must add `--new`. A count's script already did, since all its inputs begin alike.
+
+Two kinds of upload keep the narrower test. Nobody corrects one that is still running, and uploads side by side are common. And one whose
+every line was refused as too late can never finish: one mistyped `--at` would refuse all later uploads, and
+`refused-file-blocks-every-longer-one` was reported as a bug for less. It now also holds up a pipe if it read one. **What stays** is a changed
+file of another name, sent against the message's "never send them anew". That is the very command of the case just named, so one of the
+two must fail. (`advice-for-the-rest-counts-twice --closed --copied`)
+
+**Added lines** were named again by a second refusal, and counted twice.
+
+| Option | Verdict |
+|---|---|
+| Note the added range in the old ticket | The run that sends it cannot find a ticket that the user has named, and the old upload may hold the lock. |
+| Note what was advised | Advice that was printed may not have been followed, as in a loop of retries. |
+| Let a ticket take a longer input | A count's next batch would pass for growth, and the added lines would get the old time. |
+| Advise a ticket for the addition, named after the old one | Chosen. The next refusal reads it, and following the same advice twice is safe too. |
+
+**A new ticket without `--new` stays refused** beside an upload that it resembles. `old-failure-refuses-every-ticket --same-file` and
+`new-ticket-repeats-an-unfinished-upload` give the command the same facts: an unfinished plain upload, a ticket that does not exist, and
+its file. One must be sent and the other must not. Refusing only equal lines would pass the first, and would count a grown or corrected
+retry twice. So the user says it, and the manual's command now has `--new`.

@@ -1,5 +1,6 @@
 //! `splitsum upload`: a client for any DAP server.
 
+mod added;
 mod input;
 mod lines;
 mod measurement;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr};
 
 use super::{
-    input::{Digest, Input},
+    input::{Digest, Input, Supply},
     lines::Lines,
     resume::Origin,
 };
@@ -43,6 +43,9 @@ pub(super) struct State {
     /// See [`Input::real_path`].
     #[serde(default)]
     real_path: Option<String>,
+    /// Whether its lines came through a pipe.
+    #[serde(default)]
+    is_piped: bool,
     /// Whether a run under this ticket was refused, since it could have been the retry of an upload that had none.
     #[serde(default)]
     pub may_be_retry: bool,
@@ -72,6 +75,7 @@ impl State {
             is_unsent: true,
             is_finished: false,
             real_path: input.real_path(),
+            is_piped: matches!(input.supply, Supply::Stream),
             may_be_retry: false,
         })
     }
@@ -110,29 +114,30 @@ impl State {
         }
         let has_same_file = self.real_path.is_some() && self.real_path == asked.real_path;
         let overlaps = self.lines().overlaps(&asked.selected);
-        // It can never finish, and every later input of a count would begin like it.
-        if self.is_settled && self.accepted.is_none() {
+        // Every later input of a count would begin like it.
+        if self.is_refused() {
             return self.is_like(asked, task) || overlaps && has_same_file;
         }
         self.digest == asked.digest || overlaps && (has_same_file || self.is_in(task, input))
     }
 
+    /// Whether `asked` could be the retry of this upload after its failure, with corrected lines. Those need share nothing with
+    /// the first ones. But an upload that can never finish would stand in the way of all others for good, so it holds up only
+    /// those from its own source, and one pipe cannot be told from another.
+    pub(super) fn may_be_corrected_by(&self, asked: &Self) -> bool {
+        !(self.is_unsent || self.is_finished)
+            && self.lines().overlaps(&asked.selected)
+            && (!self.is_refused() || self.is_piped && asked.is_piped)
+    }
+
+    /// Whether every line has been refused for good. An earlier try may still have stored any of them.
+    fn is_refused(&self) -> bool {
+        self.is_settled && self.accepted.is_none()
+    }
+
     /// Whether `input` has this upload's measurements, on their lines.
     pub(super) fn is_in(&self, task: &Task, input: &Input) -> bool {
         input.digest(&task.vdaf, &self.selected, self.digest.count).is_ok_and(|it| it == self.digest)
-    }
-
-    /// Tells how to send the lines of this command that none of the `earlier` uploads has, if there are any. Line numbers
-    /// show that only while each earlier upload's measurements are still on their lines.
-    pub(super) fn advice_for_the_rest(&self, earlier: &[&Self], task: &Task, input: &Input) -> String {
-        let rest = earlier.iter().fold(self.selected.clone(), |rest, it| rest.without(&it.lines()));
-        if rest.overlaps(&self.lines()) && earlier.iter().all(|it| it.is_in(task, input)) {
-            format!(
-                "\nif the other lines were added since, and none of them has been sent, send those alone, as a new upload with `--lines {rest}`"
-            )
-        } else {
-            String::new()
-        }
     }
 
     /// Whether `asked` has the same measurements, and the same bucket or the same words for its time.
@@ -216,6 +221,18 @@ pub(super) mod tests {
         let (_, first) = asked("1", 9000, NOW);
         assert_eq!(first.continued_by(&asked("1", 5, NOW).1, &task()).unwrap().origin.at, Time(5 * 3600));
         assert!(first.continued_by(&asked("0", 5, NOW).1, &task()).is_err());
+    }
+
+    #[test]
+    fn any_lines_may_correct_a_failed_upload_but_only_a_pipe_one_from_a_pipe_that_was_refused() {
+        for (was_piped, is_piped) in [(false, false), (false, true), (true, false), (true, true)] {
+            let open = State { is_piped: was_piped, ..begun("11", 5, NOW) };
+            let refused = State { is_settled: true, ..open.clone() };
+            let finished = State { is_finished: true, ..open.clone() };
+            let new = State { is_piped, ..asked("0", 9, "32400").1 };
+            let found = [open, refused, finished].map(|it| it.may_be_corrected_by(&new));
+            assert_eq!(found, [true, was_piped && is_piped, false]);
+        }
     }
 
     #[test]

@@ -15,7 +15,7 @@ use admin::files;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use dap::Task;
 
-use super::{input::Input, released, state::State};
+use super::{added, input::Input, released, state::State};
 use crate::print::say;
 
 /// The extension of a ticket that `upload` has made for itself.
@@ -93,7 +93,7 @@ impl Ticket {
                 if saved.is_in(task, input) {
                     text += &format!("\nto finish them, add `--lines {lines}`");
                 }
-                text += &asked.advice_for_the_rest(&[&saved], task, input);
+                text += &added::advice((path, &saved), &asked, (task, input)).unwrap_or_default();
             }
             anyhow!("{text}\na new upload needs a new ticket")
         })?;
@@ -203,7 +203,7 @@ pub(super) fn is_own(path: &Path) -> bool {
 }
 
 /// What a symbolic link points at, even if that is gone, or else `path` itself.
-fn target(path: &Path) -> PathBuf {
+pub(super) fn target(path: &Path) -> PathBuf {
     fs::read_link(path).map_or_else(|_| path.into(), |target| path.with_file_name("").join(target))
 }
 

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use dap::Task;
 
 use super::{
+    added,
     input::Input,
     released,
     state::State,
@@ -37,7 +38,12 @@ pub(super) async fn begin(
     let folder = LockedDir::new(&uploads.join(task.id.to_string())).await;
     let folder = folder.context("the upload cannot save its ticket: give it a folder with --state")?;
     if !is_new {
-        let earlier = in_the_way(&uploads, &folder, &asked, (task, input))?;
+        let mut earlier = others(&uploads, &folder, (task, input))?;
+        // Nobody corrects the lines of an upload that has yet to fail, so others may run beside it.
+        earlier.retain(|it| {
+            it.state.may_be_repeated_by(&asked, task, input)
+                || !it.is_running && it.state.may_be_corrected_by(&asked)
+        });
         ensure!(earlier.is_empty(), refusal(earlier, &asked, (task, input), None));
     }
     Ticket::own(folder.path(), asked)
@@ -61,12 +67,13 @@ pub(super) async fn check_named(
             }
             _ => {
                 let folder = LockedDir::new(&uploads.join(task.id.to_string())).await?;
-                in_the_way(&uploads, &folder, &ticket.state, (task, input))
+                others(&uploads, &folder, (task, input))
             }
         }
     };
-    let earlier =
+    let mut earlier =
         found.await.context("cannot look for an unfinished upload of these lines: give --state or --new")?;
+    earlier.retain(|it| it.state.may_be_repeated_by(&ticket.state, task, input));
     if !earlier.is_empty() {
         // That upload may succeed, and leave no trace, before this command is run again.
         ticket.state.may_be_retry = true;
@@ -80,23 +87,18 @@ pub(super) async fn check_named(
     Ok(())
 }
 
-/// The uploads that `asked` could repeat: those in the task's `folder`, and those of earlier releases.
-fn in_the_way(
-    uploads: &Path,
-    folder: &LockedDir,
-    asked: &State,
-    (task, input): (&Task, &Input),
-) -> Result<Vec<Earlier>> {
+/// The task's other uploads: those in its `folder`, and those of earlier releases.
+fn others(uploads: &Path, folder: &LockedDir, (task, input): (&Task, &Input)) -> Result<Vec<Earlier>> {
     let mut paths = entries(folder.path())?;
     paths.retain(|path| path.extension().is_some_and(|it| it == OWN_EXTENSION));
     for shelf in entries(uploads)?.into_iter().filter(|path| released::is_shelf(path)) {
-        paths.extend(entries(&shelf)?.into_iter().filter(|path| released::is_for(path, task, input)));
+        paths.extend(
+            entries(&shelf)?
+                .into_iter()
+                .filter(|path| released::is_name(path) && released::is_for(path, task, input)),
+        );
     }
-    let mut earlier = Vec::new();
-    for path in paths {
-        earlier.extend(Earlier::read(path)?.filter(|it| it.state.may_be_repeated_by(asked, task, input)));
-    }
-    Ok(earlier)
+    paths.into_iter().filter_map(|path| Earlier::read(path).transpose()).collect()
 }
 
 fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
@@ -166,8 +168,10 @@ fn refusal(
     if earlier.len() > MOST {
         text += &format!("\n{} more such uploads have not finished", earlier.len() - MOST);
     }
-    let rest = asked.advice_for_the_rest(&Vec::from_iter(earlier.iter().map(|it| &it.state)), task, input);
-    format!("{text}{rest}\n{IF_NEW}\nto give up an earlier one, delete its ticket")
+    if let [only] = &earlier[..] {
+        text += &added::advice((&only.path, &only.state), asked, (task, input)).unwrap_or_default();
+    }
+    format!("{text}\n{IF_NEW}\nto give up an earlier one, delete its ticket")
 }
 
 #[cfg(test)]
@@ -193,6 +197,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let mut first = plain(root.path(), "10", false).await.unwrap();
         assert!(plain(root.path(), "10", false).await.err().unwrap().contains("is still running"));
+        assert!(plain(root.path(), "01", false).await.is_ok());
         first.begin().unwrap();
         let (advice, origin) = (first.run_again(), first.state.origin);
         drop(first);
@@ -205,7 +210,7 @@ mod tests {
             "{refusal}"
         );
         assert_ne!(plain(root.path(), "10", true).await.unwrap().state.origin, origin);
-        assert!(plain(root.path(), "01", false).await.is_ok());
+        assert!(plain(root.path(), "01", false).await.err().unwrap().contains("put those lines back"));
     }
 
     #[tokio::test]
