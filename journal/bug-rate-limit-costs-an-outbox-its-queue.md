@@ -16,3 +16,16 @@ pause, and the next flush deleted them all.
 **Replaced after 0.7.0,** since [a 429 proves nothing either](bug-delivered-429-counts-twice.md). One value goes first, and only it is at stake.
 
 **Later.** If the 429s begin in mid-flush, a whole request is at stake: one run lost 53 of 300 values. `--all` and `burst-limit-costs-an-outbox-its-queue` are expected to fail.
+
+## Why the rest cannot be saved
+A device that has had 429s for a report, and later hears that its bucket is collected, has seen the same whether or not a proxy delivered
+it first. In one history a new date counts it twice, and in the other the old date loses it. Only the Leader could tell them apart.
+
+| Option | Verdict |
+|---|---|
+| A new date under the same ID | The operators drop an ID an hour after its batch is collected. A device that is away for a night, the usual one here, is too late. |
+| Ask the Leader whether it had that ID | The same: it no longer knows. Keeping IDs until `max_report_age` would take a week's where an hour's do now. |
+| A new date only within that hour | The report with the new date can itself be held up past the hour, and then counts twice. |
+| Smaller requests | They lose fewer values, but only one value in each request passes the test, at a round trip for each. |
+
+So the outbox keeps its promise of at most once, and tells the program of each value that it gives up.

@@ -387,6 +387,17 @@ impl Client {
         }
     }
 
+    /// The time on the Leader's reply for a path that does not exist, and that no cache has seen. It would go past a relay.
+    pub(crate) async fn uncached_time(&self) -> Option<std::ops::RangeInclusive<Time>> {
+        if self.relay.is_some() {
+            return None;
+        }
+        let (path, mut time) = (self.leader.path(&format!("time/{:x}", random::number())), None);
+        let note = |headers: &_| time = transport::server_time(headers);
+        _ = self.leader.send_inspecting(Request::builder(), &path, Bytes::new(), REQUEST_TIMEOUT, note).await;
+        time
+    }
+
     /// Whether the task's file, or else the last reply with keys, says that the Leader runs splitsum.
     pub(crate) async fn has_splitsum_leader(&self) -> bool {
         match self.leader_software {

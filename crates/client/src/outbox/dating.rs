@@ -54,15 +54,23 @@ async fn ask(client: &Client) -> Result<Clearance, Error> {
         return Ok(Clearance { date, is_promised: true });
     }
     HpkeConfig::decode_list(reply.body()).map_err(|_| Error::page("keys"))?;
-    let time = match server_time(reply.headers()) {
-        None => time_of_own_site().await,
+    let fits = |(earliest, latest): (Time, Time)| {
+        (rounded(task, earliest.minus(MAX_SKEW_SECS))..=latest.plus(MAX_SKEW_SECS)).contains(&date)
+    };
+    let time = match server_time(reply.headers()).map(RangeInclusive::into_inner) {
+        None => time_of_own_site().await.map(RangeInclusive::into_inner),
+        // Whether the date is good depends on what the cache has done to `Date`. Failing a fresh one, it is taken to follow RFC 9111.
+        Some((dated, aged))
+            if fits((dated, aged)) && ![dated, aged].into_iter().all(|end| fits((end, end))) =>
+        {
+            let time = client.uncached_time().await.map_or(aged, |time| *time.end());
+            Some((time, time))
+        }
         time => time,
     };
-    let unopposed = Ok(Clearance { date, is_promised: false });
-    let Some((earliest, latest)) = time.map(RangeInclusive::into_inner) else { return unopposed };
-    if (rounded(task, earliest.minus(MAX_SKEW_SECS))..=latest.plus(MAX_SKEW_SECS)).contains(&date) {
-        return unopposed;
-    }
+    let Some((earliest, latest)) = time.filter(|&time| !fits(time)) else {
+        return Ok(Clearance { date, is_promised: false });
+    };
     let now = crate::now();
     Err(Error::input(format!("their clocks differ by {} s", now.clamp(earliest, latest).0.abs_diff(now.0))))
 }

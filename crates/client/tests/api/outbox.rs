@@ -204,6 +204,30 @@ async fn a_cache_s_age_does_not_stop_a_right_clock_whether_or_not_it_renews_the_
 }
 
 #[tokio::test]
+async fn a_cache_s_age_does_not_admit_a_clock_that_is_behind_by_as_much_or_less() {
+    let date = |ahead| httpdate::fmt_http_date(std::time::UNIX_EPOCH + Duration::from_secs(now().0 + ahead));
+    for (behind, answers) in [(7200, true), (7200, false), (14_400, true)] {
+        let fresh = move |_, _: &_| {
+            let mut reply = reply(404, "").filter(|_| answers)?;
+            reply.headers_mut().insert("date", date(behind).parse().unwrap());
+            Some(reply)
+        };
+        let server = StandIn::start(fresh).await;
+        let cached =
+            httpdate::fmt_http_date(std::time::UNIX_EPOCH + Duration::from_secs(now().0 + behind - 14_400));
+        for (name, value) in [("date", cached), ("age", 14_400.to_string())] {
+            server.seen.lock().unwrap().key_headers.insert(name, value.parse().unwrap());
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let outbox = open(folder.path(), &server, [&server.url; 2]);
+        outbox.record_measurement(SLOW_PAGE, None).unwrap();
+        let (Flush::Paused { cause: Some(cause), .. }, _) = flush(&outbox).await else { panic!("{behind}") };
+        assert!(cause.to_string().contains("clocks differ"), "{cause}");
+        assert!(server.bodies().iter().all(|body| body.is_empty()));
+    }
+}
+
+#[tokio::test]
 async fn while_the_date_of_the_leaders_replies_differs_only_dated_values_are_sent() {
     for date in ["Sat, 01 Jan 2000 00:00:00 GMT", "Wed, 01 Jan 2200 00:00:00 GMT"] {
         let server = StandIn::start(|_, _| reply(201, "")).await;
