@@ -23,3 +23,8 @@ is finished with that release's fields.
 **Cost.** A follower reads its file of CSV once at each start. A pipe gets a heading at each start.
 
 **Tests.** `restarted-follower-writes-no-heading`, and `src/clients/collect/released.rs` on files that 0.7.0 wrote.
+
+**A lost bucket was recorded as short,** twice in one random run after a Helper's `recover`. The Leader names the first lost bucket of a joined
+request, and the follower then asks for it alone. What is left of it can be below the minimum, and that refusal gave the label. The follower
+now remembers the bucket that was named. A Leader below format 8 names none. The cause was found by reading, and is pinned by
+`a_lost_bucket_is_recorded_as_lost_even_if_it_is_short_too`, not by that run.

@@ -215,6 +215,8 @@ pub struct Follower {
     position: Position,
     /// The Leader has said that no request from this start can end later than here.
     limit: Option<Bucket>,
+    /// The bucket that the Leader has last named as lost.
+    lost: Option<Bucket>,
     /// Since when every answer has been a wait with no stage.
     unexplained_since: Option<Time>,
 }
@@ -222,7 +224,8 @@ pub struct Follower {
 impl Follower {
     /// A follower that goes on from `position`.
     pub fn new(task: Task, settings: Settings, position: Position) -> Self {
-        let mut follower = Self { task, settings, position, limit: None, unexplained_since: None };
+        let mut follower =
+            Self { task, settings, position, limit: None, lost: None, unexplained_since: None };
         follower.align();
         follower
     }
@@ -320,10 +323,13 @@ impl Follower {
             // The buckets before the lost one may be sound. A bucket is skipped only once it has been refused alone.
             Obstacle::Lost { first } if end > start.next() => {
                 let named = first.and_then(|time| self.edge(time)).filter(|&bucket| query.contains(bucket));
+                self.lost = named;
                 self.end_at(named.map_or(Bucket(end.0 - 1), |bucket| bucket.max(start.next())));
                 return Some(Step::Reshaped("holds a bucket that is lost: asking for fewer".into()));
             }
             Obstacle::Lost { .. } => (end, Gap::Lost),
+            // The reports that it has left may be too few.
+            Obstacle::Short if self.lost.map(Interval::of) == Some(query) => (end, Gap::Lost),
             Obstacle::Short if self.limit == Some(end) => (end, Gap::Short),
             // No late report can fill it, so there is no reason to wait for the next bucket's end before joining.
             Obstacle::Short => {

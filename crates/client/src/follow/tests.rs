@@ -141,6 +141,18 @@ fn a_lost_bucket_that_the_leader_names_is_reached_in_one_step() {
 }
 
 #[test]
+fn a_lost_bucket_is_recorded_as_lost_even_if_it_is_short_too() {
+    let lost = |hour| told(Obstacle::Lost { first: Some(Time(hour * HOUR)) });
+    let mut follower = asking(10, 13);
+    follower.hear(lost(11), NOW);
+    assert_eq!(follower.hear(told(Obstacle::Short), NOW), skipped(10, 11, Gap::Short));
+    assert_eq!(follower.hear(told(Obstacle::Short), NOW), skipped(11, 12, Gap::Lost));
+    let mut follower = asking(10, 13);
+    follower.hear(lost(10), NOW);
+    assert_eq!(follower.hear(told(Obstacle::Short), NOW), skipped(10, 11, Gap::Lost));
+}
+
+#[test]
 fn a_lost_bucket_takes_no_other_with_it() {
     let mut follower = asking(10, 12);
     assert!(matches!(follower.hear(told(Obstacle::Lost { first: None }), NOW), Step::Reshaped(_)));
