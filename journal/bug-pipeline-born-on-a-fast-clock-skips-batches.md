@@ -26,8 +26,7 @@ The file now says when the task was added, by the cluster's clocks, which contro
 `--last` also reads this machine's clock. It is obeyed as typed on the very first run, where it keeps old hours open. For a
 later task it can only move the start back.
 
-**Cost.** Adding an old task closes all its hours, unless `--from` is given. If the first run is killed before every task has
-a position, the rest count as later tasks.
+**Cost.** Adding an old task closes all its hours, unless `--from` is given.
 
 **Test.** The tester's case, which gave 10 of 40 reports on 0.7.0, and now gives 40.
 
@@ -35,10 +34,25 @@ a position, the rest count as later tasks.
 `added_at` is control's watermark, which never goes back, so the pipeline started in the future: 0 of 10 reports, and exit status 0.
 The writer of the file and the pipeline now each take their own clock if it is earlier. A wrong clock can then only cause a delay.
 
-Two things stay, since control stores no other time for a task. A file that is first written some buckets after the task was added,
-at such a cluster, starts too late. And after a stop of 30 days the watermark is that far behind, so the follower goes through the empty
-buckets, at about 9 a second in a debug build. Taking the later of two clocks would end that, but would lose batches on a fast one.
-`pipeline-trusts-a-wrong-added-at` has both, as `--rewritten` and `--stopped`.
+A file that was written again some buckets later still started too late, since control stored no other time for a task.
+
+| Option | Verdict |
+|---|---|
+| Leave out a time that is still to come | Once it has come, it is given again, and is as wrong. |
+| Start at the ledger's first bucket | Exact, but `task apply` into a fresh folder would read every task's whole ledger, and need every lane. |
+| Lower the time in the task's record | Losses are compared with it, and they are dated by the watermark. |
+| Stamp the command that adds the task | There are three, and it misses a task that was added while the clocks were still ahead. |
+| Control's leader notes the cluster's time for each task that seems to be added later | Chosen, from format 8. It looks each second, and writes nothing unless the watermark is ahead. |
+
+Clocks that fall behind for a while therefore date tasks too early, which only costs a new pipeline time.
+
+**One delay stays.** After a stop of 30 days the watermark is that far behind, so the follower goes through the empty buckets, at about 9 a
+second in a debug build (`pipeline-trusts-a-wrong-added-at --stopped`). For its first ten minutes a cluster cannot tell such a stop from
+clocks that have jumped 30 days ahead, where the later time would lose batches. Nor can the follower join many buckets at once: a request
+that reaches its minimum is closed, so it would merge hours that each had a total of their own.
 
 **An empty folder.** "The very first run" was judged by there being no position. So a pipeline that was deployed before its first task
-took `--last` from the moment at which that file came: 3 of 7 reports. It is now the first scan of a run that finds no file of positions.
+took `--last` from the moment at which that file came: 3 of 7 reports. It is now the first scan that ends.
+
+**A first run that was killed** before each task had a position left the rest to start where they were added, which closed older hours than
+`--last` had asked for. That scan's starts are now stored together, in the file of positions, until each task has its own.

@@ -175,6 +175,7 @@ pub(crate) enum Tag {
     ReadAwaited = 176,
     CountRuns = 177,
     CountRunsByTask = 178,
+    DateTasksBack = 179,
     Switch = 180,
     Raise = 181,
     ReadFormat = 182,

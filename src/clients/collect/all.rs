@@ -66,7 +66,6 @@ pub(super) async fn run(args: &Args) -> Result<()> {
     );
     let http = trusting(args.source.ca.as_deref())?;
     let _lock = position::lock(&store::positions_path(&folder)).await?;
-    let is_first_run = !store::positions_path(&folder).try_exists()?;
     let store = Store::open(&folder)?;
     let shared = Arc::new(Shared {
         journal: store.journal(),
@@ -77,7 +76,7 @@ pub(super) async fn run(args: &Args) -> Result<()> {
     });
     let (leaders, files, workers) = Default::default();
     let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers };
-    let outcome = interruptible_despite_output(pipeline.follow(tasks, is_first_run)).await;
+    let outcome = interruptible_despite_output(pipeline.follow(tasks)).await;
     // After a failed write, only the next start can tell what is on the disk.
     if pipeline.store.is_sound() {
         pipeline.store.commit()?;
@@ -87,13 +86,13 @@ pub(super) async fn run(args: &Args) -> Result<()> {
 }
 
 impl Pipeline<'_> {
-    async fn follow(&mut self, tasks: &Path, is_first_run: bool) -> Result<()> {
-        self.scan(tasks, is_first_run).await?;
+    async fn follow(&mut self, tasks: &Path) -> Result<()> {
+        self.scan(tasks).await?;
         let mut scanned = Instant::now();
         while !(self.args.once && self.workers.values().all(|(_, worker)| worker.is_finished())) {
             if !self.args.once && scanned.elapsed() >= SCAN_EVERY {
                 // The folder may be missing for a moment, while it is replaced.
-                _ = self.scan(tasks, false).await.inspect_err(|error| say!("{error:#}"));
+                _ = self.scan(tasks).await.inspect_err(|error| say!("{error:#}"));
                 scanned = Instant::now();
             }
             let began = Instant::now();
@@ -116,7 +115,7 @@ impl Pipeline<'_> {
     }
 
     /// Stops the workers of files that have changed or gone, and starts those of files that are new.
-    async fn scan(&mut self, tasks: &Path, is_first_scan: bool) -> Result<()> {
+    async fn scan(&mut self, tasks: &Path) -> Result<()> {
         let found = list(tasks)?;
         self.files.retain(|path, (stamp, _)| found.get(path) == Some(stamp));
         for (_, (_, worker)) in self.workers.extract_if(|_, (path, _)| !self.files.contains_key(path)) {
@@ -127,7 +126,7 @@ impl Pipeline<'_> {
         for (path, stamp) in found {
             let known = self.files.get(&path).map(|&(_, id)| id);
             if known.flatten().is_none_or(|id| !self.workers.contains_key(&id)) {
-                let started = self.start(&path, is_first_scan).inspect_err(|error| {
+                let started = self.start(&path).inspect_err(|error| {
                     if known != Some(None) {
                         say!("{} is not followed: {error:#}", path.display());
                     }
@@ -135,10 +134,11 @@ impl Pipeline<'_> {
                 self.files.insert(path, (stamp, started.ok()));
             }
         }
+        self.shared.journal.end_scan();
         Ok(())
     }
 
-    fn start(&mut self, path: &Path, is_first_scan: bool) -> Result<TaskId> {
+    fn start(&mut self, path: &Path) -> Result<TaskId> {
         let task: Task = files::read_json(path)?;
         task.check().map_err(anyhow::Error::msg)?;
         let traits = files::read_json(path)?;
@@ -146,11 +146,7 @@ impl Pipeline<'_> {
         let position = match self.shared.journal.standing(id) {
             _ if self.workers.contains_key(&id) => return Ok(id),
             Some(Standing::At(position) | Standing::Ended(position)) => position,
-            None => self.args.first_position(
-                &task,
-                &settings,
-                self.first_bucket(&task, traits, is_first_scan)?,
-            )?,
+            None => self.args.first_position(&task, &settings, self.first_bucket(&task, traits)?)?,
         };
         let aggregator = Aggregator::new(self.http.clone(), [&task.leader_url])?;
         let leader =
@@ -165,12 +161,13 @@ impl Pipeline<'_> {
 
     /// Where a task starts that has no position. This machine's clock may be wrong, and the file may have waited for any time. So
     /// that clock can only move the start back from where the file puts it, unless the user's options say otherwise.
-    fn first_bucket(&self, task: &Task, leader: LeaderTraits, is_first_scan: bool) -> Result<Bucket> {
+    fn first_bucket(&self, task: &Task, leader: LeaderTraits) -> Result<Bucket> {
         if task.is_leader_selected() {
             return Ok(Bucket(1));
         }
         let back = self.args.last.map(|span| client::now().minus(span.as_secs()));
-        if let Some(time) = self.args.from.or(self.args.at).or(back.filter(|_| is_first_scan)) {
+        if let Some(time) = self.args.from.or(self.args.at).or(self.shared.journal.first_start(task.id, back))
+        {
             return Ok(task.bucket_of(time));
         }
         let added_at = leader.added_at.context(

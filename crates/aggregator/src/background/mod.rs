@@ -58,6 +58,7 @@ pub(crate) fn lead(core: &Arc<Core>, group: GroupId) -> JoinSet<()> {
     if group.kind() == GroupKind::Control {
         tasks.spawn(placement::arrange(core.clone()));
         tasks.spawn(watermark::advance_watermark(core.clone()));
+        tasks.spawn(watermark::date_tasks_back(core.clone()));
         tasks.spawn(format::raise_format(core.clone()));
         tasks.spawn(keys::rotate_on_schedule(core.clone()));
     }

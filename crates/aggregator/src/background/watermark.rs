@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use state::{
     Capability, GroupId,
-    control::{Advance, AreInvitationsDated, DateInvitations},
+    control::{Advance, AreInvitationsDated, DateInvitations, DateTasksBack},
 };
 use tokio::time::sleep;
 
@@ -16,6 +16,9 @@ use crate::{
 /// How long a new leader of control waits before its first step. A whole period would stop the watermark for as long as
 /// the lead changed more often than that.
 pub(super) const FIRST_WAIT_SECS: u64 = 10;
+
+/// How often control's leader looks for tasks that count as added in the future. No bucket is shorter.
+const DATING_POLL: Duration = Duration::from_secs(1);
 
 /// Moves the watermark towards proven time, so a brief jump of the wall clocks makes nothing expire. Each step is
 /// bounded by the wait before it, which is on the monotonic clock, so a lasting one makes little expire at once.
@@ -48,6 +51,20 @@ pub(super) async fn advance_watermark(core: Arc<Core>) {
             // The next step tries again.
             _ = ends.correct(&core, &cache.metadata).await;
             _ = date_invitations(&core).await;
+        }
+    }
+}
+
+/// Tells control the time while the watermark is ahead of it, and has dated a task. Its collectors would start too late.
+pub(super) async fn date_tasks_back(core: Arc<Core>) {
+    loop {
+        sleep(DATING_POLL).await;
+        if let (Some(cache), Some(now)) = (core.cache(), core.now())
+            && core.can(Capability::Format8)
+            && cache.metadata.tasks_added_after(now).next().is_some()
+        {
+            // The next poll tries again.
+            _ = core.propose(GroupId::CONTROL, &DateTasksBack(now.minus(DATING_POLL.as_secs()))).await;
         }
     }
 }

@@ -104,7 +104,7 @@ impl Session<'_> {
             collector: Some(record.settings.collector.clone()),
             max_report_age_secs: record.settings.max_report_age_secs,
             expire_after_secs: record.settings.expire_after_secs,
-            added_at: record.added_at(),
+            added_at: metadata.task_added_at(key),
             starts_at: record
                 .starts_at
                 .max(record.standing.helper_starts_at)

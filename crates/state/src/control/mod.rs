@@ -195,6 +195,8 @@ pub struct ClusterMetadata {
     pub(crate) last_forgotten_task: Option<TaskKey>,
     /// Which Leader owns which of each task's buckets, from format 8 on.
     pub(crate) ownerships: catalog::ownership::Ownerships,
+    /// The tasks that were there [before their records say](DateTasksBack), from format 8 on.
+    pub(crate) added_before: BTreeMap<TaskKey, Time>,
 }
 
 /// Control's state machine. It is empty until the cluster is founded.
@@ -448,6 +450,7 @@ impl ClusterMetadata {
             suspended_tokens: BTreeSet::new(),
             last_forgotten_task: None,
             ownerships: Default::default(),
+            added_before: BTreeMap::new(),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The state machines on their own: each guard, and a model of jobs racing a collection.
 
 mod accountability;
+mod added;
 mod agreements;
 mod backlog;
 mod cohorts;

@@ -17,7 +17,7 @@ use std::{
 use admin::files::{self, Access};
 use anyhow::{Context, Result, ensure};
 use client::follow::Position;
-use dap::{Bucket, Task, TaskId};
+use dap::{Bucket, Task, TaskId, Time};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -45,6 +45,12 @@ struct Positions {
     /// The length of the rows that wait to be the next.
     waiting_bytes: u64,
     tasks: BTreeMap<TaskId, Standing>,
+    /// Whether no run has yet read the folder of tasks to its end.
+    #[serde(default)]
+    is_new: bool,
+    /// Where `--last` has put the start of each task that the first such run found, until it has a position.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    starts: BTreeMap<TaskId, Time>,
 }
 
 /// What the next commit will store. Workers write here.
@@ -69,6 +75,21 @@ impl Journal {
         self.draft().positions.tasks.get(&task).cloned()
     }
 
+    /// The start of a task that has no position, if the very first scan has found it. That scan `asks` for one.
+    pub(super) fn first_start(&self, task: TaskId, asks: Option<Time>) -> Option<Time> {
+        let positions = &mut self.draft().positions;
+        if positions.is_new {
+            positions.starts.extend(asks.map(|time| (task, time)));
+        }
+        positions.starts.get(&task).copied()
+    }
+
+    /// Notes that the folder of tasks has been read. Any task that comes now is a later one.
+    pub(super) fn end_scan(&self) {
+        let mut draft = self.draft();
+        draft.changes += u64::from(std::mem::take(&mut draft.positions.is_new));
+    }
+
     /// Moves a task on, past the buckets that `rows` tell of. The future ends once both are on the disk.
     pub(super) fn put(
         &self,
@@ -78,6 +99,7 @@ impl Journal {
     ) -> impl Future<Output = ()> + use<> {
         let mut draft = self.draft();
         draft.positions.tasks.insert(task, standing);
+        draft.positions.starts.remove(&task);
         draft.rows += rows;
         draft.changes += 1;
         let (change, mut committed) = (draft.changes, self.committed.subscribe());
@@ -114,7 +136,9 @@ impl Store {
         let path = positions_path(folder);
         let context = || format!("cannot read {}", path.display());
         let mut positions: Positions = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Positions::default(),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                Positions { is_new: true, ..Positions::default() }
+            }
             read => serde_json::from_slice(&read.with_context(context)?).with_context(context)?,
         };
         ensure!(positions.version <= VERSION, "{} is of a later release of splitsum", path.display());
@@ -288,6 +312,19 @@ mod tests {
         assert_eq!(store.publish().unwrap(), Some(results.join("batches-000000002.jsonl")));
         let starts = ["t", "sized"].map(|name| followed_until(&results, &task(name)).unwrap());
         assert_eq!(starts, [released::NEXT, Bucket(3)].map(Some));
+    }
+
+    #[test]
+    fn the_first_scans_starts_outlast_a_kill_before_or_after_it_and_later_tasks_get_none() {
+        let folder = tempfile::tempdir().unwrap();
+        drop(Store::open(folder.path()).unwrap());
+        let mut store = Store::open(folder.path()).unwrap();
+        assert_eq!(store.journal.first_start(TASK, Some(Time(5))), Some(Time(5)));
+        store.journal.end_scan();
+        store.commit().unwrap();
+        let journal = Store::open(folder.path()).unwrap().journal;
+        let starts = [TASK, TaskId([2; 32])].map(|task| journal.first_start(task, Some(Time(9))));
+        assert_eq!(starts, [Some(Time(5)), None]);
     }
 
     #[test]

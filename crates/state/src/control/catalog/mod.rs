@@ -1,5 +1,6 @@
 //! What the cluster counts and with whom: tasks, partners, agreements and moves between Leaders.
 
+mod added;
 mod agreements;
 mod deletion;
 mod groups;
@@ -22,6 +23,7 @@ mod tasks;
 
 pub(crate) use self::succession::Succession;
 pub use self::{
+    added::DateTasksBack,
     agreements::{
         AddPartner, Agreement, AgreementId, ChangePartner, Collector, Limits, MoveTask, PartnerChange,
     },
@@ -51,6 +53,7 @@ pub use self::{
 };
 
 pub(super) const HANDLERS: &[super::Handler] = &[
+    added::HANDLER,
     agreements::HANDLER,
     deletion::HANDLER,
     groups::HANDLER,
