@@ -50,17 +50,19 @@ impl Source {
             let task = self.task_file()?;
             let leader = Aggregator::new(trusting(self.ca.as_deref())?, [&task.leader_url])?;
             let credential = read_json(credential.context("a task from a file needs --credential")?)?;
-            admin::setup::check_collector(self.task.as_ref(), &credential)?;
+            let credential = admin::setup::check_collector(self.task.as_ref(), credential)?;
             return Ok(Collector::via(task, leader, credential)?);
         };
         let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
         let entry = &LocalTask::find_any(&tasks, &self.task)?;
         let task = entry.task(&leader.url, &helper.url)?;
         let is_own = credential.is_none_or(|path| *path == entry.collector_credential);
-        let credential = read_json(credential.unwrap_or(&entry.collector_credential))?;
-        if !is_own {
-            admin::setup::check_collector(&entry.task_file, &credential)?;
-        }
+        let credential: client::CollectorCredential =
+            read_json(credential.unwrap_or(&entry.collector_credential))?;
+        let credential = match is_own {
+            true => credential.assume_confirmed(),
+            false => admin::setup::check_collector(&entry.task_file, credential)?,
+        };
         Ok(Collector::via(task, leader.aggregator(entry)?, credential)?)
     }
 

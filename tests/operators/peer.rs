@@ -93,7 +93,8 @@ async fn a_task_takes_no_upload_while_a_url_differs_and_works_after_a_repair() {
         clusters.json(wrong, "task repair right.toml --floor 10").await;
         clusters.upload(&clusters.client_of(&task), 3).await;
         let hour = Interval::of(task.bucket_of(clusters.time));
-        let collector = Collector::new(task, common::http(local), credential.clone()).unwrap();
+        let collector =
+            Collector::new(task, common::http(local), credential.clone().assume_confirmed()).unwrap();
         let batch = collector.collect(hour, PATIENCE).await.unwrap();
         assert_eq!((batch.count, batch.totals), (10, vec![30]));
         let row = clusters.json(&local.leader, &format!("ledger {name}")).await[0].take();

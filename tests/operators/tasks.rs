@@ -10,7 +10,7 @@ use crate::{Clusters, PATIENCE, common, eventually, fails, succeeds, sum_task};
 
 async fn total_of(clusters: &Clusters, task: Task, credential: CollectorCredential) -> i128 {
     let (hour, http) = (task.bucket_of(clusters.time), common::http(&clusters.local));
-    Collector::new(task, http, credential)
+    Collector::new(task, http, credential.assume_confirmed())
         .unwrap()
         .collect(Interval::of(hour), PATIENCE)
         .await

@@ -21,7 +21,11 @@ use http::{
     request,
 };
 use serde::{Deserialize, Serialize};
-use transport::{fingerprint::NamedCollector, incomplete, receipt::PROMISE_HEADER};
+use transport::{
+    fingerprint::{ConfirmedCredential, NamedCollector},
+    incomplete,
+    receipt::PROMISE_HEADER,
+};
 
 use crate::{
     Aggregator, Backoff, CollectorCredential, Error, Stage,
@@ -237,7 +241,16 @@ pub enum Progress {
 
 impl Collector {
     /// A collector that reaches the Leader at the task's own URL.
-    pub fn new(task: Task, http: Http, credential: CollectorCredential) -> Result<Self, Error> {
+    ///
+    /// A batch that is asked for under another key than the task's is lost, so a credential cannot be given unchecked:
+    ///
+    /// ```compile_fail,E0308
+    /// # use splitsum_client::{*, http::Http};
+    /// fn unchecked(task: Task, http: Http, credential: CollectorCredential) {
+    ///     _ = Collector::new(task, http, credential);
+    /// }
+    /// ```
+    pub fn new(task: Task, http: Http, credential: ConfirmedCredential) -> Result<Self, Error> {
         let leader = Aggregator::new(http, [&task.leader_url])?;
         Self::via(task, leader, credential)
     }
@@ -251,13 +264,14 @@ impl Collector {
             ))
         })?;
         let named: NamedCollector = crate::from_task_file(task)?;
-        named.check(&credential, "the task's file").map_err(Error::Input)?;
+        let credential = named.check(credential, "the task's file").map_err(Error::Input)?;
         Self::new(crate::task_from_json(task)?, http, credential)
     }
 
     /// A collector with its own addresses for the Leader.
-    pub fn via(task: Task, leader: Aggregator, credential: CollectorCredential) -> Result<Self, Error> {
+    pub fn via(task: Task, leader: Aggregator, credential: ConfirmedCredential) -> Result<Self, Error> {
         task.check_id().map_err(Error::input)?;
+        let credential = credential.into_inner();
         let mut authorization = HeaderValue::from_bytes(&[b"Bearer ", credential.token().expose()].concat())
             .map_err(Error::input)?;
         authorization.set_sensitive(true);

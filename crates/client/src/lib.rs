@@ -31,7 +31,11 @@ pub use leader_traits::{LeaderSoftware, LeaderTraits};
 pub use outbox::Outbox;
 pub use relay::Relay;
 pub use sharder::Sharder;
-pub use transport::{CollectorCredential, Stage, http, retry_after};
+pub use transport::{
+    CollectorCredential, Stage,
+    fingerprint::{ConfirmedCredential, NamedCollector},
+    http, retry_after,
+};
 pub use upload::{Client, SealedReport};
 
 /// This machine's wall clock.

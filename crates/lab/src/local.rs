@@ -129,7 +129,11 @@ impl Local {
     /// A collector that moves on to another node when one fails.
     pub fn collector(&self, task: &str) -> anyhow::Result<Collector> {
         let entry = self.entry(task)?;
-        Ok(Collector::via(self.task(task)?, self.leader.aggregator(&entry.path)?, entry.credential()?)?)
+        Ok(Collector::via(
+            self.task(task)?,
+            self.leader.aggregator(&entry.path)?,
+            entry.credential()?.assume_confirmed(),
+        )?)
     }
 
     /// Both operators' authorities in PEM, as a client needs them.

@@ -52,7 +52,11 @@ impl Round {
             if !pools.contains_key(&entry.path) {
                 pools.insert(entry.path.clone(), local.leader.aggregator(&entry.path)?);
             }
-            due.push((Collector::via(task, pools[&entry.path].clone(), entry.credential()?)?, span, whole));
+            due.push((
+                Collector::via(task, pools[&entry.path].clone(), entry.credential()?.assume_confirmed())?,
+                span,
+                whole,
+            ));
         }
         ensure!(!due.is_empty(), "no task got enough valid reports to be collected");
         let (began, turns) = (Instant::now(), Arc::new(Semaphore::new(AT_ONCE)));

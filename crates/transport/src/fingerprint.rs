@@ -24,21 +24,40 @@ pub struct NamedCollector {
     collector_key: Option<String>,
 }
 
+/// A credential whose key the task is known to have. [`NamedCollector::check`] gives one.
+#[derive(Clone)]
+pub struct ConfirmedCredential(CollectorCredential);
+
+impl ConfirmedCredential {
+    /// The credential itself.
+    pub fn into_inner(self) -> CollectorCredential {
+        self.0
+    }
+}
+
+impl CollectorCredential {
+    /// Says without a check that both operators have this key for the task, as a program knows that has made the task itself.
+    /// If they have another, each batch that is asked for is lost.
+    pub fn assume_confirmed(self) -> ConfirmedCredential {
+        ConfirmedCredential(self)
+    }
+}
+
 impl NamedCollector {
     /// Refuses a `credential` unless the file names its key. A result is made only once, so a batch that is asked for with the wrong key
     /// could never be read. The message calls the file `file`.
     pub fn check(
         &self,
-        credential: &CollectorCredential,
+        credential: CollectorCredential,
         file: impl std::fmt::Display,
-    ) -> Result<(), String> {
+    ) -> Result<ConfirmedCredential, String> {
         let own = collector_fingerprint(&credential.hpke_config());
         match &self.collector_key {
             Some(named) if *named != own => Err(format!(
                 "{file} names the collector's key {named}, but the credential has {own} and could read no result, so none is asked \
                  for. Use the right credential, or have both operators correct collector_hpke_config with `splitsum task repair`"
             )),
-            Some(_) => Ok(()),
+            Some(_) => Ok(ConfirmedCredential(credential)),
             None => Err(format!(
                 "{file} names no collector's key, and a result under another key could never be read, so none is asked for. \
                  Have an operator write the file again. Or, once both operators have confirmed that the task has this \

@@ -12,7 +12,10 @@ use dap::{Aead, HpkeConfig, Kem, Secret};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use state::control::TokenHash;
 pub use transport::fingerprint::collector_fingerprint;
-use transport::{CollectorCredential, fingerprint::NamedCollector};
+use transport::{
+    CollectorCredential,
+    fingerprint::{ConfirmedCredential, NamedCollector},
+};
 
 use super::secrets::new_token;
 use crate::files::{self, Access, LockedDir};
@@ -63,7 +66,7 @@ impl CollectorKey {
 }
 
 /// Refuses a `credential` whose key is not the one that a task's public file names.
-pub fn check_collector(task_file: &Path, credential: &CollectorCredential) -> Result<()> {
+pub fn check_collector(task_file: &Path, credential: CollectorCredential) -> Result<ConfirmedCredential> {
     let named: NamedCollector = files::read_json(task_file)?;
     named.check(credential, task_file.display()).map_err(anyhow::Error::msg)
 }

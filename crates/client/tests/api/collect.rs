@@ -42,7 +42,7 @@ async fn leader(draft: Draft, first: Vec<Scripted>, count: u64) -> (StandIn, Col
     let server = StandIn::start(move |n, _| first.get(n).or(for_script.get()).unwrap().clone()).await;
     let (task, credential) = (server.task(draft), CollectorCredential::generate());
     last.set(result(&task, &credential, count)).unwrap();
-    (server, Collector::new(task, http(), credential).unwrap())
+    (server, Collector::new(task, http(), credential.assume_confirmed()).unwrap())
 }
 
 fn request_lines(server: &StandIn) -> Vec<String> {
@@ -244,7 +244,9 @@ async fn a_collection_that_runs_out_of_patience_or_is_dropped_withdraws_its_requ
     .await;
     // Only a splitsum Leader's request is withdrawn.
     server.seen.lock().unwrap().key_headers.insert(transport::receipt::PROMISE_HEADER, 1.into());
-    let collector = Collector::new(server.task(Draft::V09), http(), CollectorCredential::generate()).unwrap();
+    let collector =
+        Collector::new(server.task(Draft::V09), http(), CollectorCredential::generate().assume_confirmed())
+            .unwrap();
     let count = |method| request_lines(&server).iter().filter(|line| line.starts_with(method)).count();
     let until = async |method, wanted| {
         while count(method) < wanted {

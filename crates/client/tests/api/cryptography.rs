@@ -80,7 +80,7 @@ async fn collect(
     result
         .set(Collection { batch: None, count, span: HOUR, leader_share, helper_share }.encode(&task))
         .unwrap();
-    let collector = Collector::new(task, http(), credential).unwrap();
+    let collector = Collector::new(task, http(), credential.assume_confirmed()).unwrap();
     Ok(collector.collect(HOUR, Duration::from_secs(60)).await?.totals)
 }
 

@@ -54,7 +54,7 @@ impl Collectors {
         let mut collectors = Vec::new();
         for _ in 0..urls.len() {
             let leader = Aggregator::new(http.clone(), &urls)?;
-            collectors.push(Collector::via(task.clone(), leader, entry.credential()?)?);
+            collectors.push(Collector::via(task.clone(), leader, entry.credential()?.assume_confirmed())?);
             urls.rotate_left(1);
         }
         let client = local.client(&task.name)?;

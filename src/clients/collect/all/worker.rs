@@ -321,7 +321,7 @@ impl Worker {
             return Ok(collector.clone());
         }
         let credential = files::read_json(&self.credential)?;
-        admin::setup::check_collector(&self.task_file, &credential)?;
+        let credential = admin::setup::check_collector(&self.task_file, credential)?;
         let collector =
             Collector::via(self.follower.task().clone(), self.leader.aggregator.clone(), credential)?;
         Ok(self.collector.insert((hash, collector)).1.clone())
