@@ -7,7 +7,7 @@ use crate::fixture::*;
 
 #[test]
 fn a_task_counts_as_added_by_the_earliest_time_at_which_the_watermark_was_ahead() {
-    let mut control = control(Role::Leader, 1);
+    let mut control = control(Role::Helper, 1);
     raise(&mut control, Format::LATEST);
     let mut settings = metadata(&control).tasks[&TASK].settings.clone();
     settings.task = dap::Task { id: dap::TaskId([2; 32]), name: "later".into(), ..settings.task };
