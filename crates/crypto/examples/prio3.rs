@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p splitsum-crypto --example prio3 [FILTER]`
 
-use dap::{Draft, Role, Vdaf};
+use dap::{Draft, Layout, Part, PartKind, Reading, Role, Vdaf};
 use rand::Rng;
 use splitsum_crypto::{
     Measurement, default_chunk_length,
@@ -81,6 +81,20 @@ fn cases() -> Vec<(String, Vdaf, Measurement)> {
             &|chunk_length| Vdaf::Multihot { length, max_weight: 8, chunk_length },
             flags,
         );
+    }
+    for (optional, chunks) in [(false, &[14, 28, 57][..]), (true, &[31])] {
+        let counters = [1, 8].map(|entries| vec![PartKind::Counter { entries, max: 255, optional }; 15]);
+        let kinds = [vec![PartKind::Histogram { buckets: 32 }; 20], counters.concat()].concat();
+        let layout = Layout::new(kinds.into_iter().map(|kind| Part { kind, noise_weight: 1 }).collect());
+        for &chunk_length in chunks {
+            let vdaf = Vdaf::Ping {
+                layout: layout.clone().expect("it is within the limits"),
+                chunk_length,
+                proofs: 3,
+            };
+            let name = format!("Ping(50{}, chunk {chunk_length})", if optional { ", optional" } else { "" });
+            cases.push((name, vdaf, Measurement::Ping(vec![Reading::Absent; 50])));
+        }
     }
     cases
 }

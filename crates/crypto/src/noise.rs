@@ -44,15 +44,18 @@ impl BatchAggregation {
             ],
         );
         let field = Field::of(task.draft, &task.vdaf);
-        let add_noise = |(element, NoiseScale { numerator, denominator })| {
-            let laplace = Rational::from_unsigned(numerator, denominator)
+        let (mut elements, mut noisy) = (field.decode(self.expose_share()), Vec::with_capacity(scales.len()));
+        for alike in scales.chunk_by(NoiseScale::eq) {
+            let laplace = Rational::from_unsigned(alike[0].numerator, alike[0].denominator)
                 .and_then(DiscreteLaplace::new)
                 .expect("a checked task's scale is positive");
-            let noise = laplace.sample(&mut stream);
-            // The remainder has the sign of the noise.
-            let residue = (noise % field.modulus() + field.modulus()) % field.modulus();
-            field.add(element, residue.try_into().expect("it is below the modulus"))
-        };
-        field.encode(&Vec::from_iter(field.decode(self.expose_share()).zip(scales).map(add_noise)))
+            noisy.extend(elements.by_ref().take(alike.len()).map(|element| {
+                let noise = laplace.sample(&mut stream);
+                // The remainder has the sign of the noise.
+                let residue = (noise % field.modulus() + field.modulus()) % field.modulus();
+                field.add(element, residue.try_into().expect("it is below the modulus"))
+            }));
+        }
+        field.encode(&noisy)
     }
 }

@@ -27,22 +27,33 @@ const NAME: &str = "no_branch_depends_on_a_key_or_a_share";
 /// Tells a copy of this test which of the runs to make. Each has a process of its own, so that the heaps match.
 const RUN: &str = "SPLITSUM_TRACED_RUN";
 const HISTOGRAM: Vdaf = Vdaf::Histogram { length: 4, chunk_length: 2 };
-/// Two for each field.
-const RUNS: [(Vdaf, Measurement); 4] = [
-    (Vdaf::Count, Measurement::Count(false)),
-    (Vdaf::Count, Measurement::Count(true)),
-    (HISTOGRAM, Measurement::Histogram(0)),
-    (HISTOGRAM, Measurement::Histogram(3)),
-];
+
+/// Two for each field, and two for a ping.
+fn runs() -> [(Vdaf, Measurement); 6] {
+    let kinds = [
+        dap::PartKind::Histogram { buckets: 1 },
+        dap::PartKind::Counter { entries: 1, max: 2, optional: true },
+    ];
+    let ping =
+        Vdaf::ping(dap::Layout::new(kinds.map(|kind| dap::Part { kind, noise_weight: 1 }).into()).unwrap());
+    [
+        (Vdaf::Count, Measurement::Count(false)),
+        (Vdaf::Count, Measurement::Count(true)),
+        (HISTOGRAM, Measurement::Histogram(0)),
+        (HISTOGRAM, Measurement::Histogram(3)),
+        (ping.clone(), Measurement::Ping(vec![dap::Reading::Absent; 2])),
+        (ping, Measurement::Ping(vec![dap::Reading::Bucket(0), dap::Reading::Counts(vec![2])])),
+    ]
+}
 
 #[test]
 #[ignore = "needs ptrace, and two minutes of CPU"]
 fn no_branch_depends_on_a_key_or_a_share() {
     if let Ok(run) = env::var(RUN) {
-        let (vdaf, measurement) = RUNS[run.parse::<usize>().unwrap()].clone();
+        let (vdaf, measurement) = runs()[run.parse::<usize>().unwrap()].clone();
         return aggregate(vdaf, measurement);
     }
-    compare_in_pairs(NAME, RUNS.len());
+    compare_in_pairs(NAME, runs().len());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::{fmt, num::NonZeroU32};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dialect, Layout, PartKind, Task, Vdaf};
+use crate::{Dialect, Field, Layout, PartKind, Task, Vdaf};
 
 const MILLION: u32 = 1_000_000;
 
@@ -102,6 +102,13 @@ impl Task {
         };
         let totals = self.vdaf.vector().map_or(1, |(length, _)| length as usize);
         Some(vec![NoiseScale::new(sensitivity, epsilon); totals])
+    }
+
+    /// Whether it is a ping whose noise could fill half of the field. The other half holds the totals of 2^31 reports.
+    pub(crate) fn is_ping_with_too_much_noise(&self) -> bool {
+        let is_too_wide = |scale: &NoiseScale| scale.reach() > Field::F64.modulus() / 4;
+        matches!(self.vdaf, Vdaf::Ping { .. })
+            && self.noise_scales().is_some_and(|it| it.iter().any(is_too_wide))
     }
 }
 

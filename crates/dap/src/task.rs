@@ -72,6 +72,10 @@ impl Task {
             Err("batch_size must be at least min_batch_size")
         } else if self.options.meaning.as_ref().is_some_and(|it| it.check(self.draft, &self.vdaf).is_err()) {
             Err("the task's meaning is not valid, or does not fit its vdaf: ask for the task's original file")
+        } else if self.is_ping_with_too_much_noise() {
+            Err(
+                "a metric's noise could overflow its 64 bits: raise epsilon or that metric's noise_weight, or lower its max",
+            )
         } else {
             self.options.check(self.draft, self.time_precision_secs)
         }

@@ -2,10 +2,13 @@
 
 use std::{fs, path::Path};
 
-use dap::{Draft, Task, TaskId, Vdaf};
+use dap::{Draft, Layout, Part, PartKind, Task, TaskId, Vdaf};
 
 /// A small task of each draft and Prio3 type.
 pub fn tasks() -> Vec<Task> {
+    let kinds =
+        [PartKind::Histogram { buckets: 1 }, PartKind::Counter { entries: 1, max: 2, optional: true }];
+    let layout = Layout::new(kinds.map(|kind| Part { kind, noise_weight: 1 }).into()).expect("it is small");
     let vdafs = [
         Vdaf::Count,
         Vdaf::Sum { max: 7 },
@@ -14,6 +17,7 @@ pub fn tasks() -> Vec<Task> {
         Vdaf::Multihot { length: 3, max_weight: 2, chunk_length: 2 },
         Vdaf::L1BoundSum { length: 2, max: 2, chunk_length: 3 },
         Vdaf::MultiproofSumVec { length: 2, max: 3, chunk_length: 3, proofs: 2 },
+        Vdaf::ping(layout),
     ];
     let pairs = Draft::ALL.into_iter().flat_map(|draft| vdafs.clone().map(|vdaf| (draft, vdaf)));
     let task = |(draft, vdaf)| Task {

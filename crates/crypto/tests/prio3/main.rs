@@ -4,6 +4,7 @@ mod differential;
 mod limits;
 mod noise;
 mod pair;
+mod pings;
 mod reports;
 mod stock;
 mod vectors;

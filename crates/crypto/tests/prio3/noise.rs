@@ -2,11 +2,16 @@
 
 use std::collections::HashSet;
 
-use dap::{Bucket, Dialect, Draft, Field, Interval, Privacy, Secret, Shape, Task, TaskId, Vdaf};
+use dap::{
+    Bucket, Dialect, Draft, Field, Interval, Layout, Part, Privacy, Secret, Shape, Task, TaskId, Vdaf,
+};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use splitsum_crypto::{BatchAggregation, unshard};
 
 use crate::pair::{self, Pair};
+
+/// 10,000 sound samples exceed this with a chance of 1 in 100,000 (Dvoretzky, Kiefer and Wolfowitz).
+const MAX_DISTANCE: f64 = 0.025;
 
 fn noisy(mut task: Task, epsilon: f64) -> Task {
     task.options.privacy = Some(Privacy { epsilon: epsilon.try_into().unwrap() });
@@ -37,8 +42,6 @@ fn distance_from_laplace(mut samples: Vec<i128>, scale: f64) -> f64 {
 #[test]
 fn over_10_000_batches_each_operator_s_noise_is_laplace_at_the_type_s_sensitivity() {
     const BATCHES: u64 = 10_000;
-    /// Sound samples exceed this with a chance of 1 in 100,000 (Dvoretzky, Kiefer and Wolfowitz).
-    const MAX_DISTANCE: f64 = 0.025;
     let (both, newer) = (&[Draft::V09, Draft::V18][..], &[Draft::V18][..]);
     let multiproof = |max| Vdaf::MultiproofSumVec { length: 3, max, chunk_length: 4, proofs: 3 };
     let sum_vec = |max| Vdaf::SumVec { length: 2, max, chunk_length: 4 };
@@ -106,6 +109,45 @@ fn the_same_sum_gets_the_same_noise_and_any_other_gets_other_noise() {
     assert_eq!(HashSet::from(each_changed).len(), each_changed.len(), "{each_changed:?}");
     // A release that drew other noise for the same sum would give a restored cluster's collector a second sample.
     assert_eq!(each_changed[0], 7_609_340_243);
+}
+
+/// A ping of a histogram and an optional counter, with these weights.
+fn weighted_ping(weights: [u16; 2], max: u64) -> Task {
+    let parts = [pair::histogram(1), pair::optional(2, max)].into_iter().zip(weights);
+    let layout = Layout::new(parts.map(|(kind, noise_weight)| Part { kind, noise_weight }).collect());
+    noisy(pair::task(Draft::V18, Vdaf::ping(layout.unwrap())), 0.5)
+}
+
+/// One operator's noise in each total.
+fn noise_in(task: &Task, bucket: u64) -> Vec<i128> {
+    let zero = aggregation(task, 0, [0; 32], 0);
+    let share = zero.share_to_release(task, span(bucket), &Secret::new("helper"));
+    unshard(task, [zero.expose_share(), &share], 0).unwrap()
+}
+
+#[test]
+fn each_of_a_ping_s_totals_gets_laplace_noise_at_its_own_scale() {
+    let task = weighted_ping([1, 3], 100);
+    let batches = Vec::from_iter((0..10_000).map(|bucket| noise_in(&task, bucket)));
+    // The histogram has an epsilon of 1/8, and so has each of the counter's three totals.
+    for (total, scale) in [16.0, 16.0, 800.0, 800.0, 8.0].into_iter().enumerate() {
+        let samples = Vec::from_iter(batches.iter().map(|noise| noise[total]));
+        let [narrower, right, wider] =
+            [0.7, 1.0, 1.4].map(|factor| distance_from_laplace(samples.clone(), factor * scale));
+        assert!(
+            right < MAX_DISTANCE && narrower.min(wider) > MAX_DISTANCE,
+            "{total}: {narrower} {right} {wider}"
+        );
+    }
+}
+
+#[test]
+fn a_change_in_a_later_scale_gives_a_ping_s_first_totals_other_noise() {
+    let [task, other] = [100, 101].map(|max| weighted_ping([1, 60_000], max));
+    assert_eq!(task.noise_scales().unwrap()[..2], other.noise_scales().unwrap()[..2]);
+    assert_ne!(noise_in(&task, 1)[..2], noise_in(&other, 1)[..2]);
+    // A release that drew other noise for the same sum would give a restored cluster's collector a second sample.
+    assert_eq!(noise_in(&task, 1), [-201_409, -56_316, -167, -201, 2]);
 }
 
 #[test]

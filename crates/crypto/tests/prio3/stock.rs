@@ -22,7 +22,15 @@ pub trait Stock {
     fn verify(&self, key: &[u8], role: Role, input: &Input<'_>) -> Result<Accepted, Reason>;
 
     /// `prio` takes neither chosen randomness nor an invalid measurement, so this joins its prover and XOF.
-    fn shard(&self, item: &Unsharded<'_>) -> Shares;
+    fn shard_integers(&self, nonce: &[u8; 16], digits: &[i16], random: &[u8]) -> Shares;
+
+    fn shard(&self, item: &Unsharded<'_>) -> Shares {
+        self.shard_integers(
+            item.nonce,
+            &Vec::from_iter(item.digits.iter().map(|&digit| digit.into())),
+            item.random,
+        )
+    }
 }
 
 pub fn new(draft: Draft, vdaf: &Vdaf, context: &[u8]) -> Box<dyn Stock> {
@@ -169,7 +177,7 @@ macro_rules! implement {
                     }
                 }
 
-                fn shard(&self, item: &Unsharded<'_>) -> Shares {
+                fn shard_integers(&self, nonce: &[u8; 16], digits: &[i16], random: &[u8]) -> Shares {
                     let xof = |seed: &[u8], usage: u8, binder: &[u8]| {
                         let id = self.vdaf.algorithm_id().to_be_bytes();
                         let tag = [&[$version, 0][..], &id, &[0, usage], &self.context].concat();
@@ -185,18 +193,19 @@ macro_rules! implement {
                     };
                     let circuit = &self.circuit;
                     let part = if circuit.joint_rand_len() > 0 { SEED } else { 0 };
-                    let (rest, prove_seed) = item.random.split_at(item.random.len() - SEED);
+                    let (rest, prove_seed) = random.split_at(random.len() - SEED);
                     let (helper_input, leader_blind) = rest.split_at(rest.len() - part);
                     let (seeds, helper_blind) = helper_input.split_at(helper_input.len() - part);
 
-                    let element = |&digit| (0..digit).fold(T::Field::zero(), |sum, _| sum + T::Field::one());
-                    let measurement: Vec<_> = item.digits.iter().map(element).collect();
+                    let count = |to: i16| (0..to).fold(T::Field::zero(), |sum, _| sum + T::Field::one());
+                    let element = |&digit: &i16| count(digit) - count(-digit);
+                    let measurement: Vec<_> = digits.iter().map(element).collect();
                     let helpers = expand(&seeds[..SEED], 1, &[1], measurement.len());
                     let leaders = minus(&measurement, &helpers);
                     let mut public = Vec::new();
                     let sides = [(0, leader_blind, &leaders), (1, helper_blind, &encode_all(&helpers))];
                     for (id, blind, share) in sides.into_iter().filter(|_| part > 0) {
-                        let binder = [&[id][..], item.nonce, share].concat();
+                        let binder = [&[id][..], nonce, share].concat();
                         public.extend(encode(&xof(blind, 7, &binder).into_seed()));
                     }
                     let joint_seed = encode(&xof(&[0; SEED], 6, &public).into_seed());

@@ -5,6 +5,7 @@ mod draft09;
 mod draft18;
 mod draft21;
 mod options;
+mod pings;
 mod properties;
 mod selected;
 mod taskprov;

@@ -12,6 +12,7 @@ mod late;
 mod many_tasks;
 mod moving;
 mod open_sums;
+mod pings;
 mod race;
 mod restoring;
 mod start;
