@@ -16,8 +16,22 @@ one whose task is moving, repeats the beat only once.
 **Fixed: the first uploads.** Nothing made them wait for the first exchange: 9 of 30 were acknowledged. Each Leader node now asks every splitsum
 partner as it starts. Its uploads wait for that, and it is not ready, for up to 3 s. A first version let uploads in after an answer that control had failed to record.
 
-**Cost.** About 12 bytes of control's state for each election, for good. One exchange with each partner at each start of a Leader node, which
-takes 3 s if one of them hangs.
+**Fixed: a busy machine ended that wait.** CI once saw 9 of 30 acknowledged again. The wait had two ends that load could reach: a timer of 3 s,
+which also ran while the Leader's own control recorded the answer, and the first error of any kind, such as one timeout of 2 s or one 503. The logs do
+not show which it was. A Helper that is paused for 8 s reproduces it every time (`--busy-helper`). By reading, an upload could also be judged
+by metadata from before the stop, just after the wait had ended. The wait now ends with the version of the metadata that shows the stop.
+
+| Option | Verdict |
+|---|---|
+| A longer timer | Every restart of one node would refuse uploads for that long while any Helper hangs, for all tasks. |
+| Wait for an answer, with no end | A Leader that reboots in its Helper's outage would lose the uploads of browsers, which do not retry. |
+| **Wait for each Helper by itself, until there is evidence** | Chosen. An answer, a refusal at every address, or the word of another node ends it. |
+
+Silence is no evidence, and no wait can tell a Helper that hangs from a slow one. So it still has an end, of 30 s in which every address is tried again
+and again. Only a start of all nodes pays that. Old copies whose Helper is down or silent for so long take uploads until it answers, as they must.
+
+**Cost.** About 12 bytes of control's state for each election, for good. One exchange with each partner at each start of a Leader node. It is
+unready for up to 3 s if one of them hangs.
 
 **Still open: no partner has heard of anything later.** If the Helper is down from before the copy until the restore, every disk of both operators
 is just as after a power cut, and that must heal. Only refusing uploads during each outage would close this, which another promise forbids. The same

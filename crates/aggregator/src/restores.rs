@@ -75,6 +75,7 @@ impl Hearing {
         time: Option<Time>,
     ) -> Result<(), TransientError> {
         let Self { partner, known, only_listens } = self;
+        let let_uploads_in = |version| _ = core.cache().map(|cache| cache.greetings.end(partner, version));
         if let Some(((timeline, before), testimony)) = known.zip(heard.filter(Testimony::is_well_formed)) {
             let partners = core.cache().map_or(0, |cache| cache.metadata.partners.len());
             let mut after = before.clone();
@@ -82,6 +83,9 @@ impl Hearing {
             let early = core.can(Capability::EarlyEpochs).then(EarlyEpochs::default);
             after.hear(&timeline, early.as_ref(), &testimony, (1 + partners / NOTES_PER_BEAT) as u32);
             let may_show_loss = after.shows_loss() || testimony.reaches_before(&timeline);
+            if !may_show_loss {
+                let_uploads_in(0);
+            }
             if after != before {
                 testimony.restored_at().map(|at| generations::check_date(core, at)).transpose()?;
                 if may_show_loss {
@@ -91,8 +95,10 @@ impl Hearing {
                 core.propose_idempotent(GroupId::CONTROL, &hear).await?;
             }
             if may_show_loss {
-                core.refresh().await?;
+                let_uploads_in(core.refresh().await?.metadata.version);
             }
+        } else {
+            let_uploads_in(0);
         }
         crate::incomplete::hear_time(core, partner, time).await?;
         if !only_listens {

@@ -26,6 +26,9 @@ pub const UNTRUSTED: &str = "no trusted authority has signed the server's certif
 /// What it holds if the certificate cannot serve for this URL, whatever the time and the authorities.
 pub const UNFIT: &str = "the server's certificate cannot be accepted";
 
+/// What it begins with if nothing listens at the address.
+pub const REFUSED: &str = "Connection refused";
+
 /// What it begins with if a forward proxy has answered 407.
 const PROXY_REFUSAL: &str = "the proxy refuses this user and password, or wants some";
 

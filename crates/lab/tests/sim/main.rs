@@ -18,6 +18,7 @@ mod forgotten;
 mod format;
 mod founding;
 mod gathering;
+mod greeting;
 mod handshake;
 mod harness;
 mod helper;

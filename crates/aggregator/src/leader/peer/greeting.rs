@@ -1,27 +1,117 @@
-//! A node's first question to each splitsum Helper, which its uploads wait for.
+//! A node's first question to each splitsum Helper, which that Helper's tasks' uploads wait for.
 //!
 //! After a [restore](crate::restores) of the whole cluster every process is new, and what it acknowledges is lost when the newest
-//! disks are put back. Uploads must go on in a Helper's outage too, so the wait is short.
+//! disks are put back. Uploads must go on in a Helper's outage too. So the wait for a Helper ends when:
+//! - it has answered, and this node's metadata shows any loss that it has exposed;
+//! - each of its addresses has failed in a way that no load explains, such as a refused connection;
+//! - it has been silent or busy for [`SILENCE`]; or
+//! - another node has stopped waiting for it. A restore would have restarted that node too.
+//!
+//! Once the Helper answers, no timer ends the wait, however slow this node's own cluster is.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
-use futures::{StreamExt, stream};
-use state::{TaskKey, control::Phase};
+use bytes::Bytes;
+use futures::{StreamExt, future::join_all, stream};
+use parking_lot::Mutex;
+use state::{
+    GroupId, TaskKey,
+    control::{PartnerKey, Phase},
+    format,
+};
+use tokio::{
+    sync::SetOnce,
+    time::{Instant, sleep},
+};
+use transport::http::{REFUSED, UNFIT, UNTRUSTED};
 
-use super::{client::HelperClient, exchange::News, prober::Prober};
+use super::{
+    client::{HelperClient, PeerError, addresses_of},
+    exchange::News,
+    prober::Prober,
+};
+use crate::{
+    Trouble,
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+};
 
-/// The longest that uploads wait.
-const WAIT: Duration = Duration::from_secs(3);
-/// How long each of a Helper's addresses has to answer.
-const TIMEOUT: Duration = Duration::from_secs(2);
-/// The pause while this node's own cluster is not ready for the answer.
-const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// The first byte of a call that asks a node which Helpers it still waits for.
+pub(crate) const CALL_TAG: u8 = b'G';
+/// For how long after a node's start its uploads are held. From then on, those of an awaited Helper get 503.
+const HOLD: Duration = Duration::from_secs(3);
+/// How long a Helper may fail to answer before it counts as down. It outlasts elections and the stalls of a busy machine.
+const SILENCE: Duration = Duration::from_secs(30);
+/// How long an address has to answer at the first try, which goes to one after the other, and at later ones.
+const TIMEOUTS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(5)];
+/// The pause between two tries.
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+/// How often the other nodes are asked, and how long they have to answer.
+const ASK_OTHERS_EVERY: Duration = Duration::from_secs(1);
 /// How many of a partner's tasks are tried, since its Helper may have deleted one.
 const TASKS_TRIED: usize = 3;
-/// How many partners are asked at a time.
+/// How many partners get their first try at a time.
 const PARTNERS_AT_ONCE: usize = 64;
 
-/// Hears each partner once, and then lets uploads in. It runs on every node.
+/// Which Helpers a Leader node's uploads still wait for.
+#[derive(Default)]
+pub(crate) struct Greetings {
+    /// It is `None` until the node has listed them.
+    awaited: Mutex<Option<BTreeSet<PartnerKey>>>,
+    /// Older metadata may not show a loss that a Helper has exposed.
+    least_version: AtomicU64,
+    /// Set once none is awaited.
+    all_heard: SetOnce<()>,
+    /// Set once uploads are no longer held, and the node may be ready.
+    pub(crate) hold_is_over: SetOnce<()>,
+}
+
+impl Greetings {
+    /// Fails unless the partner's uploads may be judged by this `version` of the metadata.
+    #[inline]
+    pub(crate) fn check(&self, partner: PartnerKey, version: u64) -> Result<(), TransientError> {
+        let is_heard = self.all_heard.initialized() || !self.awaits(partner);
+        (is_heard && version >= self.least_version.load(SeqCst)).then_some(()).ok_or(TransientError::Busy(
+            "the Helper has yet to say whether this cluster's disks are old copies",
+        ))
+    }
+
+    fn awaits(&self, partner: PartnerKey) -> bool {
+        self.awaited.lock().as_ref().is_none_or(|awaited| awaited.contains(&partner))
+    }
+
+    /// Ends the wait for a partner. Metadata from `version` on shows what it has said.
+    pub(crate) fn end(&self, partner: PartnerKey, version: u64) {
+        if self.awaits(partner) {
+            self.keep(version, |&other| other != partner);
+        }
+    }
+
+    fn keep(&self, version: u64, is_awaited: impl FnMut(&PartnerKey) -> bool) {
+        if let Some(awaited) = &mut *self.awaited.lock() {
+            self.least_version.fetch_max(version, SeqCst);
+            awaited.retain(is_awaited);
+            if awaited.is_empty() {
+                _ = (self.all_heard.set(()), self.hold_is_over.set(()));
+            }
+        }
+    }
+
+    /// Answers another node's call.
+    pub(crate) fn answer(&self) -> Option<Bytes> {
+        let awaited = self.awaited.lock().clone()?;
+        Some(format::append(&(awaited, self.least_version.load(SeqCst)), Vec::new()).into())
+    }
+}
+
+/// Asks each partner until none is awaited. It runs on every node.
 pub(crate) async fn greet_helpers(client: Arc<HelperClient>) {
     let Some(cache) = client.core.cache() else { return };
     let mut partners = BTreeMap::<_, Vec<_>>::new();
@@ -33,34 +123,101 @@ pub(crate) async fn greet_helpers(client: Arc<HelperClient>) {
             partners.entry(task.partner).or_default().push(key);
         }
     }
-    let all = stream::iter(partners.into_values())
-        .for_each_concurrent(PARTNERS_AT_ONCE, |tasks| greet(&client, tasks));
-    let patience = async {
+    let (client, greetings) = (&*client, &*cache.greetings);
+    *greetings.awaited.lock() = Some(partners.keys().copied().collect());
+    greetings.keep(0, |_| true);
+    let ask_helpers = async {
+        let first_try = async |tasks: &Vec<TaskKey>| {
+            if let Some(task) = latest(&client.core, tasks).first() {
+                _ = prober(client, task, TIMEOUTS[0]).exchange(News::None).await;
+            }
+        };
+        let first_tries = Vec::from_iter(partners.values().map(first_try));
+        stream::iter(first_tries).for_each_concurrent(PARTNERS_AT_ONCE, std::convert::identity).await;
+        let later = partners.iter().map(|(&partner, tasks)| keep_asking(client, greetings, partner, tasks));
+        join_all(Vec::from_iter(later)).await;
+    };
+    let end_hold = async {
         // Without the time no upload is taken, and no restore can be recorded.
         while client.core.time_bounds().is_err() {
-            tokio::time::sleep(RETRY_AFTER).await;
+            sleep(RETRY_AFTER).await;
         }
-        tokio::time::sleep(WAIT).await;
+        sleep(HOLD).await;
+        _ = greetings.hold_is_over.set(());
     };
     tokio::select! {
         biased;
-        () = all => {}
-        () = patience => {}
+        _ = greetings.all_heard.wait() => {}
+        _ = async { tokio::join!(biased; ask_helpers, end_hold, ask_other_nodes(&client.core, greetings)) } => {}
     }
-    _ = cache.has_greeted.set(());
 }
 
-async fn greet(client: &HelperClient, tasks: Vec<TaskKey>) {
-    for key in tasks.into_iter().rev().take(TASKS_TRIED) {
-        let Ok(task) = client.core.task(key).await else { continue };
-        let now = client.core.now().unwrap_or_default();
-        let prober = Prober { client, task: &task, now, timeout: TIMEOUT, is_patient: false };
-        while prober.exchange(News::None).await.is_ok() {
-            // Otherwise control could not be told of the answer.
-            if client.core.heard_partners.lock().contains(&task.partner_key) {
-                return;
+/// Returns once the partner is no longer awaited. An answer ends that wait [by itself](crate::restores::Hearing::end).
+async fn keep_asking(client: &HelperClient, greetings: &Greetings, partner: PartnerKey, tasks: &[TaskKey]) {
+    let mut silent_since = Instant::now();
+    while greetings.awaits(partner) {
+        match ask_everywhere(client, tasks).await {
+            Outcome::Answered => silent_since = Instant::now(),
+            Outcome::Silent if silent_since.elapsed() < SILENCE => {}
+            Outcome::Silent | Outcome::Futile => return greetings.end(partner, 0),
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
+/// What has come of asking a Helper, from worst to best.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Outcome {
+    /// Nothing listens, or the question is turned down. Somebody has to mend that.
+    Futile,
+    /// It may only be busy.
+    Silent,
+    Answered,
+}
+
+/// The best outcome at any of the Helper's addresses.
+async fn ask_everywhere(client: &HelperClient, tasks: &[TaskKey]) -> Outcome {
+    for task in latest(&client.core, tasks) {
+        let prober = prober(client, &task, TIMEOUTS[1]);
+        let replies = join_all(addresses_of(&task).iter().map(|base| prober.exchange_at(base, News::None)));
+        let outcomes = replies.await.into_iter().map(|reply| match reply {
+            Ok(finding) if finding.status.is_some() => Outcome::Answered,
+            Err(PeerError::Unavailable { cause, trouble: Trouble::Outage | Trouble::Quota, .. })
+                if ![REFUSED, UNTRUSTED, UNFIT].iter().any(|it| cause.contains(it)) =>
+            {
+                Outcome::Silent
             }
-            tokio::time::sleep(RETRY_AFTER).await;
+            _ => Outcome::Futile,
+        });
+        if let Some(best) = outcomes.max().filter(|best| *best != Outcome::Futile) {
+            return best;
         }
     }
+    Outcome::Futile
+}
+
+/// Stops waiting for the Helpers that one of control's nodes no longer waits for.
+async fn ask_other_nodes(core: &Core, greetings: &Greetings) {
+    while let Some(cache) = core.cache() {
+        sleep(ASK_OTHERS_EVERY).await;
+        let others = cache.metadata.placement.nodes(GroupId::CONTROL).into_iter().filter(|&id| id != core.id);
+        let ask = async |node| {
+            let answer =
+                core.env.groups.call(node, Bytes::from_static(&[CALL_TAG]), ASK_OTHERS_EVERY).await?;
+            let (awaited, version): (BTreeSet<PartnerKey>, u64) = format::decode(&answer).ok()?;
+            greetings.keep(version, |partner| awaited.contains(partner));
+            Some(())
+        };
+        join_all(Vec::from_iter(others.map(ask))).await;
+    }
+}
+
+/// The last few of `tasks` as they are now, the newest first.
+fn latest(core: &Core, tasks: &[TaskKey]) -> Vec<Arc<KnownTask>> {
+    let Some(cache) = core.cache() else { return Vec::new() };
+    tasks.iter().rev().filter_map(|&key| cache.task_by_key(key).cloned()).take(TASKS_TRIED).collect()
+}
+
+fn prober<'a>(client: &'a HelperClient, task: &'a KnownTask, timeout: Duration) -> Prober<'a> {
+    Prober { client, task, now: client.core.now().unwrap_or_default(), timeout, is_patient: false }
 }

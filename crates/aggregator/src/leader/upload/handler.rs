@@ -289,13 +289,13 @@ impl Uploads {
         })
     }
 
-    /// The metadata, once the Helpers have had [their say](crate::leader::peer::greeting).
+    /// The metadata, once the Helpers have had a moment for [their say](crate::leader::peer::greeting).
     async fn cache_once_greeted(&self) -> Result<Arc<MetadataCache>, TransientError> {
         let cache = self.core.cache().ok_or(TransientError::Starting)?;
-        if cache.has_greeted.initialized() {
+        if cache.greetings.hold_is_over.initialized() {
             return Ok(cache);
         }
-        Box::pin(cache.has_greeted.wait()).await;
+        Box::pin(cache.greetings.hold_is_over.wait()).await;
         self.core.cache().ok_or(TransientError::Starting)
     }
 
@@ -441,7 +441,7 @@ impl Uploads {
 
     /// Whether some lane near this node would take an entry now.
     pub(crate) async fn readiness(&self, cache: &MetadataCache) -> Readiness {
-        if !cache.has_greeted.initialized() {
+        if !cache.greetings.hold_is_over.initialized() {
             return Readiness::Unready;
         }
         // Under overload a probe can be slow, though uploads still succeed.
@@ -479,7 +479,7 @@ fn check<'a>(
 /// Fails if the task takes no uploads for now.
 #[inline]
 fn check_task(cache: &MetadataCache, task: &KnownTask) -> Result<(), TransientError> {
-    cache.has_greeted.get().ok_or(TransientError::Starting)?;
+    cache.greetings.check(task.partner_key, cache.metadata.version)?;
     crate::restores::check(task)?;
     crate::limits::disk_share::check(cache, task.key)
 }
