@@ -13,4 +13,11 @@ filled that batch, which gave no result.
 
 **Test.** `tests/cases/batches/outage-fills-an-expired-batch`.
 
-**Later.** [Only proven time ends a batch](bug-step-after-an-outage-expires-a-batch.md), so new reports wait ten minutes. `--at-once` is expected to fail.
+**Later.** [Only proven time ends a batch](bug-step-after-an-outage-expires-a-batch.md), so new reports waited ten minutes.
+
+**Fixed if the machines have not rebooted.** A node keeps its proven time across a restart, on the machine's monotonic clock, and releases went by
+that already. Places now do too (`--at-once`).
+
+**Open after a reboot.** Nothing of the Leader's then tells a long stop from clocks that are ahead. The Helper's proven time could end the expired batch, since
+it can end that batch anyway. But the new batches would still wait as long: their release goes by the Leader's own time, or a Helper that lies could
+have reports released twice across a restore. So no result would come sooner. `--at-once --reboot` is expected to fail.

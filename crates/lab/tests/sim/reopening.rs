@@ -107,6 +107,29 @@ fn a_leader_asks_for_no_selected_batch_whose_reports_only_a_step_of_the_clocks_h
 }
 
 #[test]
+fn a_report_that_both_operators_fast_clocks_let_in_holds_up_no_selected_batch() {
+    for before in [0, 3] {
+        each_draft_with(of_five, async |sim, task| {
+            let set_clocks = |error| [&sim.leader, &sim.helper].map(|cluster| sim.set_clocks(cluster, error));
+            if before > 0 {
+                count(sim, task, before).await;
+            }
+            set_clocks(3 * 3600);
+            sleep(secs(30)).await;
+            sim.store(task, sim.leader.time(), 1).await;
+            sleep(secs(30)).await;
+            set_clocks(0);
+            sleep(secs(30)).await;
+            sim.store(task, sim.leader.time(), 5 - before).await;
+            let first = tokio::time::timeout(secs(60), sim.ask_for_batch(task, 1)).await;
+            assert_eq!(first.expect("the batch waits for no later date").unwrap().count, 5);
+            sim.skip(secs(3 * 3600)).await;
+            sim.drain(task).await;
+        });
+    }
+}
+
+#[test]
 fn a_sized_task_that_is_in_a_backup_gets_no_longer_buckets() {
     scenario(sized_at(Format::LATEST), async |sim| {
         let mut settings = sim.task(0).settings.clone();

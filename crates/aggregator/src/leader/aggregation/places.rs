@@ -13,14 +13,14 @@ use std::{
     time::Duration,
 };
 
-use dap::{BatchId, JobId, Time};
+use dap::{BatchId, Bucket, JobId, Time};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use state::{
     BucketState, GroupId, TaskKey,
     control::{
         MayHaveExpired, Occupancy, Places, ReadNumberDue, ReadPlaces, ReturnPlaces, TakePlaces,
-        TakeTimelyPlaces,
+        TakeTimelyPlaces, TaskSettings,
     },
     lane::{CutJob, ReadTally, Tally},
 };
@@ -30,7 +30,11 @@ use super::{
     attempt::{Attempt, Failure, JobContext},
     prepare::LoadedJob,
 };
-use crate::{core::Core, error::TransientError};
+use crate::{
+    backups::surely_passed,
+    core::{Core, metadata::KnownTask},
+    error::TransientError,
+};
 
 /// How long a job waits for a place, while it holds memory that the jobs which have places may need.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -106,6 +110,14 @@ impl Drop for Waiter<'_> {
     }
 }
 
+/// Whether a report of `bucket` is too far ahead to get a place. Its batch would not be released before that time, and
+/// the others in it could expire meanwhile. The Helper's word is no help, since its clocks may be ahead too.
+pub(super) fn is_ahead(core: &Core, task: &KnownTask, bucket: Bucket) -> Result<bool, TransientError> {
+    let before_step_back = core.clock.not_stepped_back().filter(|&time| Some(time) > core.now());
+    let passed = surely_passed(core).max(before_step_back).ok_or(TransientError::Starting)?;
+    Ok(bucket > task.dap().bucket_of(passed.plus(TaskSettings::MAX_LEAD_SECS)))
+}
+
 /// Returns once the job has places, or some are free.
 pub(super) async fn wait(attempt: &Attempt) -> Result<(), Failure> {
     let Attempt { ref core, ref context, task, id, .. } = *attempt;
@@ -168,7 +180,7 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
 }
 
 async fn ask(Attempt { core, context, .. }: &Attempt, take: TakePlaces) -> Result<Option<Places>, Failure> {
-    let (proven, shown) = core.clock.proven().zip(core.now()).ok_or(TransientError::Starting)?;
+    let (proven, shown) = surely_passed(core).zip(core.now()).ok_or(TransientError::Starting)?;
     let reply = core.propose_idempotent(GroupId::CONTROL, &TakeTimelyPlaces { take, proven, shown }).await?;
     reply.map_err(|MayHaveExpired| {
         context.places.delays.lock().insert(take.task, Delay::Expiry);

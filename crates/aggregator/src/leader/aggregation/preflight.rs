@@ -115,7 +115,7 @@ impl<'a> Preflight<'a> {
         }
     }
 
-    /// Fails with a `hold` if the Helper would call the latest of `reports` [too early](super::dates). A report
+    /// Fails with a `hold` if the latest of `reports` is [too early](super::dates) for the Helper, or for a selected batch. A report
     /// whose ID has expired holds nothing back, or it would wait for ever. The test may also record one of their keys as lost.
     pub(super) async fn test_dates(
         &mut self,
@@ -130,6 +130,11 @@ impl<'a> Preflight<'a> {
         let (cache, _) = self.attempt.core.metadata_and_time()?;
         if cache.metadata.watermark >= Some(self.task.settings.remembers_until(bucket)) {
             return Ok(());
+        }
+        if self.task.dap().is_leader_selected()
+            && super::places::is_ahead(&self.attempt.core, self.task, bucket)?
+        {
+            return Err(Failure::TooEarly(hold(bucket)));
         }
         let prober = Prober { now: latest, ..self.attempt.prober(self.task)? };
         let mut named = BTreeSet::new();
