@@ -52,5 +52,14 @@ make that batch unasked. That was not built. Asking with the batch's own edges e
 
 - Control keeps the earliest time that a partner has given, so a Helper whose clocks were a day behind for 15 s erased the mark: 100 of 250
   reports, and `"incomplete": false`. A node now passes on the later of the partner's time and its own. (`partners-slow-clock-erases-the-mark`)
-- **Open:** a survivor that first starts a year ahead dates its rollback so, and every later result is marked. The same earliest time could
-  lower that date, but only if it is sound, and it has just failed once. That was not tried. (`recover-on-a-fast-clock-marks-for-a-year`)
+  By reading, a node that had no time of its own yet still passed the partner's on. It now passes on none.
+- A survivor that first started a year ahead dated its rollback so, and every later result was marked (`recover-on-a-fast-clock-marks-for-a-year`).
+  The earliest time could have replaced that date, but then a few seconds in which both operators' clocks are behind would erase a right one
+  for good. So the date is lowered only to a time that the cluster has kept for ten minutes, that the partner's clocks show within a minute, and that
+  is not before the watermark. A right date is soon behind the watermark, and then safe. A later rollback cancels the agreement.
+
+## Partners that could not tell
+
+One partner exposed old copies, and only its tasks stopped. The others' results stayed unmarked until `task recover`: 4 of 6 reports in the simulator.
+Stopping them too would let one partner that lies stop everybody. A mark stops nothing, and the operator's only way on already marks every task.
+So while any partner's word stands, all new results are marked.

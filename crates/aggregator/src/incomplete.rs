@@ -13,7 +13,8 @@ use state::{
     Capability, GroupId,
     aggregates::{Counts, Sums},
     control::{
-        HearPartnersTime, IsIncomplete, NoteRecoveries, PartnerKey, ReadPartnersTime, UnknownRecovery,
+        AgreeOnTime, HearPartnersTime, IsIncomplete, NoteRecoveries, PartnerKey, PartnersTime,
+        ReadPartnersTime, UnknownRecovery,
     },
     format,
     usage::ReadUsage,
@@ -36,6 +37,8 @@ pub(crate) const CALL_TAG: u8 = b'R';
 const ANSWER_WITHIN: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
 /// While callers keep coming, a node asks the groups no more often than this.
 const SURVEY_GAP: Duration = Duration::from_millis(50);
+/// Two operators' times that are this close bear each other out.
+const AGREE_WITHIN_SECS: u64 = 60;
 /// The dates of a selected batch of which no report is known.
 pub(crate) const ANY_DATE: Interval = Interval { start: Bucket(0), end: Bucket(u64::MAX) };
 
@@ -132,22 +135,32 @@ pub(crate) async fn hear_time(
     partner: PartnerKey,
     time: Option<Time>,
 ) -> Result<(), TransientError> {
-    let may_matter = core.cache().is_some_and(|cache| {
-        let has_shown_copy =
-            cache.metadata.partners.get(&partner).is_some_and(|it| it.showed_restore_at.is_some());
-        cache.metadata.has_gone_back() || has_shown_copy
-    });
-    // Control keeps the earliest time that it is told, so one side's slow clock must not be enough to lower it.
-    let time = time.max(time.and(core.now()));
-    if let Some(time) = time.filter(|_| may_matter && core.can(Capability::Format8))
-        && core
-            .read(GroupId::CONTROL, &ReadPartnersTime(partner))
-            .await?
-            .is_some_and(|it| it.is_changed_by(time))
-    {
-        core.propose_idempotent(GroupId::CONTROL, &HearPartnersTime(partner, time)).await?;
+    let Some(cache) = core.cache().filter(|_| core.can(Capability::Format8)) else { return Ok(()) };
+    let Some((time, is_shared)) = later_of_both(time, core.now()) else { return Ok(()) };
+    let has_shown_copy =
+        cache.metadata.partners.get(&partner).is_some_and(|it| it.showed_restore_at.is_some());
+    let is_settled = !core.clock.is_new() && !core.clock.is_stepping() && !core.clock.is_disputed();
+    let is_dated_ahead =
+        is_shared && is_settled && cache.metadata.rolled_back_at() > Some(time.plus(AGREE_WITHIN_SECS));
+    if !(cache.metadata.has_gone_back() || has_shown_copy || is_dated_ahead) {
+        return Ok(());
     }
-    Ok(())
+    match core.read(GroupId::CONTROL, &ReadPartnersTime(partner)).await? {
+        Some(PartnersTime::Agreed(_)) => Ok(()),
+        _ if is_dated_ahead => core.propose_idempotent(GroupId::CONTROL, &AgreeOnTime(partner, time)).await,
+        Some(known) if known.is_changed_by(time) => {
+            core.propose_idempotent(GroupId::CONTROL, &HearPartnersTime(partner, time)).await
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The later of the two operators' times, and whether they agree. Control keeps the earliest time that it is told, so one side's
+/// slow clock must never be enough.
+fn later_of_both(partners: Option<Time>, own: Option<Time>) -> Option<(Time, bool)> {
+    partners
+        .zip(own)
+        .map(|(partners, own)| (partners.max(own), partners.0.abs_diff(own.0) <= AGREE_WITHIN_SECS))
 }
 
 /// Whether these `sums` of `batch`, which have just been read, may lack reports. No result has the mark before format 8.
@@ -189,5 +202,17 @@ pub(crate) async fn may_lack(core: &Core, task: &KnownTask, dated: Interval) -> 
             }
             Err(TransientError::Busy("a group has just been recovered"))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partners_time_dates_nothing_while_this_node_has_none_of_its_own() {
+        assert_eq!(later_of_both(Some(Time(5)), None), None);
+        assert_eq!(later_of_both(Some(Time(5)), Some(Time(900))), Some((Time(900), false)));
+        assert_eq!(later_of_both(Some(Time(905)), Some(Time(900))), Some((Time(905), true)));
     }
 }

@@ -220,6 +220,7 @@ pub(crate) enum Tag {
     CommitWithSizes = 225,
     ReadSizes = 226,
     ReadPartnersTime = 227,
+    AgreeOnTime = 228,
     EndTaskNow = 230,
     AskHelper = 231,
     NoteKeyUseAt = 232,

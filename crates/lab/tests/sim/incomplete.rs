@@ -329,6 +329,64 @@ fn a_recovery_on_clocks_that_are_behind_is_dated_by_the_other_operators() {
 }
 
 #[test]
+fn a_recovery_on_clocks_that_are_ahead_marks_no_bucket_that_begins_once_both_operators_agree_on_the_time() {
+    for recovers_leader in [false, true] {
+        each_draft_with(long_buckets, async |sim, task| {
+            let cluster = if recovers_leader { &sim.leader } else { &sim.helper };
+            let (time, running) = next_bucket(sim, task).await;
+            counted(sim, task, time, 4).await;
+            sim.set_clocks(cluster, 86_400);
+            recover(cluster, &everything(cluster)).await;
+            until("it is dated", async || cluster.metadata().rolled_back_at() > Some(time.plus(80_000)))
+                .await;
+            sim.set_clocks(cluster, 0);
+            if !recovers_leader {
+                go_on(cluster, task, false).await;
+            }
+            sleep(secs(700)).await;
+            let later = later_bucket(sim, task, 5).await;
+            assert_eq!(result(sim, task, running).await, (4, true));
+            assert_eq!(result(sim, task, later).await, (5, false));
+
+            let (time, running) = next_bucket(sim, task).await;
+            counted(sim, task, time, 3).await;
+            let kind = if recovers_leader { GroupKind::Lane } else { GroupKind::Shard };
+            recover(cluster, &lengths(cluster, kind)).await;
+            next_bucket(sim, task).await;
+            assert_eq!(result(sim, task, running).await, (3, true), "a later recovery has its own date");
+        });
+    }
+}
+
+#[test]
+fn old_copies_that_one_partner_has_exposed_mark_the_results_of_another_that_could_not_tell() {
+    let mut spec = TaskSpec::new(Draft::V18);
+    long_buckets(&mut spec);
+    scenario(Setup::new([spec, TaskSpec::new(Draft::V18)]), async |sim| {
+        let (leader, task) = (&sim.leader, &sim.task(0));
+        let [(time, short), ..] = three_past(sim, task);
+        counted(sim, task, time, 4).await;
+        let unaware = task.key;
+        sim.wire.proxy(move |sent| if sent.task.key == unaware { Act::Lose } else { Act::Pass });
+        let copies = everything(leader);
+        sim.expect_dropped(&sim.store(task, time, 2).await);
+        sleep(secs(180)).await;
+        leader.destroy();
+        for (id, length) in copies {
+            leader.group(id, |group| {
+                group.recover(&leader.env, length);
+                group.recoveries = 0;
+            });
+        }
+        sim.wire.heal();
+        leader.heal();
+        until("the operator is called", async || leader.has_alarm(AlarmKind::ClusterRestored)).await;
+        assert_eq!(result(sim, task, short).await, (4, true));
+        go_on(leader, &sim.task(1), false).await;
+    });
+}
+
+#[test]
 fn a_short_bucket_before_a_lost_one_is_short_for_good() {
     for at_leader in [false, true] {
         each_draft_with(long_buckets, async |sim, task| {

@@ -251,7 +251,10 @@ impl Sim {
     pub(super) fn with_mark(&self, batch: Batch, reply: &Response<Bytes>) -> Batch {
         let incomplete = transport::incomplete::is_marked(reply.headers());
         let has_cause = |cluster: &Arc<super::Cluster>| {
-            cluster.metadata().rolled_back_at().is_some() || cluster.entries::<state::control::NoteRisk>() > 0
+            let metadata = cluster.metadata();
+            metadata.rolled_back_at().is_some()
+                || metadata.partners.values().any(|partner| partner.showed_restore_at.is_some())
+                || cluster.entries::<state::control::NoteRisk>() > 0
         };
         assert!(
             !incomplete || has_cause(&self.leader) || has_cause(&self.helper),

@@ -6,7 +6,8 @@
 //! which an operator has used `--accept-risk`. The mark is stored [in the result](crate::control::ResultBody), and so never changes.
 //!
 //! A rollback of control is dated by clocks that may be behind: a lone survivor's, or those of new or suspended machines. So it
-//! counts as no earlier than the [time that the task's partner next gives](PartnersTime).
+//! counts as no earlier than the [time that the task's partner next gives](PartnersTime). If they were ahead, it counts as no later
+//! than a time on which [both operators have since agreed](AgreeOnTime).
 //!
 //! If the two operators hold different reports of such a bucket, the Leader calls it *lost*. That deletes nothing. A new request
 //! has the operators compare again, since one of them may have got its newest disks back.
@@ -24,6 +25,7 @@ requests! {
     Command NoteRisk => ();
     Command LoseBuckets => ();
     Command HearPartnersTime => ();
+    Command AgreeOnTime => ();
     Query ReadPartnersTime => Option<PartnersTime>;
     Query IsIncomplete => Result<bool, UnknownRecovery>;
     Query ReadLostBuckets => Vec<Interval>;
@@ -33,6 +35,7 @@ handlers! {
     note_risk,
     lose_buckets,
     hear_partners_time,
+    agree_on_time,
 }
 
 /// What control keeps beside the times of its rollbacks, from format 8 on.
@@ -55,18 +58,29 @@ pub enum PartnersTime {
     Awaited,
     /// The earliest time that they have given. Any is after the rollback, so clocks that were ahead count only until they are corrected.
     Earliest(Time),
+    /// Every rollback so far came before this time, although one [has a later date](AgreeOnTime).
+    Agreed(Time),
 }
 
 impl PartnersTime {
     /// Whether the partner's giving `time` changes this.
     pub fn is_changed_by(self, time: Time) -> bool {
-        !matches!(self, Self::Earliest(known) if known <= time)
+        match self {
+            Self::Awaited => true,
+            Self::Earliest(known) => time < known,
+            Self::Agreed(_) => false,
+        }
     }
 }
 
 /// Tells control the time that a partner has just given.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HearPartnersTime(pub PartnerKey, pub Time);
+
+/// Tells control a time that its own clocks have kept for ten minutes, and that a partner's show too. A rollback whose date is later
+/// was dated by clocks that were ahead. Once the watermark has passed that date, no clocks can take it back.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AgreeOnTime(pub PartnerKey, pub Time);
 
 /// Asks for a [`PartnersTime`]. There is none if control has not gone back since it has had that partner.
 #[derive(Debug, Serialize, Deserialize)]
@@ -132,6 +146,11 @@ impl Founded {
     pub(super) fn note_rollback(&mut self) {
         if self.metadata.format.has(Capability::Format8) {
             self.incomplete.last_task = Some(self.metadata.tasks.last_key_used().unwrap_or(TaskKey(0)));
+            for known in self.incomplete.partners_times.values_mut() {
+                if let PartnersTime::Agreed(time) = *known {
+                    *known = PartnersTime::Earliest(time);
+                }
+            }
         }
     }
 
@@ -164,6 +183,13 @@ impl Founded {
         }
     }
 
+    fn agree_on_time(&mut self, AgreeOnTime(partner, time): AgreeOnTime) {
+        let time = self.no_earlier_than_watermark(time);
+        if self.metadata.partners.contains_key(&partner) && Some(time) < self.metadata.rolled_back_at() {
+            self.incomplete.partners_times.insert(partner, PartnersTime::Agreed(time));
+        }
+    }
+
     /// The last bucket of which a rollback may have lost reports: this cluster's, or a partner's restore that has reset the sums.
     pub(super) fn last_bucket_rolled_back(&self, task: TaskKey) -> Option<Bucket> {
         let record = self.metadata.tasks.get(&task)?;
@@ -175,6 +201,7 @@ impl Founded {
         let is_splitsum = self.metadata.partners.get(&record.partner).is_some_and(|it| it.is_splitsum());
         let own = match own.and(self.partners_time(ReadPartnersTime(record.partner))) {
             Some(PartnersTime::Earliest(time)) => own.max(Some(time)),
+            Some(PartnersTime::Agreed(time)) => Some(time),
             Some(PartnersTime::Awaited) if is_splitsum => return Some(Bucket(u64::MAX)),
             Some(PartnersTime::Awaited) | None => own,
         };
@@ -193,7 +220,9 @@ impl Founded {
             return Err(UnknownRecovery);
         }
         let is_risked = self.incomplete.risked.get(&task).is_some_and(|it| it.overlaps(&dated.range()));
-        Ok(is_risked || Some(dated.start) <= self.last_bucket_rolled_back(task))
+        // The tasks of partners that could not tell have lost as much, and go on.
+        let is_old_copy = self.metadata.partners.values().any(|it| it.showed_restore_at.is_some());
+        Ok(is_risked || is_old_copy || Some(dated.start) <= self.last_bucket_rolled_back(task))
     }
 
     fn note_risk(&mut self, NoteRisk(task, intervals): NoteRisk) {

@@ -16,7 +16,7 @@ pub use self::{
     era::{BeginEra, SkipNumbers, split_version},
     forgotten::{Blank, HearOfPast, Past},
     incomplete::{
-        HearPartnersTime, IsIncomplete, LoseBuckets, NoteRisk, PartnersTime, ReadLostBuckets,
+        AgreeOnTime, HearPartnersTime, IsIncomplete, LoseBuckets, NoteRisk, PartnersTime, ReadLostBuckets,
         ReadPartnersTime, UnknownRecovery,
     },
     losses::{DateEra, Generation, HearGeneration, Loss, Losses, Restore, Restored, TaskRestores},
