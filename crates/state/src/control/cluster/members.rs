@@ -157,6 +157,15 @@ pub struct Roster {
     pub shards: Vec<GroupId>,
 }
 
+impl Roster {
+    /// Reads what a node has stored. The first builds of format 5 stored only the members.
+    pub fn decode(bytes: &[u8]) -> std::io::Result<Self> {
+        crate::format::decode(bytes).or_else(|error| {
+            Ok(Self { members: crate::format::decode(bytes).map_err(|_| error)?, ..Self::default() })
+        })
+    }
+}
+
 /// Tells a control that has been recovered of the members and groups that it has forgotten. Groups may have moved onto those
 /// nodes, and would lose their majority if the nodes were shut out. The groups hold acknowledged reports and their IDs.
 ///
