@@ -369,9 +369,10 @@ fn old_copies_that_one_partner_has_exposed_mark_the_results_of_another_that_coul
         let unaware = task.key;
         sim.wire.proxy(move |sent| if sent.task.key == unaware { Act::Lose } else { Act::Pass });
         let copies = everything(leader);
-        sim.expect_dropped(&sim.store(task, time, 2).await);
+        let lost = sim.store(task, time, 2).await;
         sleep(secs(180)).await;
         leader.destroy();
+        sim.expect_dropped(&lost);
         for (id, length) in copies {
             leader.group(id, |group| {
                 group.recover(&leader.env, length);

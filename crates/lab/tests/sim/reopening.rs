@@ -97,7 +97,7 @@ fn a_leader_asks_for_no_selected_batch_whose_reports_only_a_step_of_the_clocks_h
         let set_clocks = |error| [&sim.leader, &sim.helper].map(|cluster| sim.set_clocks(cluster, error));
         set_clocks(3600);
         sleep(secs(30)).await;
-        count(sim, task, 5).await;
+        sim.store(task, sim.leader.time(), 5).await;
         let meanwhile = async {
             sleep(secs(120)).await;
             assert_eq!(sim.leader.entries::<AskHelper>(), 0);
