@@ -98,9 +98,24 @@ fn a_leader_asks_for_no_selected_batch_whose_reports_only_a_step_of_the_clocks_h
         set_clocks(3600);
         sleep(secs(30)).await;
         sim.store(task, sim.leader.time(), 5).await;
+        sleep(secs(120)).await;
+        assert!(sim.ask_for_batch(task, 1).await.is_err());
+        assert_eq!(sim.leader.entries::<AskHelper>(), 0);
+        sim.drain(task).await;
+        assert_eq!(sim.ask_for_batch(task, 1).await.unwrap().count, 5);
+    });
+}
+
+#[test]
+fn nor_does_it_ask_for_a_full_batch_while_that_is_ahead_of_its_clocks() {
+    each_draft_with(of_five, async |sim, task| {
+        count(sim, task, 5).await;
+        sim.set_clocks(&sim.leader, -3600);
+        sleep(secs(30)).await;
         let meanwhile = async {
             sleep(secs(120)).await;
             assert_eq!(sim.leader.entries::<AskHelper>(), 0);
+            sim.set_clocks(&sim.leader, 0);
         };
         assert_eq!(tokio::join!(sim.ask_for_batch(task, 1), meanwhile).0.unwrap().count, 5);
     });
