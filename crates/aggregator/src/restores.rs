@@ -182,8 +182,8 @@ pub(crate) async fn watch(core: Arc<Core>) {
             partners.differences(&all_well).filter(has_shown).flat_map(|key| tasks.of_partner(key));
         let detail = if era::may_be_far_ahead(&core, &cache.metadata) {
             Some(
-                "the clocks are over two days beyond the backup and `--lost-at`. Correct them now if they are wrong: after ten \
-                 minutes the restore goes on, and closes buckets by them"
+                "the clocks are over two days beyond the backup and `--lost-at`, or the time of the disk that was recovered. Correct \
+                 them now if they are wrong: after ten minutes the cluster goes on, and closes buckets or skips batches by them"
                     .into(),
             )
         } else if let Some(names) = names_of(restored.map(|(_, record)| record)) {

@@ -13,7 +13,7 @@ use crate::{core::Core, error::TransientError};
 
 /// How long control's replicas have to say how often it has been recovered.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-/// How long after its backup a restore is no surprise: a day between backups, and one to find new machines.
+/// How long after the last known time a restore or a recovery is no surprise: a day between backups, and one to find new machines.
 const USUAL_GAP_SECS: u64 = 2 * 86_400;
 
 /// The era that control should be in, if `metadata` is of an earlier one.
@@ -37,15 +37,18 @@ pub(super) async fn date(core: &Core, metadata: &ClusterMetadata) -> Result<(), 
     Ok(())
 }
 
-/// Whether a restore's date should wait, because the clocks are far beyond both its backup and `--lost-at`. New machines often
-/// start with wrong clocks, and the date closes buckets for good. The wait ends once the clocks have kept their time for as long as
-/// any step must last.
+/// Whether an era's date should wait, because the clocks are far beyond any time that is known: a restore's backup and `--lost-at`,
+/// or else what has surely passed. Machines often start with wrong clocks, and the date closes buckets and skips batches' numbers for
+/// good. The wait ends once the clocks have kept their time for as long as any step must last.
 pub(crate) fn may_be_far_ahead(core: &Core, metadata: &ClusterMetadata) -> bool {
-    let undated = metadata.losses.restored.filter(|it| it.at.is_none());
-    undated.zip(core.now()).is_some_and(|(restored, now)| {
-        let known = restored.backed_up_at.max(restored.lost_at.unwrap_or_default());
-        now > known.plus(USUAL_GAP_SECS) && core.clock.has_just_stepped()
-    })
+    let known = match metadata.losses.restored.filter(|it| it.at.is_none()) {
+        Some(restored) => Some(restored.backed_up_at.max(restored.lost_at.unwrap_or_default())),
+        None if metadata.is_era_undated() => crate::backups::surely_passed(core),
+        None => None,
+    };
+    known
+        .zip(core.now())
+        .is_some_and(|(known, now)| now > known.plus(USUAL_GAP_SECS) && core.clock.has_just_stepped())
 }
 
 /// Fails while an era is due.

@@ -203,3 +203,15 @@ fn reports_that_a_recovered_lane_lists_and_lacks_are_dropped_once_their_job_is_s
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
     });
 }
+
+#[test]
+fn a_recovery_on_clocks_that_are_a_month_ahead_stops_no_batch_once_they_are_corrected() {
+    each_draft_with(of_five, async |sim, task| {
+        sim.set_clocks(&sim.leader, 30 * 86_400);
+        recover(&sim.leader, &lengths(&sim.leader, GroupKind::Control)).await;
+        sleep(secs(60)).await;
+        sim.set_clocks(&sim.leader, 0);
+        sleep(secs(360)).await;
+        tokio::time::timeout(secs(60), count(sim, task, 5)).await.expect("a batch begins");
+    });
+}
