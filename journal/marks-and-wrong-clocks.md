@@ -58,7 +58,7 @@ make that batch unasked. That was not built. Asking with the batch's own edges e
   for good. So the date is lowered only to a time that the cluster has kept for ten minutes, that the partner's clocks show within a minute, and that
   is not before the watermark. A right date is soon behind the watermark, and then safe. A later rollback cancels the agreement.
 - The same date skips a `batch_size` task's numbers, so no batch would have begun for that year. Numbers cannot be given back, since collectors have
-  been told of the gap. So a recovery's date now waits as a restore's does, for up to ten minutes, if the clocks are over two days beyond what has surely passed.
+  been told of the gap. So the date of any group's recovery now waits as a restore's does, for up to ten minutes, if the clocks are over two days beyond what has surely passed.
   **Open:** a smaller error still delays batches by as much. Waiting after every outage would hold all results for ten minutes after nearly every `recover`.
 
 ## Partners that could not tell

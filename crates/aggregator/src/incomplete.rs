@@ -25,6 +25,7 @@ use tokio::{
 };
 
 use crate::{
+    background::era,
     core::{Core, metadata::KnownTask},
     error::TransientError,
     settings::FULL_RATE_POLLERS,
@@ -195,7 +196,7 @@ pub(crate) async fn may_lack(core: &Core, task: &KnownTask, dated: Interval) -> 
         }
         Ok(false) => Ok(false),
         Err(UnknownRecovery) => {
-            let mut note = NoteRecoveries { counts: query.recoveries, now: core.time_bounds()?.trusted };
+            let mut note = NoteRecoveries { counts: query.recoveries, now: era::date_of_recovery(core)? };
             note.counts.remove(&GroupId::CONTROL);
             if !note.counts.is_empty() {
                 core.propose_idempotent(GroupId::CONTROL, &note).await?;

@@ -132,7 +132,7 @@ pub(crate) async fn note_recoveries(core: &Core, groups: &[GroupId]) -> Result<b
     if counts.is_empty() {
         return Ok(false);
     }
-    let note = NoteRecoveries { counts, now: core.time_bounds()?.trusted };
+    let note = NoteRecoveries { counts, now: era::date_of_recovery(core)? };
     core.propose_idempotent(GroupId::CONTROL, &note).await.map(|()| true)
 }
 

@@ -4,12 +4,13 @@
 
 use std::time::Duration;
 
+use dap::Time;
 use state::{
     GroupId,
     control::{ClusterMetadata, DateEra},
 };
 
-use crate::{core::Core, error::TransientError};
+use crate::{backups::surely_passed, core::Core, error::TransientError};
 
 /// How long control's replicas have to say how often it has been recovered.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -41,14 +42,22 @@ pub(super) async fn date(core: &Core, metadata: &ClusterMetadata) -> Result<(), 
 /// or else what has surely passed. Machines often start with wrong clocks, and the date closes buckets and skips batches' numbers for
 /// good. The wait ends once the clocks have kept their time for as long as any step must last.
 pub(crate) fn may_be_far_ahead(core: &Core, metadata: &ClusterMetadata) -> bool {
-    let known = match metadata.losses.restored.filter(|it| it.at.is_none()) {
-        Some(restored) => Some(restored.backed_up_at.max(restored.lost_at.unwrap_or_default())),
-        None if metadata.is_era_undated() => crate::backups::surely_passed(core),
-        None => None,
-    };
-    known
-        .zip(core.now())
-        .is_some_and(|(known, now)| now > known.plus(USUAL_GAP_SECS) && core.clock.has_just_stepped())
+    match metadata.losses.restored.filter(|it| it.at.is_none()) {
+        Some(it) => is_far_beyond(core, Some(it.backed_up_at.max(it.lost_at.unwrap_or_default()))),
+        None => metadata.is_era_undated() && is_far_beyond(core, surely_passed(core)),
+    }
+}
+
+/// The date for the recovery of a lane or a shard. It waits as [an era's](may_be_far_ahead) does.
+pub(crate) fn date_of_recovery(core: &Core) -> Result<Time, TransientError> {
+    if is_far_beyond(core, surely_passed(core)) {
+        return Err(TransientError::Busy("the clocks may be ahead"));
+    }
+    Ok(core.time_bounds()?.trusted)
+}
+
+fn is_far_beyond(core: &Core, known: Option<Time>) -> bool {
+    known.is_some_and(|known| core.now() > Some(known.plus(USUAL_GAP_SECS))) && core.clock.has_just_stepped()
 }
 
 /// Fails while an era is due.

@@ -158,11 +158,10 @@ pub struct Roster {
 }
 
 impl Roster {
-    /// Reads what a node has stored. The first builds of format 5 stored only the members.
+    /// Reads what a node has stored. The first builds of format 5 ended it before `shards`, or before `groups`. An empty list is a zero.
     pub fn decode(bytes: &[u8]) -> std::io::Result<Self> {
-        crate::format::decode(bytes).or_else(|error| {
-            Ok(Self { members: crate::format::decode(bytes).map_err(|_| error)?, ..Self::default() })
-        })
+        let with = |missing: &[u8]| crate::format::decode(&[bytes, missing].concat());
+        with(&[]).or_else(|error| with(&[0]).or_else(|_| with(&[0, 0])).map_err(|_| error))
     }
 }
 
