@@ -7,18 +7,22 @@ pub(crate) mod collect;
 pub(crate) mod firefox;
 pub(crate) mod upload;
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::HashMap,
+    path::{Path, PathBuf},
+};
 
 use admin::{
     files::{read_json, read_text},
     local::LocalTask,
+    setup::{read_public_file, task_name},
 };
 use anyhow::{Context, Result};
 use client::{
-    Aggregator, Client, Collector, LeaderSoftware, LeaderTraits,
+    Aggregator, Client, Collector, CollectorCredential, LeaderSoftware, LeaderTraits, PublicFile, Slice,
     http::{Http, roots, tls_config_rereading},
 };
-use dap::Task;
+use dap::{SliceName, Task};
 use serde::Deserialize;
 
 /// The options that name a task, and the authority to trust for its Leader.
@@ -32,38 +36,118 @@ struct Source {
     /// The authority that signs the Leader's certificates [default: the system's]
     #[arg(long, value_name = "PEM", conflicts_with = "dir")]
     ca: Option<PathBuf>,
+    /// For a task with slices: a label that both operators see. A client gives one for each dimension, and a collector any or none
+    #[arg(long, value_name = "NAME=LABEL", value_parser = parse_label)]
+    public_by: Vec<(String, String)>,
+}
+
+/// A dimension's name, and a label.
+fn parse_label(text: &str) -> Result<(String, String)> {
+    let (name, label) = text.split_once('=').context("give NAME=LABEL, such as country=DE")?;
+    Ok((task_name::composed(name.trim()), task_name::composed(label.trim())))
+}
+
+/// What a collector needs besides its task.
+struct Reach {
+    leader: Aggregator,
+    credential: PathBuf,
+    /// The public file that must name the credential's key, unless the credential is the task's own.
+    checked_against: Option<PathBuf>,
+}
+
+impl Reach {
+    /// A collector for each task, with the credential that its file holds now.
+    fn collectors(&self, tasks: &[Task]) -> Result<Vec<Collector>> {
+        let credential: CollectorCredential = read_json(&self.credential)?;
+        let credential = match &self.checked_against {
+            Some(file) => admin::setup::check_collector(file, credential)?,
+            None => credential.assume_confirmed(),
+        };
+        let collector =
+            |task: &Task| Ok(Collector::via(task.clone(), self.leader.clone(), credential.clone())?);
+        tasks.iter().map(collector).collect()
+    }
+
+    fn collector(&self, task: &Task) -> Result<Collector> {
+        Ok(self.collectors(std::slice::from_ref(task))?.remove(0))
+    }
 }
 
 impl Source {
+    /// The client of the task, or of the slice that `--public-by` chooses.
     fn client(&self, helper_ca: Option<&Path>) -> Result<Client> {
         let Some(dir) = &self.dir else {
-            return Ok(Client::new(self.task_file()?, trusting(self.ca.as_deref())?, trusting(helper_ca)?)?);
+            let file = self.task_file()?;
+            let slice = self.choose(&file)?;
+            let client = Client::new(slice.task(), trusting(self.ca.as_deref())?, trusting(helper_ca)?)?;
+            return Ok(client.with_leader(slice.traits()));
         };
         let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
-        let entry = &LocalTask::find_any(&tasks, &self.task)?;
+        let entries = LocalTask::find_any(&tasks, &self.task)?;
+        let entry = match &entries[..] {
+            [only] if self.public_by.is_empty() => only,
+            _ => {
+                let name = self.choose(&read_public_file(&entries[0].task_file)?)?.name().to_string();
+                entries
+                    .iter()
+                    .find(|it| it.name == name)
+                    .with_context(|| format!("{} has no slice {name}", self.task))?
+            }
+        };
         let task = entry.task(&leader.url, &helper.url)?;
-        Ok(Client::via(task, leader.aggregator(entry)?, helper.aggregator(entry)?)?)
+        let client = Client::via(task, leader.aggregator(entry)?, helper.aggregator(entry)?)?;
+        Ok(client.with_leader(local_traits(std::slice::from_ref(entry))?[0]))
     }
 
-    fn collector(&self, credential: Option<&Path>) -> Result<Collector> {
+    fn choose<'a>(&self, file: &'a PublicFile) -> Result<Slice<'a>> {
+        let labels = Vec::from_iter(self.public_by.iter().map(|(name, label)| (&**name, &**label)));
+        let slice = file.choose(&labels).context("--public-by")?;
+        slice.context(
+            "--public-by: the task lists neither such a label nor `other` in its place, so nothing is sent",
+        )
+    }
+
+    /// Whether a collector wants the task with this name. `--public-by` may give some of a slice's labels, and may give several
+    /// for one dimension.
+    fn wants(&self, task: &SliceName) -> bool {
+        let has = |(name, label): &(String, String)| {
+            task.labels.get(name).is_some_and(|its| its.eq_ignore_ascii_case(label))
+        };
+        self.public_by
+            .iter()
+            .all(|(name, _)| self.public_by.iter().any(|other| other.0 == *name && has(other)))
+    }
+
+    /// The task or the wanted slices, what their file says of the Leader, and how to collect them.
+    fn to_collect(&self, credential: Option<&Path>) -> Result<(Vec<Task>, Vec<LeaderTraits>, Reach)> {
+        const NONE: &str = "--public-by: the task has no slice with these labels";
         let Some(dir) = &self.dir else {
-            let task = self.task_file()?;
-            let leader = Aggregator::new(trusting(self.ca.as_deref())?, [&task.leader_url])?;
-            let credential = read_json(credential.context("a task from a file needs --credential")?)?;
-            let credential = admin::setup::check_collector(self.task.as_ref(), credential)?;
-            return Ok(Collector::via(task, leader, credential)?);
+            let file = self.task_file()?;
+            let slices = file.slices().filter(|slice| self.wants(slice.name()));
+            let (tasks, traits): (Vec<_>, _) = slices.map(|slice| (slice.task(), slice.traits())).unzip();
+            let reach = Reach {
+                leader: Aggregator::new(
+                    trusting(self.ca.as_deref())?,
+                    [&tasks.first().context(NONE)?.leader_url],
+                )?,
+                credential: credential.context("a task from a file needs --credential")?.into(),
+                checked_against: Some(self.task.clone().into()),
+            };
+            return Ok((tasks, traits, reach));
         };
         let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
-        let entry = &LocalTask::find_any(&tasks, &self.task)?;
-        let task = entry.task(&leader.url, &helper.url)?;
-        let is_own = credential.is_none_or(|path| *path == entry.collector_credential);
-        let credential: client::CollectorCredential =
-            read_json(credential.unwrap_or(&entry.collector_credential))?;
-        let credential = match is_own {
-            true => credential.assume_confirmed(),
-            false => admin::setup::check_collector(&entry.task_file, credential)?,
+        let mut entries = LocalTask::find_any(&tasks, &self.task)?;
+        entries.retain(|entry| self.wants(&SliceName::of(&entry.name)));
+        let first = entries.first().context(NONE)?;
+        let credential = credential.unwrap_or(&first.collector_credential);
+        let reach = Reach {
+            leader: leader.aggregator(first)?,
+            credential: credential.into(),
+            checked_against: (credential != first.collector_credential).then(|| first.task_file.clone()),
         };
-        Ok(Collector::via(task, leader.aggregator(entry)?, credential)?)
+        let tasks =
+            entries.iter().map(|entry| entry.task(&leader.url, &helper.url)).collect::<Result<_>>()?;
+        Ok((tasks, local_traits(&entries)?, reach))
     }
 
     /// The folder of `local up`, if the task comes from one.
@@ -71,17 +155,20 @@ impl Source {
         self.dir.as_deref().map(|dir| Ok(admin::local::read::<Clusters>(dir)?.1)).transpose()
     }
 
-    fn leader_traits(&self) -> Result<LeaderTraits> {
-        let Some(dir) = &self.dir else { return read_json(self.task.as_ref()) };
-        let (Clusters { tasks, .. }, _) = admin::local::read(dir)?;
-        let file = LocalTask::find_any(&tasks, &self.task)?.task_file;
-        let traits = if file.is_file() { read_json(&file)? } else { LeaderTraits::default() };
-        Ok(LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..traits })
+    fn task_file(&self) -> Result<PublicFile> {
+        read_public_file(self.task.as_ref()).context("without --dir, the task is a file")
     }
+}
 
-    fn task_file(&self) -> Result<Task> {
-        read_json(self.task.as_ref()).context("without --dir, the task is a file")
-    }
+/// What is known of the Leader of each of these tasks of `local up`, which have one public file.
+fn local_traits(entries: &[LocalTask]) -> Result<Vec<LeaderTraits>> {
+    let path = &entries[0].task_file;
+    let file = path.is_file().then(|| read_public_file(path)).transpose()?;
+    let known = HashMap::<_, _>::from_iter(
+        file.iter().flat_map(PublicFile::slices).map(|it| (it.name().to_string(), it.traits())),
+    );
+    let traits = entries.iter().map(|entry| known.get(&entry.name).copied().unwrap_or_default());
+    Ok(traits.map(|traits| LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..traits }).collect())
 }
 
 /// The option that says where a command keeps what its next run must know.

@@ -85,7 +85,6 @@ fn typed_time(text: &str) -> Result<(Time, String), String> {
 
 pub(crate) async fn run(args: Args) -> Result<()> {
     let mut client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
-    client = client.with_leader(args.source.leader_traits()?);
     if let Some(url) = &args.relay {
         let mut relay = Relay::new(trusting(args.relay_ca.as_deref())?, url)?;
         if let Some(path) = &args.gateway_keys {

@@ -10,6 +10,7 @@ use admin::{
 use anyhow::Result;
 use dap::{Role, Time};
 
+use super::task::slices::{Effect, Meant, tables};
 use crate::{operator::Operator, print};
 
 /// How many rows are asked for at a time. They fill about a third of the largest reply.
@@ -20,7 +21,7 @@ const PAGE_ROWS: usize = 100_000;
 pub(crate) struct Args {
     #[command(flatten)]
     operator: Operator,
-    /// The task's name or ID
+    /// The task's name or ID. NAME::country=DE means some of its slices
     #[arg(allow_hyphen_values = true)]
     task: String,
     /// Only the buckets that begin at this time or later, such as "2h ago"
@@ -30,8 +31,11 @@ pub(crate) struct Args {
 
 pub(crate) async fn run(Args { operator, task, from }: Args) -> Result<()> {
     let admin = operator.admin()?;
-    let (rows, gaps) =
-        tokio::try_join!(read_rows(&admin, &task, from.unwrap_or_default()), find_gaps(&admin))?;
+    let rows = async {
+        let meant = Meant::find(&admin, &task, Effect::Reads).await?;
+        meant.rows(async |task| read_rows(&admin, &task, from.unwrap_or_default()).await).await
+    };
+    let (rows, gaps) = tokio::try_join!(rows, find_gaps(&admin))?;
     if !gaps.is_empty() {
         print::say!("warning: the counts of refused uploads may be incomplete:\n  {}", gaps.join("\n  "));
     }
@@ -47,16 +51,15 @@ pub(crate) async fn run(Args { operator, task, from }: Args) -> Result<()> {
             "rejected",
             "refused",
         ];
-        [print::table(headings, rows.iter().map(cells))]
-            .into_iter()
-            .chain(batches(rows))
-            .collect::<Vec<_>>()
-            .join("\n\n")
+        tables(rows, |rows| {
+            let buckets = print::table(headings, rows.iter().copied().map(cells));
+            Vec::from_iter([buckets].into_iter().chain(batches(rows))).join("\n\n")
+        })
     })
 }
 
 /// A table of the selected batches that the reports of `rows` are in, if there are any.
-fn batches(rows: &[LedgerRow]) -> Option<String> {
+fn batches(rows: &[&LedgerRow]) -> Option<String> {
     let mut batches = BTreeMap::new();
     for (start, part) in rows.iter().flat_map(|row| row.batches.iter().map(|part| (row.start, part))) {
         batches.entry(part.batch).or_insert((0, part.state, start)).0 += part.aggregated;

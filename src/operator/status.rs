@@ -114,8 +114,15 @@ fn cells(status: &Status, NodeStatus { info, health, .. }: &NodeStatus) -> [Stri
 
 fn describe_tasks(status: &Status) -> String {
     const MOST_NAMED: usize = 20;
-    let names = Vec::from_iter(status.tasks.iter().take(MOST_NAMED).map(|info| &*info.task.name));
-    match status.tasks.len() + status.more_tasks - names.len() {
+    let whole = |info: &admin::api::TaskInfo| dap::SliceName::of(&info.task.name).whole();
+    let runs = Vec::from_iter(
+        status.tasks.chunk_by(|a, b| a.task.name != b.task.name && whole(a) == whole(b)).take(MOST_NAMED),
+    );
+    let names = Vec::from_iter(runs.iter().map(|run| match run {
+        [only] => only.task.name.clone(),
+        slices => format!("{} ({} slices)", whole(&slices[0]), slices.len()),
+    }));
+    match status.tasks.len() + status.more_tasks - runs.iter().map(|run| run.len()).sum::<usize>() {
         0 => names.join(", "),
         more => format!("{} and {more} more", names.join(", ")),
     }

@@ -6,8 +6,10 @@ pub(super) mod filter;
 mod hand_over;
 mod manage;
 mod public_url;
+pub(super) mod slices;
 
 use std::{
+    collections::{BTreeSet, HashMap},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -17,9 +19,9 @@ use admin::{
     setup::{self, CollectorKey, CollectorPlan, HelperPlan, Offer, TaskSpec, Terms, VdafSpec},
 };
 use anyhow::{Context, Result, ensure};
-use dap::{Epsilon, Role, Task, TaskOptions};
+use dap::{Epsilon, Role, SliceName, Task, TaskOptions};
 use serde_json::json;
-use state::control::{ChangePolicy, DemandNoise, Policy};
+use state::control::{ChangeLaunchPolicy, ChangePolicy, DemandNoise, Policy};
 
 use super::{CommandGroup, Operator};
 use crate::print;
@@ -149,7 +151,10 @@ pub(crate) struct Propose {
 
 pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     match command.unwrap_or(Command::List(Default::default())) {
-        Command::List(args) => report(&operator, &args.fetch(&operator).await?, |_| true),
+        Command::List(args) => {
+            let shows_slices = args.slices;
+            report(&operator, &args.fetch(&operator).await?, |_| true, shows_slices)
+        }
         Command::Apply(args) => apply::run(&operator, args).await,
         Command::Propose(args) => propose(&operator, args).await,
         Command::Review { offers } => review(&operator, &read_offers(&offers)?),
@@ -178,24 +183,25 @@ pub(super) fn find<'a>(tasks: &'a [api::TaskInfo], word: &str) -> Result<Option<
 }
 
 async fn list(operator: &Operator) -> Result<()> {
-    report(operator, &filter::oldest(&operator.admin()?).await?, |_| true)
+    report(operator, &filter::oldest(&operator.admin()?).await?, |_| true, false)
 }
 
 /// Shows the task with this name or ID. As JSON it also gives the oldest others, as scripts expect.
 async fn show(operator: &Operator, word: &str) -> Result<()> {
     let admin = operator.admin()?;
     let mut meant = super::describe(&admin, api::TaskFilter::word(word)).await?.tasks;
-    let ids = Vec::from_iter(meant.iter().map(|info| info.task.id));
+    let ids = BTreeSet::from_iter(meant.iter().map(|info| info.task.id));
     let mut tasks = if operator.json { filter::oldest(&admin).await? } else { Vec::new() };
     meant.retain(|info| tasks.iter().all(|other| other.task.id != info.task.id));
     tasks.extend(meant);
-    report(operator, &tasks, |info| ids.contains(&info.task.id))
+    report(operator, &tasks, |info| ids.contains(&info.task.id), false)
 }
 
 fn report(
     operator: &Operator,
     tasks: &[api::TaskInfo],
     is_shown: impl Fn(&api::TaskInfo) -> bool,
+    shows_slices: bool,
 ) -> Result<()> {
     operator.report(&tasks, |tasks| {
         let rows = tasks.iter().filter(|info| is_shown(info)).map(
@@ -210,42 +216,72 @@ fn report(
                  partner,
                  ..
              }| {
-                let name =
-                    partner.as_ref().map_or(task.name.clone(), |partner| format!("{partner}/{}", task.name));
-                [
-                    if *paused {
-                        format!("{name} (paused)")
-                    } else if *unconfirmed {
-                        format!("{name} (unconfirmed)")
-                    } else {
-                        name
-                    },
-                    u8::from(task.draft).to_string(),
-                    match task.options.privacy {
-                        None => VdafSpec(task.vdaf.clone()).to_string(),
-                        Some(privacy) => {
-                            format!("{}, epsilon {}", VdafSpec(task.vdaf.clone()), privacy.epsilon)
-                        }
-                    },
-                    print::span(task.time_precision_secs),
-                    task.min_batch_size.to_string(),
-                    starts_at.map_or("-".into(), print::time),
-                    match *ends_at {
-                        None => "-".into(),
-                        Some(dap::Time(0)) => "withdrawn by the Helper".into(),
-                        Some(end) if *end_pending => format!("{} (asked of the Leader)", print::time(end)),
-                        Some(end) => print::time(end),
-                    },
-                    task.id.to_string(),
-                    fingerprint.clone(),
-                ]
+                let state = if *paused {
+                    " (paused)"
+                } else if *unconfirmed {
+                    " (unconfirmed)"
+                } else {
+                    ""
+                };
+                let [name, whole] = [task.name.clone(), SliceName::of(&task.name).whole()].map(|name| {
+                    partner
+                        .as_ref()
+                        .map_or(format!("{name}{state}"), |partner| format!("{partner}/{name}{state}"))
+                });
+                let whole = Some(whole).filter(|whole| !shows_slices && *whole != name);
+                (
+                    whole,
+                    [
+                        name,
+                        u8::from(task.draft).to_string(),
+                        match task.options.privacy {
+                            None => VdafSpec(task.vdaf.clone()).to_string(),
+                            Some(privacy) => {
+                                format!("{}, epsilon {}", VdafSpec(task.vdaf.clone()), privacy.epsilon)
+                            }
+                        },
+                        print::span(task.time_precision_secs),
+                        task.min_batch_size.to_string(),
+                        starts_at.map_or("-".into(), print::time),
+                        match *ends_at {
+                            None => "-".into(),
+                            Some(dap::Time(0)) => "withdrawn by the Helper".into(),
+                            Some(end) if *end_pending => {
+                                format!("{} (asked of the Leader)", print::time(end))
+                            }
+                            Some(end) => print::time(end),
+                        },
+                        task.id.to_string(),
+                        fingerprint.clone(),
+                    ],
+                )
             },
         );
         print::table(
             ["name", "dap", "measurement", "bucket", "min batch", "starts", "ends", "id", "fingerprint"],
-            rows,
+            join_slices(rows),
         )
     })
+}
+
+/// Gives one row to the slices that differ only in their labels, IDs and fingerprints. Each comes with the name that they share.
+fn join_slices(rows: impl Iterator<Item = (Option<String>, [String; 9])>) -> Vec<[String; 9]> {
+    let (mut joined, mut groups) = (Vec::new(), HashMap::new());
+    for (whole, row) in rows {
+        let Some(whole) = whole else {
+            joined.push(row);
+            continue;
+        };
+        let (place, count) = groups.entry((whole.clone(), row[1..7].to_vec())).or_insert((joined.len(), 0));
+        *count += 1;
+        match joined.get_mut(*place) {
+            None => joined.push(row),
+            Some([name, .., id, fingerprint]) => {
+                (*name, *id, *fingerprint) = (format!("{whole}, {count} slices"), "-".into(), "-".into())
+            }
+        }
+    }
+    joined
 }
 
 async fn propose(operator: &Operator, args: Propose) -> Result<()> {
@@ -492,6 +528,20 @@ pub(crate) struct PolicyArgs {
     /// Demand noise of every new task, with at most this epsilon. "none" lifts the demand
     #[arg(long, value_name = "NUMBER", value_parser = parse_demand)]
     max_epsilon: Option<DemandNoise>,
+    /// The most slices that public_by may make of one version of a task. 0 allows none, and "any" lifts the limit
+    #[arg(long, value_name = "N", value_parser = parse_max_slices)]
+    max_slices: Option<u32>,
+    /// Hold launched tasks only to release 0.7.0's limits on open sums and groups, while a Leader brings them back after a restore
+    #[arg(long, value_name = "BOOL")]
+    older_tasks: Option<bool>,
+}
+
+fn parse_max_slices(text: &str) -> Result<u32> {
+    if text.eq_ignore_ascii_case("any") {
+        Ok(u32::MAX)
+    } else {
+        text.parse().context("give a number, or any")
+    }
 }
 
 pub(super) fn parse_demand(text: &str) -> Result<DemandNoise> {
@@ -517,25 +567,49 @@ async fn policy(operator: &Operator, args: PolicyArgs) -> Result<()> {
         admin.call(&change).await?;
         cluster = admin.describe(api::TaskFilter::none()).await?;
     }
+    let change = ChangeLaunchPolicy { max_slices: args.max_slices, takes_older_tasks: args.older_tasks };
+    if change != ChangeLaunchPolicy::default() {
+        admin.call(&change).await?;
+        cluster = admin.describe(api::TaskFilter::none()).await?;
+    }
     if let Some(demand) = args.max_epsilon {
         admin.call(&demand).await?;
         cluster.policy.max_epsilon = demand.max_epsilon;
     }
-    operator.report(&cluster.policy, |policy| {
-        let unset = format!("{}, or a command's --floor", Policy::DEFAULT_FLOOR);
-        let rows = [
-            ("min_batch_size", policy.min_batch_size.map_or(unset, |least| least.to_string()), None),
-            (
-                "time_precision",
-                print::span(policy.min_time_precision_secs),
-                Some(policy.max_time_precision_secs),
-            ),
-            ("max_report_age", "-".into(), Some(policy.max_report_age_secs)),
-            ("expire_after", "-".into(), Some(policy.max_expire_after_secs)),
-        ];
-        let rows = rows.map(|(key, least, most)| [key.into(), least, most.map_or("-".into(), print::span)]);
-        let epsilon = policy.max_epsilon.map_or("any, or no noise".into(), |most| most.to_string());
-        let rows = rows.into_iter().chain([["epsilon".into(), "-".into(), epsilon]]);
-        print::table(["a new task's", "at least", "at most"], rows)
-    })
+    if cluster.launch_policy.takes_older_tasks {
+        print::say!(
+            "warning: new tasks are held only to release 0.7.0's limits, until `--older-tasks false`"
+        );
+    }
+    #[derive(serde::Serialize)]
+    struct Whole {
+        #[serde(flatten)]
+        policy: Policy,
+        #[serde(flatten)]
+        launches: state::control::LaunchPolicy,
+    }
+    operator.report(
+        &Whole { policy: cluster.policy, launches: cluster.launch_policy },
+        |Whole { policy, launches }| {
+            let unset = format!("{}, or a command's --floor", Policy::DEFAULT_FLOOR);
+            let rows = [
+                ("min_batch_size", policy.min_batch_size.map_or(unset, |least| least.to_string()), None),
+                (
+                    "time_precision",
+                    print::span(policy.min_time_precision_secs),
+                    Some(policy.max_time_precision_secs),
+                ),
+                ("max_report_age", "-".into(), Some(policy.max_report_age_secs)),
+                ("expire_after", "-".into(), Some(policy.max_expire_after_secs)),
+            ];
+            let rows =
+                rows.map(|(key, least, most)| [key.into(), least, most.map_or("-".into(), print::span)]);
+            let epsilon = policy.max_epsilon.map_or("any, or no noise".into(), |most| most.to_string());
+            let slices = launches.max_slices.map_or("any".into(), |most| most.to_string());
+            let more =
+                [("epsilon", epsilon), ("slices", slices)].map(|(key, most)| [key.into(), "-".into(), most]);
+            let rows = rows.into_iter().chain(more);
+            print::table(["a new task's", "at least", "at most"], rows)
+        },
+    )
 }

@@ -102,6 +102,20 @@ fn a_meaning_that_cannot_work_is_refused_with_its_key_and_cause() {
         ("mean = { max = 0 }", "mean.max: must be from 1"),
         ("mean = 5", "{ max = 60000 }"),
         ("unit = 'ms'", "unit: it needs buckets"),
+        ("rate = true\npublic_by = { os = [] }", "public_by: os has no labels"),
+        ("rate = true\npublic_by = { os = ['mac', ' Mac'] }", "public_by: \"Mac\" is there twice"),
+        ("rate = true\npublic_by = { os = ['mac', 'mаc'] }", "two labels that look like"),
+        ("rate = true\npublic_by = { version = ['1'] }", "such as app_version"),
+        ("rate = true\npublic_by = { os = ['a'] }\nby = { os = ['a'] }", "in `by` too"),
+        ("rate = true\npublic_by = ['os']", "a table such as"),
+        ("rate = true\nversion = 0", "version: it must be a whole number from 1 up"),
+        (&format!("rate = true\npublic_by = {{ a = {many}, b = {many} }}"), "it makes 10201 slices"),
+        (
+            &format!(
+                "buckets = [1]\npublic_by = {{ a = {many}, b = ['1', '2', '3', '4', '5', '6', '7', '8'] }}"
+            ),
+            "808 slices it can be at most",
+        ),
         ("rate = true\nby = { os = [] }", "by: os has no labels"),
         ("rate = true\nby = { 'a=b' = ['c'] }", "only letters"),
         (&format!("labels = {many}\nby = {{ os = {many} }}"), "by: the task would have 10201 totals"),
@@ -266,6 +280,8 @@ fn the_manual_has_working_examples_and_every_setting_with_its_default() {
             .sum::<usize>(),
         3
     );
+    let slices = examples(include_str!("../../docs/guides/slices.md"));
+    assert_eq!(slices.map(|text| TaskSpec::parse(text, "slices.md").unwrap().len()).sum::<usize>(), 6);
     let page = include_str!("../../docs/reference/configuration.md");
     admin::files::parse_toml::<server::config::Config>(examples(page).next().unwrap(), "configuration.md")
         .unwrap();

@@ -17,7 +17,7 @@ use crate::{
     terms::Terms,
 };
 
-pub use state::control::{ChangePolicy, DemandNoise, KeepTokens};
+pub use state::control::{ChangeLaunchPolicy, ChangePolicy, DemandNoise, KeepTokens};
 
 pub use aggregator::{LedgerRow, metrics::Waiting};
 
@@ -108,6 +108,7 @@ calls! {
     "import-x-wing-key": ImportXWingKey => ();
     "choose-keys": ChooseKeys => ();
     "change-policy": ChangePolicy => ();
+    "change-launch-policy": ChangeLaunchPolicy => ();
     "demand-noise": DemandNoise => ();
     "schedule-keys": ScheduleKeys => ();
     "rotate-token": RotateToken => ();
@@ -175,6 +176,9 @@ pub struct Cluster {
     pub rotation_waits_for: Option<String>,
     /// The limits within which a Helper takes new tasks.
     pub policy: Policy,
+    /// The rest of that, which a node of 0.7.0 lacks.
+    #[serde(default)]
+    pub launch_policy: state::control::LaunchPolicy,
 }
 
 /// One of the cluster's HPKE keys, without its private half.

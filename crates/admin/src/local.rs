@@ -12,7 +12,7 @@ use transport::CollectorCredential;
 
 use crate::{
     files,
-    setup::{VdafSpec, task_name},
+    setup::{VdafSpec, read_public_file, task_name},
 };
 
 /// The file's name, in the folder that `local up` is given.
@@ -63,27 +63,38 @@ impl LocalTask {
         })
     }
 
-    /// As [`Self::find`], but also for a task that `task propose` has added, which `local.json` lacks. Its public file must be in
-    /// the current folder, or `word` must be that file's path.
-    pub fn find_any(tasks: &[Self], word: &str) -> Result<Self> {
-        if let Some(task) = Self::find(tasks, word).ok().cloned() {
-            return Ok(task);
+    /// The task that `word` means, or its slices. It may also be one that `task propose` or `task apply` has added, which
+    /// `local.json` lacks. Its public file must then be in the current folder, or `word` must be that file's path.
+    pub fn find_any(tasks: &[Self], word: &str) -> Result<Vec<Self>> {
+        if let Some(found) = Self::covered(tasks, word)? {
+            return Ok(found);
         } else if Path::new(word).is_file() {
             return Self::of_file(word.into());
         }
         let beside = std::fs::read_dir(".").into_iter().flatten().flatten();
-        let proposed = beside.filter_map(|entry| Self::of_file(entry.path()).ok());
-        Self::find(&Vec::from_iter(tasks.iter().cloned().chain(proposed)), word).cloned().map_err(|error| {
-            anyhow::anyhow!("{error}. For one from `task propose`, give the path of its NAME.task.json")
-        })
+        let proposed = beside.filter_map(|entry| Self::of_file(entry.path()).ok()).flatten();
+        let all = Vec::from_iter(tasks.iter().cloned().chain(proposed));
+        Self::covered(&all, word)?
+            .map_or_else(|| Self::find(&all, word).map(|task| vec![task.clone()]), Ok)
+            .map_err(|error| {
+                anyhow::anyhow!("{error}. For one from `task propose`, give the path of its NAME.task.json")
+            })
     }
 
-    /// The task whose public file this is, with the credential that `task propose` would put beside it.
-    pub fn of_file(task_file: PathBuf) -> Result<Self> {
+    /// The tasks that `word` [covers](task_name::covers), if there are any. They must be of one version.
+    fn covered(tasks: &[Self], word: &str) -> Result<Option<Vec<Self>>> {
+        let (id, wide) = (word.parse().ok(), task_name::word(word));
+        let is_meant = |task: &&Self| Some(task.id) == id || task_name::covers(&wide, &task.name, None);
+        let found = Vec::from_iter(tasks.iter().filter(is_meant).cloned());
+        task_name::check_one_version(word, found.iter().map(|task| &*task.name))?;
+        Ok(Some(found).filter(|found| !found.is_empty()))
+    }
+
+    /// The tasks whose public file this is, with the credential that `task propose` would put beside it.
+    pub fn of_file(task_file: PathBuf) -> Result<Vec<Self>> {
         let stem = task_file.to_str().and_then(|path| path.strip_suffix(".task.json"));
         let stem = stem.with_context(|| format!("{} is not named NAME.task.json", task_file.display()))?;
-        let task: Task = files::read_json(&task_file)?;
-        Ok(Self {
+        let entry = |task: Task| Self {
             name: task.name,
             id: task.id,
             dap: task.draft,
@@ -93,8 +104,9 @@ impl LocalTask {
             min_batch_size: task.min_batch_size,
             options: task.options,
             collector_credential: format!("{stem}.collector.json").into(),
-            task_file,
-        })
+            task_file: task_file.clone(),
+        };
+        Ok(read_public_file(&task_file)?.slices().map(|slice| entry(slice.task())).collect())
     }
 
     /// The task's public parameters, checked, for the clusters at these URLs.

@@ -2,6 +2,7 @@
 
 #![cfg(target_family = "wasm")]
 
+mod slices;
 mod store;
 mod value;
 
@@ -19,7 +20,7 @@ use wasm_bindgen::prelude::*;
 
 use crate::{store::Database, value::Given};
 
-/// One task's outbox, less its database and the lock that flushers take.
+/// One task's or slice's outbox, less its database and the lock that flushers take.
 #[wasm_bindgen]
 pub struct Core {
     file: String,
@@ -57,10 +58,9 @@ impl Core {
         time_secs: Option<u64>,
         max_bytes: Option<f64>,
     ) -> Result<String, JsValue> {
-        let by: BTreeMap<String, String> = serde_wasm_bindgen::from_value(by)
-            .map_err(|_| invalid("by takes a string for each dimension"))?;
-        let by = Vec::from_iter(by.iter().map(|(name, label)| (name.as_str(), label.as_str())));
-        let measurement = Given::read(value)?.value().measurement(&self.task, &by).map_err(invalid)?;
+        let by = labels(by, "by")?;
+        let measurement =
+            Given::read(value)?.value().measurement(&self.task, &pairs(&by)).map_err(invalid)?;
         let item = Item::new(&self.task, measurement, time_secs.map(Time)).map_err(invalid)?;
         database.append(item.line(), max_bytes.unwrap_or(DEFAULT_MAX_BYTES as f64)).await?;
         Ok(item.id.to_string())
@@ -97,6 +97,15 @@ impl Core {
 /// The Leader's is not cached, since asking for it is how a flush learns that the device is online.
 fn client(file: &str) -> Result<Client, JsValue> {
     Client::from_json(file.as_bytes(), Http::UNCACHED, Http::CACHED).map_err(invalid)
+}
+
+fn labels(given: JsValue, option: &str) -> Result<BTreeMap<String, String>, JsValue> {
+    serde_wasm_bindgen::from_value(given)
+        .map_err(|_| invalid(format!("{option} takes a string for each dimension")))
+}
+
+fn pairs(labels: &BTreeMap<String, String>) -> Vec<(&str, &str)> {
+    labels.iter().map(|(name, label)| (name.as_str(), label.as_str())).collect()
 }
 
 fn invalid(cause: impl ToString) -> JsValue {

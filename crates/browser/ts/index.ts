@@ -1,4 +1,4 @@
-import init, { Core } from "../wasm/core.js";
+import init, { type Core, Slices } from "../wasm/core.js";
 import { Database } from "./database.js";
 import { inTurn } from "./turn.js";
 
@@ -6,7 +6,7 @@ import { inTurn } from "./turn.js";
 export type Value = number | bigint | string | boolean | readonly (number | bigint)[];
 
 export interface OutboxOptions {
-  /** The size at which `record` fails. The default, 1 MB, holds about 13,000 values of a histogram. */
+  /** The size at which `record` fails. The default, 1 MB, holds about 13,000 values of a histogram, in each slice. */
   maxBytes?: number;
   /** How long a flush tries a failing request again before it pauses. The default is 30 seconds. */
   patienceMs?: number;
@@ -17,6 +17,11 @@ export interface RecordOptions {
   by?: Readonly<Record<string, string>>;
   /** Dates the report, which is then refused if its batch closes first. By default it is dated when it is sent. */
   time?: Date;
+}
+
+export interface SliceOptions extends RecordOptions {
+  /** The labels that choose the slice of a task with `public_by`. Both operators see them. */
+  publicBy: Readonly<Record<string, string>>;
 }
 
 /** What has finally become of one value. */
@@ -36,20 +41,30 @@ export type Flush =
   /** Some values are left. A flush before `until` returns at once, with no `cause`. */
   | { state: "paused"; until: Date; cause: string | undefined };
 
+/** One slice's queue. A task without slices has one. */
+interface Queue {
+  core: Core;
+  name: string;
+  database: Database;
+}
+
+/** How the name of a queue's database begins. Its task's ID follows. */
+const PREFIX = "splitsum/";
+
 let loading: Promise<unknown> | undefined;
 
 /** One task's values, which wait in IndexedDB until the Leader has them. An origin's tabs and workers share it. */
 export class Outbox {
-  readonly #core: Core;
+  readonly #slices: Slices;
   readonly #options: OutboxOptions;
-  readonly #name: string;
-  readonly #database: Database;
+  readonly #queues = new Map<string, Queue>();
+  /** The databases that have been looked up among the slices. They may be other tasks'. */
+  readonly #lookedUp = new Set<string>();
 
-  private constructor(core: Core, options: OutboxOptions) {
-    this.#core = core;
+  private constructor(slices: Slices, options: OutboxOptions) {
+    this.#slices = slices;
     this.#options = options;
-    this.#name = `splitsum/${core.task}`;
-    this.#database = new Database(this.#name);
+    if (!slices.isSliced) this.#choose({});
   }
 
   /** Opens the outbox of a task, given the text of its public file. This contacts neither operator. */
@@ -66,25 +81,32 @@ export class Outbox {
       throw error;
     });
     await loading;
-    return new Outbox(new Core(task), { maxBytes, patienceMs });
+    return new Outbox(new Slices(task), { maxBytes, patienceMs });
   }
 
   /**
    * Stores a value, and returns its report's ID once it is on the disk. This needs no network.
    *
+   * A label in `publicBy` that the task does not list goes to `other`. If it lacks that too, nothing is stored, and
+   * there is no ID.
+   *
    * @throws A `RangeError` if the value does not fit the task, or a `QuotaExceededError` if the outbox is full.
    */
-  async record(value: Value, options: RecordOptions = {}): Promise<string> {
-    const { by, time } = known(options, ["by", "time"]);
+  record(value: Value, options: SliceOptions): Promise<string | undefined>;
+  record(value: Value, options?: RecordOptions): Promise<string>;
+  async record(value: Value, options: Partial<SliceOptions> = {}): Promise<string | undefined> {
+    const { by, publicBy, time } = known(options, ["by", "time", "publicBy"]);
     const seconds = time === undefined ? undefined : secondsOf(time);
     // The core reads them a moment later, by when the caller may have changed them.
     const copy = Array.isArray(value) ? [...value] : value;
-    return this.#core.record(this.#database, copy, { ...by }, seconds, this.#options.maxBytes);
+    const queue = this.#choose({ ...publicBy });
+    return queue?.core.record(queue.database, copy, { ...by }, seconds, this.#options.maxBytes);
   }
 
-  /** The IDs of the values that have no outcome yet, oldest first. */
-  queued(): Promise<string[]> {
-    return this.#core.queued(this.#database);
+  /** The IDs of the values that have no outcome yet, oldest first within each slice. */
+  async queued(): Promise<string[]> {
+    const queues = await this.#inUse();
+    return (await Promise.all(queues.map(({ core, database }) => core.queued(database)))).flat();
   }
 
   /**
@@ -95,8 +117,15 @@ export class Outbox {
    */
   async flush(settled: (outcome: Outcome) => void = logRefusal): Promise<Flush> {
     if (typeof settled !== "function") throw new RangeError("flush takes only a function for the outcomes");
-    const flush = await inTurn(this.#name, async (): Promise<Flush> => {
-      const pause = await this.#core.flush(this.#database, this.#options.patienceMs, (id, refusal) =>
+    let all: Flush = { state: "done" };
+    // A slice that pauses holds up no other.
+    for (const queue of await this.#inUse()) all = joined(all, await this.#flush(queue, settled));
+    return all;
+  }
+
+  async #flush({ core, name, database }: Queue, settled: (outcome: Outcome) => void): Promise<Flush> {
+    const flush = await inTurn(name, async (): Promise<Flush> => {
+      const pause = await core.flush(database, this.#options.patienceMs, (id, refusal) =>
         settled({ id, refusal }),
       );
       return pause
@@ -105,6 +134,42 @@ export class Outbox {
     });
     return flush ?? { state: "busy" };
   }
+
+  #choose(publicBy: Record<string, unknown>): Queue | undefined {
+    const composed = Object.entries(publicBy).map(([name, label]) => [
+      name,
+      typeof label === "string" ? label.normalize() : label,
+    ]);
+    return this.#open(this.#slices.choose(Object.fromEntries(composed)));
+  }
+
+  #open(slice: string | undefined): Queue | undefined {
+    if (slice === undefined) return undefined;
+    if (!this.#queues.has(slice)) {
+      const core = this.#slices.open(slice);
+      const name = PREFIX + core.task;
+      this.#queues.set(slice, { core, name, database: new Database(name) });
+    }
+    return this.#queues.get(slice);
+  }
+
+  /** The queue of every slice that this origin has used, so that none is left behind when its labels change. */
+  async #inUse(): Promise<Queue[]> {
+    for (const { name = "" } of this.#slices.isSliced ? await indexedDB.databases() : []) {
+      if (!name.startsWith(PREFIX) || this.#lookedUp.has(name)) continue;
+      this.#open(this.#slices.withId(name.slice(PREFIX.length)));
+      this.#lookedUp.add(name);
+    }
+    return [...this.#queues.values()];
+  }
+}
+
+/** How two flushes have ended together. The pause is the one that ends first. */
+function joined(a: Flush, b: Flush): Flush {
+  if (a.state !== "paused") return b.state === "done" ? a : b;
+  if (b.state !== "paused") return a;
+  const until = new Date(Math.min(a.until.getTime(), b.until.getTime()));
+  return { state: "paused", until, cause: a.cause ?? b.cause };
 }
 
 /** A misspelt `time` would otherwise count the value in another hour. */

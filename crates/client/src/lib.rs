@@ -14,6 +14,7 @@ mod leader_traits;
 pub mod metric;
 pub mod outbox;
 mod prio3;
+mod public_file;
 mod relay;
 #[cfg_attr(target_family = "wasm", path = "runtime/browser.rs")]
 mod runtime;
@@ -28,7 +29,8 @@ pub use error::Error;
 pub use keys::SavedKeys;
 pub use leader_traits::{LeaderSoftware, LeaderTraits};
 #[cfg(not(target_family = "wasm"))]
-pub use outbox::Outbox;
+pub use outbox::{Outbox, SlicedOutbox};
+pub use public_file::{PublicFile, Slice, SliceList};
 pub use relay::Relay;
 pub use sharder::Sharder;
 pub use transport::{
@@ -43,9 +45,10 @@ pub fn now() -> Time {
     Time(transport::since_epoch().as_secs())
 }
 
-/// Reads a task's public file, which its operators publish.
+/// Reads a task's public file, which its operators publish. For one with slices, see [`PublicFile`].
 pub fn task_from_json(json: &[u8]) -> Result<Task, Error> {
-    from_task_file(json)
+    let file = PublicFile::from_json(json)?;
+    Ok(file.choose(&[])?.expect("a file that needs no labels has one task").task())
 }
 
 fn from_task_file<T: serde::de::DeserializeOwned>(json: &[u8]) -> Result<T, Error> {

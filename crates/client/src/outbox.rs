@@ -13,17 +13,19 @@ mod lock;
 mod on_disk;
 mod queue;
 #[cfg(not(target_family = "wasm"))]
+mod sliced;
+#[cfg(not(target_family = "wasm"))]
 mod turn;
 
 use dap::{Measurement, MeasurementError, ReportId, Task, Time};
 use transport::random;
 
-#[cfg(not(target_family = "wasm"))]
-pub use self::on_disk::Outbox;
 pub use self::{
     flushing::flush,
     queue::{Item, Queue},
 };
+#[cfg(not(target_family = "wasm"))]
+pub use self::{on_disk::Outbox, sliced::SlicedOutbox};
 use crate::Error;
 
 /// The default bound, which holds about 13,000 values of a histogram.

@@ -226,7 +226,7 @@ fn fail(key: &'static str, cause: impl Into<String>) -> Result<(), ConfigError> 
 }
 
 /// Refuses texts that could not be typed, shown or told apart.
-fn check_texts<'a>(
+pub(crate) fn check_texts<'a>(
     key: &'static str,
     texts: impl IntoIterator<Item = &'a String>,
 ) -> Result<(), ConfigError> {

@@ -57,10 +57,13 @@ pub struct Task {
 }
 
 impl Task {
+    /// The longest name, which DAP-18's `task_info` has room for.
+    pub const MAX_NAME_BYTES: usize = 255;
+
     /// Checks what the other methods rely on, for a task that comes from outside.
     pub fn check(&self) -> Result<(), &'static str> {
         let url_fits = |url: &str| url.is_ascii() && (1..=2048).contains(&url.len());
-        if !(1..=255).contains(&self.name.len()) {
+        if !(1..=Self::MAX_NAME_BYTES).contains(&self.name.len()) {
             Err("name must be 1 to 255 bytes long")
         } else if !url_fits(&self.leader_url) || !url_fits(&self.helper_url) {
             Err("each URL must be 1 to 2,048 ASCII characters long")

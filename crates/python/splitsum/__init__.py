@@ -7,16 +7,18 @@ from dataclasses import dataclass
 from datetime import UTC, datetime
 from os import PathLike
 from pathlib import Path
-from typing import Literal, TypeAlias
+from typing import Literal, TypeAlias, overload
 
 from . import _core
 from ._core import OutboxFullError, RefusedError
 from ._values import labels, plain, seconds
 from .results import Batch
 
-__all__ = ["Batch", "Collector", "Flush", "Outbox", "OutboxFullError", "RefusedError"]
+__all__ = ["Batch", "Collector", "Flush", "Outbox", "OutboxFullError", "RefusedError", "slices"]
 
 _Path: TypeAlias = str | PathLike[str]
+_Value: TypeAlias = float | str | bool | Sequence[int]
+_Labels: TypeAlias = Mapping[str, str]
 
 
 @dataclass(frozen=True)
@@ -61,21 +63,34 @@ class Outbox:
             raise ValueError("max_bytes is negative, or too large")
         self._core = _core.Outbox(_read(task), folder, _authority(leader_ca), _authority(helper_ca), max_bytes, timeout)
 
+    @overload
+    def record(self, value: _Value, *, by: _Labels | None = None, time: datetime | None = None) -> str: ...
+
+    @overload
+    def record(
+        self, value: _Value, *, by: _Labels | None = None, public_by: _Labels, time: datetime | None = None
+    ) -> str | None: ...
+
     def record(
         self,
-        value: float | str | bool | Sequence[int],
+        value: _Value,
         *,
-        by: Mapping[str, str] | None = None,
+        by: _Labels | None = None,
+        public_by: _Labels | None = None,
         time: datetime | None = None,
-    ) -> str:
+    ) -> str | None:
         """Stores a value, and returns its report's ID once it is on the disk. This needs no network.
 
         The report is dated once the Leader can store it, so it counts however long that takes. With a `time`, it
         has that date, and is refused if its batch is collected first.
 
+        `public_by` chooses the slice of a task that has slices. Both operators see these labels. One that the task does
+        not list goes to `other`. If it lacks that too, nothing is stored, and this returns `None`.
+
         Raises `ValueError` if the value or its labels do not fit the task, and `OutboxFullError` at `max_bytes`.
         """
-        return self._core.record(plain(value), labels(by), None if time is None else seconds(time))
+        date = None if time is None else seconds(time)
+        return self._core.record(plain(value), labels(by), labels(public_by, "public_by"), date)
 
     def queued(self) -> list[str]:
         """The IDs of the values that have no outcome yet, oldest first."""
@@ -95,9 +110,14 @@ class Outbox:
 class Collector:
     """Collects one task's batches."""
 
-    def __init__(self, task: _Path, credential: _Path, *, ca: _Path | None = None) -> None:
-        """Reads the task's public file and the collector's credential. `ca` is the Leader's authority, in PEM."""
-        self._core = _core.Collector(_read(task), _read(credential), _authority(ca))
+    def __init__(
+        self, task: _Path, credential: _Path, *, ca: _Path | None = None, public_by: _Labels | None = None
+    ) -> None:
+        """Reads the task's public file and the collector's credential. `ca` is the Leader's authority, in PEM.
+
+        For a task with slices, `public_by` is one of those that `slices` gives.
+        """
+        self._core = _core.Collector(_read(task), _read(credential), _authority(ca), labels(public_by, "public_by"))
 
     def collect(
         self, start: datetime, end: datetime | None = None, *, quantiles: Iterable[float] = (), timeout: float = 600
@@ -129,6 +149,11 @@ class Collector:
             raise ValueError("last_had is a batch's number, or 0")
         batch: Batch = json.loads(self._core.batch(number, last_had, list(quantiles), timeout))
         return batch
+
+
+def slices(task: _Path) -> list[dict[str, str]]:
+    """The labels of each slice in a task's public file. A task without slices has one, with no labels."""
+    return _core.slices(_read(task))
 
 
 def _read(path: _Path) -> str:

@@ -28,10 +28,10 @@ def _scalar(value: Any) -> object:
     )
 
 
-def labels(by: Mapping[str, str] | None) -> dict[str, str]:
+def labels(by: Mapping[str, str] | None, name: str = "by") -> dict[str, str]:
     given = {} if by is None else dict(by)
     if not all(isinstance(text, str) for pair in given.items() for text in pair):
-        raise ValueError("by takes a string for each dimension")
+        raise ValueError(f"{name} takes a string for each dimension")
     return given
 
 

@@ -39,6 +39,8 @@ class Batch(TypedDict):
     """
 
     task: str
+    version: NotRequired[int]
+    public_by: NotRequired[dict[str, str]]
     batch: NotRequired[int]
     start: int
     end: int

@@ -1,12 +1,21 @@
 //! Collecting.
 
+use std::collections::BTreeMap;
+
 use client::{
-    CollectionJob, Interval, Task, Time,
+    CollectionJob, Interval, PublicFile, Task, Time,
     metric::{Metric, Percent, Row},
 };
 use pyo3::prelude::*;
 
 use crate::{invalid, per_process::PerProcess, raised, run, seconds, trusting};
+
+/// The labels of each slice of a public file.
+#[pyfunction]
+pub(crate) fn slices(task: &str) -> PyResult<Vec<BTreeMap<String, String>>> {
+    let file = PublicFile::from_json(task.as_bytes()).map_err(raised)?;
+    Ok(file.slices().map(|slice| slice.name().labels.clone()).collect())
+}
 
 #[pyclass(frozen)]
 pub(crate) struct Collector(PerProcess<client::Collector>);
@@ -14,8 +23,18 @@ pub(crate) struct Collector(PerProcess<client::Collector>);
 #[pymethods]
 impl Collector {
     #[new]
-    fn new(task: &str, credential: &str, ca: Option<&str>) -> PyResult<Self> {
-        let (task, credential, http) = (task.to_owned(), credential.to_owned(), trusting(ca)?);
+    fn new(
+        task: &str,
+        credential: &str,
+        ca: Option<&str>,
+        public_by: BTreeMap<String, String>,
+    ) -> PyResult<Self> {
+        let file = PublicFile::from_json(task.as_bytes()).map_err(raised)?;
+        let slice = file.slices().find(|slice| slice.name().labels == public_by);
+        let slice = slice.ok_or_else(|| {
+            invalid("public_by must be one of those that splitsum.slices gives for the task")
+        })?;
+        let (task, credential, http) = (slice.to_json(), credential.to_owned(), trusting(ca)?);
         let open = move || {
             client::Collector::from_json(task.as_bytes(), http(), credential.as_bytes()).map_err(raised)
         };

@@ -5,7 +5,7 @@ mod collector;
 mod outbox;
 mod per_process;
 
-use std::{pin::pin, time::Duration};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use client::{Error, http::Http};
 use pyo3::{
@@ -30,7 +30,7 @@ mod native {
     #[pymodule_export]
     use super::{
         RefusedError,
-        collector::Collector,
+        collector::{Collector, slices},
         outbox::{Outbox, OutboxFullError},
     };
 }
@@ -63,6 +63,10 @@ fn call_back<T>(code: impl FnOnce(Python<'_>) -> T) -> Option<T> {
 fn trusting(authority: Option<&str>) -> PyResult<impl Fn() -> Http + use<>> {
     let http = Http::new(authority).map_err(invalid)?;
     Ok(move || http.clone().with_proxy_from_env())
+}
+
+fn pairs(labels: &BTreeMap<String, String>) -> Vec<(&str, &str)> {
+    labels.iter().map(|(name, label)| (name.as_str(), label.as_str())).collect()
 }
 
 fn seconds(secs: f64) -> PyResult<Duration> {

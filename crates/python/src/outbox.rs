@@ -4,12 +4,13 @@ use std::{
     collections::BTreeMap,
     io,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use client::{Client, Time, metric::Value, outbox::Flush};
+use client::{Client, PublicFile, SlicedOutbox, Time, metric::Value, outbox::Flush};
 use pyo3::{exceptions::PyOSError, prelude::*};
 
-use crate::{call_back, invalid, per_process::PerProcess, raised, run, seconds, trusting};
+use crate::{call_back, invalid, pairs, per_process::PerProcess, raised, run, seconds, trusting};
 
 /// A value of built-in types, as `splitsum/_values.py` makes it. A `bool` is a number too, so it is tried first.
 #[derive(FromPyObject)]
@@ -37,7 +38,7 @@ impl Given {
 }
 
 #[pyclass(frozen)]
-pub(crate) struct Outbox(PerProcess<client::Outbox>);
+pub(crate) struct Outbox(PerProcess<SlicedOutbox>);
 
 #[pymethods]
 impl Outbox {
@@ -50,12 +51,22 @@ impl Outbox {
         max_bytes: u64,
         timeout: f64,
     ) -> PyResult<Self> {
-        let (task, folder, patience) =
-            (task.to_owned(), std::path::absolute(Path::new(".").join(folder))?, seconds(timeout)?);
-        let (leader, helper) = (trusting(leader_ca)?, trusting(helper_ca)?);
+        let file = PublicFile::from_json(task.as_bytes()).map_err(raised)?;
+        let (folder, patience) = (std::path::absolute(Path::new(".").join(folder))?, seconds(timeout)?);
+        let authorities = Arc::new((trusting(leader_ca)?, trusting(helper_ca)?));
         let open = move || {
-            let client = Client::from_json(task.as_bytes(), leader(), helper()).map_err(raised)?;
-            Ok(client::Outbox::open(&folder, client.with_patience(patience))?.with_max_bytes(max_bytes))
+            let authorities = authorities.clone();
+            let outbox = SlicedOutbox::open(&folder, file.clone(), move |slice| {
+                let client = Client::from_json(slice.to_json().as_bytes(), authorities.0(), authorities.1())?;
+                Ok(client.with_patience(patience))
+            });
+            let outbox = outbox.map_err(failed)?.with_max_bytes(max_bytes);
+            // A file or a folder that will not do shows now.
+            match file.is_sliced() {
+                true => _ = outbox.in_use().map_err(failed)?,
+                false => _ = outbox.choose(&[]).map_err(failed)?,
+            }
+            Ok(outbox)
         };
         PerProcess::new(open).map(Self)
     }
@@ -65,24 +76,21 @@ impl Outbox {
         py: Python<'_>,
         value: &Bound<'_, PyAny>,
         by: BTreeMap<String, String>,
+        public_by: BTreeMap<String, String>,
         time: Option<u64>,
-    ) -> PyResult<String> {
+    ) -> PyResult<Option<String>> {
         let given: Given = value.extract().map_err(|_| {
             invalid("a value is a number, a label, a bool, or a list of whole numbers from 0 up")
         })?;
-        let by = Vec::from_iter(by.iter().map(|(name, label)| (name.as_str(), label.as_str())));
-        let outbox = self.0.get(py)?;
-        let measurement = given.value().measurement(outbox.client().task(), &by).map_err(invalid)?;
+        let all = self.0.get(py)?;
+        let measurement = given.value().measurement(all.file().parameters(), &pairs(&by)).map_err(invalid)?;
+        let Some(outbox) = py.detach(|| all.choose(&pairs(&public_by))).map_err(failed)? else {
+            return Ok(None);
+        };
         let on_signal =
             || Python::try_attach(|py| py.check_signals()).unwrap_or(Ok(())).map_err(io::Error::other);
-        match py.detach(|| outbox.try_record_measurement(measurement, time.map(Time), on_signal)) {
-            Ok(id) => Ok(id.to_string()),
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => Err(invalid(error)),
-            Err(error) if error.kind() == io::ErrorKind::QuotaExceeded => {
-                Err(OutboxFullError::new_err(error.to_string()))
-            }
-            Err(error) => Err(error.into()),
-        }
+        let id = py.detach(|| outbox.try_record_measurement(measurement, time.map(Time), on_signal));
+        Ok(Some(id.map_err(failed)?.to_string()))
     }
 
     fn queued(&self, py: Python<'_>) -> PyResult<Vec<String>> {
@@ -107,6 +115,14 @@ impl Outbox {
             Flush::Busy => ("busy", None, None),
             Flush::Paused { until, cause } => ("paused", Some(until.0), cause.map(|cause| cause.to_string())),
         })
+    }
+}
+
+fn failed(error: io::Error) -> PyErr {
+    match error.kind() {
+        io::ErrorKind::InvalidInput => invalid(error),
+        io::ErrorKind::QuotaExceeded => OutboxFullError::new_err(error.to_string()),
+        _ => error.into(),
     }
 }
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from pages import OnClusters, ask, splitsum
 
-from splitsum import Collector, Outbox, OutboxFullError, RefusedError
+from splitsum import Collector, Outbox, OutboxFullError, RefusedError, slices
 
 HOUR = timedelta(hours=1)
 NOW = datetime.now(UTC).replace(minute=0, second=0, microsecond=0)
@@ -38,7 +38,9 @@ class Api(OnClusters):
         super().setUpClass()
         task = "[[task]]\nname = '{}'\ndap = {}\n{}\ntime_precision = '1h'\nmin_batch_size = 2\n"
         sized = task.format("sized", 21, "rate = true\nbatch_size = 2")
-        Path("tasks.toml").write_text(sized + "".join(task.format(name, *rest) for name, rest in TASKS.items()))
+        sliced = task.format("sliced", 18, "rate = true\npublic_by = { os = ['mac'], country = ['DE', 'other'] }")
+        plain = "".join(task.format(name, *rest) for name, rest in TASKS.items())
+        Path("tasks.toml").write_text(sized + sliced + plain)
         splitsum("local up --dir D --tasks tasks.toml --shards 2")
 
     def outbox(self, name, **options):
@@ -62,6 +64,20 @@ class Api(OnClusters):
         with self.assertLogs("splitsum") as logs:
             outbox.flush()
         self.assertIn("batch is closed", logs.output[0])
+
+    def test_values_go_to_their_slices_and_a_later_outbox_sends_them_all(self):
+        outbox, file = self.outbox("sliced"), "D/leader/tasks/sliced.task.json"
+        for value, country in (True, "DE"), (True, "de"), (False, "FR"), (True, "US"):
+            outbox.record(value, public_by={"os": "mac", "country": country}, time=NOW - 2 * HOUR)
+        self.assertIsNone(outbox.record(True, public_by={"os": "linux", "country": "DE"}))
+        self.assertRaisesRegex(ValueError, "one label for each of country, os", outbox.record, True)
+        later = self.outbox("sliced")
+        self.assertEqual((len(later.queued()), later.flush().state, later.queued()), (4, "done", []))
+        each = [Collector(file, "D/collector/sliced.json", ca="D/leader/ca.pem", public_by=it) for it in slices(file)]
+        batches = [one.collect(NOW - 2 * HOUR) for one in each]
+        found = [(batch["task"], batch["public_by"]["country"], batch["totals"]) for batch in batches]
+        self.assertEqual(found, [("sliced", "DE", [2]), ("sliced", "other", [1])])
+        self.assertRaisesRegex(ValueError, "splitsum.slices", collector, "sliced")
 
     def test_a_batch_of_a_fixed_size_comes_by_its_number(self):
         outbox = self.outbox("sized")

@@ -236,6 +236,7 @@ pub(crate) enum Tag {
     PauseTaskUnlessOvertaken = 242,
     ReadOutcomes = 244,
     IfUnchanged = 246,
+    ChangeLaunchPolicy = 248,
     NoteSpoiled = 249,
     NoteHelperKeys = 251,
     RotateKeyAvoiding = 252,

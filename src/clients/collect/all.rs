@@ -15,13 +15,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use admin::files;
 use anyhow::{Context, Result, ensure};
 use client::{Aggregator, LeaderTraits, follow::Follower, http::Http};
 use dap::{Bucket, Task, TaskId};
 use tokio::task::JoinHandle;
 
-pub(super) use self::store::followed_until;
+pub(super) use self::{store::followed_until, worker::short_pause};
 use self::{
     store::{Standing, Store},
     worker::{Leader, Shared, Worker},
@@ -51,8 +50,8 @@ struct Pipeline<'a> {
     store: Store,
     shared: Arc<Shared>,
     leaders: HashMap<String, Arc<Leader>>,
-    /// The task files as they were last read, with the ID of each that could be.
-    files: BTreeMap<PathBuf, (Stamp, Option<TaskId>)>,
+    /// The task files as they were last read, with the IDs of the task or the slices in each that could be.
+    files: BTreeMap<PathBuf, (Stamp, Option<Vec<TaskId>>)>,
     /// Each task's file and worker. A task that has two files has one worker.
     workers: HashMap<TaskId, (PathBuf, JoinHandle<bool>)>,
 }
@@ -88,6 +87,10 @@ pub(super) async fn run(args: &Args) -> Result<()> {
 impl Pipeline<'_> {
     async fn follow(&mut self, tasks: &Path) -> Result<()> {
         self.scan(tasks).await?;
+        ensure!(
+            self.args.source.public_by.is_empty() || !self.workers.is_empty(),
+            "--public-by: no task has a slice with these labels"
+        );
         let mut scanned = Instant::now();
         while !(self.args.once && self.workers.values().all(|(_, worker)| worker.is_finished())) {
             if !self.args.once && scanned.elapsed() >= SCAN_EVERY {
@@ -102,11 +105,12 @@ impl Pipeline<'_> {
             }
             tokio::time::sleep(COMMIT_EVERY.max(COMMIT_PAUSES * began.elapsed()).min(SCAN_EVERY)).await;
         }
-        let mut behind = self.files.values().filter(|(_, id)| id.is_none()).count();
+        let mut behind = self.files.values().filter(|(_, ids)| ids.is_none()).count();
+        let all = behind + self.files.values().flat_map(|(_, ids)| ids).flatten().count();
         for (_, worker) in self.workers.values_mut() {
             behind += usize::from(!worker.await?);
         }
-        ensure!(behind == 0, "{behind} of {} tasks are not up to date", self.files.len());
+        ensure!(behind == 0, "{behind} of {all} tasks are not up to date");
         Ok(())
     }
 
@@ -124,10 +128,11 @@ impl Pipeline<'_> {
             _ = worker.await;
         }
         for (path, stamp) in found {
-            let known = self.files.get(&path).map(|&(_, id)| id);
-            if known.flatten().is_none_or(|id| !self.workers.contains_key(&id)) {
-                let started = self.start(&path).inspect_err(|error| {
-                    if known != Some(None) {
+            let known = self.files.get(&path).map(|(_, ids)| ids.as_ref());
+            let has_failed = known == Some(None);
+            if known.flatten().is_none_or(|ids| !ids.iter().all(|id| self.workers.contains_key(id))) {
+                let started = self.start_file(&path).inspect_err(|error| {
+                    if !has_failed {
                         say!("{} is not followed: {error:#}", path.display());
                     }
                 });
@@ -138,10 +143,14 @@ impl Pipeline<'_> {
         Ok(())
     }
 
-    fn start(&mut self, path: &Path) -> Result<TaskId> {
-        let task: Task = files::read_json(path)?;
+    fn start_file(&mut self, path: &Path) -> Result<Vec<TaskId>> {
+        let (file, source) = (admin::setup::read_public_file(path)?, &self.args.source);
+        let wanted = file.slices().filter(|slice| source.wants(slice.name()));
+        wanted.map(|slice| self.start(path, (slice.task(), slice.traits()))).collect()
+    }
+
+    fn start(&mut self, path: &Path, (task, traits): (Task, LeaderTraits)) -> Result<TaskId> {
         task.check().map_err(anyhow::Error::msg)?;
-        let traits = files::read_json(path)?;
         let (id, settings) = (task.id, self.args.settings(&task, traits)?);
         let position = match self.shared.journal.standing(id) {
             _ if self.workers.contains_key(&id) => return Ok(id),

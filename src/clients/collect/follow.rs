@@ -1,66 +1,121 @@
 //! `collect --follow`: the polls, waits and files around the library's [`Follower`], which makes every decision.
 
-use std::{path::Path, time::Duration};
+use std::{cell::RefCell, path::Path, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::{
-    Backoff, Collector, Error,
-    follow::{Answer, Follower, Step},
+    Backoff, Collector, Error, LeaderTraits, Stage,
+    follow::{Answer, Follower, Position, Step},
 };
-use dap::{Bucket, ProblemType};
+use dap::{Bucket, ProblemType, Task};
+use futures::{TryStreamExt, future::join_all, stream::FuturesUnordered};
 
-use super::{Args, Narrator, output, position::PositionFile, seen::SeenResults, sink::Sink, wait_until};
-use crate::print::say;
+use super::{Narrator, Run, Session, give_up, output, position::PositionFile, sink::Sink, wait_until};
+use crate::{print::say, signals::interruptible_despite_output};
 
 /// The least wait between polls while the follower is blocked, which may last for days.
 const BLOCKED_GAP: Duration = Duration::from_secs(3);
 
-/// Goes on from the position at `path`, or else from the bucket `first`, until the task has ended. The follower is left in
-/// `kept`, since its last request may stand.
+/// Follows the task of each session, from its position at `path` or else from the bucket `first`, until all have ended.
 pub(super) async fn run(
-    args: &Args,
-    collector: Collector,
-    mut seen: SeenResults,
+    mut sessions: Vec<Session<'_>>,
+    tasks: &[Task],
+    traits: &[LeaderTraits],
     path: &Path,
     first: Option<Bucket>,
-    kept: &mut Option<Follower>,
 ) -> Result<()> {
-    let task = &collector.task().clone();
+    let mut followers = Vec::new();
+    let following = follow_all(&mut sessions, tasks, traits, path, first, &mut followers);
+    let outcome = interruptible_despite_output(following).await;
+    // Another Leader keeps the request, which needs no warning, since the next follower wants that batch.
+    let standing =
+        sessions.iter().zip(&mut followers).filter(|(session, _)| session.collector.is_leader_splitsum());
+    join_all(standing.map(|(session, follower)| give_up(session.run, &session.collector, follower.job())))
+        .await;
+    outcome
+}
+
+/// The followers are left in `kept`, since their last requests may stand.
+async fn follow_all(
+    sessions: &mut [Session<'_>],
+    tasks: &[Task],
+    traits: &[LeaderTraits],
+    path: &Path,
+    first: Option<Bucket>,
+    kept: &mut Vec<Follower>,
+) -> Result<()> {
+    let (args, task) = (sessions[0].run.args, &tasks[0]);
     let skip_to = args.skip_edge(task)?;
     let present = task.bucket_of(client::now());
-    let settings = args.settings(task, args.source.leader_traits()?)?;
+    let settings = args.settings(task, traits[0])?;
     let usual = Bucket(if task.is_leader_selected() { 1 } else { present.0.saturating_sub(1) });
-    let first = || args.first_position(task, &settings, first.unwrap_or(usual));
-    let mut file = PositionFile::open(path, args.printer(task), Sink::standard()?, first).await?;
-    let follower = kept.insert(Follower::new(task.clone(), settings, file.position().clone()));
-    if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
-        file.record(entry, follower.position())?;
+    // A slice that has come since the last run is followed from its beginning. A client's clock may be a little slow.
+    let first = |place: usize, is_file_new: bool| match traits[place].added_at {
+        _ if is_file_new => args.first_position(task, &settings, first.unwrap_or(usual)),
+        Some(at) if !task.is_leader_selected() => {
+            let bucket = task.bucket_of(at.minus(task.time_precision_secs)).min(usual);
+            Ok(Position::at(settings.start_of_span(task, bucket)))
+        }
+        _ => Ok(Position::at(settings.start_of_span(task, usual))),
+    };
+    let mut file = PositionFile::open(path, tasks, args.printer(task), Sink::standard()?, first).await?;
+    for task in tasks {
+        let follower = kept.push_mut(Follower::new(task.clone(), settings, file.position(task).clone()));
+        if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
+            file.record(task, entry, follower.position())?;
+        }
     }
+    let file = RefCell::new(file);
+    let each = sessions
+        .iter_mut()
+        .zip(tasks)
+        .zip(kept)
+        .map(|((session, task), follower)| follow(session, task, follower, &file));
+    let ends: Vec<_> = FuturesUnordered::from_iter(each).try_collect().await?;
+    let failed = ends.iter().filter(|&&has_ended| !has_ended).count();
+    ensure!(failed == 0, "{failed} of {} slices could not be followed, and are named above", ends.len());
+    Ok(())
+}
 
-    let mut leader = Leader { args, collector, is_under_way: false };
+/// Follows one task, and returns whether that has ended. A slice that the Leader refuses stops no other.
+async fn follow<'a>(
+    Session { run, collector, seen, .. }: &mut Session<'_>,
+    task: &'a Task,
+    follower: &mut Follower,
+    file: &RefCell<PositionFile<'a>>,
+) -> Result<bool> {
+    let whose = run.turns.whose(task);
+    let mut leader = Leader { run, collector: collector.clone(), is_under_way: false };
     loop {
         seen.guard(task, follower.job())?;
         let query = follower.query();
-        let (mut narrator, mut backoff) = (Narrator::new(task, query), Backoff::new(Duration::MAX));
+        let (mut narrator, mut backoff) = (Narrator::new(run, task, query), Backoff::new(Duration::MAX));
         // A blocked follower may go round the same few requests, which is said only once.
         let mut is_blocked = false;
         let (entry, job) = loop {
-            file.save(follower.position())?;
+            file.borrow_mut().save(task, follower.position())?;
             leader.is_under_way |= client::now() < follower.due_at();
-            wait_until(follower.due_at()).await;
+            wait_until(follower.due_at(), task.id == run.first).await;
             let asked = output::name(task, follower.query());
-            let answer = leader.poll(follower).await.with_context(|| format!("no result for {asked}"))?;
+            let answer = match leader.poll(follower).await.with_context(|| format!("no result for {asked}")) {
+                Err(error) if run.turns.are_shared() => {
+                    say!("{whose}{error:#}");
+                    return Ok(false);
+                }
+                answer => answer?,
+            };
             let job = follower.job().clone();
             match follower.hear(answer, client::now()) {
                 Step::Record(entry) => break (entry, job),
                 Step::Reshaped(_) if is_blocked => {}
                 Step::Reshaped(reason) => {
-                    say!("{asked} {reason}");
+                    say!("{whose}{asked} {reason}");
                     backoff = Backoff::new(Duration::MAX);
                 }
                 Step::Wait { reason, after } => {
-                    narrator.say(&reason);
-                    backoff.pause(after).await;
+                    narrator.note(&reason, job.stage());
+                    let is_rare = run.turns.are_shared() && job.stage() == Some(Stage::Short);
+                    backoff.pause(after.max(is_rare.then(|| super::all::short_pause(task)))).await;
                 }
                 Step::Blocked { reason, way_out } => {
                     let option = output::skip_option(task, way_out);
@@ -69,21 +124,21 @@ pub(super) async fn run(
                     backoff.pause(Some(BLOCKED_GAP)).await;
                 }
                 Step::Ended => {
-                    say!("the task has ended, and has no batch from {} on", narrator.start);
-                    return Ok(());
+                    say!("{whose}the task has ended, and has no batch from {} on", narrator.start);
+                    return Ok(true);
                 }
             }
         };
         if let Ok(batch) = &entry.result {
             seen.show(task, &job, batch, || Ok(()))?;
         }
-        file.record(entry, follower.position())?;
+        file.borrow_mut().record(task, entry, follower.position())?;
     }
 }
 
 /// The Leader, asked with whichever token the credential's file holds.
 struct Leader<'a> {
-    args: &'a Args,
+    run: &'a Run<'a>,
     collector: Collector,
     /// Whether the follower has waited, or had an answer. Until then a token that is refused is taken for a mistake.
     is_under_way: bool,
@@ -91,6 +146,7 @@ struct Leader<'a> {
 
 impl Leader<'_> {
     async fn poll(&mut self, follower: &mut Follower) -> Result<Answer, Error> {
+        let _turn = self.run.turns.take().await;
         let outcome = self.collector.poll(follower.job()).await;
         let was_under_way = std::mem::replace(&mut self.is_under_way, true);
         let answer = match Answer::of(outcome, follower.job()) {
@@ -104,11 +160,10 @@ impl Leader<'_> {
         };
         // The token may have been replaced. A Leader that doubts the time answers 503 to one that may have lapsed.
         if matches!(answer, Answer::Outage(_))
-            && let Ok(new) = self.args.source.collector(self.args.credential.as_deref())
-            && new.task() == self.collector.task()
+            && let Ok(new) = self.run.reach.collector(self.collector.task())
             && !new.has_token_of(&self.collector)
         {
-            self.collector = new;
+            self.collector = self.run.turns.fit(new);
         }
         Ok(answer)
     }

@@ -10,7 +10,7 @@ use client::{
     follow::{Entry, Gap},
     metric::{Cell, Group, Metric, Percent, Quantile, Range, Row},
 };
-use dap::{Bucket, Interval, Task, Vdaf};
+use dap::{Bucket, Interval, SliceName, Task, Vdaf};
 use indicatif::HumanCount;
 
 use crate::print;
@@ -107,7 +107,17 @@ impl<'a> Printer<'a> {
         }
         let number = if self.task.is_leader_selected() { "batch," } else { "" };
         let added = if self.fields == Fields::All { ADDED_COLUMNS } else { "" };
-        format!("{number}start,end,count,{}{added}\n", self.columns())
+        let slice = String::from_iter(self.slice_cells().map(|(column, _)| format!(",{column}")));
+        format!("{number}start,end,count,{}{added}{slice}\n", self.columns())
+    }
+
+    /// The last columns of CSV, with their cells, if the task is a slice or a later version.
+    fn slice_cells(&self) -> impl Iterator<Item = (String, String)> {
+        let SliceName { version, labels, .. } = SliceName::of(&self.task.name);
+        let version = (version > 1 || !labels.is_empty()).then(|| ("version".into(), version.to_string()));
+        version
+            .into_iter()
+            .chain(labels.into_iter().map(|(name, label)| (format!("public_{name}"), csv_text(&label))))
     }
 
     /// The times that a batch covers, and its number between `around` if it has one.
@@ -146,18 +156,20 @@ impl<'a> Printer<'a> {
             Fields::All => format!(",{},{}", edges(self.task, batch.span).join(","), batch.incomplete),
             Fields::OfRelease0_7 => String::new(),
         };
+        let added = added + &String::from_iter(self.slice_cells().map(|(_, cell)| format!(",{cell}")));
         if self.task.options.meaning.is_none() {
             return (0..)
                 .zip(&batch.totals)
                 .try_for_each(|(index, total)| writeln!(out, "{head},{index},{total}{added}"));
         }
+        let name = SliceName::of(&self.task.name).name;
         let unit = csv_text(self.unit().unwrap_or_default());
         let ends = |range: Option<Range>| {
             let Range { low, high } = range.unwrap_or_default();
             format!("{},{},{unit}", or_empty(low), or_empty(high))
         };
         for group in self.groups(batch) {
-            let labels = [&*self.task.name].into_iter().chain(group.by.values().copied());
+            let labels = [&*name].into_iter().chain(group.by.values().copied());
             let whose = format!("{},{}", Vec::from_iter(labels.map(csv_text)).join(","), group.count);
             for &percent in self.quantiles {
                 writeln!(

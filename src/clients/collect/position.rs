@@ -4,8 +4,11 @@
 //! of each output. The entry is then appended, and a follower that was killed meanwhile appends whatever is missing.
 //! For that time the record has a second name, by which the next follower finds it even if it has been rotated.
 //! If there is no record, a new one is written under another name and then renamed, so that no rotation can come too soon.
+//!
+//! The slices of a task share both files. All of the above is then about the slice that was last changed.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::ErrorKind,
     path::{Path, PathBuf},
@@ -18,7 +21,7 @@ use client::{
     follow::{Entry, Position},
     metric::Percent,
 };
-use dap::TaskId;
+use dap::{Task, TaskId};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 use super::{
@@ -44,6 +47,9 @@ struct Contents {
     task: TaskId,
     #[serde(flatten)]
     position: Position,
+    /// The position of each other slice.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    other_slices: BTreeMap<TaskId, Position>,
     /// The entry before the position, until both outputs surely have it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unwritten: Option<Entry>,
@@ -64,6 +70,12 @@ struct Contents {
     heading: String,
 }
 
+impl Contents {
+    fn position_of(&self, task: &Task) -> Option<&Position> {
+        if self.task == task.id { Some(&self.position) } else { self.other_slices.get(&task.id) }
+    }
+}
+
 /// A follower's position file.
 pub(super) struct PositionFile<'a> {
     path: &'a Path,
@@ -76,24 +88,27 @@ pub(super) struct PositionFile<'a> {
 }
 
 impl<'a> PositionFile<'a> {
-    /// Takes the position at `path` until this process ends, and finishes what the last follower was writing. A new file
-    /// starts at `first`.
+    /// Takes the position at `path` until this process ends, and finishes what the last follower was writing. Each of the
+    /// `tasks` that has no position starts at `first`, which gets its place among them, and whether the file is new.
     pub(super) async fn open(
         path: &'a Path,
-        printer: Printer<'a>,
+        tasks: &'a [Task],
+        mut printer: Printer<'a>,
         output: Sink,
-        first: impl FnOnce() -> Result<Position>,
+        first: impl Fn(usize, bool) -> Result<Position>,
     ) -> Result<Self> {
         let _lock = lock(path).await?;
-        let saved = if path.try_exists()? {
+        let is_new = !path.try_exists()?;
+        let mut saved = if !is_new {
             read(path, printer)?
         } else {
-            let position = first()?;
+            let position = first(0, is_new)?;
             let (unwritten, quantiles, recording_at, printing_at, heading) = Default::default();
             Contents {
                 version: VERSION,
                 task: printer.task.id,
                 position,
+                other_slices: BTreeMap::new(),
                 unwritten,
                 quantiles,
                 recording_at,
@@ -102,6 +117,22 @@ impl<'a> PositionFile<'a> {
                 heading,
             }
         };
+        let is_known = |task: &Task| saved.position_of(task).is_some();
+        ensure!(tasks.iter().any(is_known), "{} follows another task, {}", path.display(), saved.task);
+        match tasks.iter().find(|task| task.id == saved.task) {
+            Some(task) => printer.task = task,
+            None => ensure!(
+                saved.unwritten.is_none(),
+                "{} holds an unwritten batch of the slice {}: run once with that one among the others",
+                path.display(),
+                saved.task
+            ),
+        }
+        for (place, task) in tasks.iter().enumerate() {
+            if saved.position_of(task).is_none() {
+                saved.other_slices.insert(task.id, first(place, is_new)?);
+            }
+        }
         let heading = Heading::new(&output, &saved.heading)?;
         let mut file = Self { path, printer, saved, output, heading, _lock };
         // A record that cannot be written shows now, and not after a batch has been closed.
@@ -116,23 +147,31 @@ impl<'a> PositionFile<'a> {
         Ok(file)
     }
 
-    pub(super) fn position(&self) -> &Position {
-        &self.saved.position
+    pub(super) fn position(&self, task: &Task) -> &Position {
+        self.saved.position_of(task).expect("the file was opened with this task")
+    }
+
+    /// Makes `task` the one that the file is about, at `position`. No entry is unwritten.
+    fn turn_to(&mut self, task: &'a Task, position: &Position) {
+        let saved = &mut self.saved;
+        saved.other_slices.insert(saved.task, std::mem::replace(&mut saved.position, position.clone()));
+        saved.other_slices.remove(&task.id);
+        (saved.task, self.printer.task) = (task.id, task);
     }
 
     /// Stores the position, if it has changed.
-    pub(super) fn save(&mut self, position: &Position) -> Result<()> {
-        if self.saved.position == *position {
+    pub(super) fn save(&mut self, task: &'a Task, position: &Position) -> Result<()> {
+        if self.position(task) == position {
             return Ok(());
         }
-        self.saved.position = position.clone();
+        self.turn_to(task, position);
         self.write()
     }
 
     /// Records and prints an entry, and moves on to `next`.
-    pub(super) fn record(&mut self, entry: Entry, next: &Position) -> Result<()> {
-        self.saved.recording_at = None;
-        (self.saved.position, self.saved.unwritten) = (next.clone(), Some(entry));
+    pub(super) fn record(&mut self, task: &'a Task, entry: Entry, next: &Position) -> Result<()> {
+        self.turn_to(task, next);
+        (self.saved.recording_at, self.saved.unwritten) = (None, Some(entry));
         self.saved.quantiles = self.printer.quantiles.into();
         self.finish_entry()
     }
@@ -151,7 +190,11 @@ impl<'a> PositionFile<'a> {
             recorded.with_context(|| format!("cannot write the record beside {}", self.path.display()))?;
             match &entry.result {
                 Ok(batch) => text = printed.batch(entry.interval, batch)?,
-                Err(gap) => say!("skipped: {} {gap}", output::name(self.printer.task, entry.interval)),
+                Err(gap) => {
+                    let (task, is_alone) = (self.printer.task, self.saved.other_slices.is_empty());
+                    let whose = if is_alone { String::new() } else { format!("{}: ", task.name) };
+                    say!("{whose}skipped: {} {gap}", output::name(task, entry.interval));
+                }
             }
             self.output.append_once(&text, self.saved.printing_at.take())?;
             (self.saved.unwritten, self.saved.quantiles, self.saved.recording_at) = Default::default();
@@ -323,7 +366,6 @@ fn read(path: &Path, printer: Printer<'_>) -> Result<Contents> {
         "{file} holds an unprinted batch under \"ahead\": copy it, and delete that member"
     );
     let mut contents: Contents = files::read_json(path)?;
-    ensure!(contents.task == printer.task.id, "{file} follows another task, {}", contents.task);
     if version < VERSION {
         contents.version = OLD_FIELDS_VERSION;
         contents.heading = Printer { fields: Fields::OfRelease0_7, ..printer }.header();

@@ -40,16 +40,24 @@ async fn a_batch_that_was_half_written_is_finished_once_and_its_file_keeps_its_c
         let read = |name| fs::read_to_string(file(name)).unwrap();
         let (record, printed, path) = (read("position.record.jsonl"), read(name), file("position"));
         let printer = Printer { task: &task, format: Format::Csv, quantiles: &[], fields: Fields::All };
-        let open = || PositionFile::open(&path, printer, Sink::open(&file(name)).unwrap(), || unreachable!());
+        let open = || {
+            PositionFile::open(
+                &path,
+                std::slice::from_ref(printer.task),
+                printer,
+                Sink::open(&file(name)).unwrap(),
+                |_, _| unreachable!(),
+            )
+        };
 
-        assert_eq!(open().await.unwrap().position().start(), NEXT);
+        assert_eq!(open().await.unwrap().position(printer.task).start(), NEXT);
         assert_eq!(read("position.record.jsonl"), record);
         let interval = Interval::of(NEXT);
         let entry = Entry {
             interval,
             result: Ok(Batch { count: 9, span: interval, totals: vec![9, 0, 0, 0], incomplete: false }),
         };
-        open().await.unwrap().record(entry, &Position::at(interval.end)).unwrap();
+        open().await.unwrap().record(printer.task, entry, &Position::at(interval.end)).unwrap();
 
         let added = read("position.record.jsonl").strip_prefix(&record).unwrap().to_owned();
         assert_eq!(added.parse::<serde_json::Value>().unwrap()["reports_start"], NEXT.0 * 3600);
@@ -62,7 +70,11 @@ async fn a_batch_that_was_half_written_is_finished_once_and_its_file_keeps_its_c
         // Only a new heading can show the mark.
         let interval = Interval::of(interval.end);
         let result = Ok(Batch { count: 9, span: interval, totals: vec![9, 0, 0, 0], incomplete: true });
-        open().await.unwrap().record(Entry { interval, result }, &Position::at(interval.end)).unwrap();
+        open()
+            .await
+            .unwrap()
+            .record(printer.task, Entry { interval, result }, &Position::at(interval.end))
+            .unwrap();
         assert!(read(name).contains(",incomplete\n") && read(name).ends_with(",true\n"), "{}", read(name));
     }
 }
@@ -72,7 +84,7 @@ async fn numbers_and_results_that_were_had_are_still_known() {
     let folder = unpack();
     let task = task(folder.path(), "sized");
     let mut seen = SeenResults::new(Ok(folder.path().join("results")), &task);
-    assert_eq!(seen.claim_next(&task).await.unwrap().0, Bucket(3));
+    assert_eq!(seen.next(&task).unwrap(), Bucket(3));
     let job = client::CollectionJob::numbered(2);
     for (total, is_same) in [(2, true), (1, false)] {
         let batch = Batch { count: 2, span: job.query, totals: vec![total], incomplete: false };

@@ -10,12 +10,13 @@ use std::{
     io::Write,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
+    sync::Once,
 };
 
 use admin::files;
 use anyhow::{Context, Result, bail};
 use client::{Batch, CollectionJob};
-use dap::{Bucket, Interval, Task, Time};
+use dap::{Bucket, Interval, SliceName, Task, Time};
 
 use self::history::{History, Note};
 use crate::print::say;
@@ -44,8 +45,12 @@ impl SeenResults {
             let path = folder.join(task.id.to_string());
             open(&path).map(|_| path)
         });
-        let warn =
-            |error: &_| say!("warning: results are not compared with earlier ones: {error:#}: see --state");
+        static WARNING: Once = Once::new();
+        let warn = |error: &_| {
+            WARNING.call_once(|| {
+                say!("warning: results are not compared with earlier ones: {error:#}: see --state")
+            })
+        };
         Self { path: path.inspect_err(warn).ok(), ..Self::default() }
     }
 
@@ -64,14 +69,24 @@ impl SeenResults {
         self.path.as_ref().is_some_and(|path| has_chosen || path.metadata().is_ok_and(|file| file.len() > 0))
     }
 
+    /// Keeps any other `--next` for this task away, or for any slice of its version, for as long as the returned lock is held.
+    pub(super) async fn lock_next(&self, task: &Task) -> Result<File> {
+        let (path, name) = (self.path_for_next()?, SliceName::of(&task.name));
+        let shared = path.with_file_name(&blake3::hash(name.whole().as_bytes()).to_hex()[..32]);
+        super::position::lock(if name.is_slice() { &shared } else { path })
+            .await
+            .context("only one --next runs at a time")
+    }
+
+    fn path_for_next(&self) -> Result<&Path> {
+        self.path
+            .as_deref()
+            .context("--next needs a folder to remember batches in: see --state, or use --batch")
+    }
+
     /// The number of the first selected batch that has had no result, and has not been passed.
-    /// Another run that asks for it is refused, for as long as the returned lock is held.
-    pub(super) async fn claim_next(&self, task: &Task) -> Result<(Bucket, File)> {
-        let path = self
-            .path
-            .as_ref()
-            .context("--next needs a folder to remember batches in: see --state, or use --batch")?;
-        let lock = super::position::lock(path).await.context("only one --next runs at a time")?;
+    pub(super) fn next(&self, task: &Task) -> Result<Bucket> {
+        let path = self.path_for_next()?;
         let (mut next, mut ahead, mut begun) = (task.start_of(Bucket(1)).0, BTreeSet::new(), HashSet::new());
         history::read(path, task, 0, |note| {
             match note {
@@ -87,7 +102,7 @@ impl SeenResults {
                 ahead.pop_first();
             }
         })?;
-        Ok((task.bucket_of(Time(next)), lock))
+        Ok(task.bucket_of(Time(next)))
     }
 
     /// Keeps the job of a selected batch that has been had from taking a new one.

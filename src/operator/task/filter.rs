@@ -35,6 +35,9 @@ pub(crate) struct Args {
     /// Do not stop after the oldest 1,000. As JSON it never does
     #[arg(long)]
     all: bool,
+    /// Give each slice a row of its own. As JSON each always has one
+    #[arg(long)]
+    pub(super) slices: bool,
 }
 
 impl Conditions {

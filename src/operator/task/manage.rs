@@ -7,7 +7,10 @@ use anyhow::{Result, bail, ensure};
 use dap::{JobId, Secret, Time};
 use state::control::{Software, StartTask};
 
-use super::{read_authority, show};
+use super::{
+    read_authority, show,
+    slices::{Effect, Meant, tables},
+};
 use crate::{operator::Operator, print, times};
 
 #[derive(clap::Subcommand)]
@@ -167,7 +170,7 @@ pub(crate) enum Command {
 
 #[derive(clap::Args)]
 pub(crate) struct Named {
-    /// The task's name or ID
+    /// The task's name or ID. NAME::country=DE means some of its slices, and NAME::version=2 one version
     #[arg(allow_hyphen_values = true)]
     task: String,
 }
@@ -208,14 +211,19 @@ pub(crate) struct LinkChanges {
 
 /// Pauses or resumes a task, and lists the tasks.
 async fn set_paused(operator: &Operator, task: String, paused: bool) -> Result<()> {
-    operator.admin()?.call(&api::PauseTask { task: task.clone(), paused }).await?;
+    let admin = operator.admin()?;
+    let meant = Meant::find(&admin, &task, Effect::Changes).await?;
+    meant.each(async |task| admin.call(&api::PauseTask { task, paused }).await).await?;
     show(operator, &task).await
 }
 
 pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     let admin = operator.admin()?;
     match command {
-        Command::Check(Named { task }) => check(operator, task, true).await,
+        Command::Check(Named { task }) => {
+            // All slices have one Helper, which is reached in one way.
+            check(operator, Meant::find(&admin, &task, Effect::Reads).await?.any(), true).await
+        }
         Command::Link { named: Named { task }, changes } => {
             let token = changes.token_file.as_deref().map(files::read_text).transpose()?;
             let call = api::LinkTask {
@@ -240,43 +248,54 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         }
         Command::Start { named: Named { task }, start, expire_earlier } => {
             let at = start.at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE);
-            admin.call(&api::StartTask { task: task.clone(), at, may_expire: expire_earlier }).await?;
+            let meant = Meant::find(&admin, &task, Effect::Lasts).await?;
+            meant
+                .each(async |task| admin.call(&api::StartTask { task, at, may_expire: expire_earlier }).await)
+                .await?;
             show(operator, &task).await
         }
         Command::End { named: Named { task }, after, drop_reports } => {
-            admin
-                .call(&api::EndTask {
-                    task: task.clone(),
-                    after_secs: after.unwrap_or_default().as_secs(),
-                    drop_reports,
-                })
-                .await?;
+            let (meant, after_secs) =
+                (Meant::find(&admin, &task, Effect::Lasts).await?, after.unwrap_or_default().as_secs());
+            match meant.retirement().filter(|_| after_secs == 0) {
+                Some(call) => admin.call(&call).await?,
+                None => {
+                    _ = meant
+                        .each(async |task| admin.call(&api::EndTask { task, after_secs, drop_reports }).await)
+                        .await?
+                }
+            }
             show(operator, &task).await
         }
         Command::Pause(Named { task }) => set_paused(operator, task, true).await,
         Command::Resume(Named { task }) => set_paused(operator, task, false).await,
         Command::Withdraw { named: Named { task }, drop_reports } => {
-            // The name passes to a new task, which a call that is held up on its way must not hit.
-            let tasks = admin.describe(api::TaskFilter::word(&task)).await?.tasks;
-            let task = super::find(&tasks, &task)?.map_or(task, |held| held.task.id.to_string());
-            admin.call(&api::WithdrawTask { task, drop_reports }).await?;
-            operator.report(&super::filter::oldest(&admin).await?, |_| "The task has been withdrawn.".into())
+            let meant = Meant::find(&admin, &task, Effect::Lasts).await?.by_id();
+            meant.each(async |task| admin.call(&api::WithdrawTask { task, drop_reports }).await).await?;
+            operator.report(&super::filter::oldest(&admin).await?, |_| {
+                format!("{} been withdrawn.", meant.subject())
+            })
         }
         Command::Delete { named: Named { task }, drop_reports } => {
-            // The same goes for this call, which must also succeed when it is repeated.
-            let tasks = admin.describe(api::TaskFilter::word(&task)).await?.tasks;
-            let task = super::find(&tasks, &task)?.map_or(task, |held| held.task.id.to_string());
-            admin.call(&api::DeleteTask { task: task.clone(), drop_reports }).await?;
-            operator.report(&serde_json::json!({ "deleted": task }), |_| "The task has been deleted.".into())
+            let meant = Meant::find(&admin, &task, Effect::Lasts).await?.by_id();
+            meant.each(async |task| admin.call(&api::DeleteTask { task, drop_reports }).await).await?;
+            operator.report(&serde_json::json!({ "deleted": meant.word() }), |_| {
+                format!("{} been deleted.", meant.subject())
+            })
         }
         Command::KeepResults { named: Named { task }, span, forever: _ } => {
-            admin.call(&api::KeepResults { task: task.clone(), secs: span.map(|it| it.as_secs()) }).await?;
+            let (meant, secs) =
+                (Meant::find(&admin, &task, Effect::Lasts).await?, span.map(|it| it.as_secs()));
+            meant.each(async |task| admin.call(&api::KeepResults { task, secs }).await).await?;
             show(operator, &task).await
         }
-        Command::Requests(Named { task }) => requests(operator, task).await,
+        Command::Requests(Named { task }) => {
+            requests(operator, &Meant::find(&admin, &task, Effect::Reads).await?).await
+        }
         Command::Cancel { named: Named { task }, at, all: _ } => {
-            admin.call(&api::CancelRequests { task: task.clone(), at }).await?;
-            requests(operator, task).await
+            let meant = Meant::find(&admin, &task, Effect::Changes).await?;
+            meant.each(async |task| admin.call(&api::CancelRequests { task, at }).await).await?;
+            requests(operator, &meant).await
         }
         Command::Refetch { named: Named { task }, at, batch, undo } => {
             let (at, batch) = (at.unwrap_or_default(), batch.map(dap::BatchNumber));
@@ -290,7 +309,20 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             })
         }
         Command::Recover { task, drop_reports, .. } => {
-            operator.report(&admin.call(&api::RecoverTasks { task, drop_reports }).await?, |names| {
+            let recover = async |task| admin.call(&api::RecoverTasks { task, drop_reports }).await;
+            let names = match task {
+                None => recover(None).await?,
+                Some(word) => {
+                    let meant = Meant::find(&admin, &word, Effect::Lasts).await?;
+                    meant
+                        .rows(async |task| recover(Some(task)).await)
+                        .await?
+                        .into_iter()
+                        .map(|it| it.row)
+                        .collect()
+                }
+            };
+            operator.report(&names, |names| {
                 match &names[..] {
                     [] => "No such task is stopped.".into(),
                     names if drop_reports => format!(
@@ -302,17 +334,23 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             })
         }
         Command::Jobs(Named { task }) => {
-            operator.report(&admin.call(&api::ListJobs { task }).await?, |jobs| {
-                let cells = |job: &api::JobInfo| {
-                    [
-                        job.id.to_string(),
-                        job.lane.to_string(),
-                        job.reports.to_string(),
-                        print::time(job.since),
-                    ]
-                };
-                print::table(["job", "lane", "reports", "waiting since"], jobs.iter().map(cells))
-            })
+            let meant = Meant::find(&admin, &task, Effect::Reads).await?;
+            operator.report(
+                &meant.rows(async |task| admin.call(&api::ListJobs { task }).await).await?,
+                |jobs| {
+                    let cells = |job: &&api::JobInfo| {
+                        [
+                            job.id.to_string(),
+                            job.lane.to_string(),
+                            job.reports.to_string(),
+                            print::time(job.since),
+                        ]
+                    };
+                    tables(jobs, |jobs| {
+                        print::table(["job", "lane", "reports", "waiting since"], jobs.iter().map(cells))
+                    })
+                },
+            )
         }
         Command::Split { named: Named { task }, jobs, accept_risk } => {
             for &job in &jobs {
@@ -339,15 +377,19 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     }
 }
 
-async fn requests(operator: &Operator, task: String) -> Result<()> {
-    operator.report(&operator.admin()?.call(&api::ListRequests { task }).await?, |requests| {
-        let cells = |&api::RequestInfo { batch, start, end, sealed }: &api::RequestInfo| {
-            let [start, end] =
-                batch.map_or([start, end].map(print::time), |it| [format!("batch {}", it.0), String::new()]);
-            [start, end, if sealed { "sealed" } else { "standing" }.into()]
-        };
-        print::table(["start", "end", "request"], requests.iter().map(cells))
-    })
+async fn requests(operator: &Operator, meant: &Meant) -> Result<()> {
+    let admin = operator.admin()?;
+    operator.report(
+        &meant.rows(async |task| admin.call(&api::ListRequests { task }).await).await?,
+        |requests| {
+            let cells = |&&api::RequestInfo { batch, start, end, sealed }: &&api::RequestInfo| {
+                let [start, end] = batch
+                    .map_or([start, end].map(print::time), |it| [format!("batch {}", it.0), String::new()]);
+                [start, end, if sealed { "sealed" } else { "standing" }.into()]
+            };
+            tables(requests, |requests| print::table(["start", "end", "request"], requests.iter().map(cells)))
+        },
+    )
 }
 
 async fn check(operator: &Operator, task: String, with_uploads: bool) -> Result<()> {

@@ -1,4 +1,4 @@
-//! Task and scenario files give a value or a message that names the file, whatever people type.
+//! Task and scenario files give a value or a message that names the file, whatever people type. Nor does a slice's name or a public file cause a panic.
 #![no_main]
 
 use admin::setup::TaskSpec;
@@ -8,6 +8,11 @@ const ORIGIN: &str = "typed.toml";
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     drop(admin::files::duration::parse_exact(text));
+    assert_eq!(dap::SliceName::of(text).to_string(), text);
+    drop(dap::SliceWord::of(text));
+    if let Ok(file) = client::PublicFile::from_json(text.as_bytes()) {
+        file.slices().take(2).for_each(|slice| drop(slice.to_json()));
+    }
     for error in
         [TaskSpec::parse(text, ORIGIN).err(), Scenario::parse(text, ORIGIN).err()].into_iter().flatten()
     {

@@ -52,10 +52,16 @@ const others = ["tabs", "offline", "no-network", "proxy", "old-file", "cleared",
   keys: "mean = { max = 1000 }",
 }));
 
+const sliced = {
+  name: "sliced",
+  dap: 18,
+  keys: "rate = true\npublic_by = { os = ['mac'], country = ['Perú', 'other'] }",
+};
+
 /** These tests date values in buckets that have ended, and the Leader lets a clock be only five minutes slow. */
 const precisionOf = (name: string) => (["tabs", "offline"].includes(name) ? "1m" : "1h");
 
-export const taskFile = [...cases, ...others]
+export const taskFile = [...cases, ...others, sliced]
   .map(
     ({ name, dap, keys }) =>
       `[[task]]\nname = '${name}'\ndap = ${dap}\n${keys}\ntime_precision = '${precisionOf(name)}'\nmin_batch_size = 2`,

@@ -74,6 +74,21 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
     await Promise.all(cases.map(({ name, totals }) => assertCollected(name, 2, totals)));
   },
 
+  async "values go to their slices, and a later outbox sends them all"(open) {
+    const tab = await open();
+    const found = await tab.run(`
+      const outbox = await outboxOf("sliced");
+      for (const [value, country] of [[true, "Perú"], [true, "Peru\\u0301"], [false, "FR"], [true, "US"]])
+        await outbox.record(value, { publicBy: { os: "mac", country }, time });
+      const unlisted = await outbox.record(true, { publicBy: { os: "linux", country: "Perú" } });
+      const later = await outboxOf("sliced");
+      return [unlisted === undefined, (await later.queued()).length, await later.flush(), await later.queued()];
+    `);
+    assert.deepEqual(found, [true, 4, DONE, []]);
+    await assertCollected("sliced::country=Perú", 2, [2]);
+    await assertCollected("sliced::country=other", 2, [1]);
+  },
+
   async "what does not fit is refused with its cause, and is not stored"(open) {
     const tab = await open();
     for (const [name, call, cause] of [
@@ -83,6 +98,7 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
       ["page-load", "outbox.record(1, { by: { branch: 'other' } })", /unknown branch/],
       ["page-load", "outbox.record(1, { by: { branch: 1 } })", /a string for each dimension/],
       ["page-load", "outbox.record(1)", /no branch is given/],
+      ["sliced", "outbox.record(true)", /one label for each of country, os/],
       ["labels-9", "outbox.record('other')", /unknown label/],
       ["means-18", "outbox.record([1, 10])", /max, 9/],
       ["means-18", "outbox.record([1, 0.5])", /whole numbers/],

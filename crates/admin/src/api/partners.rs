@@ -148,6 +148,9 @@ pub struct LaunchTasks {
     pub partner: String,
     /// At most [`aggregator::wire::agreement::MAX_TASKS`]. Their IDs are ignored.
     pub tasks: Vec<Launch>,
+    /// How many slices each sliced task is to have once every call has been made, by the name and version that they share.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub slices: std::collections::BTreeMap<String, u64>,
 }
 
 /// Asks what a launch would do if the Helper had room. It changes nothing, so it gets in no other call's way.

@@ -40,7 +40,7 @@ impl Call for ReadHealthOf {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct TaskFilter {
-    /// One of these words is its ID, its name, or `PARTNER/NAME`.
+    /// One of these words is its ID, its name, or `PARTNER/NAME`, or [covers](task_name::covers) it.
     pub words: Option<Vec<String>>,
     /// A new task with this name, and perhaps this ID, could clash with it.
     pub near: Option<(String, Option<TaskId>)>,
@@ -119,13 +119,21 @@ impl TaskFilter {
     /// The test of a task, its partner's name, its collector and its state. It is made once, and then run on each task.
     pub fn test(&self) -> impl Fn(&Task, Option<&str>, Option<&HpkeConfig>, TaskState) -> bool {
         let part = self.containing.as_deref().map(task_name::folded);
+        let picked = self.containing.as_deref().map(task_name::word);
+        let picked = picked.filter(|word| word.version.is_some() || !word.labels.is_empty());
         let is_near = self.near.as_ref().map(|(name, id)| (task_name::clash_test(name), *id));
         move |task, partner, collector, state| {
             let fits =
                 |word: &String| matches!(task_name::find(word, [task], |it| (*it, partner)), Ok(Some(_)));
-            let contains = |part: &String| match partner.filter(|_| part.contains('/')) {
-                Some(partner) => task_name::folded(&format!("{partner}/{}", task.name)).contains(part),
-                None => task_name::folded(&task.name).contains(part),
+            let is_picked = picked.as_ref().is_some_and(|word| task_name::covers(word, &task.name, partner));
+            let contains = |part: &String| {
+                is_picked
+                    || match partner.filter(|_| part.contains('/')) {
+                        Some(partner) => {
+                            task_name::folded(&format!("{partner}/{}", task.name)).contains(part)
+                        }
+                        None => task_name::folded(&task.name).contains(part),
+                    }
             };
             self.state.is_none_or(|wanted| wanted == state)
                 && self.partner.as_deref().is_none_or(|wanted| Some(wanted) == partner)

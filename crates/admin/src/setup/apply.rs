@@ -11,14 +11,19 @@ use std::{
 
 use aggregator::wire::agreement::{MAX_BODY_BYTES, MAX_TASKS};
 use anyhow::{Context, Result, bail, ensure};
-use dap::{HpkeConfig, Role, Task, TaskId, Time};
+use dap::{HpkeConfig, Role, SliceName, TaskId, Time};
 use serde::Serialize;
-use state::control::{Launch, Room, TaskSettings};
+use state::{
+    Capability,
+    control::{Launch, Room, TaskSettings},
+};
 
 use super::{
     TaskSpec, collector_fingerprint,
     offer::{check_keeps_collect_early, refresh_task_file},
-    task_file::file_stem,
+    read_public_file,
+    slices::{NEW_VERSION, Sliced},
+    task_file::stem_of_version,
     task_name::Names,
 };
 use crate::{
@@ -70,6 +75,9 @@ pub struct Applied {
     pub ended: Vec<String>,
     /// Those of the known tasks whose `keep_results` changes.
     pub keeping: Vec<String>,
+    /// How many slices the file lists of each version of each task, if any version has slices. One without counts as one.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub slices: BTreeMap<String, BTreeMap<u32, u64>>,
     /// How many of the file's tasks were running already.
     pub running: usize,
     /// How many go on although the file lacks them.
@@ -88,7 +96,7 @@ pub struct Applied {
 /// Launches the tasks that a partner lacks, and returns once they take uploads. Look at [`Applied::refused`].
 pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Result<Applied> {
     let partner = find_partner(admin, plan.partner.clone()).await?;
-    let run = Run { admin, partner: &partner.name };
+    let mut run = Run { admin, partner: &partner.name, slices: BTreeMap::new() };
     let collector = match (&plan.collector, &partner.collectors[..]) {
         (Some(key), _) | (None, [key]) => key,
         _ => bail!("the agreement has several collectors, so name this file's with --collector-key"),
@@ -108,6 +116,20 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         partner.collectors.len() == 1 || dropped.iter().all(|it| it.collector.is_some()),
         "a node of 0.6.0 does not say which collector a task has: finish the upgrade before you use --prune"
     );
+    let mut sliced = Sliced::all(specs, &plan.out, |spec| launch_of(spec, None, &partner, collector).task);
+    if !sliced.is_empty() {
+        let format = admin.describe(api::TaskFilter::none()).await?.format;
+        ensure!(
+            format.has(Capability::Format8),
+            "public_by needs format version 8, and the cluster is at {format}: upgrade every node first"
+        );
+    }
+    Sliced::note_held(&mut sliced, held.values());
+    run.slices = sliced.iter().map(|(name, it)| (name.clone(), it.count())).collect();
+    report.slices = count_slices(specs);
+    for (name, it) in &sliced {
+        report.refused.extend(it.check().err().map(|cause| (name.clone(), cause.to_string())));
+    }
     let specs = sift(specs, &held, &mut report);
     let mut launches = Vec::from_iter(specs.iter().map(|spec| {
         let held_age = held.get(&spec.name).map(|it| it.max_report_age_secs);
@@ -129,16 +151,25 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
     let freed = dropped.iter().filter(|it| it.takes_room).count() as i64;
     let mut room = Room { running: free.running.saturating_add(freed), ..free };
     let (mut fitting, mut waiting, mut names_by_id) = (Vec::new(), Vec::new(), BTreeMap::new());
+    let ids = BTreeMap::from_iter(specs.iter().zip(&verdicts).filter_map(|(spec, verdict)| match *verdict {
+        Verdict::Known(id) | Verdict::New(Some(id)) => Some((&*spec.name, id)),
+        _ => None,
+    }));
+    let files_taken = sliced.values().filter(|it| it.is_file_taken(|name| ids.get(name).copied()));
+    let files_taken = BTreeSet::from_iter(files_taken.map(|it| it.file.clone()));
     for ((spec, launch), verdict) in specs.into_iter().zip(launches).zip(verdicts) {
+        let whole = spec.slice().map(|name| &sliced[&name.whole()]);
         if let Verdict::New(Some(id)) = verdict {
-            check_keeps_collect_early(admin, &plan.out, spec, id).await?;
+            check_keeps_collect_early(admin, &plan.out, spec, id, whole).await?;
         }
         let name = spec.name.clone();
         let file = plan.out.join(format!("{}.task.json", spec.file_stem()));
         // It may be another partner's task of this name, whose clients would then upload to this one.
-        let is_anothers =
-            |public: Task| !matches!(verdict, Verdict::Known(id) | Verdict::New(Some(id)) if id == public.id);
-        let is_taken = file.exists() && files::read_json(&file).is_ok_and(is_anothers);
+        let is_anothers = |public: client::PublicFile| ids.get(&*spec.name) != Some(&public.parameters().id);
+        let is_taken = match whole {
+            Some(_) => files_taken.contains(&file),
+            None => file.exists() && read_public_file(&file).is_ok_and(is_anothers),
+        };
         report.max_report_age_secs.insert(name.clone(), launch.max_report_age_secs);
         let must_wait = matches!(verdict, Verdict::New(_)) && shortfall(free, report.launched.len() + 1) > 0;
         if must_wait { &mut waiting } else { &mut fitting }.push((spec, launch));
@@ -193,13 +224,17 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
                 Verdict::New(Some(id)) | Verdict::Known(id) => {
                     launch.task.id = id;
                     let added_at = held.get(&spec.name).filter(|it| it.id == id).and_then(|it| it.added_at);
-                    refresh_task_file(&plan.out, spec, &launch.task, collector, added_at)?;
+                    match spec.slice() {
+                        Some(_) => Sliced::note(&mut sliced, &spec.name, id, added_at),
+                        None => refresh_task_file(&plan.out, spec, &launch.task, collector, added_at)?,
+                    }
                     taken.insert(spec.name.clone());
                 }
                 Verdict::Refused(cause) => _ = report.refused.insert(spec.name.clone(), cause),
                 Verdict::New(None) => bail!("the cluster has given task {:?} no ID", spec.name),
             }
         }
+        sliced.values().try_for_each(|it| it.publish(collector))?;
         files::sync_folder(&plan.out)?;
         run.wait_for("confirm", &unconfirmed).await?;
         Ok(report.refused.is_empty())
@@ -232,6 +267,18 @@ async fn find_partner(admin: &Admin, name: Option<String>) -> Result<PartnerInfo
     partners.pop().context("the cluster has no agreement yet: make one with `splitsum partner propose`")
 }
 
+/// See [`Applied::slices`].
+fn count_slices(specs: &[TaskSpec]) -> BTreeMap<String, BTreeMap<u32, u64>> {
+    let sliced = BTreeSet::from_iter(specs.iter().filter_map(|spec| Some(&spec.slice()?.name)));
+    let mut counts = BTreeMap::<_, BTreeMap<_, _>>::new();
+    for SliceName { name, version, .. } in specs.iter().map(|spec| SliceName::of(&spec.name)) {
+        if sliced.contains(&name) {
+            *counts.entry(name).or_default().entry(version).or_default() += 1;
+        }
+    }
+    counts
+}
+
 /// The tasks to send. The others go into the `report`.
 fn sift<'a>(
     specs: &'a [TaskSpec],
@@ -240,17 +287,26 @@ fn sift<'a>(
 ) -> Vec<&'a TaskSpec> {
     let mut names = Names::default();
     held.keys().for_each(|name| _ = names.add(name));
-    let stem = |name: &str| file_stem(name).to_ascii_lowercase();
-    let stems = BTreeMap::from_iter(held.keys().map(|name| (stem(name), name)));
+    let parts = held.keys().map(|name| SliceName::of(name));
+    let stems =
+        BTreeMap::from_iter(parts.map(|name| (stem_of_version(&name).to_ascii_lowercase(), name.whole())));
     let mut check_new = |spec: &'a TaskSpec| {
         ensure!(spec.agreed.is_none(), "it has [task.agreed], so add it with `splitsum task import`");
-        if let Some(other) = stems.get(&stem(&spec.name)) {
-            bail!("name: its file would replace that of the task {other:?}, so choose another");
+        match stems.get(&spec.file_stem().to_ascii_lowercase()) {
+            Some(other) if spec.slice().is_some_and(|name| name.whole() == *other) => {}
+            Some(other) if spec.name == *other => bail!("this version has public_by, and {NEW_VERSION}"),
+            Some(other) => {
+                bail!("name: its file would replace that of the task {other:?}, so choose another")
+            }
+            None => {}
         }
         names.add(&spec.name)
     };
     let mut sent = Vec::new();
     for spec in specs {
+        if spec.slice().is_some_and(|name| report.refused.contains_key(&name.whole())) {
+            continue;
+        }
         let name = || spec.name.clone();
         let keeps_otherwise =
             held.get(&spec.name).is_some_and(|it| it.keep_results_secs != spec.keep_results_secs());
@@ -316,6 +372,8 @@ fn launch_of(
 struct Run<'a> {
     admin: &'a Admin,
     partner: &'a str,
+    /// See [`api::LaunchTasks::slices`].
+    slices: BTreeMap<String, u64>,
 }
 
 impl Run<'_> {
@@ -343,7 +401,10 @@ impl Run<'_> {
                 before < MAX_BODY_BYTES / 2
             };
             let (tasks, later) = rest.split_at(rest.iter().take(MAX_TASKS).take_while(fits).count());
-            let call = api::LaunchTasks { partner: self.partner.into(), tasks: tasks.into() };
+            let names = tasks.iter().map(|launch| SliceName::of(&launch.task.name).whole());
+            let slices =
+                names.filter_map(|name| self.slices.get(&name).map(|&count| (name, count))).collect();
+            let call = api::LaunchTasks { partner: self.partner.into(), tasks: tasks.into(), slices };
             let launched = match is_trial {
                 true => self.admin.call(&api::JudgeTasks(call)).await?,
                 false => self.admin.call(&call).await?,
@@ -394,7 +455,8 @@ impl Run<'_> {
     }
 
     async fn room(&self) -> Result<Room> {
-        let nothing = api::LaunchTasks { partner: self.partner.into(), tasks: Vec::new() };
+        let nothing =
+            api::LaunchTasks { partner: self.partner.into(), tasks: Vec::new(), slices: BTreeMap::new() };
         Ok(self.admin.call(&api::JudgeTasks(nothing)).await?.room)
     }
 

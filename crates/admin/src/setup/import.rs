@@ -40,7 +40,7 @@ pub async fn import(
 pub async fn check_import_files(admin: &Admin, spec: &TaskSpec, out: &Path) -> Result<()> {
     let cluster = admin.describe(api::TaskFilter::near(&spec.name, None)).await?;
     if let Some(agreed) = spec.agreed.as_ref().filter(|_| cluster.role == Role::Leader) {
-        check_keeps_collect_early(admin, out, spec, agreed.id).await?;
+        check_keeps_collect_early(admin, out, spec, agreed.id, None).await?;
     }
     check_files_are_free(out, spec, &cluster)
 }

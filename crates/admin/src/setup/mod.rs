@@ -16,6 +16,7 @@ mod key_file;
 mod offer;
 mod partner;
 mod secrets;
+mod slices;
 mod task_file;
 pub mod task_name;
 mod taskprov;
@@ -32,6 +33,7 @@ pub use self::{
     offer::{Forgotten, HelperPlan, Offer, Proposal, accept, fingerprint, propose, write_task_file},
     partner::{PartnerOffer, accept_partner, agreement_fingerprint, propose_partner},
     secrets::new_token,
+    slices::read_public_file,
     task_file::{TaskSpec, VdafSpec, check_sum_fits, check_task},
     taskprov::add_taskprov_partner,
 };

@@ -15,7 +15,8 @@ use transport::fingerprint::short_hash;
 
 use super::{
     CollectorKey, CollectorPlan, TaskSpec, Terms, base_url, collector, helper_address, new_token,
-    task_file::{check_task, file_stem},
+    slices::Sliced,
+    task_file::{check_task, stem_of_version},
     task_name,
 };
 use crate::{
@@ -201,6 +202,11 @@ pub async fn propose(
         "task {:?} has [task.agreed], so add it with `splitsum task import`",
         spec.name
     );
+    ensure!(
+        spec.slice_count() == 0,
+        "task {:?} has public_by, so make an agreement with `splitsum partner propose`, and then use `splitsum task apply`",
+        spec.slice().map_or(&spec.name, |slice| &slice.name)
+    );
     spec.check_has_no_end()?;
     // The lock is the task's, so that proposals of other tasks go on in the same folder.
     let _lock = LockedDir::new(&out.join(format!(".{}.lock", spec.file_stem().to_lowercase()))).await?;
@@ -249,7 +255,7 @@ pub async fn propose(
         offer_file.display()
     );
     if let Some(offer) = published.as_ref().filter(|_| is_forgotten) {
-        check_keeps_collect_early(admin, out, spec, offer.task.id).await?;
+        check_keeps_collect_early(admin, out, spec, offer.task.id, None).await?;
     }
     // An offer that is not held may have been another cluster's, or withdrawn. Its ID may have had reports, and its secrets readers.
     let outdated = published.take_if(|offer| !is_forgotten && is_not_held(offer));
@@ -320,7 +326,7 @@ async fn may_have_forgotten(admin: &Admin, spec: &TaskSpec, id: TaskId) -> Resul
     Ok(admin.describe(api::TaskFilter::near(&spec.name, Some(id))).await?.may_have_forgotten)
 }
 
-fn task_file_in(out: &Path, spec: &TaskSpec) -> PathBuf {
+pub(super) fn task_file_in(out: &Path, spec: &TaskSpec) -> PathBuf {
     out.join(format!("{}.task.json", spec.file_stem()))
 }
 
@@ -341,10 +347,12 @@ pub(super) async fn check_keeps_collect_early(
     out: &Path,
     spec: &TaskSpec,
     id: TaskId,
+    sliced: Option<&Sliced<'_>>,
 ) -> Result<()> {
     let file = task_file_in(out, spec);
+    let was_early = || sliced.map_or_else(|| was_collected_early(&file, id), |it| it.was_collected_early(id));
     ensure!(
-        spec.collect_early || !was_collected_early(&file, id) || !may_have_forgotten(admin, spec, id).await?,
+        spec.collect_early || !was_early() || !may_have_forgotten(admin, spec, id).await?,
         "{} says that task {:?} had collect_early, so this cluster may have released later buckets before it forgot the task: \
          give it `collect_early = true` again",
         file.display(),
@@ -357,7 +365,7 @@ pub(super) async fn check_keeps_collect_early(
 /// files. They would replace the other's offer, and share its collector's key.
 pub(super) fn check_files_are_free(out: &Path, spec: &TaskSpec, cluster: &api::Cluster) -> Result<()> {
     for api::TaskInfo { task: Task { name, .. }, partner, .. } in &cluster.tasks {
-        let stem = file_stem(name);
+        let stem = stem_of_version(&dap::SliceName::of(name));
         let has_files = || {
             let kinds = ["task.json", "offer.json", "offer.json.new", "collector.json"];
             kinds.iter().any(|kind| out.join(format!("{stem}.{kind}")).exists())
@@ -400,6 +408,58 @@ pub(super) fn refresh_task_file(
     files::write_one_of_many(&file, text.as_bytes(), Access::Public)
 }
 
+/// What a task's public file holds.
+#[derive(Serialize)]
+pub(super) struct Public<'a> {
+    #[serde(flatten)]
+    task: &'a Task,
+    /// See [`check_collector`](super::check_collector).
+    collector_key: String,
+    expire_after_secs: u64,
+    /// Where `collect --all` starts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    added_at: Option<Time>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    leader_software: Option<&'a str>,
+    /// See [`check_keeps_collect_early`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    collect_early: bool,
+}
+
+impl<'a> Public<'a> {
+    pub(super) fn new(
+        spec: &TaskSpec,
+        task: &'a Task,
+        collector: &HpkeConfig,
+        role: Role,
+        added_at: Option<Time>,
+        was_collected_early: bool,
+    ) -> Self {
+        Self {
+            task,
+            collector_key: super::collector_fingerprint(collector),
+            expire_after_secs: spec.expire_after.as_secs(),
+            added_at,
+            leader_software: (role == Role::Leader).then_some("splitsum"),
+            collect_early: role == Role::Leader && spec.collect_early || was_collected_early,
+        }
+    }
+
+    /// The file with `list` in place of an ID, so that no program which knows no slices takes it for one task's.
+    pub(super) fn with_slices(&self, list: client::SliceList) -> Result<impl Serialize + use<>> {
+        #[derive(Serialize)]
+        struct SlicedFile {
+            #[serde(flatten)]
+            shared: serde_json::Map<String, serde_json::Value>,
+            #[serde(flatten)]
+            list: client::SliceList,
+        }
+        let mut shared: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(self)?)?;
+        shared.retain(|key, _| key != "id");
+        Ok(SlicedFile { shared, list })
+    }
+}
+
 /// Makes way for a task's public file, and returns its path and its text.
 fn prepare_task_file(
     out: &Path,
@@ -413,24 +473,12 @@ fn prepare_task_file(
     struct Earlier {
         added_at: Time,
     }
-    #[derive(Serialize)]
-    struct Public<'a> {
-        #[serde(flatten)]
-        task: &'a Task,
-        /// See [`check_collector`](super::check_collector).
-        collector_key: String,
-        expire_after_secs: u64,
-        /// Where `collect --all` starts.
-        #[serde(skip_serializing_if = "Option::is_none")]
-        added_at: Option<Time>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        leader_software: Option<&'a str>,
-        /// See [`check_keeps_collect_early`].
-        #[serde(skip_serializing_if = "std::ops::Not::not")]
-        collect_early: bool,
-    }
-    let leader_software = (role == Role::Leader).then_some("splitsum");
     let file = task_file_in(out, spec);
+    ensure!(
+        !super::read_public_file(&file).is_ok_and(|it| it.is_sliced()),
+        "{} is another task's: delete it, or give another --out",
+        file.display()
+    );
     if let Ok(Task { id, .. }) = files::read_json(&file)
         && id != task.id
     {
@@ -440,14 +488,8 @@ fn prepare_task_file(
     let earlier = files::read_json(&file).ok().map(|it: Earlier| it.added_at);
     // A cluster that once had clocks that were ahead gives a time that is still to come. Too early a time loses nothing.
     let now = Time(std::time::UNIX_EPOCH.elapsed()?.as_secs());
-    let public = Public {
-        added_at: added_at.map(|it| it.min(now)).into_iter().chain(earlier).min(),
-        task,
-        collector_key: super::collector_fingerprint(collector),
-        expire_after_secs: spec.expire_after.as_secs(),
-        leader_software,
-        collect_early: role == Role::Leader && spec.collect_early || was_collected_early(&file, task.id),
-    };
+    let added_at = added_at.map(|it| it.min(now)).into_iter().chain(earlier).min();
+    let public = Public::new(spec, task, collector, role, added_at, was_collected_early(&file, task.id));
     Ok((file, serde_json::to_string_pretty(&public)? + "\n"))
 }
 

@@ -1,18 +1,19 @@
 //! Task files: the TOML in which a person describes tasks.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use dap::{
-    Dialect, Draft, Edge, Mean, Meaning, Opaque, Privacy, Secret, Task, TaskId, TaskInterval, TaskOptions,
-    Time, Vdaf,
+    Dialect, Draft, Edge, Mean, Meaning, Opaque, Privacy, PublicBy, Secret, SliceName, Task, TaskId,
+    TaskInterval, TaskOptions, Time, Vdaf,
 };
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
-use state::control::{Software, TaskSettings};
+use state::control::{Slices, Software, TaskSettings};
 
 use super::task_name;
 use crate::files;
@@ -27,12 +28,25 @@ struct TaskFile {
     task: Vec<TaskSpec>,
 }
 
-/// One `[[task]]` of a task file.
+/// One `[[task]]` of a task file or, if that has `public_by`, one of its slices.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a [[task]] table")]
 pub struct TaskSpec {
     /// What commands and files call the task. No two tasks of a partner may have names that look alike.
+    /// Once the file is read, it is the whole [`SliceName`].
     pub name: String,
+    /// Which layout of the task this is. Each has tasks of its own.
+    #[serde(default = "first_version", deserialize_with = "read_version")]
+    pub(super) version: u32,
+    /// The dimensions that it is sliced by.
+    #[serde(default, deserialize_with = "read_public_by")]
+    pub(super) public_by: Arc<PublicBy>,
+    /// The parts of the name, if `version` or `public_by` has added to it.
+    #[serde(skip)]
+    parts: Option<SliceName>,
+    /// Whether an earlier slice has the same public file.
+    #[serde(skip)]
+    is_later_slice: bool,
     /// The draft of DAP that its clients speak.
     #[serde(deserialize_with = "read_draft")]
     pub dap: Draft,
@@ -123,6 +137,36 @@ fn read_some_duration<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Durat
     files::duration::deserialize(from).map(Some)
 }
 
+fn first_version() -> u32 {
+    1
+}
+
+/// Reads a version, taking `2`, `"2"` and `"v2"` alike.
+fn read_version<'de, D: Deserializer<'de>>(from: D) -> Result<u32, D::Error> {
+    let number = match toml::Value::deserialize(from)? {
+        toml::Value::Integer(number) => u32::try_from(number).ok(),
+        toml::Value::String(text) => text.trim().trim_start_matches(['v', 'V']).parse().ok(),
+        _ => None,
+    };
+    number.filter(|&number| number > 0).ok_or_else(|| D::Error::custom("it must be a whole number from 1 up"))
+}
+
+fn read_public_by<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<PublicBy>, D::Error> {
+    let tidy = |text: &String| task_name::composed(text.trim());
+    let mut tidied = BTreeMap::new();
+    let shape = |_| {
+        D::Error::custom(
+            "it must be a table such as { country = [\"DE\", \"other\"] }, with each label in quotes",
+        )
+    };
+    for (name, labels) in toml::Value::deserialize(from)?.try_into::<PublicBy>().map_err(shape)?.0 {
+        if tidied.insert(tidy(&name), labels.iter().map(tidy).collect()).is_some() {
+            return Err(D::Error::custom(format!("{:?} is there twice", tidy(&name))));
+        }
+    }
+    Ok(PublicBy(tidied).into())
+}
+
 /// Reads a draft's number, taking `18`, `"09"` and `"DAP-18"` alike.
 fn read_draft<'de, D: Deserializer<'de>>(from: D) -> Result<Draft, D::Error> {
     let number = match toml::Value::deserialize(from)? {
@@ -165,19 +209,84 @@ impl TaskSpec {
             // DAP-18 binds a name's very bytes, so one that was agreed elsewhere keeps them.
             let name = spec.name.trim();
             spec.name = if spec.agreed.is_some() { name.into() } else { task_name::composed(name) };
+            if spec.version > 1 || !spec.public_by.0.is_empty() {
+                let (name, version) = (spec.name.clone(), spec.version);
+                *spec = spec.clone().named(SliceName { name, version, labels: BTreeMap::new() });
+            }
         }
         let mut stems = HashMap::new();
         for spec in &specs {
             let alike = stems.insert(spec.file_stem().to_ascii_lowercase(), spec);
             spec.check(alike).with_context(|| format!("{origin}: task {:?}", spec.name))?;
         }
+        let specs = Vec::from_iter(specs.into_iter().flat_map(Self::into_slices));
+        let mut names = HashSet::new();
+        for Self { name, .. } in &specs {
+            ensure!(names.insert(name), "{origin}: two tasks are named {name:?}");
+            ensure!(
+                name.len() <= Task::MAX_NAME_BYTES,
+                "{origin}: public_by: the slice {name:?} has a name of over {} bytes: shorten the task's name or its labels",
+                Task::MAX_NAME_BYTES
+            );
+        }
         Ok(specs)
+    }
+
+    fn named(self, parts: SliceName) -> Self {
+        Self { name: parts.to_string(), parts: Some(parts), ..self }
+    }
+
+    /// One task for each combination of labels. Without `public_by`, that is this one.
+    fn into_slices(self) -> Vec<Self> {
+        let Some(parts) = &self.parts else { return vec![self] };
+        let slice = |(place, labels)| {
+            Self { is_later_slice: place > 0, ..self.clone() }.named(SliceName { labels, ..parts.clone() })
+        };
+        self.public_by.combinations().into_iter().enumerate().map(slice).collect()
+    }
+
+    /// Its name, version and labels, if it is a slice.
+    pub fn slice(&self) -> Option<&SliceName> {
+        self.parts.as_ref().filter(|parts| parts.is_slice())
+    }
+
+    /// Whether it is the first of the tasks that share its public file, as one without slices always is.
+    pub fn is_first_of_its_file(&self) -> bool {
+        !self.is_later_slice
+    }
+
+    fn check_slices(&self) -> Result<()> {
+        let key = if self.public_by.0.is_empty() { "version" } else { "public_by" };
+        ensure!(
+            self.agreed.is_none(),
+            "{key}: it cannot go with [task.agreed], which is about a single task"
+        );
+        ensure!(
+            self.task_info.is_none(),
+            "{key}: it cannot go with task_info, which would keep it out of the task's ID"
+        );
+        ensure!(self.parts.as_ref().is_none_or(|parts| !parts.name.is_empty()), "name: it is empty");
+        self.public_by.check()?;
+        for (name, labels) in &self.public_by.0 {
+            ensure!(!self.by.contains_key(name), "public_by: {name} is in `by` too: keep it in one of them");
+            let mut seen = task_name::Names::default();
+            for label in labels {
+                ensure!(seen.add(label).is_ok(), "public_by: {name} has two labels that look like {label:?}");
+                ensure!(Task::check_name(label).is_ok(), "public_by: {label:?} has a control character");
+            }
+        }
+        Ok(())
     }
 
     /// `alike` is an earlier task whose files would have the same names.
     fn check(&self, alike: Option<&Self>) -> Result<()> {
         if let Some(other) = alike {
-            bail!("name: it is too like that of the earlier task {:?}", other.name);
+            let advice =
+                if other.name == self.name { ": give one of them another name or `version`" } else { "" };
+            bail!("name: it is too like that of the earlier task {:?}{advice}", other.name);
+        }
+        if self.parts.is_some() {
+            self.check_slices()?;
         }
         let durations = [
             ("time_precision", Some(self.time_precision)),
@@ -210,7 +319,27 @@ impl TaskSpec {
             "expire_after: it is {} days, and must be at least a day longer than max_report_age",
             self.expire_after.as_secs() / 86_400
         );
+        if let count @ 1.. = self.slice_count()
+            && let Err(cause) = Slices::of(count, &task, age).check_sums()
+        {
+            let fits = |&buckets: &u64| {
+                Slices::of(count, &task, buckets * task.time_precision_secs).check_sums().is_ok()
+            };
+            let longest = (1..)
+                .take_while(fits)
+                .last()
+                .map(|buckets| Duration::from_secs(buckets * task.time_precision_secs));
+            match longest.map(humantime::format_duration) {
+                Some(longest) => bail!("{cause}. With these {count} slices it can be at most {longest}"),
+                None => bail!("{cause}. No max_report_age is short enough for these {count} slices"),
+            }
+        }
         TaskSettings::check_held_sums(&task, age).map_err(anyhow::Error::msg)
+    }
+
+    /// How many slices its `public_by` makes, if it has that.
+    pub(super) fn slice_count(&self) -> u64 {
+        if self.public_by.0.is_empty() { 0 } else { self.public_by.count() as u64 }
     }
 
     /// The task's public parameters, with stand-ins for its ID and its operators.
@@ -219,7 +348,10 @@ impl TaskSpec {
     }
 
     /// The age that is written, or else the default. That was once a week for every task, so one that is `held` with a week keeps it.
+    /// Slices always have the week, since a default that shrank to fit would change with each new label.
     pub fn max_report_age_secs(&self, held: Option<u64>) -> u64 {
+        let held =
+            if self.slice_count() > 0 { Some(TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS) } else { held };
         let kept = held.filter(|&secs| secs == TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS);
         let default = || TaskSettings::default_report_age_secs(&self.unplaced_task());
         self.max_report_age.map(|age| age.as_secs()).or(kept).unwrap_or_else(default)
@@ -296,8 +428,13 @@ impl TaskSpec {
 
     /// The task's name, made safe as the start of a file's name.
     pub fn file_stem(&self) -> String {
-        file_stem(&self.name)
+        self.parts.as_ref().map_or_else(|| file_stem(&self.name), stem_of_version)
     }
+}
+
+/// The slices of one version share their files. No other stem has a point.
+pub(super) fn stem_of_version(SliceName { name, version, .. }: &SliceName) -> String {
+    if *version > 1 { format!("{}.v{version}", file_stem(name)) } else { file_stem(name) }
 }
 
 pub(super) fn file_stem(name: &str) -> String {

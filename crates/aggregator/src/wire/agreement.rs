@@ -117,7 +117,7 @@ pub(crate) struct Request {
 pub(crate) enum Question {
     /// The reply is [`Admissions`].
     Launch {
-        /// Each [`Launch`] as JSON, so that one with a parameter from a later release is refused alone.
+        /// Each [`Asked`] as JSON, so that one with a parameter from a later release is refused alone.
         tasks: Vec<String>,
         /// Nothing is to change.
         is_trial: bool,
@@ -128,6 +128,16 @@ pub(crate) enum Question {
     Delete(LeaderId, Vec<TaskId>),
     /// The reply is [`Answers`].
     Jobs(Bundle),
+}
+
+/// One task of [`Question::Launch`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Asked {
+    #[serde(flatten)]
+    pub launch: Launch,
+    /// How many slices its task is to have in all. They may come in several requests, and a trial keeps nothing between those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slices: Option<u64>,
 }
 
 /// What a Helper makes of a launch.

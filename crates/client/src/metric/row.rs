@@ -1,6 +1,8 @@
 //! A batch as the command and the packages give it to programs.
 
-use dap::{Interval, Task, TaskId};
+use std::collections::BTreeMap;
+
+use dap::{Interval, SliceName, Task, TaskId};
 use serde::Serialize;
 
 use super::{Group, Metric, Percent, Quantile};
@@ -9,7 +11,12 @@ use crate::{Batch, follow::Gap};
 /// One batch in JSON, or buckets that a follower has skipped.
 #[derive(Serialize)]
 pub struct Row<'a> {
-    task: &'a str,
+    /// The name that users see, which all versions and slices share.
+    task: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<u32>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    public_by: BTreeMap<String, String>,
     /// Set it where the rows of many tasks meet, since their names need not differ.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub task_id: Option<TaskId>,
@@ -86,8 +93,11 @@ impl<'a> Row<'a> {
             unit: metric.and_then(|metric| metric.meaning().unit.as_deref()),
             groups: metric.iter().flat_map(|metric| metric.groups(batch)).map(with_quantiles).collect(),
         });
+        let SliceName { name, version, labels } = SliceName::of(&task.name);
         Self {
-            task: &task.name,
+            task: name,
+            version: Some(version).filter(|&version| version > 1 || !labels.is_empty()),
+            public_by: labels,
             task_id: None,
             batch,
             start,

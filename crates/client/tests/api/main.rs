@@ -4,6 +4,7 @@ mod collect;
 mod cryptography;
 mod keys;
 mod outbox;
+mod public_file;
 mod relay;
 mod stand_in;
 mod transport;

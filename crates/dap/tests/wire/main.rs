@@ -8,6 +8,7 @@ mod options;
 mod pings;
 mod properties;
 mod selected;
+mod slices;
 mod taskprov;
 mod trimming;
 

@@ -1,8 +1,15 @@
-//! Many tasks of mixed types under one agreement, as a browser's metrics are.
+//! Many tasks of mixed types under one agreement, as a browser's metrics are, and the slices of a task file.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use admin::setup::{self, ApplyPlan, HelperPlan, TaskSpec};
+use admin::{
+    files::{self, Access},
+    setup::{self, ApplyPlan, HelperPlan, TaskSpec},
+};
 use anyhow::{Result, ensure};
 use state::control::Limits;
 
@@ -10,6 +17,8 @@ use super::{Local, LocalTask};
 
 /// What each operator calls the other.
 const PARTNER: &str = "metrics";
+/// The same under the agreement for slices.
+const PARTNER_OF_SLICES: &str = "local";
 /// The tasks have these types in turn.
 const TYPES: [&str; 5] = [
     r#"type = "histogram", length = 32, chunk_length = 6"#,
@@ -35,17 +44,54 @@ impl Local {
     /// Launches those of the tasks `metric-1` to `metric-COUNT` that the clusters lack.
     pub(super) async fn launch_many(&mut self, helper: &HelperPlan, count: u32) -> Result<()> {
         let specs = TaskSpec::parse(&task_file(count), "the generated tasks")?;
-        let (leader, out) =
-            (self.leader.admin()?.with_patience(PATIENCE), self.dir.join("leader").join(PARTNER));
-        let credential = self.dir.join(format!("collector/{PARTNER}.json"));
+        let limits = Limits { min_batch_size: MIN_BATCH_SIZE, max_tasks: u32::MAX, ..Limits::default() };
+        self.launch(PARTNER, helper, limits, &specs, &self.dir.join("leader").join(PARTNER)).await.map(drop)
+    }
+
+    /// Launches the slices of a task file. As for its other tasks, the public files go in `out`, and each has a credential.
+    pub(super) async fn launch_slices(
+        &mut self,
+        helper: &HelperPlan,
+        specs: &[TaskSpec],
+        out: &Path,
+    ) -> Result<()> {
+        let limits = Limits {
+            min_batch_size: MIN_BATCH_SIZE,
+            max_tasks: u32::MAX,
+            max_report_bytes: u32::MAX,
+            ..Limits::default()
+        };
+        let credential =
+            files::read_text(&self.launch(PARTNER_OF_SLICES, helper, limits, specs, out).await?)?;
+        for spec in specs.iter().filter(|spec| spec.is_first_of_its_file()) {
+            files::write(
+                &self.dir.join(format!("collector/{}.json", spec.file_stem())),
+                &credential,
+                Access::Private,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Makes the agreement if it is missing, and applies `specs` under it. Returns the path of its collector's credential.
+    async fn launch(
+        &mut self,
+        partner: &str,
+        helper: &HelperPlan,
+        limits: Limits,
+        specs: &[TaskSpec],
+        out: &Path,
+    ) -> Result<PathBuf> {
+        let (leader, folder) =
+            (self.leader.admin()?.with_patience(PATIENCE), self.dir.join("leader").join(partner));
+        let credential = self.dir.join(format!("collector/{partner}.json"));
         let (_, collector) = setup::make_collector(&credential, None, None).await?;
         let offer =
-            setup::propose_partner(&leader, PARTNER, helper, &[collector], &out, setup::Forgotten::Refuse)
+            setup::propose_partner(&leader, partner, helper, &[collector], &folder, setup::Forgotten::Refuse)
                 .await?;
-        let limits = Limits { min_batch_size: MIN_BATCH_SIZE, max_tasks: u32::MAX, ..Limits::default() };
-        setup::accept_partner(&self.helper.admin()?.with_patience(PATIENCE), &offer, PARTNER, limits).await?;
-        let plan = ApplyPlan { partner: Some(PARTNER.into()), out, ..ApplyPlan::default() };
-        let refused = setup::apply(&leader, &specs, &plan).await?.refused;
+        setup::accept_partner(&self.helper.admin()?.with_patience(PATIENCE), &offer, partner, limits).await?;
+        let plan = ApplyPlan { partner: Some(partner.into()), out: out.into(), ..ApplyPlan::default() };
+        let refused = setup::apply(&leader, specs, &plan).await?.refused;
         ensure!(
             refused.is_empty(),
             "{} tasks were refused, such as {:?}",
@@ -53,11 +99,12 @@ impl Local {
             refused.first_key_value()
         );
 
-        let known = HashSet::<_>::from_iter(self.tasks.iter().map(|task| task.name.clone()));
-        for spec in specs.iter().filter(|spec| !known.contains(&spec.name)) {
-            let task = LocalTask::of_file(plan.out.join(format!("{}.task.json", spec.file_stem())))?;
-            self.tasks.push(LocalTask { collector_credential: credential.clone(), ..task });
+        let known = HashSet::<_>::from_iter(self.tasks.iter().map(|task| task.id));
+        for spec in specs.iter().filter(|spec| spec.is_first_of_its_file()) {
+            let tasks = LocalTask::of_file(out.join(format!("{}.task.json", spec.file_stem())))?;
+            let new = tasks.into_iter().filter(|task| !known.contains(&task.id));
+            self.tasks.extend(new.map(|task| LocalTask { collector_credential: credential.clone(), ..task }));
         }
-        Ok(())
+        Ok(credential)
     }
 }

@@ -236,10 +236,15 @@ impl Builder<'_> {
             local.leader.admin()?.call(&LinkTask { task, addresses, ..LinkTask::default() }).await?;
         }
         let out = self.folder(Role::Leader).join("tasks");
+        let (slices, tasks): (Vec<_>, Vec<_>) =
+            tasks.iter().cloned().partition(|spec| spec.slice().is_some());
         for task in try_join_all(tasks.iter().map(|spec| self.agree(local, &helper, spec, &out))).await? {
             if local.tasks.iter().all(|other| other.id != task.id) {
                 local.tasks.push(task);
             }
+        }
+        if !slices.is_empty() {
+            local.launch_slices(&helper, &slices, &out).await?;
         }
         if let Some(count) = self.options.many_tasks {
             local.launch_many(&helper, count).await?;

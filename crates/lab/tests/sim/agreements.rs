@@ -119,7 +119,11 @@ fn a_trial_or_a_refusal_leaves_nothing_and_a_launch_that_was_cut_short_can_be_re
 
         let (node, metadata) = (sim.leader.any_node().unwrap(), sim.leader.metadata());
         let (launcher, (_, held)) = (&node.leader().unwrap().launcher, metadata.partner_named("a").unwrap());
-        let first = launcher.offer(&metadata, held, launches.to_vec(), false).await.unwrap().verdicts;
+        let first = launcher
+            .offer(&metadata, held, launches.to_vec(), &Default::default(), false)
+            .await
+            .unwrap()
+            .verdicts;
         assert_eq!(counts(), [0, 1]);
         assert_eq!(sim.launch_all(&partner, &launches, false).await, first);
         let id = sim.helper.metadata().tasks[&TaskKey(1)].settings.task.id;

@@ -102,7 +102,7 @@ impl Session<'_> {
     pub(super) fn summarize<C: Call>(&self, call: &C) -> Summary {
         let (metadata, value) = (&self.cache.metadata, || serde_json::to_value(call).unwrap_or_default());
         let (partner, tasks) = if C::NAME == api::LaunchTasks::NAME
-            && let Ok(api::LaunchTasks { partner, tasks }) = serde_json::from_value(value())
+            && let Ok(api::LaunchTasks { partner, tasks, .. }) = serde_json::from_value(value())
         {
             let agreement = metadata.partner_named(&partner).ok().and_then(|(_, it)| it.agreement.as_ref());
             let changes = |launch: &Launch| {

@@ -143,6 +143,7 @@ impl Session<'_> {
             keys: metadata.keys.iter().map(Into::into).collect(),
             rotation_waits_for: super::keys::rotation_waits_for(metadata),
             policy: metadata.policy,
+            launch_policy: metadata.launch_policy,
             rotate_keys_every_secs: metadata.rotate_keys_every_secs,
         })
     }

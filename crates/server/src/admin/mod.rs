@@ -303,6 +303,9 @@ impl<'a> Session<'a> {
             }
             api::ChooseKeys::NAME => answer(body, |call| self.choose_keys(call)).await,
             api::ChangePolicy::NAME => answer(body, |call| self.change_policy(call)).await,
+            api::ChangeLaunchPolicy::NAME => {
+                answer(body, async |call: api::ChangeLaunchPolicy| self.propose_as_admin(&call).await).await
+            }
             api::DemandNoise::NAME => answer(body, |call| self.demand_noise(call)).await,
             api::ScheduleKeys::NAME => answer(body, |call| self.schedule_keys(call)).await,
             api::KeepTokens::NAME => answer(body, |call: api::KeepTokens| self.keep_tokens(call)).await,

@@ -255,7 +255,7 @@ impl Session<'_> {
         call: api::LaunchTasks,
         is_trial: bool,
     ) -> Outcome<api::Launched> {
-        let api::LaunchTasks { partner: name, tasks } = call;
+        let api::LaunchTasks { partner: name, tasks, slices } = call;
         let leader = self.node.leader().ok_or_else(|| ApiError::invalid("only the Leader launches tasks"))?;
         let (_, partner) = self.partner(&name)?;
         let agreed = partner.agreement.as_ref();
@@ -271,7 +271,7 @@ impl Session<'_> {
         if !is_trial && tasks.iter().any(is_new) {
             self.node.free_next_task_key().await?;
         }
-        let offered = leader.launcher.offer(&self.cache.metadata, partner, tasks, is_trial).await;
+        let offered = leader.launcher.offer(&self.cache.metadata, partner, tasks, &slices, is_trial).await;
         let mut offered = offered.map_err(|error| match error {
             PeerError::Unavailable { .. } => ApiError::unavailable(format!("the Helper {name}: {error}")),
             _ => ApiError(

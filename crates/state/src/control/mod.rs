@@ -193,6 +193,8 @@ pub struct ClusterMetadata {
     pub(crate) suspended_tokens: BTreeSet<TokenHash>,
     /// The last task that another group has [shown](SkipNumbers) to have been forgotten.
     pub(crate) last_forgotten_task: Option<TaskKey>,
+    /// The part of a Helper's policy that is only for the tasks of agreements, from format 8 on.
+    pub launch_policy: LaunchPolicy,
     /// Which Leader owns which of each task's buckets, from format 8 on.
     pub(crate) ownerships: catalog::ownership::Ownerships,
     /// The tasks that were there [before their records say](DateTasksBack), from format 8 on.
@@ -449,6 +451,7 @@ impl ClusterMetadata {
             successions: BTreeMap::new(),
             suspended_tokens: BTreeSet::new(),
             last_forgotten_task: None,
+            launch_policy: LaunchPolicy::default(),
             ownerships: Default::default(),
             added_before: BTreeMap::new(),
         }

@@ -209,3 +209,48 @@ fn only_under_an_agreement_does_a_leader_end_a_task_unasked() {
         assert_eq!(metadata(control).tasks[&task].ends_at, end);
     }
 }
+
+/// Launches a slice whose open buckets can take 12 MB, or with no `age` next to nothing.
+fn launch_slice(control: &mut Control, partner: u8, id: u8, name: &str, has_age: bool) -> Result<(), String> {
+    launch(control, partner, id, |it| {
+        (it.task.name, it.task.vdaf, it.task.time_precision_secs) = (name.into(), Vdaf::Count, 1);
+        (it.max_report_age_secs, it.expire_after_secs) = (46_000 * u64::from(has_age), 1_000_000);
+    })
+}
+
+fn roomy_helper() -> Control {
+    let mut control = helper();
+    for partner in ["0", "1"] {
+        let change = PartnerChange::MaxTasks(100);
+        control.run(&ChangePartner { partner: partner.into(), change }).unwrap();
+    }
+    control
+}
+
+#[test]
+fn the_slices_of_one_version_share_the_limit_on_open_sums() {
+    let mut control = roomy_helper();
+    launch_slice(&mut control, 0, 11, "a::c=DE", true).unwrap();
+    launch_slice(&mut control, 0, 12, "a::c=US", true).unwrap();
+    assert_refused(launch_slice(&mut control, 0, 13, "a::c=FR", true), "all its slices together");
+    launch_slice(&mut control, 0, 12, "a::c=US", true).expect("a slice that is held goes on");
+    launch_slice(&mut control, 0, 14, "a::version=2,c=FR", true).expect("another version");
+    launch_slice(&mut control, 0, 15, "b::c=FR", true).expect("another task");
+    launch_slice(&mut control, 1, 16, "a::c=FR", true).expect("another partner");
+}
+
+#[test]
+fn the_policy_limits_the_slices_of_new_launches() {
+    let mut control = roomy_helper();
+    let limit = |control: &mut Control, most| {
+        control.run(&ChangeLaunchPolicy { max_slices: Some(most), takes_older_tasks: None })
+    };
+    limit(&mut control, 1);
+    launch_slice(&mut control, 0, 11, "a::c=DE", false).unwrap();
+    assert_refused(launch_slice(&mut control, 0, 12, "a::c=US", false), "allows a task 1 slices");
+    limit(&mut control, 0);
+    launch_slice(&mut control, 0, 11, "a::c=DE", false).expect("a slice that is held goes on");
+    launch_slice(&mut control, 0, 13, "a::version=2", false).expect("a version is no slice");
+    limit(&mut control, u32::MAX);
+    launch_slice(&mut control, 0, 12, "a::c=US", false).unwrap();
+}

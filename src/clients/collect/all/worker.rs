@@ -13,7 +13,7 @@ use client::{
     follow::{Answer, Entry, Follower, Gap, Step},
     metric::{Percent, Row},
 };
-use dap::{Bucket, ProblemType, Time};
+use dap::{Bucket, ProblemType, SliceName, Task, Time};
 use tokio::sync::Semaphore;
 
 use super::store::{Journal, Standing};
@@ -194,12 +194,18 @@ impl Worker {
                     self.ended = Some(self.follower.clone().into());
                     continue;
                 }
-                Ok(Step::Wait { .. }) if horizon.is_some() && is_short => return true,
+                Ok(Step::Wait { reason, after }) if is_short => {
+                    // The other slices' rows could be taken for the whole result.
+                    if SliceName::of(&self.follower.task().name).is_slice() {
+                        self.gives_up(&reason);
+                    }
+                    if horizon.is_some() {
+                        return true;
+                    }
+                    after
+                }
                 Ok(Step::Wait { reason, after }) => {
-                    if !is_short
-                        && self.is_long(*waiting_since.get_or_insert(now), now)
-                        && self.gives_up(&reason)
-                    {
+                    if self.is_long(*waiting_since.get_or_insert(now), now) && self.gives_up(&reason) {
                         return false;
                     }
                     after
@@ -216,10 +222,8 @@ impl Worker {
                 Err(error) if self.gives_up(&format!("{error:#}")) => return false,
                 Err(_) => None,
             };
-            if is_short && !self.follower.task().is_leader_selected() {
-                // Only late reports or the next bucket can help, and polls for those would crowd out the other tasks'.
-                let tenth = Duration::from_secs(self.follower.task().time_precision_secs) / 10;
-                pause = pause.max(tenth.min(LONGEST_SHORT_PAUSE));
+            if is_short {
+                pause = pause.max(short_pause(self.follower.task()));
             }
             tokio::time::sleep(asked.unwrap_or_default() + pause.mul_f64(rand::random_range(0.5..1.0))).await;
             pause = (pause * 3 / 2).min(PAUSES[1]);
@@ -326,6 +330,13 @@ impl Worker {
             Collector::via(self.follower.task().clone(), self.leader.aggregator.clone(), credential)?;
         Ok(self.collector.insert((hash, collector)).1.clone())
     }
+}
+
+/// The least pause between the polls of a short batch. Only late reports or the next bucket can help it, and polls for those
+/// would crowd out the other tasks'.
+pub(in crate::clients::collect) fn short_pause(task: &Task) -> Duration {
+    let tenth = Duration::from_secs(task.time_precision_secs) / 10;
+    if task.is_leader_selected() { Duration::ZERO } else { tenth.min(LONGEST_SHORT_PAUSE) }
 }
 
 /// Whether the batch lacks reports, so that only time can help.

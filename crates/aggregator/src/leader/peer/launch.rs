@@ -2,15 +2,15 @@
 //!
 //! The Helper admits a task before the Leader adds it, so a refusal leaves nothing behind here.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use dap::TaskId;
+use dap::{SliceName, TaskId};
 use serde::{Deserialize, Serialize};
 use state::control::{ClusterMetadata, Launch, LaunchTasks, Partner, PartnerKey, Room};
 
 use super::client::{HelperClient, PeerError};
 use crate::wire::{
-    agreement::{Admissions, Deriver, MAX_TASKS, Question, steady_time},
+    agreement::{Admissions, Asked, Deriver, MAX_TASKS, Question, steady_time},
     status::leader_id,
 };
 
@@ -70,11 +70,13 @@ impl Launcher {
     }
 
     /// Has a `partner` admit those of the tasks that both operators take, or in a trial only say which those are.
+    /// `slices` has how many there are to be of each sliced task, by the name and version that they share.
     pub async fn offer(
         &self,
         metadata: &ClusterMetadata,
         partner: &Partner,
         launches: Vec<Launch>,
+        slices: &BTreeMap<String, u64>,
         is_trial: bool,
     ) -> Result<Offered, PeerError> {
         let core = &self.client.core;
@@ -100,11 +102,15 @@ impl Launcher {
                 Err(declined) => verdicts[place] = Verdict::Refused(declined.0),
             }
         }
-        let text = |launch: &Launch| serde_json::to_string(launch).expect("a task is plain data");
+        let text = |launch: &Launch| {
+            let slices = slices.get(&SliceName::of(&launch.task.name).whole()).copied();
+            serde_json::to_string(&Asked { launch: launch.clone(), slices }).expect("a task is plain data")
+        };
         let tasks = offered.iter().map(|(_, (launch, _))| text(launch)).collect();
         let Admissions { tasks: admitted, room } =
             self.client.ask_partner(partner, Question::Launch { tasks, is_trial }, TIMEOUT).await?;
         let mut admitted = admitted.into_iter();
+        let is_limited = metadata.format.has(state::Capability::Format8);
         for (place, (launch, verify_key)) in offered {
             let (id, held) = (launch.task.id, metadata.tasks.with_id(&launch.task.id));
             let was_moved =
@@ -116,6 +122,14 @@ impl Launcher {
                 Some(Ok(Some(other))) if other != id => Verdict::Refused(HAS_ANOTHER_ID.into()),
                 // A launch would give the Helper a second task of this name, which would bar the move.
                 Some(Ok(None)) if was_moved => Verdict::Refused(AWAITS_MOVE.into()),
+                // Control lets it pass only as a task that it may have forgotten, and the Helper would have such a one.
+                Some(Ok(None))
+                    if is_limited
+                        && held.is_none()
+                        && let Err(cause) = launch.check_new_sums() =>
+                {
+                    Verdict::Refused(cause.into())
+                }
                 Some(Ok(Some(_))) if held.is_some() => Verdict::Known(id),
                 Some(Ok(_)) => Verdict::New(Some(id)),
             };

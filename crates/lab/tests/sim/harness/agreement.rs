@@ -104,7 +104,11 @@ impl Sim {
             let offer = async {
                 let cache = node.refresh().await.ok()?;
                 let (_, partner) = cache.metadata.partner_named(&partnership.name).unwrap();
-                node.leader()?.launcher.offer(&cache.metadata, partner, launches.into(), is_trial).await.ok()
+                node.leader()?
+                    .launcher
+                    .offer(&cache.metadata, partner, launches.into(), &Default::default(), is_trial)
+                    .await
+                    .ok()
             };
             tokio::time::timeout(super::secs(7), offer).await.ok()?
         })

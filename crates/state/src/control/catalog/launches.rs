@@ -2,13 +2,13 @@
 //!
 //! A Helper's limits are applied here, in the log, so that no race between two requests gets past them.
 
-use dap::{HpkeConfig, Role, Secret, Shape, Task, Time};
+use dap::{HpkeConfig, Role, Secret, Shape, SliceName, Task, Time};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 use crate::control::{
     AgreementId, ClusterMetadata, Declined, EndTask, EndTaskNow, Founded, KeepResults, Limits, Policy,
-    TaskSettings,
+    Slices, TaskSettings,
 };
 use crate::{Capability, TaskKey, format::StoredLayout, message::requests};
 
@@ -78,6 +78,11 @@ pub struct RetireTasks {
 }
 
 impl Launch {
+    /// Refuses a task that is too large to be a new one.
+    pub fn check_new_sums(&self) -> Result<(), &'static str> {
+        self.settings(Secret::new([])).check_new_sums(None)
+    }
+
     fn settings(&self, verify_key: Secret) -> TaskSettings {
         TaskSettings {
             task: self.task.clone(),
@@ -124,7 +129,8 @@ impl Limits {
         Declined::unless(!self.is_suspended, "the Helper's operator has suspended this partner")?;
         let policy = self.within(cluster.policy);
         // A task that is only moving to this partner can no longer change its groups.
-        match cluster.format.has(Capability::Format8) && !is_held {
+        match cluster.format.has(Capability::Format8) && !is_held && !cluster.launch_policy.takes_older_tasks
+        {
             true => policy.check(settings)?,
             false => policy.check_whole(settings)?,
         }
@@ -147,7 +153,7 @@ impl ClusterMetadata {
         if let Some(key) = self.namesake(Some(partner), task) {
             let role = self.identity.role;
             let cause = format_args!(
-                "the {role} has a task of this name with other parameters, and a task never changes: choose a new name"
+                "the {role} has a task of this name with other parameters, and a task never changes: choose a new name or version"
             );
             return Declined::unless(launch.is_for(&self.tasks[&key].settings, role), cause)
                 .map(|()| Some(key));
@@ -176,11 +182,21 @@ impl ClusterMetadata {
             ),
         )?;
         shape_of(task)?;
-        // It may be a task of an earlier release that control has forgotten. If it is new, the other operator refuses it.
-        if self.format.has(Capability::Format8) && !self.may_have_forgotten(None) {
-            settings.check_new_sums(None).map_err(|it| Declined(it.into()))?;
-        } else if self.format.has(Capability::LaunchLimits) {
+        if self.format.has(Capability::LaunchLimits) {
             settings.check_bare_sums().map_err(|it| Declined(it.into()))?;
+        }
+        if self.format.has(Capability::Format8) {
+            self.check_launched_sums(&settings)?;
+            let name = SliceName::of(&task.name);
+            if name.is_slice() {
+                let all = self.tasks.slices_like(partner, &name).plus(Slices::of(
+                    1,
+                    task,
+                    launch.max_report_age_secs,
+                ));
+                self.launch_policy.check_slices(all.count)?;
+                all.check_sums().map_err(|it| Declined(it.into()))?;
+            }
         }
         Declined::unless(
             agreement.has_operators_of(task),
@@ -188,6 +204,21 @@ impl ClusterMetadata {
         )?;
         self.check_terms(&self.partners[&partner], &settings, false)?;
         Ok(None)
+    }
+
+    /// A task that release 0.7.0 took may be over the limit, and control may have forgotten it. A Leader learns from its Helper
+    /// whether that is so. A Helper would have only the Leader's word, so its operator decides.
+    fn check_launched_sums(&self, settings: &TaskSettings) -> Result<(), Declined> {
+        let Err(cause) = settings.check_new_sums(None) else { return Ok(()) };
+        match (self.identity.role, self.may_have_forgotten(None)) {
+            _ if self.launch_policy.takes_older_tasks => Ok(()),
+            (_, false) => Err(Declined(cause.into())),
+            (Role::Leader, true) => Ok(()),
+            (Role::Helper, true) => Err(Declined(format!(
+                "{cause}. If the Helper had this task before a restore or a recovery, its operator can take it back with \
+                 `splitsum task policy --older-tasks true`"
+            ))),
+        }
     }
 
     /// Whether `launch` gives a Helper's task the `collect_early` that it lacks, as one does that was moved under its agreement.

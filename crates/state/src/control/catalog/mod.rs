@@ -34,13 +34,14 @@ pub use self::{
         AbandonKeys, HelperConfig, HelperKey, KeyName, NoteHelperConfigs, NoteHelperKeys, ReadHelperConfigs,
     },
     launches::{Launch, LaunchTasks, RetireTasks, Room},
+    open_sums::Slices,
     own_reports::{DoubtOwnReport, DoubtedReport, NoteOwnReport, OwnReport, ReadOwnReport},
     ownership::{
         ClaimTask, HandOver, HandOverWait, HearOfDeparture, HearOfEnd, NoteEarliestStart, NoteHeldEdge,
         Owners, Ownership, Term,
     },
     partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
-    policy::{ChangePolicy, DemandNoise, Policy},
+    policy::{ChangeLaunchPolicy, ChangePolicy, DemandNoise, LaunchPolicy, Policy},
     put::{Put, PutTask},
     standing::{
         FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,

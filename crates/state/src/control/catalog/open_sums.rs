@@ -2,6 +2,8 @@
 //!
 //! Anybody can upload to each bucket that is still open, and each lane and shard then keeps a sum for it in memory. Every
 //! function here needs a task that has passed its own checks.
+//!
+//! The slices of one version of a task share one such limit.
 
 use dap::{Field, Task};
 
@@ -37,6 +39,39 @@ fn check(bytes: u64) -> Result<(), &'static str> {
     )
 }
 
+/// The slices of one version of a task.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Slices {
+    /// How many there are.
+    pub count: u64,
+    /// What their open buckets can take together. It is wide enough never to overflow.
+    bytes: u128,
+}
+
+impl Slices {
+    /// So many slices with these parameters.
+    pub fn of(count: u64, task: &Task, max_report_age_secs: u64) -> Self {
+        let each = open_bytes(task, max_report_age_secs, bucket_bytes(task));
+        Self { count, bytes: u128::from(each) * u128::from(count) }
+    }
+
+    pub(super) fn plus(self, other: Self) -> Self {
+        Self { count: self.count + other.count, bytes: self.bytes + other.bytes }
+    }
+
+    pub(super) fn minus(self, other: Self) -> Self {
+        Self { count: self.count - other.count, bytes: self.bytes - other.bytes }
+    }
+
+    /// Refuses them if they are over the limit together.
+    pub fn check_sums(self) -> Result<(), &'static str> {
+        (self.bytes <= MAX_OPEN_SUMS_BYTES.into()).then_some(()).ok_or(
+            "max_report_age: the buckets of all its slices together would hold over 32 MB of sums in each lane or shard; \
+             shorten it, lengthen time_precision, or list fewer labels",
+        )
+    }
+}
+
 impl TaskSettings {
     /// The `max_report_age_secs` of a new task that names none: a week, or as many whole buckets as the limit allows. If that is
     /// none, it is one bucket, which [is refused](Self::check_new_sums).
@@ -61,7 +96,7 @@ impl TaskSettings {
         if is_long { check(open_bytes(task, max_report_age_secs, sum_bytes(task))) } else { Ok(()) }
     }
 
-    /// The limit on a launch in format 7, or after a loss. It counts the sums alone.
+    /// The limit on a launch in format 7, and on one that may bring back a task of that time. It counts the sums alone.
     pub(super) fn check_bare_sums(&self) -> Result<(), &'static str> {
         check(open_bytes(&self.task, self.max_report_age_secs, sum_bytes(&self.task)))
     }

@@ -24,7 +24,13 @@ requests! {
     Command DemandNoise => ();
 }
 
+requests! {
+    since V8;
+    Command ChangeLaunchPolicy => ();
+}
+
 handlers! {
+    change_launch_policy,
     change_policy,
     demand_noise,
 }
@@ -155,7 +161,47 @@ pub struct DemandNoise {
     pub max_epsilon: Option<Epsilon>,
 }
 
+/// The limits on the tasks that a Leader launches under an agreement, besides those of [`Policy`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaunchPolicy {
+    /// The most slices of one version of a task, with those that have ended and are not deleted.
+    pub max_slices: Option<u32>,
+    /// Whether a task need only meet release 0.7.0's limit on open sums, and its floor. It is off by default, since a task's open
+    /// buckets can then take several times the usual memory, and its groups be small. Turn it on while a Leader brings back such tasks, which a restore has forgotten
+    /// (`journal/bug-new-limits-strand-older-tasks.md`).
+    pub takes_older_tasks: bool,
+}
+
+impl LaunchPolicy {
+    /// Refuses a task that would have this many slices.
+    pub fn check_slices(&self, count: u64) -> Result<(), Declined> {
+        let Some(most) = self.max_slices else { return Ok(()) };
+        Declined::unless(
+            count <= most.into(),
+            format_args!("public_by: this Helper's policy allows a task {most} slices: list fewer labels"),
+        )
+    }
+}
+
+/// Sets the parts of [`LaunchPolicy`] that are given, and leaves the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeLaunchPolicy {
+    /// Sets [`LaunchPolicy::max_slices`]. The largest number lifts the limit.
+    pub max_slices: Option<u32>,
+    /// Sets [`LaunchPolicy::takes_older_tasks`].
+    pub takes_older_tasks: Option<bool>,
+}
+
 impl Founded {
+    fn change_launch_policy(
+        &mut self,
+        ChangeLaunchPolicy { max_slices, takes_older_tasks }: ChangeLaunchPolicy,
+    ) {
+        let policy = &mut self.change_metadata().launch_policy;
+        policy.max_slices = max_slices.or(policy.max_slices).filter(|&most| most < u32::MAX);
+        policy.takes_older_tasks = takes_older_tasks.unwrap_or(policy.takes_older_tasks);
+    }
+
     fn demand_noise(&mut self, DemandNoise { max_epsilon }: DemandNoise) {
         self.change_metadata().policy.max_epsilon = max_epsilon;
     }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use dap::{Role, TaskId};
+use dap::{Role, SliceName, TaskId};
 use imbl::{OrdMap, OrdSet};
 
 use crate::TaskKey;
 use crate::control::{
-    PartnerKey, TaskRecord,
+    PartnerKey, Slices, TaskRecord,
     table::{Indexes, Table},
 };
 
@@ -24,6 +24,20 @@ pub struct TaskIndexes {
     by_group: OrdSet<(PartnerKey, TaskKey)>,
     /// How many tasks have each pair of the Leader's and the Helper's URLs.
     urls: OrdMap<[Arc<str>; 2], usize>,
+    /// By their partner, and the name and version that they share.
+    slices: OrdMap<(PartnerKey, String), Slices>,
+}
+
+impl TaskIndexes {
+    fn count_slice(&mut self, record: &TaskRecord, change: fn(Slices, Slices) -> Slices) {
+        let (settings, name) = (&record.settings, SliceName::of(&record.settings.task.name));
+        if name.is_slice() && settings.task.check().is_ok() {
+            let key = (record.partner, name.whole());
+            let before = self.slices.remove(&key).unwrap_or_default();
+            let after = change(before, Slices::of(1, &settings.task, settings.max_report_age_secs));
+            self.slices.extend((after.count > 0).then_some((key, after)));
+        }
+    }
 }
 
 impl Indexes<TaskKey, TaskRecord> for TaskIndexes {
@@ -36,7 +50,14 @@ impl Indexes<TaskKey, TaskRecord> for TaskIndexes {
             self.by_partner.insert((record.partner, revision), key);
             self.by_group.extend(record.group.map(|group| (group, key)));
         }
-        let [old, new] = [old, new].map(|side| side.map(|(_, record)| &record.settings.task));
+        let [old, new] = [old, new].map(|side| side.map(|(_, record)| record));
+        let [was, is] = [old, new]
+            .map(|side| side.map(|it| (it.partner, it.settings.max_report_age_secs, &it.settings.task)));
+        if was != is {
+            old.into_iter().for_each(|record| self.count_slice(record, Slices::minus));
+            new.into_iter().for_each(|record| self.count_slice(record, Slices::plus));
+        }
+        let [old, new] = [old, new].map(|side| side.map(|record| &record.settings.task));
         if old == new {
             return;
         }
@@ -74,6 +95,11 @@ impl Tasks {
         let name = Arc::<str>::from(name);
         let keys = self.indexes().by_name.range((name.clone(), TaskKey(0))..=(name, TaskKey(u32::MAX)));
         keys.map(|&(_, key)| (key, &self[&key]))
+    }
+
+    /// A partner's slices that have the name and version of this one. Each counts until it is deleted, since it keeps its sums.
+    pub fn slices_like(&self, partner: PartnerKey, name: &SliceName) -> Slices {
+        self.indexes().slices.get(&(partner, name.whole())).copied().unwrap_or_default()
     }
 
     /// The tasks whose partner has no agreement, the oldest first.

@@ -137,5 +137,5 @@ impl Outflow {
 }
 
 fn check_window(bytes: i64) -> Result<(), Code> {
-    if bytes > MAX_31_BITS.into() { Err(Code::FlowControl) } else { Ok(()) }
+    if bytes > i64::from(MAX_31_BITS) { Err(Code::FlowControl) } else { Ok(()) }
 }

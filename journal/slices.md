@@ -1,0 +1,62 @@
+# Slices and versions
+
+## The problem
+
+A product wants each metric by channel and country. With the hidden `by`, a report grows with the number of groups, and 4 channels by 200
+countries passed the limit of 10,000 totals. Those labels need not be secret. A task for each combination keeps a report small, but by hand that is
+800 entries, 800 files and 800 results.
+
+## Where a slice's labels are kept
+
+| Option | For | Against |
+|---|---|---|
+| A new member of `TaskOptions` | It cannot be mistaken for anything else. | A new stored layout, and a Helper of 0.7.0 could take no slice. Names must differ anyway, since control finds a launched task by its name. |
+| **In the task's name,** as `daily::version=2,channel=beta` | The ID already covers the name, so it binds a slice's own labels and no others. Alarms, logs and the audit name the slice with no change. | An existing name could have that form. |
+
+The name won. The form is strict, with `::`, sorted keys and exact escapes, so that `net::dns` and `load:os=linux` stay whole names. It has no
+braces, brackets or quotes, which a shell would change. Version 1 is left out, so writing `version = 1` on a running task changes nothing.
+
+## The public file
+
+Listing 800 IDs would make a client trust or derive them, at a millisecond each. The file lists five-byte salts, and has 39 KB at this size. A client
+derives one ID. An outbox finds the queues of a device's earlier labels by the salt inside each folder's name, and derives only those.
+
+A file with one ID shows an edit, since the ID no longer fits. With salts alone, an edit gives IDs that no operator has, and each report would be
+refused. So the file has a checksum. It guards against accidents only: the derived ID is what binds the parameters.
+
+A first plan listed only the task file's slices. A collector could then not have fetched what a dropped label still held, so the file keeps every
+slice that the Leader has. It also says when later slices were added, or a follower would skip their first buckets.
+
+## The limits
+
+- **Open sums.** Control keeps a count and a size for each version's slices in an index, so a launch costs one lookup. Summing the siblings at each
+  launch would be 320,000 steps in the log for 800. The limit is for one version: over all versions, an old one that cannot be ended yet would bar
+  the next.
+- **The default age does not shrink.** For one task it shrinks to fit. For slices it would then change with each new label, and an age never changes.
+- **A trial keeps nothing between requests,** which hold 500 tasks. A Helper that allows 550 would have passed 500 and then 100 in the trial, and
+  refused halfway through the launch. Each launch therefore says how many slices there are to be. The log still counts for itself.
+
+## Collecting
+
+One `collect` waits for a short batch for ever, and a rare slice may never fill. So with slices it names the short ones and exits with 1, unless it has
+a `--timeout`. Each slice has a future of its own, and they take turns for 64 polls. A pool of 64 slices was turned down, since 64 stuck ones would hold up
+the rest. `--follow` keeps all positions in its one file, so its record and its recovery after a kill are unchanged.
+
+## Times
+
+4 channels by 200 countries, of which 600 slices were full. A debug build, six nodes on one machine of 32 cores with a load of about 50, one run each.
+
+| Step | Time |
+|---|--:|
+| `task apply --dry-run` | 2.9 s |
+| `task apply` | 7.0 s |
+| The same again | 1.8 s |
+| `upload` of three values: CPU with 800 slices, and with 4 | 77 ms, 53 ms |
+| `collect` of one day | 6.4 s |
+| `collect --all --once`, and `--follow`, of those results again | 2.8 s, 8.4 s |
+| `ledger` | 5.2 s |
+| `task pause` | 12 s |
+| `task end`, with a call for each slice | 101 s |
+
+A wrong guess: that 32 calls at once would make every command quick. Admin changes take turns, and each end waits for the lanes. A Leader's `task end`
+now uses the one call of `--prune`. The other changes still take a call for each slice.
