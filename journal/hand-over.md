@@ -52,7 +52,25 @@ These were weighed by reading, and only the chosen ones were built.
 - [A backup from before the hand-over](bug-older-backup-locks-a-new-leader-out.md) locks the new Leader out until the task is handed over again.
 - The metadata holds eight bytes and a key for each of a Helper's partners.
 
-**Open, and caused by refusing a batch that crosses the edge.** A follower that stopped before the edge is now refused for each of the earlier
-Leader's buckets, and not only for those that hold reports. Each refusal must last before the follower hears of it, so it passed six buckets in
-130 s, of 18. Nothing is lost. The refusal stays, since without it acknowledged uploads were rejected. The new Leader could name the edge in its
-first refusal, which was not tried. `follower-stops-at-a-move` passed before, and is now expected to fail.
+## Later fixes
+
+- **A follower crawled to the edge.** Refusing a batch that crosses the edge meant one refusal for each of the earlier Leader's buckets, and each
+  must last 20 s before the follower hears of it: it passed six of 18 buckets in 130 s. The new Leader now names the edge in its first refusal. One
+  that has had the task before does not, since results of its own may lie in between. (`follower-stops-at-a-move`)
+- **A batch that was collected early** had closed buckets past the edge, and the new Leader's uploads for them were rejected. Control puts the edge
+  off past the last released batch, both at the command and at the answer. (`early-batch-outlasts-a-hand-over`)
+- **A first Leader of other software** was passed over when a batch reached back, because format 7 took any start for a move. An ownership now says
+  whether a hand-over made it.
+- **A node of the earlier Leader that could not read its control** went on acknowledging uploads past the edge, since 30 s were taken to be enough
+  for it to hear. The Leader now asks each of its nodes before it answers, so one that is down holds a hand-over up until it is back or removed. Two
+  other ways were weighed by reading. A node could refuse uploads once its metadata is six minutes old, but uploads must outlast an outage of control.
+  Lanes could close the later buckets, but a closed bucket never opens again, and a task can come back.
+  (`a_hand_over_waits_for_a_node_of_the_earlier_leader_that_cannot_read_its_control`)
+- **A second cluster under one agreement,** as after `partner propose --bring-back`, was refused a task in use only until it had launched a new one,
+  since the Helper kept one Leader for the whole agreement. The tasks in use now stay with the Leader that is displaced. Found by reading.
+- **Two messages** named the wrong cause. (`called-off-move-misleads`)
+
+**Still open: two Leaders on a task with no counted report.** At format 7 the Helper has nowhere to keep a Leader's ID. Under an agreement it keeps one
+for all tasks, so it cannot tell a task that the first cluster was confirmed for from one that the second has just launched. Fencing at the first job
+would come too late, since both have acknowledged uploads by then. A Leader's ID in each task's record would end it, at the price of one more change
+to every task that is launched. That was not built.

@@ -213,6 +213,7 @@ fn report(
                  paused,
                  unconfirmed,
                  end_pending,
+                 moved_away,
                  partner,
                  ..
              }| {
@@ -245,6 +246,7 @@ fn report(
                         starts_at.map_or("-".into(), print::time),
                         match *ends_at {
                             None => "-".into(),
+                            Some(dap::Time(0)) if *moved_away => "another Leader has it".into(),
                             Some(dap::Time(0)) => "withdrawn by the Helper".into(),
                             Some(end) if *end_pending => {
                                 format!("{} (asked of the Leader)", print::time(end))

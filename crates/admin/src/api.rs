@@ -294,6 +294,9 @@ pub struct TaskInfo {
     /// On a Helper, whether the Leader has yet to agree to its end.
     #[serde(default)]
     pub end_pending: bool,
+    /// On a Leader, whether the Helper has given the task to another Leader, now or from some edge on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub moved_away: bool,
     /// On a Helper, the task's last move to another Leader.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hand_over: Option<HandOverInfo>,

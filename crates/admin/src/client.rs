@@ -88,6 +88,16 @@ impl std::fmt::Display for NotAdmitted {
     }
 }
 
+/// The cluster's words for a call that it has refused, when no earlier attempt can have changed anything.
+#[derive(Debug)]
+pub struct Declined(String);
+
+impl std::fmt::Display for Declined {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 /// The error of a call that others have got ahead of for all of its patience.
 #[derive(Debug)]
 pub struct Overtaken;
@@ -178,7 +188,7 @@ impl Admin {
 
     async fn call_past<C: Call>(&self, call: &C, is_stale: fn(&C::Reply) -> bool) -> Result<C::Reply> {
         let started = Instant::now();
-        let mut later = None;
+        let (mut later, mut is_repeated) = (None, false);
         let mut turn = Turn { revision: AdminRevision::default(), told_at: started };
         loop {
             let mut unreachable = Vec::new();
@@ -190,11 +200,15 @@ impl Admin {
                         self.first.store(at, Relaxed);
                         return Ok(reply);
                     }
+                    Err(AttemptError::Refused(error)) if is_repeated && error.is::<Declined>() => {
+                        return Err(anyhow!(error.to_string()));
+                    }
                     Err(AttemptError::Refused(error)) => return Err(error),
                     Err(AttemptError::Outdated(_)) => return Err(anyhow!(Overtaken)),
                     Err(AttemptError::Later(cause)) => later = Some(cause),
                     Err(AttemptError::Unreachable(cause)) => unreachable.push(format!("{url}: {cause}")),
                 }
+                is_repeated = true;
             }
             // A node that was only just started gets a moment, but a cluster that is down is reported quickly.
             let limit = if later.is_some() { self.patience } else { self.patience / 6 };
@@ -279,7 +293,7 @@ impl Admin {
             Ok(Failure { error, .. }) if status == StatusCode::UNAUTHORIZED => {
                 Err(AttemptError::Refused(anyhow!(NotAdmitted(error))))
             }
-            Ok(Failure { error, .. }) => Err(AttemptError::Refused(anyhow!(error))),
+            Ok(Failure { error, .. }) => Err(AttemptError::Refused(anyhow!(Declined(error)))),
             Err(_) => {
                 Err(AttemptError::Unreachable(format!("it answers {status}, and is not an admin endpoint")))
             }

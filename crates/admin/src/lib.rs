@@ -24,4 +24,4 @@ pub mod status;
 mod terms;
 mod url;
 
-pub use self::client::{Admin, NotAdmitted, Overtaken, Profile};
+pub use self::client::{Admin, Declined, NotAdmitted, Overtaken, Profile};

@@ -121,6 +121,11 @@ impl Closed {
         self.collected.overlaps(&interval.range())
     }
 
+    /// The first bucket after the last that has a result.
+    pub(crate) fn end_of_collected(&self) -> Option<Bucket> {
+        self.collected.intervals().last().map(|it| it.end)
+    }
+
     /// Whether any bucket of `interval` is collected or expired.
     pub(crate) fn any_final(&self, interval: Interval) -> bool {
         interval.start < self.expired_before || self.any_collected(interval)

@@ -114,7 +114,7 @@ pub(crate) enum Tag {
     HearOfEnd = 115,
     ClaimTask = 116,
     NoteEarliestStart = 117,
-    NoteHeldEdge = 118,
+    NoteTenure = 118,
     HearOfDeparture = 119,
     RepairTask = 120,
     // 121 to 129, 147 and 148: the policy, and batches that the Leader selects.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use admin::{
-    Admin, Profile, api,
+    Admin, Declined, Profile, api,
     files::{self, Access, LockedDir, duration},
     setup::{CollectorKey, credential_with_token, new_token, task_name},
 };
@@ -125,9 +125,16 @@ pub(crate) async fn write_peer_token(
     activate: impl AsyncFnOnce(TokenHash) -> Result<()>,
 ) -> Result<()> {
     let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
-    let activate =
-        async |staged: &Path| activate(token_hash(files::read_text(staged)?.trim().as_bytes())).await;
-    Staging::lock(out, Some(task)).await?.replace(contents, activate).await
+    let activate = async |staged: &Path| {
+        let outcome = activate(token_hash(files::read_text(staged)?.trim().as_bytes())).await;
+        if outcome.as_ref().is_err_and(|error| error.is::<Declined>()) {
+            _ = std::fs::remove_file(staged);
+        }
+        outcome
+    };
+    let outcome = Staging::lock(out, Some(task)).await?.replace(contents, activate).await;
+    // It takes one call, so a refusal leaves no doubt whether the token is in force.
+    outcome.map_err(|error| error.downcast::<Declined>().map_or_else(|error| error, anyhow::Error::msg))
 }
 
 fn check_key(task: &api::TaskInfo, key: &CollectorKey, file: &Path) -> Result<()> {

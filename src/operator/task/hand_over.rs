@@ -54,9 +54,9 @@ pub(super) async fn run(operator: &Operator, Args { task, out, at, drop_reports 
         info.context("the cluster does not show the hand-over: run this command again")?;
         ensure!(
             Instant::now() < deadline,
-            "a Leader that would lose buckets has not answered, and keeps them until it has. The token in {} works from \
-             then on, and `task list --json` shows the edge. If that Leader is gone, or has withdrawn the task, run this \
-             again with --drop-reports",
+            "a Leader that would lose buckets has not answered, and keeps them until it has. It answers once all of its \
+             nodes have heard. The token in {} works from then on, and `task list --json` shows the edge. If that Leader \
+             is gone, or has withdrawn the task, run this again with --drop-reports",
             out.display()
         );
         sleep(LOOK_EVERY).await;

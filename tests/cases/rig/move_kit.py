@@ -75,6 +75,12 @@ def move(helper, to, *options, file="token"):
     return edge
 
 
+def hand_over_again(helper, to, *options):
+    """What docs/guides/importing.md asks for once a restored Helper has forgotten a hand-over."""
+    await_time()
+    return move(helper, to, *options, file="token-again")
+
+
 def cut_off(leader):
     """Gives a Leader a wrong token, so that it hears nothing from its Helper. The one that it had is put in `first-token`."""
     agreed = tomllib.loads((WORK / "import.toml").read_text())["task"][0]["agreed"]
@@ -143,12 +149,13 @@ def offer(leader, helper, at, values, name):
     splitsum("upload", *access, "--input", "-", "--at", at, "--timeout", "3s", input=lines, must=False)
 
 
-def despite_straggler(leader, other, helper, names):
+def despite_straggler(leader, other, helper, names, before_collecting=lambda: None):
     """Sends 200 reports to the Leader that has the task, and one of the same bucket to another. `names` are their clients' tasks.
     Returns the verdict: the one must be refused, and the 200 released."""
     send(leader, helper, at := now(), [2] * 200, names[0])
     is_taken = send(other, helper, at, [3], names[1], must=False).returncode == 0
     within(10, lambda: column(other, "pending") == 0)
+    before_collecting()
     result = total(leader, at, names[0])
     return result.get("count") == 200 and not is_taken, f"the straggler {is_taken=}, and the batch of 200 gave {result}"
 

@@ -1,23 +1,23 @@
 //! Finds out which of a task's buckets a Leader [owns](state::control::Ownership), as it makes a status exchange.
 
-use dap::Time;
+use std::{collections::BTreeSet, ops::Range};
+
+use dap::{Bucket, Time};
 use futures::future::try_join_all;
 use state::{
     Capability, GroupId, TaskKey,
     aggregates::ReadLedger,
-    control::{
-        ClaimTask, HandOverWait, HearOfDeparture, HearOfEnd, Ownership, Phase, TaskSettings, TokenHash,
-    },
+    control::{ClaimTask, HandOverWait, HearOfDeparture, HearOfEnd, Ownership, Phase, TaskSettings},
 };
 
-use super::status::{is_same_task, record_of};
+use super::status::{Visit, is_same_task, record_of};
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::TransientError,
     wire::status::{Remark, StatusAsk},
 };
 
-/// How long an earlier Leader's nodes have to hear of its end from their control, and the Helper's of the hand-over from theirs.
+/// How long the Helper's nodes have to hear of a hand-over from their control, and an earlier Leader's of its end if it runs 0.7.0.
 const SPREAD_SECS: u64 = 30;
 /// How long that Leader has to answer a hand-over, before its edge is put off.
 const ANSWER_SECS: u64 = 30;
@@ -33,32 +33,32 @@ impl Core {
         let cache = self.refresh().await?;
         let dap = &record_of(&cache, task)?.settings.task;
         // Selected batches share no sums.
-        let counted = last_counted(self, &cache, task).await?.filter(|_| !dap.is_leader_selected());
+        let counted = counted(self, &cache, task).await?.pop_last().filter(|_| !dap.is_leader_selected());
         let ahead = self.time_bounds()?.latest.plus(TaskSettings::MAX_LEAD_SECS + SPREAD_SECS + ANSWER_SECS);
         Ok(counted.map_or(ahead, |bucket| ahead.max(dap.start_of(bucket.next()))))
     }
 }
 
-/// The task's last bucket that has a counted report.
-async fn last_counted(
+/// The task's buckets that have a counted report.
+async fn counted(
     core: &Core,
     cache: &MetadataCache,
     task: TaskKey,
-) -> Result<Option<dap::Bucket>, TransientError> {
+) -> Result<BTreeSet<Bucket>, TransientError> {
     let query = ReadLedger { task };
     let ledgers = try_join_all(cache.shards()?.iter().map(|&shard| core.read(shard, &query))).await?;
-    Ok(ledgers.iter().flatten().filter(|(_, counts)| counts.aggregated > 0).map(|&(bucket, _)| bucket).max())
+    Ok(ledgers
+        .iter()
+        .flatten()
+        .filter(|(_, counts)| counts.aggregated > 0)
+        .map(|&(bucket, _)| bucket)
+        .collect())
 }
 
 /// Why a Leader that awaits confirmation does not get it, if it owns no bucket. It then acknowledges no upload.
-pub(super) async fn refusal(
-    core: &Core,
-    cache: &MetadataCache,
-    task: TaskKey,
-    token: Option<TokenHash>,
-    ask: &StatusAsk,
-) -> Result<Option<&'static str>, TransientError> {
-    let (metadata, record) = (&cache.metadata, record_of(cache, task)?);
+pub(super) async fn refusal(visit: Visit<'_>) -> Result<Option<&'static str>, TransientError> {
+    let Visit { core, cache, task, record, token, ask } = visit;
+    let metadata = &cache.metadata;
     let (owners, has_moved) = (metadata.owners(task), metadata.has_moved(task));
     if !ask.is_new || !has_moved && metadata.partners_leader(task) == Some(ask.leader) {
         return Ok(None);
@@ -74,7 +74,7 @@ pub(super) async fn refusal(
         Some(0) if owners.list()[0].leader.is_none() && is_in_use => {
             let is_restored = ask.freezes || ask.blank.is_some();
             metadata.partners[&record.partner].is_splitsum()
-                && (is_restored || last_counted(core, cache, task).await?.is_none())
+                && (is_restored || counted(core, cache, task).await?.is_empty())
         }
         Some(place) => !owners.spans(place).is_empty(),
     };
@@ -85,54 +85,70 @@ pub(super) async fn refusal(
     }))
 }
 
+/// The buckets that a Leader gets back as it claims the ownership at `place`: those that it had by a hand-over which this Helper has
+/// forgotten, up to the first in which another Leader's report has counted since. That one may be taking uploads still.
+async fn regained(visit: Visit<'_>, place: usize) -> Result<Option<Range<Time>>, TransientError> {
+    let Visit { core, cache, task, record, ask, .. } = visit;
+    let (owners, dap) = (cache.metadata.owners(task), &record.settings.task);
+    let kept = Remark::read_tenure(&ask.parameters);
+    let Some(span) = kept.and_then(|kept| owners.forgotten(ask.leader, place, kept)) else { return Ok(None) };
+    let counted = counted(core, cache, task).await?;
+    if dap.is_leader_selected() {
+        // Its batches have no times. Any that the restore has not closed is another Leader's work since.
+        let lost_before = record.handshake.restores.lost.map(|lost| lost.end);
+        return Ok(Some(span).filter(|_| counted.last().is_none_or(|&last| Some(last) < lost_before)));
+    }
+    let own = owners.sender(Some(ask.leader), visit.token).map(|it| owners.spans(it)).unwrap_or_default();
+    let (first, end) = (dap.bucket_of(span.start), dap.bucket_of(span.end));
+    let is_others = |bucket: &Bucket| !own.iter().any(|it| it.contains(&dap.start_of(*bucket)));
+    let end = counted.range(first..end).copied().find(is_others).unwrap_or(end);
+    Ok((first < end).then(|| dap.start_of(first)..dap.start_of(end)))
+}
+
 /// Records a Leader's claim, and its answer to a hand-over. Returns whether that has changed anything.
-pub(super) async fn note(
-    core: &Core,
-    cache: &MetadataCache,
-    task: TaskKey,
-    token: Option<TokenHash>,
-    ask: &StatusAsk,
-) -> Result<bool, TransientError> {
-    let (metadata, record, leader) = (&cache.metadata, record_of(cache, task)?, ask.leader);
+pub(super) async fn note(visit: Visit<'_>) -> Result<bool, TransientError> {
+    let Visit { core, cache, task, record, token, ask } = visit;
+    let (metadata, leader) = (&cache.metadata, ask.leader);
     if !core.can(Capability::Format8) || metadata.is_restore_undated() {
         return Ok(false);
     }
     let (owners, end) = (metadata.owners(task), known_end(ask));
     let read = |remark: Remark| remark.read(&ask.parameters);
     let stays = end.is_none() || end == read(Remark::STAYS_UNTIL) && read(Remark::ENDED_AT).is_none();
-    let claims = match owners.claimable(leader, token) {
-        None => false,
-        Some(0) if metadata.has_moved(task) => true,
+    let claim = owners.claimable(leader, token).filter(|&place| match place {
+        0 if metadata.has_moved(task) => true,
         // A Leader that does not stay may have left the task, unknown to this Helper's backup.
-        Some(0) => match metadata.partners_leader(task) {
+        0 => match metadata.partners_leader(task) {
             None => ask.is_new || stays,
             Some(other) => ask.is_new && other != leader,
         },
         // After a restore, both Leaders may be given one rotated token. That serves only a new Leader, or one that had this
         // very hand-over before the restore. One of 0.7.0 shows that by its start.
-        Some(place) => {
+        _ => {
             let Ownership { from, ref tokens, .. } = owners.list()[place];
-            let has_held = [read(Remark::HOLDS), ask.leads_from].contains(&Some(from));
+            let has_held = [Remark::read_tenure(&ask.parameters).map(|it| it.edge), ask.leads_from].contains(&Some(from));
             let is_handed = token.is_some_and(|it| tokens.contains(&it));
             let is_due = metadata.restored_at().is_none() || ask.is_new || has_held;
             stays && is_due || is_handed && read(Remark::ENDED_AT).is_none()
         }
-    } && is_same_task(&record.settings, ask);
-    let answer = end.filter(|_| owners.awaits(leader) && !core.clock.is_stepping());
+    } && is_same_task(&record.settings, ask));
+    let answer =
+        end.filter(|_| owners.awaits(leader) && read(Remark::SPREADS).is_none() && !core.clock.is_stepping());
     let answer = answer.filter(|&end| owners.list().last().is_some_and(|it| end <= it.from));
-    if !claims && answer.is_none() {
+    if claim.is_none() && answer.is_none() {
         return Ok(false);
     }
     let _turn = core.partners_in_control.take(record.owner()).await;
-    if claims {
-        core.propose_idempotent(GroupId::CONTROL, &ClaimTask { task, leader, token }).await?;
+    if let Some(place) = claim {
+        let regained = regained(visit, place).await?;
+        core.propose_idempotent(GroupId::CONTROL, &ClaimTask { task, leader, token, regained }).await?;
     }
     let dap = &record.settings.task;
     // Selected batches are not counted by their reports' times.
     let left_at =
         read(Remark::LEFT_AT).filter(|&at| owners.may_reach_back(leader, at) && !dap.is_leader_selected());
     if let Some(at) = left_at.filter(|&at| answer == Some(at) && at == dap.start_of(dap.bucket_of(at)))
-        && last_counted(core, cache, task).await? < Some(dap.bucket_of(at))
+        && counted(core, cache, task).await?.pop_last() < Some(dap.bucket_of(at))
     {
         core.propose_idempotent(GroupId::CONTROL, &HearOfDeparture { task, leader, at }).await?;
     } else if let Some(end) = answer {

@@ -2,7 +2,7 @@
 
 use dap::{Problem, Time};
 use state::{
-    GroupId, TaskKey,
+    Capability, GroupId, TaskKey,
     control::{
         AgreeToEnd, ClusterMetadata, DeclareSoftware, EndTask, FixTask, Generation, Handshake,
         HearGeneration, HearOfPast, HearOutgoingRestore, Software, TaskRecord, TaskSettings, Testimony,
@@ -21,6 +21,30 @@ use crate::{
         test_job::{self, Description, Harm},
     },
 };
+
+/// What one Leader has said of one task, with the metadata by which it is judged.
+#[derive(Clone, Copy)]
+pub(super) struct Visit<'a> {
+    pub core: &'a Core,
+    pub cache: &'a MetadataCache,
+    pub task: TaskKey,
+    pub record: &'a TaskRecord,
+    /// The token that the Leader has shown, unless that was an agreement's.
+    pub token: Option<TokenHash>,
+    pub ask: &'a StatusAsk,
+}
+
+impl<'a> Visit<'a> {
+    pub(super) fn of(
+        core: &'a Core,
+        cache: &'a MetadataCache,
+        task: TaskKey,
+        token: Option<TokenHash>,
+        ask: &'a StatusAsk,
+    ) -> Result<Self, TransientError> {
+        Ok(Self { core, cache, task, record: record_of(cache, task)?, token, ask })
+    }
+}
 
 /// What the Helper makes of the Leader's word.
 #[derive(Debug, PartialEq)]
@@ -63,18 +87,20 @@ pub(super) async fn answer(
     ask: StatusAsk,
 ) -> Result<(Description, Status, Option<Testimony>), RequestError> {
     let mut cache = core.refresh().await?;
-    let check = async |cache: &MetadataCache| match ownership::refusal(core, cache, task, token, &ask).await?
-    {
-        Some(cause) => Err(RequestError::from(Problem::plain(409, cause))),
-        None => Ok(()),
-    };
+    let check =
+        async |cache: &MetadataCache| match ownership::refusal(Visit::of(core, cache, task, token, &ask)?)
+            .await?
+        {
+            Some(cause) => Err(RequestError::from(Problem::plain(409, cause))),
+            None => Ok(()),
+        };
     check(&cache).await?;
-    if ownership::note(core, &cache, task, token, &ask).await? {
+    if ownership::note(Visit::of(core, &cache, task, token, &ask)?).await? {
         cache = core.refresh().await?;
         // Another Leader may have claimed the task first.
         check(&cache).await?;
     }
-    if heed(core, &cache, task, token, &ask).await? {
+    if heed(Visit::of(core, &cache, task, token, &ask)?).await? {
         cache = core.refresh().await?;
     }
     let record = record_of(&cache, task)?;
@@ -106,8 +132,9 @@ pub(super) fn describe(
     let mut description = Description::of(metadata, task, term);
     Remark::RESUMES_AT.add(&mut description.parameters, term.start);
     Remark::MOVED_AT.add(&mut description.parameters, term.end);
-    let held = owners.list().iter().skip(1).rfind(|it| it.leader == Some(ask.leader));
-    Remark::HOLDS.add(&mut description.parameters, held.map(|it| it.from));
+    let tenure = owners.tenure(sender, Remark::read_tenure(&ask.parameters));
+    Remark::add_tenure(&mut description.parameters, tenure.filter(|_| core.can(Capability::Format8)));
+    Remark::AWAITS.add(&mut description.parameters, term.end.filter(|_| owners.awaits(ask.leader)));
     Remark::FORGOT_AT.add(&mut description.parameters, metadata.forgot_releases_at(task));
     let lead_secs = core.now().zip(ask.time).map(|(own, leaders)| own.minus(leaders.0).0);
     let status = Status {
@@ -133,17 +160,12 @@ const JUST_REPAIRED: TransientError = TransientError::Busy("the task has just be
 
 /// Tells control the [`Consequences`], and returns whether they change the answer.
 pub(super) async fn heed(
-    core: &Core,
-    cache: &MetadataCache,
-    task: TaskKey,
-    token: Option<TokenHash>,
-    ask: &StatusAsk,
+    Visit { core, cache, task, record, token, ask }: Visit<'_>,
 ) -> Result<bool, TransientError> {
     // Which buckets are lost follows from the task as the backup has it.
     if cache.metadata.is_restore_undated() {
         return Err(TransientError::Starting);
     }
-    let record = record_of(cache, task)?;
     let is_same_task = is_same_task(&record.settings, ask);
     let owners = cache.metadata.owners(task);
     if owners.sender(Some(ask.leader), token).is_none_or(|it| owners.spans(it).is_empty()) {

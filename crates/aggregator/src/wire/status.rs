@@ -8,7 +8,7 @@
 
 use dap::{Bucket, Interval, Time};
 use serde::{Deserialize, Serialize};
-use state::control::{Blank, Generation, Identity, LeaderId, Testimony};
+use state::control::{Blank, Generation, Identity, LeaderId, Tenure, Testimony};
 
 #[cfg(doc)]
 use crate::wire::test_job::Description;
@@ -76,8 +76,13 @@ impl Remark {
     pub(crate) const RESUMES_AT: Self = Self("resumes_at");
     /// From a Helper: when another Leader has taken the task over from this one.
     pub(crate) const MOVED_AT: Self = Self("moved_at");
-    /// From a Helper: the edge of the last hand-over that this Leader has claimed. From a Leader: the last that it was told of.
-    pub(crate) const HOLDS: Self = Self("holds");
+    /// A [`Tenure`]: its three times, and its edge again if it is forgotten. A Helper gives this Leader's, and a Leader the last that it
+    /// was told of.
+    const TENURE: [Self; 4] = [Self("holds"), Self("holds_from"), Self("holds_until"), Self("lacks")];
+    /// From a Helper: the edge of the hand-over that awaits this Leader's answer.
+    pub(crate) const AWAITS: Self = Self("awaits");
+    /// From a Leader: the edge of a move that some node of its own may not have heard of. Its end is then no answer to a hand-over.
+    pub(crate) const SPREADS: Self = Self("spreads");
     /// From a Leader whose end at the Helper is the task's own, and not a move's: that end.
     pub(crate) const STAYS_UNTIL: Self = Self("stays_until");
     /// From a Leader: the edge at which it has left the task, by a move that the Helper has not named since its restore.
@@ -94,6 +99,18 @@ impl Remark {
         let mut pairs =
             str::from_utf8(description).ok()?.split(',').filter_map(|it| it.trim().split_once('='));
         pairs.find(|&(name, _)| name == self.0)?.1.parse().ok().map(Time)
+    }
+
+    pub(crate) fn add_tenure(description: &mut Vec<u8>, tenure: Option<Tenure>) {
+        let times = tenure
+            .into_iter()
+            .flat_map(|it| [Some(it.edge), Some(it.start), it.end, it.is_forgotten.then_some(it.edge)]);
+        Self::TENURE.into_iter().zip(times).for_each(|(remark, time)| remark.add(description, time));
+    }
+
+    pub(crate) fn read_tenure(description: &[u8]) -> Option<Tenure> {
+        let [edge, start, end, lacks] = Self::TENURE.map(|it| it.read(description));
+        Some(Tenure { edge: edge?, start: start?, end, is_forgotten: lacks.is_some() })
     }
 }
 

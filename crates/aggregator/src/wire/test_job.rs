@@ -192,7 +192,7 @@ fn span(metadata: &ClusterMetadata, key: TaskKey, term: Term) -> [Option<Time>; 
 /// The span for the task's latest Leader, without the buckets that are lost. Each Leader must hear of any change to it.
 fn digested_span(metadata: &ClusterMetadata, key: TaskKey) -> [Option<Time>; 2] {
     let task = &metadata.tasks[&key];
-    let edge = metadata.has_moved(key).then(|| metadata.owners(key).list().last().map(|it| it.from));
+    let edge = metadata.has_moved(key).then(|| metadata.owners(key).list().last().map(|it| it.start()));
     let [start, end] = span(metadata, key, Term { first_start: edge.flatten(), ..Term::default() });
     [start.max(task.handshake.restores.lost.map(|lost| task.settings.task.start_of(lost.end))), end]
 }

@@ -395,6 +395,20 @@ fn a_leader_that_hears_late_of_a_hand_over_keeps_every_bucket_that_it_has_acknow
 }
 
 #[test]
+fn a_hand_over_waits_for_a_node_of_the_earlier_leader_that_cannot_read_its_control() {
+    each_draft(async |sim, task| {
+        assert_that_it_counts(sim, task).await;
+        let reads = sim.leader.hold_from::<state::control::ReadChanges>(Leg::Request, NodeId(3));
+        let asked = hand_over(sim, task, b"second", false).await;
+        sleep(secs(asked.0 - sim.leader.time().0)).await;
+        sim.upload(NodeId(3), &sim.reports(task, asked, 4)).await;
+        drop(reads);
+        until("the edge is put off", async || edge_of(sim, task) > asked).await;
+        assert_eq!(sim.collect(task, Interval::of(task.dap.bucket_of(asked))).await.unwrap().count, 4);
+    });
+}
+
+#[test]
 fn a_helper_that_has_a_dap_21_task_under_18_at_a_bare_url_does_not_confirm_it() {
     scenario(Setup::new([]), async |sim| {
         let task = &new_task(sim, Draft::V21);

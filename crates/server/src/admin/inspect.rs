@@ -115,6 +115,7 @@ impl Session<'_> {
                 !record.handshake.is_end_agreed
                     && record.ends_at.is_none_or(|own| asked < own && Some(own) > self.node.now())
             }),
+            moved_away: metadata.departure(key).is_some(),
             hand_over: metadata.has_moved(key).then(|| {
                 let owners = metadata.owners(key);
                 let last = owners.list().len() - 1;

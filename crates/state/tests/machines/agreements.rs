@@ -76,6 +76,22 @@ fn change(control: &mut Control, change: PartnerChange) -> Result<(), String> {
 }
 
 #[test]
+fn a_second_leader_under_an_agreement_gets_no_task_that_is_in_use_by_launching_another() {
+    let control = &mut helper();
+    let leaders = [1, 2].map(|number| {
+        launch(control, 0, number, |_| {}).unwrap();
+        let task = metadata(control).tasks.key_of(&TaskId([number; 32])).unwrap();
+        let leader = LeaderId([number; 8]);
+        control.run(&ClaimTask { task, leader, token: None, regained: None });
+        assert!(control.run(&FixTask { task, repairs: 0 }));
+        (task, leader)
+    });
+    for (task, leader) in leaders {
+        assert_eq!(metadata(control).partners_leader(task), Some(leader));
+    }
+}
+
+#[test]
 fn each_limit_of_the_partner_and_of_the_cluster_refuses_a_launch() {
     let control = &mut helper();
     let mut refuses = |part, change: fn(&mut Launch)| assert_refused(launch(control, 0, 1, change), part);

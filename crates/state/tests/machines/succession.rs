@@ -81,7 +81,7 @@ fn claimed() -> (Control, TokenHash) {
 }
 
 fn claim(control: &mut Control, leader: LeaderId, token: TokenHash) {
-    control.run(&ClaimTask { task: TASK, leader, token: Some(token) });
+    control.run(&ClaimTask { task: TASK, leader, token: Some(token), regained: None });
 }
 
 fn hand_over(
@@ -191,6 +191,65 @@ fn a_token_works_only_once_a_backup_holds_its_hand_over() {
     let after = snapshot(&control);
     control.run_at(4, &NoteBackup::Written(after)).unwrap();
     assert_eq!(spans(&control, None, Some(token)), Some(vec![(hour(3), NEVER)]));
+}
+
+/// What a Leader keeps of a hand-over at hour `start`.
+fn tenure(start: u64, end: Option<Time>) -> Tenure {
+    Tenure { edge: hour(start), start: hour(start), end, is_forgotten: false }
+}
+
+#[test]
+fn a_leader_gets_back_only_the_buckets_that_it_had_by_a_forgotten_hand_over() {
+    let (mut control, first) = claimed();
+    let token = hand_over(&mut control, 2, 9, true).unwrap();
+    let forgotten = |control: &Control, kept| metadata(control).owners(TASK).forgotten(SECOND, 1, kept);
+    assert_eq!(forgotten(&control, tenure(3, None)), Some(hour(3)..hour(9)));
+    // One move was called off, and the other is the very one that it claims.
+    assert_eq!([tenure(3, Some(Time(0))), tenure(9, None)].map(|it| forgotten(&control, it)), [None, None]);
+    let regained = forgotten(&control, tenure(3, Some(hour(5))));
+    control.run(&ClaimTask { task: TASK, leader: SECOND, token: Some(token), regained });
+    assert_eq!(spans(&control, None, Some(first)), Some(vec![(Time(0), hour(3)), (hour(5), hour(9))]));
+    assert_eq!(spans(&control, None, Some(token)), Some(vec![(hour(3), hour(5)), (hour(9), NEVER)]));
+    let told = metadata(&control).owners(TASK).tenure(Some(1), Some(tenure(3, Some(hour(5)))));
+    assert_eq!(told, Some(Tenure { start: hour(3), ..tenure(9, None) }));
+}
+
+#[test]
+fn a_leader_gets_back_no_bucket_that_a_remembered_hand_over_gave_to_another() {
+    let (mut control, _) = claimed();
+    let token = hand_over(&mut control, 2, 5, true).unwrap();
+    claim(&mut control, THIRD, token);
+    hand_over(&mut control, 3, 9, true).unwrap();
+    let metadata = metadata(&control);
+    assert_eq!(metadata.owners(TASK).forgotten(SECOND, 2, tenure(3, None)), Some(hour(3)..hour(5)));
+    assert_eq!(metadata.owners(TASK).forgotten(THIRD, 2, tenure(5, None)), None);
+}
+
+#[test]
+fn a_leader_keeps_a_forgotten_tenure_until_it_has_claimed_a_later_one() {
+    let (mut control, _) = claimed();
+    let kept = tenure(5, None);
+    let told = |control: &Control, token| {
+        let metadata = metadata(control);
+        let owners = metadata.owners(TASK);
+        owners.tenure(owners.sender(Some(FIRST), Some(token)), Some(kept)).unwrap()
+    };
+    let token = hand_over(&mut control, 2, 3, true).unwrap();
+    claim(&mut control, SECOND, token);
+    let token = hand_over(&mut control, 3, 7, true).unwrap();
+    hand_over(&mut control, 4, 9, true).unwrap();
+    assert_eq!(told(&control, token), Tenure { is_forgotten: true, ..kept });
+    claim(&mut control, FIRST, token);
+    assert_eq!(told(&control, token), tenure(7, Some(hour(9))));
+}
+
+#[test]
+fn a_batch_may_reach_back_over_an_unknown_first_leaders_buckets_only_after_a_move_of_format_7() {
+    let mut handed = control(Role::Helper, 1);
+    raise(&mut handed, Format::LATEST);
+    hand_over(&mut handed, 2, 1, true).unwrap();
+    let is_shared = |control| metadata(control).owners(TASK).is_shared(hour(0)..hour(2), hour(1));
+    assert_eq!([&handed, &moved()].map(is_shared), [true, false]);
 }
 
 #[test]

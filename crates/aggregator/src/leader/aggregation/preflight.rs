@@ -102,12 +102,16 @@ impl<'a> Preflight<'a> {
         } else {
             core.metadata_and_time()?.0
         };
-        // A restored Helper would count another Leader's buckets, until that one has told it of the move again.
+        // A Helper that has forgotten a move would count another Leader's buckets, or reject this one's.
         let restored_at = self.task.handshake.restores.partners.map(|it| it.since);
-        if cache.metadata.departure(self.task.key).is_some_and(|left| {
-            left.helper_restored_at < restored_at && left.at <= self.task.dap().start_of(latest)
-        }) {
-            return Err(TransientError::Busy("the restored Helper has yet to hear of the task's move").into());
+        let left = cache.metadata.departure(self.task.key).filter(|it| it.helper_restored_at < restored_at);
+        let forgotten = cache.metadata.tenure(self.task.key).filter(|it| it.is_forgotten);
+        let mut edges = left.map(|it| it.at).into_iter().chain(forgotten.map(|it| it.start));
+        if edges.any(|edge| edge <= self.task.dap().start_of(latest)) {
+            return Err(TransientError::Busy(
+                "the Helper has forgotten the task's move: its operator must run `splitsum task hand-over` again",
+            )
+            .into());
         }
         match awaited_start(&cache, self.task.key, latest) {
             Some(_) => Err(Failure::BeforeStart { latest }),

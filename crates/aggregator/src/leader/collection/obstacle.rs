@@ -56,10 +56,10 @@ async fn find(
             let end =
                 latest.task_by_key(task.key).and_then(|task| task.closed.end_of_expired(interval.start));
             let before_start =
-                task.precedes_start(interval.start).then(|| first_bucket_expired(task, interval));
+                task.precedes_start(interval.start).then(|| first_bucket_expired(core, task, interval));
             end.map(|end| Obstacle::Expired { until: time(end) }).or(before_start)
         }
-        BatchError::ExpiredAtHelper => Some(first_bucket_expired(task, interval)),
+        BatchError::ExpiredAtHelper => Some(first_bucket_expired(core, task, interval)),
         BatchError::Forgotten => {
             Some(Obstacle::Lost { first: first_lost(core, task, interval).await?.map(time) })
         }
@@ -88,9 +88,13 @@ async fn first_lost(
     Ok(lost.iter().find(|it| it.overlaps(&interval)).map(|it| it.start.max(interval.start)))
 }
 
-/// The obstacle of an interval whose first bucket can be in no batch.
-pub(super) fn first_bucket_expired(task: &KnownTask, interval: Interval) -> Obstacle {
-    Obstacle::Expired { until: task.dap().start_of(interval.start.next()) }
+/// The obstacle of an interval whose first bucket can be in no batch. Nor can any other before the edge from which the task was first
+/// handed to this Leader, so a follower goes straight there.
+pub(super) fn first_bucket_expired(core: &Core, task: &KnownTask, interval: Interval) -> Obstacle {
+    let edge = core.cache().and_then(|cache| cache.metadata.earliest_start(task.key));
+    // A Leader that has had the task before has an earlier start at the Helper.
+    let edge = edge.filter(|_| edge == task.standing.helper_starts_at && !task.dap().is_leader_selected());
+    Obstacle::Expired { until: task.dap().start_of(interval.start.next()).max(edge.unwrap_or_default()) }
 }
 
 /// The obstacle of an interval that is below the minimum for good.

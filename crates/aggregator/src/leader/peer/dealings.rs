@@ -61,7 +61,7 @@ impl Dealings {
         };
         let gap = match self.trouble {
             Some((since, _)) => usual.min((now - since) / BACK_OFF_DIVISOR),
-            None if self.owes_answer() => Duration::ZERO,
+            None if self.owes_answer() || self.finding().is_some_and(|it| it.awaits_answer) => Duration::ZERO,
             None => usual,
         };
         let is_due = !self.is_asking && self.asked_at.is_none_or(|at| now - at >= gap);

@@ -5,8 +5,8 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         ClusterMetadata, Departure, Handshake, HearGeneration, HearOfLoss, HearOfPast, LeaderId,
-        NoteDeparture, NoteDifference, NoteEarliestStart, NoteHeldEdge, NoteHelperEnd, NoteHelperVouches,
-        NoteNamed, NoteTest, Phase, ResumeTask, Standing, StartTask, TaskRecord, TaskSettings, TokenHash,
+        NoteDeparture, NoteDifference, NoteEarliestStart, NoteHelperEnd, NoteHelperVouches, NoteNamed,
+        NoteTenure, NoteTest, Phase, ResumeTask, Standing, StartTask, TaskRecord, TaskSettings, TokenHash,
     },
     format,
 };
@@ -66,14 +66,16 @@ impl Prober<'_> {
         if core.cache().is_some_and(|cache| !knows_generation(&cache.metadata)) {
             return Err(PeerError::unavailable("this cluster has only just been restored"));
         }
+        let mut remarks = Vec::new();
+        if let Some(cache) = core.cache() {
+            tell_of_moves(core, &cache.metadata, self.task, &mut remarks).await;
+        }
         // A node that cannot reach control still learns what the Helper says of the task.
         let hearing = Hearing::begin(core, self.task.partner_key).await.ok();
         let testimony = hearing.as_ref().and_then(Hearing::testimony);
         let mut ask =
             StatusAsk { testimony, ..status_ask(core, self.task.leader_id, self.task.into(), news) };
-        if let Some(cache) = core.cache() {
-            tell_of_moves(&cache.metadata, self.task, &mut ask.parameters);
-        }
+        ask.parameters.extend(remarks);
         let body = Inquiry::Task.encode_with_rider(settings, core.env.platform.random(), &ask);
         let answer = match self.client.send_inquiry(self.task, base, body.into(), self.timeout).await {
             // This has no MAC, but it only makes the task wait.
@@ -105,8 +107,9 @@ impl Prober<'_> {
 
     /// When the task has moved to another Leader, by this `finding` and by what the Helper has said before.
     pub fn left_at(self, finding: &Finding) -> Option<Time> {
-        let known = self.client.core.cache()?.metadata.departure(self.task.key);
-        Some(departure_after(known, finding, crate::token_hash(link_of(self.task).token.expose()))?.at)
+        let (cache, token) =
+            (self.client.core.cache()?, crate::token_hash(link_of(self.task).token.expose()));
+        Some(departure_after(&cache.metadata, self.task.key, finding, token)?.at)
     }
 
     /// Tells control what the Helper has shown, unless it knows.
@@ -176,13 +179,19 @@ pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: Ne
 }
 
 /// Adds what the Leader knows of the task's moves, which a restored Helper may have forgotten.
-fn tell_of_moves(metadata: &ClusterMetadata, task: &KnownTask, parameters: &mut Vec<u8>) {
+async fn tell_of_moves(core: &Core, metadata: &ClusterMetadata, task: &KnownTask, parameters: &mut Vec<u8>) {
     let departure = metadata.departure(task.key);
     let helper_restored_at = task.handshake.restores.partners.map(|it| it.since);
     let forgotten = departure.filter(|it| it.helper_restored_at < helper_restored_at);
-    Remark::HOLDS.add(parameters, metadata.held_edge(task.key));
+    Remark::add_tenure(parameters, metadata.tenure(task.key));
     Remark::STAYS_UNTIL.add(parameters, task.helper_ends_at.filter(|_| departure.is_none()));
     Remark::LEFT_AT.add(parameters, forgotten.map(|it| it.at));
+    // A node that has not heard of the end goes on acknowledging uploads.
+    if let Some(left) = departure
+        && !crate::background::tree::have_all_heard(core, metadata).await
+    {
+        Remark::SPREADS.add(parameters, Some(left.at));
+    }
 }
 
 fn unreadable() -> PeerError {
@@ -201,7 +210,8 @@ pub(super) fn finding_of(
         status: Some(status),
         resumes_at: Remark::RESUMES_AT.read(&description.parameters),
         moved_at: Remark::MOVED_AT.read(&description.parameters),
-        held_edge: Remark::HOLDS.read(&description.parameters),
+        tenure: Remark::read_tenure(&description.parameters),
+        awaits_answer: Remark::AWAITS.read(&description.parameters).is_some(),
         forgot_at: Remark::FORGOT_AT.read(&description.parameters),
         ..Finding::of(Agreement::of(description.compare(settings).ok_or_else(unreadable)?))
     })
@@ -233,10 +243,21 @@ fn check_edge(core: &Core, settings: &TaskSettings, edge: dap::Bucket) -> Result
     ))
 }
 
-/// What becomes of the `known` departure of a Leader that has this `token`. A Helper that names no move has called it off, unless
-/// it has been restored since.
-fn departure_after(known: Option<Departure>, finding: &Finding, token: TokenHash) -> Option<Departure> {
-    let known = known.filter(|it| it.token == token);
+/// What becomes of the departure of a Leader that has this `token`. A Helper that names no move has called it off, unless it has been
+/// restored since. Only a hand-over then brings the Leader back, or another token at a Helper of 0.7.0, which makes none.
+fn departure_after(
+    metadata: &ClusterMetadata,
+    task: TaskKey,
+    finding: &Finding,
+    token: TokenHash,
+) -> Option<Departure> {
+    let kept = metadata.tenure(task).map(|it| it.edge);
+    let known = metadata.departure(task).filter(|left| match finding.tenure.map(|it| it.edge) {
+        None => left.token == token,
+        Some(Time(0)) => true,
+        // Its return may have been planned before it left.
+        edge => edge == kept && (left.at == Time(0) || edge < Some(left.at)),
+    });
     let Some(status) = finding.status else { return known };
     let helper_restored_at = status.generation.map(|it| it.since);
     match finding.moved_at {
@@ -255,9 +276,8 @@ async fn record_departure(
     let metadata = &cache.metadata;
     let link = metadata.tasks.get(&task).and_then(|record| metadata.partners[&record.partner].link.as_ref());
     let Some(link) = link.filter(|_| core.can(Capability::LossesByTask)) else { return Ok(None) };
-    let known = metadata.departure(task);
-    let departure = departure_after(known, finding, crate::token_hash(link.token.expose()));
-    if departure != known {
+    let departure = departure_after(metadata, task, finding, crate::token_hash(link.token.expose()));
+    if departure != metadata.departure(task) {
         core.propose_idempotent(GroupId::CONTROL, &NoteDeparture(task, departure)).await?;
     }
     Ok(departure.map(|it| it.at))
@@ -281,18 +301,19 @@ pub(super) async fn record(
     {
         core.propose_idempotent(GroupId::CONTROL, &NoteEarliestStart(task, finding.resumes_at)).await?;
     }
-    if let Some(edge) = finding.held_edge
-        && core.can(Capability::Format8)
-        && core.cache().is_some_and(|cache| cache.metadata.held_edge(task) != Some(edge))
-    {
-        core.propose_idempotent(GroupId::CONTROL, &NoteHeldEdge(task, edge)).await?;
-    }
     if let Some(at) =
         finding.resumes_at.filter(|&at| Some(at) > starts_at && core.can(Capability::LossesByTask))
     {
         core.propose_idempotent(GroupId::CONTROL, &ResumeTask { task, old_start: starts_at, at }).await?;
     }
     let left_at = record_departure(core, task, finding).await?;
+    // The departure went by the tenure that this replaces.
+    if let Some(tenure) = finding.tenure.map(|it| Some(it).filter(|it| it.edge > Time(0)))
+        && core.can(Capability::Format8)
+        && core.cache().is_some_and(|cache| cache.metadata.tenure(task) != tenure)
+    {
+        core.propose_idempotent(GroupId::CONTROL, &NoteTenure(task, tenure)).await?;
+    }
     let end = finding.helper_end().into_iter().chain(left_at).min();
     if finding.span.is_some() && end != helper_ends_at {
         core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: end }).await?;

@@ -50,8 +50,10 @@ pub struct Finding {
     pub(crate) resumes_at: Option<Time>,
     /// When another Leader has taken the task over, if the Helper has said that one has.
     pub moved_at: Option<Time>,
-    /// The edge of the last hand-over that this Leader has claimed.
-    pub(crate) held_edge: Option<Time>,
+    /// What this Leader has by the last ownership that it has claimed, if the Helper is one that hands tasks over.
+    pub(crate) tenure: Option<state::control::Tenure>,
+    /// A hand-over waits for this Leader's answer.
+    pub(crate) awaits_answer: bool,
     /// When it has gone on without some of its past, if it may have forgotten releases then.
     pub(crate) forgot_at: Option<Time>,
     /// What each well-formed report adds to a job's request. It is zero if no test job was made.
@@ -67,7 +69,8 @@ impl Finding {
             status: None,
             resumes_at: None,
             moved_at: None,
-            held_edge: None,
+            tenure: None,
+            awaits_answer: false,
             forgot_at: None,
             report_bytes: 0,
         }

@@ -161,7 +161,8 @@ impl Founded {
         self.batches.jobs.remove(&task);
         self.metadata.ownerships.moved.remove(&task);
         self.metadata.ownerships.earliest_starts.remove(&task);
-        self.metadata.ownerships.held_edges.remove(&task);
+        self.metadata.ownerships.displaced.remove(&task);
+        self.metadata.ownerships.tenures.remove(&task);
         self.metadata.added_before.remove(&task);
         // The dates of its selected batches stay, for the bill.
         self.selections.entry(task).and_modify(|it| it.forget_jobs());

@@ -37,8 +37,8 @@ pub use self::{
     open_sums::Slices,
     own_reports::{DoubtOwnReport, DoubtedReport, NoteOwnReport, OwnReport, ReadOwnReport},
     ownership::{
-        ClaimTask, HandOver, HandOverWait, HearOfDeparture, HearOfEnd, NoteEarliestStart, NoteHeldEdge,
-        Owners, Ownership, Term,
+        ClaimTask, HandOver, HandOverWait, HearOfDeparture, HearOfEnd, NoteEarliestStart, NoteTenure, Owners,
+        Ownership, Tenure, Term,
     },
     partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
     policy::{ChangeLaunchPolicy, ChangePolicy, DemandNoise, LaunchPolicy, Policy},

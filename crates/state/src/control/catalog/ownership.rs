@@ -9,6 +9,9 @@
 //! - Each splitsum Leader that loses buckets has [answered](HearOfEnd) that it knows its end. If that took long, the edge is put
 //!   off, so that it has acknowledged no report beyond it.
 //! - If backups are in use, one holds the hand-over. Otherwise a restore would give the buckets back to the earlier Leader.
+//!
+//! A Helper may still forget a hand-over, as when it is restored from an older backup. So each Leader keeps its [`Tenure`]. Once the
+//! operator has handed it the task again, it [gets those buckets back](Owners::forgotten), and the reports that it holds count.
 
 use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 
@@ -17,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use super::start::{edge_after, round_up};
 use crate::control::{
-    Bearer, ClusterMetadata, Declined, Founded, LeaderId, PartnerKey, Successor, TokenHash,
-    cluster::tokens::MAX_TOKENS,
+    Bearer, ClusterMetadata, Declined, Founded, LeaderId, PartnerKey, Phase, Successor, TaskRecord,
+    TokenHash, cluster::tokens::MAX_TOKENS,
 };
 use crate::{TaskKey, message::requests};
 
@@ -28,7 +31,7 @@ requests! {
     Command HearOfEnd => ();
     Command ClaimTask => ();
     Command NoteEarliestStart => ();
-    Command NoteHeldEdge => ();
+    Command NoteTenure => ();
     Command HearOfDeparture => ();
 }
 
@@ -37,12 +40,20 @@ handlers! {
     hear_of_end,
     claim_task,
     note_earliest_start,
-    note_held_edge,
+    note_tenure,
     hear_of_departure,
 }
 
 /// The end of the buckets that no later ownership cuts short.
 const NEVER: Time = Time(u64::MAX);
+
+/// Why the first Leader cannot be asked to answer a hand-over.
+const UNKNOWN: &str = "the task's Leader is not known to run splitsum, so it cannot be asked, and any report that it takes after \
+                       the hand-over would be lost: have its operator end the task by then, and give --drop-reports";
+/// Why a later one cannot.
+const UNCLAIMED: &str = "no splitsum Leader has shown the token of an earlier hand-over, so whoever has it cannot be asked, and \
+                         any report that it takes after this one would be lost: see that no Leader uses that token by then, \
+                         and give --drop-reports";
 
 /// All that control stores of this.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -51,10 +62,12 @@ pub(crate) struct Ownerships {
     pub(in crate::control) moved: BTreeMap<TaskKey, Vec<Ownership>>,
     /// On a Helper, the Leader that has claimed each partner's tasks which have not moved.
     pub(in crate::control) leaders: BTreeMap<PartnerKey, LeaderId>,
+    /// On a Helper, the Leader of each task that was in use when another took that one's place under their agreement.
+    pub(super) displaced: BTreeMap<TaskKey, LeaderId>,
     /// On a Leader, the edge from which its Helper has handed it each task.
     pub(super) earliest_starts: BTreeMap<TaskKey, Time>,
-    /// On a Leader, the edge of the last hand-over of each task that it has claimed.
-    pub(super) held_edges: BTreeMap<TaskKey, Time>,
+    /// On a Leader, what it has had by the last hand-over of each task that it has claimed.
+    pub(super) tenures: BTreeMap<TaskKey, Tenure>,
 }
 
 /// The right to a task's buckets from one edge on, until the earliest edge of any later ownership.
@@ -70,6 +83,30 @@ pub struct Ownership {
     pub(super) awaited: Vec<LeaderId>,
     /// The version of the metadata that a backup must hold before its tokens work.
     pub(super) backup_version: Option<u64>,
+    /// The buckets before its edge that its Leader has got back, from a hand-over that this Helper had forgotten.
+    pub(super) regained: Option<Range<Time>>,
+    /// A hand-over made it. It is neither the first nor a move of format 6 or 7.
+    pub(super) is_handed_over: bool,
+}
+
+impl Ownership {
+    /// The edge of its first bucket.
+    pub fn start(&self) -> Time {
+        self.regained.as_ref().map_or(self.from, |it| it.start)
+    }
+}
+
+/// What a Leader has by the last ownership that it has claimed. The Helper tells it so, and it tells a Helper that has forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Tenure {
+    /// The [edge](Ownership::from) by which that ownership is known. The first one's is zero.
+    pub edge: Time,
+    /// Its [start](Ownership::start).
+    pub start: Time,
+    /// The edge from which another Leader has the task. It is no later than the start if the move was called off.
+    pub end: Option<Time>,
+    /// The Helper knows nothing of it any more, and would reject its reports. So the Leader holds them.
+    pub is_forgotten: bool,
 }
 
 /// What a hand-over still waits for.
@@ -89,7 +126,7 @@ pub struct HandOver {
     pub task: TaskKey,
     /// The new token.
     pub token: TokenHash,
-    /// It is rounded up to a bucket's edge. No report that has counted, or is in a job under way, is as late.
+    /// It is rounded up to a bucket's edge, and put off past any released batch. No report that has counted, or is in a job under way, is as late.
     pub at: Time,
     /// No earlier Leader is waited for, although the reports that one takes after the edge are lost.
     pub drops_reports: bool,
@@ -110,7 +147,8 @@ pub struct HearOfEnd {
     pub latest: Time,
 }
 
-/// Gives a Leader the ownership that it [may claim](Owners::claimable). Under an agreement, it takes another's place.
+/// Gives a Leader the ownership that it [may claim](Owners::claimable). Under an agreement, it takes another's place, but none of
+/// the tasks that are in use.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClaimTask {
     /// The task.
@@ -119,15 +157,17 @@ pub struct ClaimTask {
     pub leader: LeaderId,
     /// The token that it has shown, unless that was an agreement's.
     pub token: Option<TokenHash>,
+    /// The [forgotten](Owners::forgotten) buckets that it gets back. No report of another Leader's has counted in them.
+    pub regained: Option<Range<Time>>,
 }
 
 /// Tells a Leader the edge before which the buckets are another's, so that no start of its own reaches back into them.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NoteEarliestStart(pub TaskKey, pub Option<Time>);
 
-/// Tells a Leader the edge of a hand-over that it has claimed. It names that to a Helper whose backup lacks the claim.
+/// Tells a Leader what it has by a hand-over.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct NoteHeldEdge(pub TaskKey, pub Time);
+pub struct NoteTenure(pub TaskKey, pub Option<Tenure>);
 
 /// The answer of a Leader that has left the task by a move which this Helper's backup lacks. The hand-over that awaits it then
 /// [begins at that move's edge](Owners::may_reach_back), so that the waiting reports of the Leader that took over still count.
@@ -176,14 +216,15 @@ impl ClusterMetadata {
         Owners { metadata: self, task, list }
     }
 
-    /// The Leader that has claimed those tasks of this one's partner which have not moved.
+    /// The Leader that has claimed those tasks of this one's partner which have not moved, or had when this one came into use.
     pub fn partners_leader(&self, task: TaskKey) -> Option<LeaderId> {
-        self.ownerships.leaders.get(&self.tasks.get(&task)?.partner).copied()
+        let Ownerships { leaders, displaced, .. } = &self.ownerships;
+        displaced.get(&task).or(leaders.get(&self.tasks.get(&task)?.partner)).copied()
     }
 
-    /// See [`NoteHeldEdge`].
-    pub fn held_edge(&self, task: TaskKey) -> Option<Time> {
-        self.ownerships.held_edges.get(&task).copied()
+    /// What this Leader has by a hand-over, as it was last told.
+    pub fn tenure(&self, task: TaskKey) -> Option<Tenure> {
+        self.ownerships.tenures.get(&task).copied()
     }
 
     /// See [`NoteEarliestStart`].
@@ -254,17 +295,24 @@ impl Owners<'_> {
 
     /// Each stretch of time that has one Leader, in order, with an ownership of that Leader.
     fn stretches(&self) -> Vec<(usize, Range<Time>)> {
-        let (mut all, mut end) = (Vec::<(usize, Range<Time>)>::new(), NEVER);
-        for (place, &Ownership { from, ref awaited, .. }) in self.list.iter().enumerate().rev() {
-            if awaited.is_empty() && from < end {
-                match all.last_mut().filter(|(later, _)| self.is_same_leader(*later, place)) {
-                    Some((_, later)) => later.start = from,
-                    None => all.push((place, from..end)),
-                }
-                end = from;
+        // Who has the task from each edge on. A later ownership takes its buckets from any earlier one.
+        let mut edges = BTreeMap::<Time, usize>::new();
+        for (place, ownership) in self.list.iter().enumerate().filter(|(_, it)| it.awaited.is_empty()) {
+            for Range { start, end } in ownership.regained.iter().cloned().chain([ownership.from..NEVER]) {
+                let next = edges.range(..=end).next_back().map(|(_, &owner)| (end, owner));
+                edges.retain(|edge, _| !(start..end).contains(edge));
+                edges.extend(next.filter(|_| end < NEVER).into_iter().chain([(start, place)]));
             }
         }
-        all.reverse();
+        let mut all = Vec::<(usize, Range<Time>)>::new();
+        for (edge, place) in edges {
+            match all.last_mut() {
+                Some((owner, _)) if self.is_same_leader(*owner, place) => continue,
+                Some((_, span)) => span.end = edge,
+                None => {}
+            }
+            all.push((place, edge..NEVER));
+        }
         all
     }
 
@@ -289,6 +337,39 @@ impl Owners<'_> {
         }
     }
 
+    fn knows(&self, leader: LeaderId, kept: Tenure) -> bool {
+        self.list.iter().any(|it| it.leader == Some(leader) && it.from == kept.edge)
+    }
+
+    /// The tenure to tell the `sender`. Nothing replaces a forgotten one that it has `kept`, until the task is that Leader's again.
+    pub fn tenure(&self, sender: Option<usize>, kept: Option<Tenure>) -> Option<Tenure> {
+        let forgotten = kept.map(|kept| Tenure { is_forgotten: true, ..kept });
+        let Some(place) = sender.filter(|&it| it == 0 || self.list[it].leader.is_some()) else {
+            return forgotten;
+        };
+        let ownership = &self.list[place];
+        let end = Some(self.spans(place).last().map_or(Time(0), |it| it.end)).filter(|&end| end < NEVER);
+        let is_settled = |kept: Tenure| {
+            kept.edge < ownership.from || ownership.leader.is_some_and(|it| self.knows(it, kept))
+        };
+        forgotten.filter(|&kept| end.is_some() && !is_settled(kept)).or(Some(Tenure {
+            edge: ownership.from,
+            start: ownership.start(),
+            end,
+            is_forgotten: false,
+        }))
+    }
+
+    /// The buckets that `leader` has had by a hand-over which this Helper has forgotten, as it claims the ownership at `place`. They
+    /// end where the operator has given the task to another Leader since the restore.
+    pub fn forgotten(&self, leader: LeaderId, place: usize, kept: Tenure) -> Option<Range<Time>> {
+        let since = kept.start.max(self.metadata.restored_at().unwrap_or_default());
+        let others =
+            self.list.iter().filter(|it| it.leader.is_some_and(|it| it != leader) && since < it.from);
+        let end = others.map(|it| it.from).chain(kept.end).fold(self.list[place].from, Time::min);
+        Some(kept.start..end).filter(|span| !span.is_empty() && !self.knows(leader, kept))
+    }
+
     /// Whether the last hand-over awaits an answer from `leader`.
     pub fn awaits(&self, leader: LeaderId) -> bool {
         self.list.last().is_some_and(|it| it.awaited.contains(&leader))
@@ -301,13 +382,14 @@ impl Owners<'_> {
     }
 
     /// Whether some of these `times` belong to another Leader than the time `own` does. A first Leader of which nothing is known
-    /// is passed over, since format 7 took any Leader's start for a move.
+    /// is passed over unless a hand-over ended its time, since format 7 took any Leader's start for a move.
     pub fn is_shared(&self, times: Range<Time>, own: Time) -> bool {
         let stretches = self.stretches();
         let Some(&(owner, _)) = stretches.iter().find(|(_, span)| span.contains(&own)) else { return false };
         stretches.iter().any(|(place, span)| {
             let overlaps = span.start < times.end && times.start < span.end;
-            overlaps && !self.is_same_leader(*place, owner) && self.id(*place).is_some()
+            let has_led = || self.id(*place).is_some() || self.list[1].is_handed_over;
+            overlaps && !self.is_same_leader(*place, owner) && has_led()
         })
     }
 
@@ -335,6 +417,12 @@ pub struct Term {
     pub end: Option<Time>,
 }
 
+/// The edge after the task's last released batch. One that was collected early has closed buckets that are yet to come.
+fn end_of_released(TaskRecord { settings, closed, .. }: &TaskRecord) -> Time {
+    let last = closed.end_of_collected().filter(|_| !settings.task.is_leader_selected());
+    last.map_or(Time(0), |end| settings.task.start_of(end))
+}
+
 impl Founded {
     fn hand_over(&mut self, command: HandOver) -> Result<(), Declined> {
         let HandOver { task, token, at, drops_reports, now } = command;
@@ -354,7 +442,7 @@ impl Founded {
                 "the task has that token already",
             );
         }
-        let from = round_up(&record.settings.task, at, now)?;
+        let from = round_up(&record.settings.task, at, now)?.max(end_of_released(record));
         let replaced = owners.list.to_mut().pop_if(|it| !it.awaited.is_empty()).unwrap_or_default();
         tokens.retain(|it| !replaced.tokens.contains(it));
         Declined::unless(
@@ -362,20 +450,24 @@ impl Founded {
             "the task has too many tokens: end the earlier ones with `splitsum key rotate-peer`",
         )?;
         let losers = owners.stretches().into_iter().filter(|(_, span)| from < span.end && !drops_reports);
-        let awaited = losers.map(|(place, _)| owners.list[place].leader).collect::<Option<_>>();
-        let awaited = awaited.ok_or_else(|| {
-            Declined(
-                "the task's Leader is not known to run splitsum, so it cannot be asked, and any report that it takes after \
-                 the hand-over would be lost: have its operator end the task by then, and give --drop-reports"
-                    .into(),
-            )
-        })?;
+        let awaited = losers.map(|(place, _)| {
+            owners.list[place]
+                .leader
+                .ok_or_else(|| Declined(if place == 0 { UNKNOWN } else { UNCLAIMED }.into()))
+        });
+        let awaited = awaited.collect::<Result<_, _>>()?;
         let places = Vec::from_iter(tokens.iter().map(|&it| (it, owners.of_token(Some(it)))));
         let mut list = owners.list.into_owned();
         for (place, ownership) in list.iter_mut().enumerate() {
             ownership.tokens = places.iter().filter(|it| it.1 == place).map(|it| it.0).collect();
         }
-        list.push(Ownership { from, tokens: vec![token], leader: None, awaited, backup_version: None });
+        list.push(Ownership {
+            from,
+            tokens: vec![token],
+            awaited,
+            is_handed_over: true,
+            ..Ownership::default()
+        });
         tokens.push(token);
         let metadata = self.change_metadata();
         metadata.lapsing.retain(|&(bearer, old), _| bearer != Bearer::Task(task) || tokens.contains(&old));
@@ -392,11 +484,12 @@ impl Founded {
         let mut list = owners.list.into_owned();
         let Some(last) = list.last_mut().filter(|it| end <= it.from) else { return };
         last.awaited.retain(|&it| it != leader);
-        last.from = last.from.max(edge_after(&self.metadata.tasks[&task].settings.task, latest));
+        let record = &self.metadata.tasks[&task];
+        last.from = last.from.max(edge_after(&record.settings.task, latest)).max(end_of_released(record));
         self.store_hand_over(task, list);
     }
 
-    fn claim_task(&mut self, ClaimTask { task, leader, token }: ClaimTask) {
+    fn claim_task(&mut self, ClaimTask { task, leader, token, regained }: ClaimTask) {
         let owners = self.metadata.owners(task);
         let (Some(record), Some(place)) = (self.metadata.tasks.get(&task), owners.claimable(leader, token))
         else {
@@ -404,11 +497,15 @@ impl Founded {
         };
         if self.metadata.has_moved(task) {
             let mut list = owners.list.into_owned();
-            list[place].leader = Some(leader);
+            (list[place].leader, list[place].regained) = (Some(leader), regained);
             self.store_ownerships(task, list);
         } else if self.metadata.partners_leader(task) != Some(leader) {
             let partner = record.partner;
-            self.change_metadata().ownerships.leaders.insert(partner, leader);
+            let ClusterMetadata { ownerships, tasks, .. } = self.change_metadata();
+            let Some(earlier) = ownerships.leaders.insert(partner, leader) else { return };
+            for (key, _) in tasks.of_partner(partner).filter(|(_, it)| it.standing.phase != Phase::Unused) {
+                ownerships.displaced.entry(key).or_insert(earlier);
+            }
         }
     }
 
@@ -420,9 +517,11 @@ impl Founded {
         }
     }
 
-    fn note_held_edge(&mut self, NoteHeldEdge(task, edge): NoteHeldEdge) {
-        if self.metadata.tasks.contains_key(&task) && self.metadata.held_edge(task) != Some(edge) {
-            self.change_metadata().ownerships.held_edges.insert(task, edge);
+    fn note_tenure(&mut self, NoteTenure(task, tenure): NoteTenure) {
+        if self.metadata.tasks.contains_key(&task) && self.metadata.tenure(task) != tenure {
+            let tenures = &mut self.change_metadata().ownerships.tenures;
+            tenures.remove(&task);
+            tenures.extend(tenure.map(|tenure| (task, tenure)));
         }
     }
 

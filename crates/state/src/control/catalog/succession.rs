@@ -64,7 +64,7 @@ pub struct Departure {
     pub at: Time,
     /// When the Helper that said so had last been restored. After a later restore, it may have forgotten the move.
     pub helper_restored_at: Option<Time>,
-    /// The token that this Leader had. Its operator gives it another to move the task back.
+    /// The token that this Leader had. At a Helper of 0.7.0, another moves the task back.
     pub token: TokenHash,
 }
 
