@@ -44,19 +44,23 @@ the rest. `--follow` keeps all positions in its one file, so its record and its 
 
 ## Times
 
-4 channels by 200 countries, of which 600 slices were full. A debug build, six nodes on one machine of 32 cores with a load of about 50, one run each.
+4 channels by 200 countries, of which 600 slices were full. A debug build, six nodes on one machine of 32 cores with a load of 50 to 65. Two runs.
 
-| Step | Time |
-|---|--:|
-| `task apply --dry-run` | 2.9 s |
-| `task apply` | 7.0 s |
-| The same again | 1.8 s |
-| `upload` of three values: CPU with 800 slices, and with 4 | 77 ms, 53 ms |
-| `collect` of one day | 6.4 s |
-| `collect --all --once`, and `--follow`, of those results again | 2.8 s, 8.4 s |
-| `ledger` | 5.2 s |
-| `task pause` | 12 s |
-| `task end`, with a call for each slice | 101 s |
+| Step | First | Second |
+|---|--:|--:|
+| `task apply --dry-run` | 2.9 s | 1.5 s |
+| `task apply` | 7.0 s | 5.5 s |
+| The same again | 1.8 s | 1.6 s |
+| The CPU of a whole `upload` of three values, with 800 slices | 77 ms | 47 ms |
+| The same with 4 slices | 53 ms | 57 ms |
+| `collect` of one day | 6.4 s | 5.7 s |
+| `collect --all --once` of those results again | 2.8 s | 2.0 s |
+| `collect --follow` of them | 8.4 s | 15.7 s |
+| `ledger` | 5.2 s | 5.3 s |
+| `task pause` | 12 s | 34 s |
+| `task end`: first with a call for each slice, then with one | 101 s | 0.5 s |
+
+A follower that was killed twelve times on its way had each of the 600 results once, in its record and in its CSV.
 
 A wrong guess: that 32 calls at once would make every command quick. Admin changes take turns, and each end waits for the lanes. A Leader's `task end`
 now uses the one call of `--prune`. The other changes still take a call for each slice.
