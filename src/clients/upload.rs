@@ -36,7 +36,7 @@ pub(crate) struct Args {
     /// The authority that signs the Helper's certificates [default: the system's]
     #[arg(long, value_name = "PEM", conflicts_with = "dir")]
     helper_ca: Option<PathBuf>,
-    /// A number (850), a label, true or false, or a vector (3,0,0,1). A histogram with no meaning takes a bucket's number
+    /// A number (850), a label, true or false, a vector (3,0,0,1), or a ping ('{"page-load": 850}'). A histogram with no meaning takes a bucket's number
     #[arg(required_unless_present = "input", conflicts_with = "input", allow_negative_numbers = true)]
     measurements: Vec<String>,
     #[command(flatten)]

@@ -5,6 +5,7 @@ mod apply;
 pub(super) mod filter;
 mod hand_over;
 mod manage;
+mod ping;
 mod public_url;
 pub(super) mod slices;
 
@@ -485,15 +486,16 @@ fn describe(
     let options = [
         batch_size.map(|size| ("batch_size", size.to_string())),
         meaning.as_ref().map(|meaning| ("meaning", json!(meaning).to_string())),
-        privacy.zip(task.noise_scales()).map(|(privacy, scales)| {
-            (
-                "privacy",
-                format!(
-                    "epsilon {}: noise with a standard deviation of {:.1}",
-                    privacy.epsilon,
-                    scales[0].stddev()
-                ),
-            )
+        privacy.map(|privacy| {
+            let noise = match (task.noise_stddev(), ping::Costs::of(task)) {
+                (Some(stddev), _) => format!(": noise with a standard deviation of {stddev:.1}"),
+                (None, costs) => costs
+                    .iter()
+                    .flat_map(ping::Costs::noise)
+                    .map(|line| format!("\n  {:22}{line}", ""))
+                    .collect(),
+            };
+            ("privacy", format!("epsilon {}{noise}", privacy.epsilon))
         }),
         task_info.as_ref().map(|info| ("task_info", json!(info).to_string())),
         task_interval

@@ -8,12 +8,13 @@ mod story;
 
 use std::time::Duration;
 
+use admin::setup::TaskSpec;
 use client::{Batch, metric::Metric};
 use dap::Task;
 use indicatif::HumanCount;
 use lab::{
     fleet::{BucketTruth, Fleet, Plan, Summary, When},
-    local::{Local, Options},
+    local::{DEFAULT_TASKS, Local, Options},
 };
 
 use super::with_clusters;
@@ -21,9 +22,22 @@ use crate::clients::collect::output::{cells, labels};
 
 /// Enough for the stock tasks' minimum batch of 10,000, once the invalid reports are gone.
 const INSTALLS: u64 = 12_000;
-/// The stock tasks that each install reports for.
-const TASKS: [&str; 2] = ["page-load", "errors"];
-/// Reports a second. At this rate the uploads take eight seconds.
+/// The tasks that each install reports for: two of the stock ones, and a ping.
+const TASKS: [&str; 3] = ["page-load", "errors", "usage"];
+const PING: &str = r#"
+[[task]]
+name = "usage"
+dap = 18
+time_precision = "1h"
+min_batch_size = 10000
+metric = [
+  { name = "start-up", buckets = [250, 500, 1000, 2000], unit = "ms" },
+  { name = "theme", labels = ["light", "dark", "system"] },
+  { name = "searches", labels = ["address-bar", "new-tab"], mean = { max = 255 } },
+  { name = "open-tabs", mean = { max = 100 }, optional = true },
+]
+"#;
+/// Reports a second. At this rate the uploads take twelve seconds.
 const RATE: f64 = 3000.0;
 /// The longest wait for a result.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(90);
@@ -43,7 +57,9 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         return story::play(args.staging).await;
     }
     eprintln!("Starting a Leader cluster and a Helper cluster, of three nodes each.");
-    with_clusters(&std::env::temp_dir(), &Options::default(), demonstrate).await?;
+    let tasks = TaskSpec::parse(&format!("{DEFAULT_TASKS}{PING}"), "the demo's tasks")?;
+    let options = Options { tasks: Some(tasks), ..Options::default() };
+    with_clusters(&std::env::temp_dir(), &options, demonstrate).await?;
     println!("Every total is exact, with a node dead on each side.");
     Ok(())
 }
@@ -61,7 +77,10 @@ async fn demonstrate(local: &Local) -> anyhow::Result<()> {
         workers: 2,
         ..local.plan(&TASKS)?
     };
-    eprintln!("{} installs each report a page-load time and their error counts.", HumanCount(INSTALLS));
+    eprintln!(
+        "{} installs each report a page-load time, their error counts, and four more metrics in one ping.",
+        HumanCount(INSTALLS)
+    );
     let fleet = Fleet::start(plan).await?;
     let (summary, ()) = tokio::try_join!(super::fleet::watch(&fleet), crash_midway(local, &fleet))?;
     let Summary { accepted, first_try_acceptance, .. } = summary;
@@ -96,20 +115,25 @@ async fn crash_midway(local: &Local, fleet: &Fleet) -> anyhow::Result<()> {
 }
 
 fn draw(task: &Task, batch: &Batch, truth: &BucketTruth) -> anyhow::Result<()> {
-    let metric = Metric::of(task)?;
-    let labels = labels(&metric.groups(batch)[0], metric.meaning().unit.as_deref());
     let counts = [batch.count, truth.valid, truth.invalid.values().sum(), truth.repeated];
     let [collected, valid, invalid, repeated] = counts.map(HumanCount);
     println!("\n{}: {collected} reports collected", task.name);
     println!("The fleet sent {valid} valid reports, {invalid} invalid ones and {repeated} repeats.\n");
-    let left = cells(&batch.totals, 26);
-    let right = cells(&truth.totals, 26);
-    let width = left.first().map_or(0, |cell| cell.chars().count());
-    println!("{}  {:<width$}    true", " ".repeat(labels[0].len()), "collected");
-    for (index, (left, right)) in left.iter().zip(&right).enumerate() {
-        let sign = if batch.totals[index] == truth.totals[index] { '=' } else { '≠' };
-        println!("{}  {left} {sign}  {}", labels[index], right.trim_end());
+    for group in Metric::of(task)?.groups(batch) {
+        if let Some(part) = group.part {
+            println!("{}, in {} reports:", part.metric, HumanCount(group.count as u64));
+        }
+        let labels = labels(&group);
+        let [collected, sent] = [&batch.totals, &truth.totals]
+            .map(|totals| Vec::from_iter(group.cells.iter().map(|cell| totals[cell.index])));
+        let (left, right) = (cells(&collected, 26), cells(&sent, 26));
+        let width = left.first().map_or(0, |cell| cell.chars().count());
+        println!("{}  {:<width$}    true", " ".repeat(labels[0].len()), "collected");
+        for (index, (left, right)) in left.iter().zip(&right).enumerate() {
+            let sign = if collected[index] == sent[index] { '=' } else { '≠' };
+            println!("{}  {left} {sign}  {}", labels[index], right.trim_end());
+        }
+        println!();
     }
-    println!();
     Ok(())
 }

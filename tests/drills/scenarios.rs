@@ -26,6 +26,7 @@ fn the_shipped_scenarios_are_sound_and_a_seed_repeats_its_faults() {
         "large",
         "mid-job",
         "one-node",
+        "pings",
         "protocols",
         "random",
         "relay",

@@ -235,8 +235,8 @@ async fn what_is_not_an_invitation_a_profile_or_an_offer_is_refused_without_bein
             .unwrap()
             .contains("hunter2")
     );
-    fs::write(dir.join("offer.json"), r#"{"format": 3, "novel": true}"#).unwrap();
-    fails(dir, "task review offer.json", &["offer.json", "format 3"]).await;
+    fs::write(dir.join("offer.json"), r#"{"format": 4, "novel": true}"#).unwrap();
+    fails(dir, "task review offer.json", &["offer.json", "format 4"]).await;
 }
 
 #[tokio::test]

@@ -20,6 +20,7 @@ mod options;
 mod outbox;
 mod partners;
 mod peer;
+mod pings;
 mod races;
 mod restarts;
 mod restoring;

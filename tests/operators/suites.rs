@@ -12,7 +12,7 @@ use state::control::KeyState;
 
 use crate::{Clusters, eventually, fails, keys::janus_file, succeeds, sum_task};
 
-const X_WING: u16 = 0x647a;
+pub const X_WING: u16 = 0x647a;
 const X25519: u16 = 0x20;
 
 impl Clusters {

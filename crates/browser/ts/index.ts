@@ -1,9 +1,9 @@
 import init, { type Core, Slices } from "../wasm/core.js";
 import { Database } from "./database.js";
 import { inTurn } from "./turn.js";
+import { copyOf, type Ping, type Value } from "./value.js";
 
-/** A number for `buckets` or a `mean`, a label, a boolean for a `rate`, or a vector. Above 2^53, use a `bigint`. */
-export type Value = number | bigint | string | boolean | readonly (number | bigint)[];
+export type { Ping, Value };
 
 export interface OutboxOptions {
   /** The size at which `record` fails. The default, 1 MB, holds about 13,000 values of a histogram, in each slice. */
@@ -92,13 +92,13 @@ export class Outbox {
    *
    * @throws A `RangeError` if the value does not fit the task, or a `QuotaExceededError` if the outbox is full.
    */
-  record(value: Value, options: SliceOptions): Promise<string | undefined>;
-  record(value: Value, options?: RecordOptions): Promise<string>;
-  async record(value: Value, options: Partial<SliceOptions> = {}): Promise<string | undefined> {
+  record(value: Value | Ping, options: SliceOptions): Promise<string | undefined>;
+  record(value: Value | Ping, options?: RecordOptions): Promise<string>;
+  async record(value: Value | Ping, options: Partial<SliceOptions> = {}): Promise<string | undefined> {
     const { by, publicBy, time } = known(options, ["by", "time", "publicBy"]);
     const seconds = time === undefined ? undefined : secondsOf(time);
     // The core reads them a moment later, by when the caller may have changed them.
-    const copy = Array.isArray(value) ? [...value] : value;
+    const copy = copyOf(value);
     const queue = this.#choose({ ...publicBy });
     return queue?.core.record(queue.database, copy, { ...by }, seconds, this.#options.maxBytes);
   }

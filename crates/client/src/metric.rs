@@ -9,15 +9,19 @@ mod results;
 mod row;
 #[cfg(test)]
 mod tests;
+mod values;
 
 use dap::{Edge, Mean, Meaning, Measurement, MeasurementError, Task, Vdaf};
 
+pub use self::values::Values;
 #[cfg(not(target_family = "wasm"))]
 pub use self::{
     quantile::{Percent, Quantile},
-    results::{Cell, Group, Range},
+    results::{Cell, Group, OfPing, Range},
     row::Row,
 };
+
+const NO_PING: &str = "the task has no metrics, so it takes one value and no names";
 
 /// One thing that was measured. It has no `Debug`, since it is private.
 #[derive(Clone, Copy)]
@@ -30,6 +34,8 @@ pub enum Value<'a> {
     Flag(bool),
     /// For a vector, one for each of its `labels`.
     Numbers(&'a [u64]),
+    /// For a ping, the value of each metric that has one. Within a ping, also the numbers of a metric's `labels`.
+    Named(&'a Values),
 }
 
 macro_rules! value_from {
@@ -42,6 +48,7 @@ macro_rules! value_from {
     )*};
 }
 value_from!(f64 => Number, i32 => Number, u32 => Number, &'a str => Label, bool => Flag, &'a [u64] => Numbers);
+value_from!(&'a Values => Named);
 
 impl Value<'_> {
     /// Its measurement in any task. One that has no meaning takes the bare measurement, such as a bucket's number.
@@ -49,6 +56,7 @@ impl Value<'_> {
         match Metric::of(task) {
             Ok(metric) => metric.measurement(self, by),
             Err(_) if !by.is_empty() => refuse("the task has no dimensions"),
+            Err(_) if matches!(self, Self::Named(_)) => refuse(NO_PING),
             Err(cause) => self
                 .bare(&task.vdaf)
                 .or_else(|_| refuse(format!("{cause}, so it takes whole numbers from 0 up"))),
@@ -124,14 +132,20 @@ impl<'a> Metric<'a> {
         by: &[(&str, &str)],
     ) -> Result<Measurement, ValueError> {
         let first = self.group(by)? * self.meaning.totals_per_group();
-        let measurement = match self.task.vdaf {
-            Vdaf::Histogram { .. } => Measurement::Histogram(first + self.bucket(value.into())?),
-            Vdaf::Count => Measurement::Count(flag(self.entries(value.into(), first)?[0])?),
-            Vdaf::Sum { .. } => Measurement::Sum(self.entries(value.into(), first)?[0]),
-            Vdaf::Multihot { .. } => Measurement::Multihot(
-                self.entries(value.into(), first)?.into_iter().map(flag).collect::<Result<_, _>>()?,
+        let (meaning, value) = (self.meaning, value.into());
+        let measurement = match (value, &self.task.vdaf) {
+            (Value::Named(values), _) if meaning.is_ping() => values.measurement(&meaning.metrics)?,
+            _ if meaning.is_ping() => {
+                refuse("the task is a ping, so it takes values by the names of its metrics")?
+            }
+            (Value::Named(_), _) => refuse(NO_PING)?,
+            (_, Vdaf::Histogram { .. }) => Measurement::Histogram(first + bucket(meaning, value)?),
+            (_, Vdaf::Count) => Measurement::Count(flag(entries(meaning, value, first)?[0])?),
+            (_, Vdaf::Sum { .. }) => Measurement::Sum(entries(meaning, value, first)?[0]),
+            (_, Vdaf::Multihot { .. }) => Measurement::Multihot(
+                entries(meaning, value, first)?.into_iter().map(flag).collect::<Result<_, _>>()?,
             ),
-            _ => Measurement::SumVec(self.entries(value.into(), first)?),
+            _ => Measurement::SumVec(entries(meaning, value, first)?),
         };
         measurement.check(&self.task.vdaf)?;
         Ok(measurement)
@@ -160,51 +174,51 @@ impl<'a> Metric<'a> {
             None => refuse(format!("no {name} is given: the task has {}", list(labels))),
         })
     }
+}
 
-    /// The place of `value` among its group's buckets.
-    fn bucket(&self, value: Value<'_>) -> Result<usize, ValueError> {
-        let Meaning { buckets, labels, rate, .. } = self.meaning;
-        match value {
-            Value::Flag(flag) if *rate => Ok(flag.into()),
-            _ if *rate => refuse("the task takes true or false"),
-            Value::Label(label) if buckets.is_empty() => find(labels, label, "label"),
-            _ if buckets.is_empty() => refuse(format!("the task takes a label: it has {}", list(labels))),
-            Value::Number(number) if !number.is_finite() => refuse("the value is not a finite number"),
-            Value::Number(number) if self.floor().is_some_and(|floor| number < floor.get()) => {
-                refuse("the value is below 0, where the task's first bucket starts")
-            }
-            Value::Number(number) => Ok(buckets.partition_point(|edge| edge.get() < number)),
-            _ => refuse("the task takes one number"),
+/// The place of `value` among its group's buckets.
+fn bucket(meaning: &Meaning, value: Value<'_>) -> Result<usize, ValueError> {
+    let Meaning { buckets, labels, rate, .. } = meaning;
+    match value {
+        Value::Flag(flag) if *rate => Ok(flag.into()),
+        _ if *rate => refuse("the task takes true or false"),
+        Value::Label(label) if buckets.is_empty() => find(labels, label, "label"),
+        _ if buckets.is_empty() => refuse(format!("the task takes a label: it has {}", list(labels))),
+        Value::Number(number) if !number.is_finite() => refuse("the value is not a finite number"),
+        Value::Number(number) if floor(meaning).is_some_and(|floor| number < floor.get()) => {
+            refuse("the value is below 0, where the task's first bucket starts")
+        }
+        Value::Number(number) => Ok(buckets.partition_point(|edge| edge.get() < number)),
+        _ => refuse("the task takes one number"),
+    }
+}
+
+/// Where the first bucket starts. If no edge suggests that values may be negative, one that is must be a fault.
+fn floor(meaning: &Meaning) -> Option<Edge> {
+    (*meaning.buckets.first()? > Edge::ZERO).then_some(Edge::ZERO)
+}
+
+/// The whole vector, with `value` from the entry `first` on.
+fn entries(meaning: &Meaning, value: Value<'_>, first: usize) -> Result<Vec<u64>, ValueError> {
+    let Meaning { labels, mean, by, .. } = meaning;
+    let numbers = match value {
+        Value::Numbers(numbers) => numbers,
+        _ => &[value.whole()?],
+    };
+    let expected = labels.len().max(1);
+    if numbers.len() != expected {
+        Err(MeasurementError::WrongLength { found: numbers.len(), expected: expected as u32 })?;
+    }
+    let mut entries = vec![0; meaning.groups() * meaning.totals_per_group()];
+    entries[first..][..expected].copy_from_slice(numbers);
+    if let Some(Mean { max }) = *mean {
+        if numbers.iter().any(|&number| number > max) {
+            Err(MeasurementError::AboveMax(max))?;
+        } else if !by.is_empty() {
+            entries[first + expected] = max;
         }
     }
-
-    /// Where the first bucket starts. If no edge suggests that values may be negative, one that is must be a fault.
-    fn floor(&self) -> Option<Edge> {
-        (*self.meaning.buckets.first()? > Edge::ZERO).then_some(Edge::ZERO)
-    }
-
-    /// The whole vector, with `value` from the entry `first` on.
-    fn entries(&self, value: Value<'_>, first: usize) -> Result<Vec<u64>, ValueError> {
-        let Meaning { labels, mean, by, .. } = self.meaning;
-        let numbers = match value {
-            Value::Numbers(numbers) => numbers,
-            _ => &[value.whole()?],
-        };
-        let expected = labels.len().max(1);
-        if numbers.len() != expected {
-            Err(MeasurementError::WrongLength { found: numbers.len(), expected: expected as u32 })?;
-        }
-        let mut entries = vec![0; self.meaning.groups() * self.meaning.totals_per_group()];
-        entries[first..][..expected].copy_from_slice(numbers);
-        if let Some(Mean { max }) = *mean {
-            if numbers.iter().any(|&number| number > max) {
-                Err(MeasurementError::AboveMax(max))?;
-            } else if !by.is_empty() {
-                entries[first + expected] = max;
-            }
-        }
-        Ok(entries)
-    }
+    Ok(entries)
 }
 
 fn flag(number: u64) -> Result<bool, ValueError> {

@@ -4,7 +4,9 @@
 //! than the collector refuses its task, and cannot miscount.
 //!
 //! The totals are those of one group after another. Dimensions are ordered by the bytes of their names, and the last one
-//! changes fastest.
+//! changes fastest. A ping has the totals of one metric after another.
+
+mod ping;
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -13,6 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize, Serializer};
 
+pub use self::ping::PingMetric;
 use crate::{ConfigError, Draft, Shape, Vdaf, VdafVersion, codec::Writer};
 
 /// The most totals that a task with a meaning has. Each is a row of its results.
@@ -24,7 +27,7 @@ const MAX_LABELS_BYTES: usize = 64 << 10;
 /// The largest number that a mean is taken of. A sum of larger ones could pass 64 bits.
 const MAX_NUMBER: u64 = u32::MAX as u64;
 
-/// What a task measures. It has `buckets`, `labels`, `mean` or `rate`, or else `labels` with `mean`.
+/// What a task measures. It has `buckets`, `labels`, `mean` or `rate`, or `labels` with `mean`. A ping has only `metrics`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Meaning {
@@ -46,6 +49,9 @@ pub struct Meaning {
     /// The dimensions that totals are split by, each with its labels. A report has one label of each.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub by: BTreeMap<String, Vec<String>>,
+    /// A ping's metrics, one for each part of its layout.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub metrics: Vec<PingMetric>,
 }
 
 /// The numbers that a mean is taken of.
@@ -118,7 +124,7 @@ impl Meaning {
         }
     }
 
-    /// The type that this implies. A vector gets the `chunk_length` that is given for it.
+    /// The type that this implies, unless it is a ping's. A vector gets the `chunk_length` that is given for it.
     pub fn vdaf(&self, draft: Draft, chunk_length: impl FnOnce(&Vdaf) -> u32) -> Vdaf {
         let length = self.groups().saturating_mul(self.totals_per_group()).try_into().unwrap_or(u32::MAX);
         let max = self.mean.map(|Mean { max }| match draft.rules().vdaf {
@@ -136,13 +142,17 @@ impl Meaning {
 
     /// Checks that this is sound, and describes the totals of `vdaf`.
     pub fn check(&self, draft: Draft, vdaf: &Vdaf) -> Result<(), ConfigError> {
-        self.check_alone()?;
+        if self.is_ping() {
+            return self.check_ping(vdaf);
+        }
+        self.check_alone("tasks")?;
         let implied = self.vdaf(draft, |_| match *vdaf {
             Vdaf::Histogram { chunk_length, .. } | Vdaf::SumVec { chunk_length, .. } => chunk_length,
             _ => 0,
         });
-        // Labels alone can name the entries of any type.
+        // Labels alone can name the entries of any type but a ping.
         let names_entries = self.mean.is_none()
+            && !matches!(vdaf, Vdaf::Ping { .. })
             && self.by.is_empty()
             && Shape::new(draft, vdaf)?.output_len == self.labels.len();
         let needed = match implied {
@@ -155,8 +165,9 @@ impl Meaning {
         fail("vdaf", format!("what the task measures needs {{ {needed} }}: write that, or leave vdaf out"))
     }
 
-    fn check_alone(&self) -> Result<(), ConfigError> {
-        let Self { buckets, labels, mean, rate, unit, by } = self;
+    /// `wholes` is what a meaning is given to: tasks or metrics.
+    fn check_alone(&self, wholes: &str) -> Result<(), ConfigError> {
+        let Self { buckets, labels, mean, rate, unit, by, .. } = self;
         let kinds = [
             (!buckets.is_empty()).then_some("buckets"),
             mean.map(|_| "mean").or((!labels.is_empty()).then_some("labels")),
@@ -164,7 +175,7 @@ impl Meaning {
         ];
         match Vec::from_iter(kinds.into_iter().flatten())[..] {
             [] => fail(if by.is_empty() { "unit" } else { "by" }, "it needs buckets, labels, mean or rate")?,
-            [first, second, ..] => fail(second, format!("it cannot go with {first}: make two tasks"))?,
+            [first, second, ..] => fail(second, format!("it cannot go with {first}: make two {wholes}"))?,
             [_] => {}
         }
         if let Some([before, after]) = buckets.array_windows().find(|[before, after]| before >= after) {
@@ -206,7 +217,7 @@ impl Meaning {
             out.put_u64(texts.len() as u64);
             texts.iter().for_each(|text| out.put_opaque16(text.as_bytes()));
         }
-        let Self { buckets, labels, mean, rate, unit, by } = self;
+        let Self { buckets, labels, mean, rate, unit, by, metrics } = self;
         out.put_u64(buckets.len() as u64);
         buckets.iter().for_each(|edge| out.put_u64(edge.0.to_bits()));
         put_texts(out, labels);
@@ -217,6 +228,11 @@ impl Meaning {
         for (name, labels) in by {
             out.put_opaque16(name.as_bytes());
             put_texts(out, labels);
+        }
+        // Nothing follows a task's meaning, and none of its metrics has any, so this needs no count.
+        for PingMetric { name, meaning } in metrics {
+            out.put_opaque16(name.as_bytes());
+            meaning.encode(out);
         }
     }
 }

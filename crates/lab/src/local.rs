@@ -4,6 +4,7 @@
 //! The file can also describe clusters on other machines, if it leaves out each node's process and files.
 
 mod many;
+mod ping;
 mod ports;
 mod process;
 mod up;
@@ -19,7 +20,10 @@ use client::{Aggregator, Client, Collector, http::Http};
 use dap::{Role, Task};
 use serde::{Deserialize, Serialize};
 
-pub use self::up::{Advertise, DEFAULT_TASKS, Listener, MAX_NODES, Options};
+pub use self::{
+    ping::reference_ping,
+    up::{Advertise, DEFAULT_TASKS, Listener, MAX_NODES, Options},
+};
 
 /// A Leader cluster, a Helper cluster and their tasks: the contents of `local.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

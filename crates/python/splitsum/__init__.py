@@ -17,7 +17,8 @@ from .results import Batch
 __all__ = ["Batch", "Collector", "Flush", "Outbox", "OutboxFullError", "RefusedError", "slices"]
 
 _Path: TypeAlias = str | PathLike[str]
-_Value: TypeAlias = float | str | bool | Sequence[int]
+_One: TypeAlias = float | str | bool | Sequence[int]
+_Value: TypeAlias = _One | Mapping[str, _One | Mapping[str, int] | None]
 _Labels: TypeAlias = Mapping[str, str]
 
 
@@ -80,6 +81,8 @@ class Outbox:
         time: datetime | None = None,
     ) -> str | None:
         """Stores a value, and returns its report's ID once it is on the disk. This needs no network.
+
+        A ping takes a dict, with a value for the name of each metric that has one.
 
         The report is dated once the Leader can store it, so it counts however long that takes. With a `time`, it
         has that date, and is refused if its batch is collected first.

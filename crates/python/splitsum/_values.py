@@ -1,6 +1,6 @@
 """Checks of what a program passes. Much converts to a number, or iterates, without meaning that."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from decimal import Decimal
 from fractions import Fraction
@@ -9,6 +9,21 @@ from typing import Any
 
 def plain(value: Any) -> object:
     """The same value in built-in types. No message shows it, since it is private."""
+    return _named(value, _of_metric) if isinstance(value, Mapping) else _unnamed(value)
+
+
+def _of_metric(value: Any) -> object:
+    return _named(value, _scalar) if isinstance(value, Mapping) else _unnamed(value)
+
+
+def _named(values: Mapping[Any, Any], convert: Callable[[Any], object]) -> dict[str, object]:
+    for name in values:
+        if not isinstance(name, str):
+            raise ValueError(f"a ping is a dict[str, ...] of names and values, not dict[{type(name).__name__}, ...]")
+    return {name: convert(value) for name, value in values.items() if value is not None}
+
+
+def _unnamed(value: Any) -> object:
     is_sequence = isinstance(value, Sequence) and not isinstance(value, str | bytes | bytearray)
     if not is_sequence and getattr(value, "ndim", None) != 1:
         return _scalar(value)

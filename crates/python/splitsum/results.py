@@ -23,8 +23,12 @@ class Cell(TypedDict):
 
 
 class Group(TypedDict):
-    """The reports that have one label of each dimension."""
+    """The reports that have one label of each dimension, or in a ping those that have a value of one `metric`."""
 
+    metric: NotRequired[str]
+    unit: NotRequired[str]
+    noise_stddev: NotRequired[float]
+    count_noise_stddev: NotRequired[float]
     by: NotRequired[dict[str, str]]
     count: int
     cells: list[Cell]

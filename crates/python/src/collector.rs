@@ -93,8 +93,7 @@ impl Collector {
 fn percents(task: &Task, quantiles: Vec<f64>) -> PyResult<Vec<Percent>> {
     let quantiles: Vec<_> =
         quantiles.into_iter().map(Percent::try_from).collect::<Result<_, _>>().map_err(invalid)?;
-    if !quantiles.is_empty() && Metric::of(task).ok().is_none_or(|metric| metric.meaning().buckets.is_empty())
-    {
+    if !quantiles.is_empty() && Metric::of(task).ok().is_none_or(|metric| !metric.meaning().has_buckets()) {
         return Err(invalid("quantiles need a task with buckets"));
     }
     Ok(quantiles)

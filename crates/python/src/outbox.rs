@@ -7,7 +7,11 @@ use std::{
     sync::Arc,
 };
 
-use client::{Client, PublicFile, SlicedOutbox, Time, metric::Value, outbox::Flush};
+use client::{
+    Client, PublicFile, SlicedOutbox, Time,
+    metric::{Value, Values},
+    outbox::Flush,
+};
 use pyo3::{exceptions::PyOSError, prelude::*};
 
 use crate::{call_back, invalid, pairs, per_process::PerProcess, raised, run, seconds, trusting};
@@ -20,6 +24,12 @@ enum Given {
     Label(String),
     Numbers(Vec<u64>),
     Number(f64),
+    Named(#[pyo3(from_py_with = named)] Values),
+}
+
+fn named(given: &Bound<'_, PyAny>) -> PyResult<Values> {
+    let given: BTreeMap<String, Given> = given.extract()?;
+    Ok(given.iter().fold(Values::new(), |values, (name, given)| values.with(name, given.value())))
 }
 
 impl Given {
@@ -33,6 +43,7 @@ impl Given {
             Self::Label(label) => Value::Label(label),
             Self::Numbers(numbers) => Value::Numbers(numbers),
             &Self::Number(number) => Value::Number(number),
+            Self::Named(values) => Value::Named(values),
         }
     }
 }
@@ -80,7 +91,9 @@ impl Outbox {
         time: Option<u64>,
     ) -> PyResult<Option<String>> {
         let given: Given = value.extract().map_err(|_| {
-            invalid("a value is a number, a label, a bool, or a list of whole numbers from 0 up")
+            invalid(
+                "a value is a number, a label, a bool, a list of whole numbers from 0 up, or a dict of such",
+            )
         })?;
         let all = self.0.get(py)?;
         let measurement = given.value().measurement(all.file().parameters(), &pairs(&by)).map_err(invalid)?;

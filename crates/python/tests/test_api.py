@@ -25,6 +25,12 @@ TASKS = {
     "histogram": (18, "vdaf = { type = 'histogram', length = 3 }", [2, 0], [1, 0, 1]),
     "vector": (18, "vdaf = { type = 'sumvec', length = 2, max = 5 }", [[1, 5], [0, 5]], [1, 10]),
     "flags": (18, "vdaf = { type = 'multihot', length = 2, max_weight = 2 }", [[True, False], [1, 1]], [2, 1]),
+    "ping": (
+        18,
+        "metric = [{ name = 'load', buckets = [100] }, { name = 'errors', labels = ['a', 'b'], mean = { max = 9 } }]",
+        [{"load": 850.5, "errors": {"b": 2, "a": None}}, {"load": None, "errors": (1, 9)}],
+        [0, 1, 1, 1, 11],
+    ),
 }
 
 
@@ -58,6 +64,9 @@ class Api(OnClusters):
         with ThreadPoolExecutor(len(TASKS)) as pool:
             found = list(pool.map(lambda name: collector(name).collect(NOW - 2 * HOUR)["totals"], TASKS))
         self.assertEqual(found, [totals for *_, totals in TASKS.values()])
+        groups = collector("ping").collect(NOW - 2 * HOUR, quantiles=[50])["groups"]
+        found = [(group["metric"], group["count"], "quantiles" in group) for group in groups]
+        self.assertEqual(found, [("load", 1, True), ("errors", 2, False)])
         self.assertRaisesRegex(RefusedError, "overlap", collector("mean").collect, NOW - 3 * HOUR, NOW - HOUR)
         outbox = self.outbox("mean")
         outbox.record(1, time=NOW - 2 * HOUR)
@@ -107,6 +116,12 @@ class Api(OnClusters):
             ("mean", 10**400, {}, "a value is a number"),
             ("means", b"\x01\x02", {}, "not bytes"),
             ("means", {0: 5, 1: 6}, {}, "not dict"),
+            ("means", {"a": 5, "b": 6}, {}, "has no metrics"),
+            ("histogram", {"a": 5}, {}, "has no metrics"),
+            ("ping", 850, {}, "by the names of its metrics"),
+            ("ping", {"lode": 850}, {}, 'unknown metric "lode"'),
+            ("ping", {"errors": {"a": 10}}, {}, '"errors": .* max, 9'),
+            ("ping", {"errors": {"a": {"b": 1}}}, {}, "not dict"),
             ("load", 1, {"by": {"arm": 1}}, "a string for each dimension"),
             ("histogram", 3, {}, "bucket"),
             ("histogram", 1.5, {}, "whole numbers"),

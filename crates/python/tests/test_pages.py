@@ -1,4 +1,4 @@
-"""The README's example and the tutorial."""
+"""The README's example, the guide to pings and the tutorial."""
 
 import json
 from pathlib import Path
@@ -9,6 +9,11 @@ from pages import OnClusters, ask
 class Readme(OnClusters):
     def test_the_example_prints_what_it_says(self):
         self.follow("crates/python/README.md")
+
+
+class Pings(OnClusters):
+    def test_the_guide_prints_what_it_says(self):
+        self.follow("docs/guides/pings.md")
 
 
 class Tutorial(OnClusters):

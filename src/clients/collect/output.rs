@@ -8,9 +8,9 @@ use std::{
 use client::{
     Batch,
     follow::{Entry, Gap},
-    metric::{Cell, Group, Metric, Percent, Quantile, Range, Row},
+    metric::{Cell, Group, Metric, OfPing, Percent, Quantile, Range, Row},
 };
-use dap::{Bucket, Interval, SliceName, Task, Vdaf};
+use dap::{Bucket, Interval, SliceName, Task};
 use indicatif::HumanCount;
 
 use crate::print;
@@ -96,8 +96,9 @@ impl<'a> Printer<'a> {
         Metric::of(self.task).map(|metric| metric.groups(batch)).unwrap_or_default()
     }
 
-    fn unit(&self) -> Option<&'a str> {
-        self.task.options.meaning.as_ref()?.unit.as_deref()
+    /// The quantiles that are shown of a group. In a ping, not every metric has any.
+    fn quantiles_of(&self, group: &Group<'_>) -> &'a [Percent] {
+        if group.has_ranges() { self.quantiles } else { &[] }
     }
 
     /// What comes before the first batch.
@@ -132,9 +133,10 @@ impl<'a> Printer<'a> {
     fn columns(&self) -> String {
         let Some(meaning) = &self.task.options.meaning else { return "index,total".into() };
         let by = String::from_iter(meaning.by.keys().map(|name| format!("by_{name},")));
+        let (metric, noise) = if meaning.is_ping() { ("metric,", ",noise_stddev") } else { ("", "") };
         match self.quantiles {
-            [] => format!("index,total,task,{by}reports,label,low,high,unit,mean"),
-            _ => format!("task,{by}reports,percent,low,high,unit"),
+            [] => format!("index,total,task,{metric}{by}reports,label,low,high,unit,mean{noise}"),
+            _ => format!("task,{metric}{by}reports,percent,low,high,unit"),
         }
     }
 
@@ -163,15 +165,17 @@ impl<'a> Printer<'a> {
                 .try_for_each(|(index, total)| writeln!(out, "{head},{index},{total}{added}"));
         }
         let name = SliceName::of(&self.task.name).name;
-        let unit = csv_text(self.unit().unwrap_or_default());
-        let ends = |range: Option<Range>| {
-            let Range { low, high } = range.unwrap_or_default();
-            format!("{},{},{unit}", or_empty(low), or_empty(high))
-        };
         for group in self.groups(batch) {
-            let labels = [&*name].into_iter().chain(group.by.values().copied());
+            let unit = csv_text(group.unit.unwrap_or_default());
+            let ends = |range: Option<Range>| {
+                let Range { low, high } = range.unwrap_or_default();
+                format!("{},{},{unit}", or_empty(low), or_empty(high))
+            };
+            let noise = group.part.map(|it| format!(",{}", or_empty(it.noise_stddev))).unwrap_or_default();
+            let metric = group.part.map(|it| it.metric);
+            let labels = [&*name].into_iter().chain(metric).chain(group.by.values().copied());
             let whose = format!("{},{}", Vec::from_iter(labels.map(csv_text)).join(","), group.count);
-            for &percent in self.quantiles {
+            for &percent in self.quantiles_of(&group) {
                 writeln!(
                     out,
                     "{head},{whose},{percent},{}{added}",
@@ -181,7 +185,11 @@ impl<'a> Printer<'a> {
             if self.quantiles.is_empty() {
                 for Cell { index, label, range, total, mean } in group.cells {
                     let (label, mean) = (csv_text(&label), or_empty(mean));
-                    writeln!(out, "{head},{index},{total},{whose},{label},{},{mean}{added}", ends(range))?;
+                    writeln!(
+                        out,
+                        "{head},{index},{total},{whose},{label},{},{mean}{noise}{added}",
+                        ends(range)
+                    )?;
                 }
             }
         }
@@ -205,33 +213,37 @@ impl<'a> Printer<'a> {
         if self.fields == Fields::All && !task.is_leader_selected() && batch.span != query {
             writeln!(out, "They are all from {}.", edges(task, batch.span).join(" to "))?;
         }
-        if let Some(stddev) = task.noise_scales().map(|scales| scales[0].stddev()) {
+        if let Some(stddev) = task.noise_stddev() {
             writeln!(out, "Each total has noise, with a standard deviation of {stddev:.1}.")?;
         }
         if task.options.meaning.is_none() {
             let mut bars = (0..).zip(cells(&batch.totals, 48));
             return bars.try_for_each(|(index, bar)| writeln!(out, "{index:>5}  {}", bar.trim_end()));
         }
-        let unit = self.unit().map(|unit| format!(" {unit}")).unwrap_or_default();
-        let counts_reports =
-            matches!(task.vdaf, Vdaf::Count | Vdaf::Histogram { .. } | Vdaf::Multihot { .. });
-        let mean = |cell: &Cell<'_>| match cell.mean {
-            None => String::new(),
-            Some(share) if counts_reports => format!("{:.2}%", 100.0 * share),
-            Some(mean) => format!("{mean:.3}{unit}"),
-        };
         for group in self.groups(batch) {
+            let unit = group.unit.map(|unit| format!(" {unit}")).unwrap_or_default();
+            let mean = |cell: &Cell<'_>| match cell.mean {
+                None => String::new(),
+                Some(share) if group.counts_reports => format!("{:.2}%", 100.0 * share),
+                Some(mean) => format!("{mean:.3}{unit}"),
+            };
+            if let Some(OfPing { metric, noise_stddev, count_noise_stddev, .. }) = group.part {
+                let about = if count_noise_stddev.is_some() { "about " } else { "" };
+                writeln!(out, "\n{metric}: {about}{} reports", group.count)?;
+                if let Some(stddev) = noise_stddev {
+                    writeln!(out, "  Each total has noise, with a standard deviation of {stddev:.1}.")?;
+                }
+            }
             if !group.by.is_empty() {
                 let labels = Vec::from_iter(group.by.iter().map(|(name, label)| format!("{name}={label}")));
                 writeln!(out, "\n{}: {} reports", labels.join(", "), group.count)?;
             }
             let totals = Vec::from_iter(group.cells.iter().map(|cell| cell.total));
-            let columns =
-                labels(&group, self.unit()).into_iter().zip(flush_right(group.cells.iter().map(mean)));
+            let columns = labels(&group).into_iter().zip(flush_right(group.cells.iter().map(mean)));
             for ((label, mean), bar) in columns.zip(cells(&totals, if totals.len() > 1 { 40 } else { 0 })) {
                 writeln!(out, "  {label}  {mean}  {}", bar.trim_end())?;
             }
-            for &percent in self.quantiles {
+            for &percent in self.quantiles_of(&group) {
                 match group.quantile(percent) {
                     Some(Quantile { range, .. }) => writeln!(out, "  p{percent}: {range}{unit}")?,
                     None => writeln!(out, "  p{percent}: too few reports")?,
@@ -247,8 +259,8 @@ fn or_empty(value: Option<impl Display>) -> String {
 }
 
 /// The labels of a group's totals, all of one width.
-pub(crate) fn labels(group: &Group<'_>, unit: Option<&str>) -> Vec<String> {
-    flush_right(group.cells.iter().map(|cell| match cell.range.and(unit) {
+pub(crate) fn labels(group: &Group<'_>) -> Vec<String> {
+    flush_right(group.cells.iter().map(|cell| match cell.range.and(group.unit) {
         Some(unit) => format!("{} {unit}", cell.label),
         None => cell.label.to_string(),
     }))

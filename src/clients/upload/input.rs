@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow};
 use client::Measurement;
-use dap::Vdaf;
+use dap::{Reading, Vdaf};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::{Deserialize, Serialize};
 
@@ -103,7 +103,14 @@ impl Input {
                 Measurement::Histogram(bucket) => add(bucket as u64),
                 Measurement::SumVec(values) => values.into_iter().try_for_each(add),
                 Measurement::Multihot(flags) => flags.into_iter().map(u64::from).try_for_each(add),
-                Measurement::Ping(_) => unreachable!("the parser reads no pings"),
+                Measurement::Ping(readings) => readings.into_iter().try_for_each(|reading| match reading {
+                    // The first number says how many follow.
+                    Reading::Absent => add(0),
+                    Reading::Bucket(bucket) => [1, bucket as u64].into_iter().try_for_each(&mut add),
+                    Reading::Counts(counts) => {
+                        [counts.len() as u64].into_iter().chain(counts).try_for_each(&mut add)
+                    }
+                }),
             }?;
             (count, last_line) = (count + 1, line);
         }
@@ -156,6 +163,7 @@ impl Input {
 /// Whether a line has words, and no cell that starts like a number.
 fn may_be_heading(line: &str) -> bool {
     line.contains(char::is_alphabetic)
+        && !line.trim_start().starts_with('{')
         && line.split([',', ';', '\t']).all(|cell| !cell.trim().starts_with(|c: char| c.is_ascii_digit()))
 }
 

@@ -1,10 +1,10 @@
 //! Parsing one line for a task that has a meaning: a value, and then a label for each dimension that `--by` leaves open.
 
 use admin::setup::task_name::composed;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use client::{
     Measurement,
-    metric::{Metric, Value},
+    metric::{self, Metric, Value},
 };
 use dap::{Task, Vdaf};
 
@@ -43,6 +43,10 @@ impl Notation {
             );
             return Ok(None);
         }
+        ensure!(
+            !self.decimal_comma || !task.is_ping(),
+            "--decimal-comma is not for a ping: numbers in JSON have a point"
+        );
         let notation = Self { by: self.by.iter().map(|text| composed(text)).collect(), ..*self };
         let by = notation.labels()?;
         Metric::of(task).and_then(|metric| metric.check_labels(&by)).context("--by")?;
@@ -71,6 +75,9 @@ impl Values {
         let accented = (!line.is_ascii()).then(|| composed(line));
         let (metric, line) = (Metric::of(&self.task)?, accented.as_deref().unwrap_or(line).trim());
         let meaning = metric.meaning();
+        if meaning.is_ping() {
+            return ping(metric, line);
+        }
         let mut by = self.notation.labels()?;
         let (given, open) = (by.len(), meaning.by.len() - by.len());
         let has_labels = !meaning.labels.is_empty();
@@ -136,6 +143,26 @@ impl Values {
         );
         Ok(value)
     }
+}
+
+/// The measurement of a ping, whose line is an object of JSON.
+fn ping(metric: Metric<'_>, line: &str) -> Result<Option<Measurement>> {
+    if line.is_empty() {
+        return Ok(None);
+    }
+    let example = format!("{{{:?}: ...}}", metric.meaning().metrics[0].name);
+    ensure!(
+        line.starts_with('{'),
+        "the task is a ping, so each line is one object of JSON, such as {example}"
+    );
+    let values: metric::Values = serde_json::from_str(line).map_err(|error| match error.is_eof() {
+        true => anyhow!("its object is not closed: write each ping on one line"),
+        false => anyhow!(
+            "it is not a ping in JSON: {}",
+            error.to_string().replace("at line 1 column", "at column")
+        ),
+    })?;
+    Ok(Some(metric.measurement(&values, &[])?))
 }
 
 /// A unit that starts like a number is left on, since it could be part of the value.

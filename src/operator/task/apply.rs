@@ -6,6 +6,7 @@ use admin::setup::{self, Applied, ApplyPlan, CollectorKey, TaskSpec};
 use anyhow::{Result, ensure};
 use dap::SliceName;
 
+use super::ping::Costs;
 use crate::{operator::Operator, print};
 
 /// How many tasks of each kind are named. `--json` gives them all.
@@ -26,12 +27,22 @@ pub(crate) struct Args {
     /// End, for good, each task of this partner and collector that the file lacks. Its stored reports can still be collected
     #[arg(long)]
     prune: bool,
-    /// Show what would change, and what either operator would refuse
+    /// Show what would change, what either operator would refuse, and each ping's size and noise
     #[arg(long)]
     dry_run: bool,
     /// The folder for each task's public file, which its clients and its collector need
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
+}
+
+/// What the command prints.
+#[derive(serde::Serialize)]
+struct Told<'a> {
+    #[serde(flatten)]
+    applied: &'a Applied,
+    /// Those of the file, in a dry run.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pings: Vec<Costs<'a>>,
 }
 
 pub(super) async fn run(operator: &Operator, args: Args) -> Result<()> {
@@ -43,7 +54,16 @@ pub(super) async fn run(operator: &Operator, args: Args) -> Result<()> {
     for spec in specs.iter().filter(|spec| spec.slice().is_none() && applied.launched.contains(&spec.name)) {
         super::tell_short_age(spec, applied.max_report_age_secs[&spec.name]);
     }
-    operator.report(&applied, describe)?;
+    let pings = Vec::from_iter(
+        specs
+            .iter()
+            .filter(|spec| dry_run && spec.is_ping() && spec.is_first_of_its_file())
+            .map(TaskSpec::unplaced_task),
+    );
+    let told = Told { applied: &applied, pings: pings.iter().filter_map(Costs::of).collect() };
+    operator.report(&told, |it| {
+        String::from_iter(it.pings.iter().map(Costs::to_string)) + &describe(it.applied)
+    })?;
     let outcome = if applied.applied { "the others were applied" } else { "nothing has changed" };
     ensure!(
         applied.refused.is_empty(),

@@ -37,6 +37,12 @@ const KINDS: Record<string, [number, string, string, (number | bigint)[]]> = {
   multiproof: [9, "vdaf = { type = 'multiproof-sumvec', length = 2, max = 7 }", "[[1, 7], [0, 5]]", [1, 12]],
   multihot: [18, "vdaf = { type = 'multihot', length = 2, max_weight = 2 }", "[[1, 0], [1, 1]]", [2, 1]],
   budget: [18, "vdaf = { type = 'l1-bound-sum', length = 2, max = 7 }", "[[3, 4], [0, 5]]", [3, 9]],
+  ping: [
+    18,
+    "metric = [{ name = 'load', buckets = [100] }, { name = 'errors', labels = ['a', 'b'], mean = { max = 9 } }]",
+    "[{ load: 850.5, errors: { b: 2n, a: undefined } }, { load: null, errors: [1, 9] }]",
+    [0, 1, 1, 1, 11],
+  ],
 };
 
 export const cases = Object.entries(KINDS).flatMap(([kind, [first, keys, values, totals]]) =>

@@ -19,7 +19,7 @@ use state::{
 };
 
 use super::{
-    TaskSpec, collector_fingerprint,
+    TaskSpec, collector_fingerprint, metric_tables,
     offer::{check_keeps_collect_early, refresh_task_file},
     read_public_file,
     slices::{NEW_VERSION, Sliced},
@@ -101,6 +101,10 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         (Some(key), _) | (None, [key]) => key,
         _ => bail!("the agreement has several collectors, so name this file's with --collector-key"),
     };
+    if let Some(ping) = specs.iter().find(|spec| spec.is_ping()) {
+        let cluster = admin.describe(api::TaskFilter::near(&ping.name, None)).await?;
+        metric_tables::check_knows_pings(&cluster).with_context(|| format!("task {:?}", ping.name))?;
+    }
     let held = run.tasks().await?;
     let listed = BTreeSet::from_iter(specs.iter().map(|spec| &spec.name));
     let mut dropped = Vec::from_iter(held.values().filter(|it| !it.has_ended && !listed.contains(&it.name)));
@@ -174,6 +178,9 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         let must_wait = matches!(verdict, Verdict::New(_)) && shortfall(free, report.launched.len() + 1) > 0;
         if must_wait { &mut waiting } else { &mut fitting }.push((spec, launch));
         match verdict {
+            Verdict::Refused(cause) if spec.is_ping() => {
+                report.refused.insert(name, metric_tables::explain_refusal(cause));
+            }
             Verdict::Refused(cause) => _ = report.refused.insert(name, cause),
             // A long file is judged in several calls.
             Verdict::New(Some(id)) if let Some(other) = names_by_id.insert(id, &spec.name) => {

@@ -13,6 +13,7 @@ mod collector;
 mod import;
 mod invitation;
 mod key_file;
+mod metric_tables;
 mod offer;
 mod partner;
 mod secrets;

@@ -24,8 +24,9 @@ use crate::{
     files::{self, Access, LockedDir},
 };
 
-/// The version of the offer file's layout. The second has a task's options, which a reader of the first would skip.
-const FORMAT: u32 = 2;
+/// The version of the offer file's layout. The second has a task's options, which a reader of the first would skip. The third
+/// has a ping.
+const FORMAT: u32 = 3;
 /// How a refusal ends when a proposal's name is taken.
 const NEVER_CHANGES: &str = "a task never changes: if it has counted nothing, free its name with `splitsum task withdraw`, \
                              or else choose a new name";
@@ -113,7 +114,13 @@ impl Offer {
         aggregator_token: Secret,
     ) -> Self {
         Self {
-            format: if task.options.is_empty() { 1 } else { FORMAT },
+            format: if task.is_ping() {
+                FORMAT
+            } else if task.options.is_empty() {
+                1
+            } else {
+                2
+            },
             task,
             verify_key,
             collector,
@@ -529,6 +536,9 @@ pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> R
 
 /// Refuses a task with options while the cluster may have a node of 0.5.0, which would take the task without them.
 pub(super) fn check_knows_options(cluster: &api::Cluster, task: &Task) -> Result<()> {
+    if task.is_ping() {
+        super::metric_tables::check_knows_pings(cluster)?;
+    }
     ensure!(
         task.options.is_empty() || cluster.format.has(Capability::TaskOptions),
         "buckets, labels, mean, rate, privacy, task_info, task_interval and dialect need format version 6, and the cluster is at {}: \

@@ -9,13 +9,16 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use dap::{
-    Dialect, Draft, Edge, Mean, Meaning, Opaque, Privacy, PublicBy, Secret, SliceName, Task, TaskId,
+    Dialect, Draft, Edge, Layout, Mean, Meaning, Opaque, Privacy, PublicBy, Secret, SliceName, Task, TaskId,
     TaskInterval, TaskOptions, Time, Vdaf,
 };
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use state::control::{Slices, Software, TaskSettings};
 
-use super::task_name;
+use super::{
+    metric_tables::{self, MetricTable},
+    task_name,
+};
 use crate::files;
 
 /// The largest task file. It has room for some hundreds of thousands of tasks.
@@ -62,6 +65,9 @@ pub struct TaskSpec {
     unit: Option<String>,
     #[serde(default)]
     by: BTreeMap<String, Vec<String>>,
+    /// With any of these the task is a ping.
+    #[serde(default, alias = "metrics")]
+    metric: Vec<MetricTable>,
     /// The length of a time bucket. Reports' times are rounded to it.
     #[serde(deserialize_with = "files::duration::deserialize_bucket")]
     pub time_precision: Duration,
@@ -301,10 +307,14 @@ impl TaskSpec {
             );
         }
         state::control::KeepResults::check(self.keep_results_secs())?;
+        self.check_metrics()?;
         match self.meaning() {
             Some(meaning) => meaning.check(self.dap, &self.vdaf())?,
             None => {
-                ensure!(self.vdaf.is_some(), "say what it measures, with buckets, labels, mean, rate or vdaf")
+                ensure!(
+                    self.vdaf.is_some(),
+                    "say what it measures, with buckets, labels, mean, rate or vdaf, or [[task.metric]]"
+                )
             }
         }
         // A cluster may hold an imported task from before this limit, so it judges those itself.
@@ -313,6 +323,7 @@ impl TaskSpec {
         }
         let task = self.unplaced_task();
         check_task(&task)?;
+        metric_tables::check_noise_fits(&task)?;
         let age = self.max_report_age_secs(None);
         ensure!(
             self.expire_after.as_secs() >= age.saturating_add(TaskSettings::ID_GRACE_SECS),
@@ -342,8 +353,33 @@ impl TaskSpec {
         if self.public_by.0.is_empty() { 0 } else { self.public_by.count() as u64 }
     }
 
+    /// Checks what only a ping has.
+    fn check_metrics(&self) -> Result<()> {
+        if !self.is_ping() {
+            let is_bare = matches!(self.vdaf, Some(VdafSpec(Vdaf::Ping { .. })));
+            ensure!(!is_bare, "vdaf: for a ping, leave it out, and write a [[task.metric]] for each metric");
+            return Ok(());
+        }
+        ensure!(
+            self.vdaf.is_none(),
+            "vdaf: a task with metrics has the type that they imply: leave vdaf out"
+        );
+        ensure!(self.dialect.is_none(), "dialect: {}", metric_tables::NEEDS_SPLITSUM);
+        ensure!(
+            self.agreed.as_ref().is_none_or(|it| it.partner_software == Software::Splitsum),
+            "agreed.partner_software: {}. If the other operator runs that, write partner_software = \"splitsum\"",
+            metric_tables::NEEDS_SPLITSUM
+        );
+        metric_tables::vdaf(&self.metric, self.privacy.is_some()).map(drop)
+    }
+
+    /// Whether it has metrics, all of which go in one report.
+    pub fn is_ping(&self) -> bool {
+        !self.metric.is_empty()
+    }
+
     /// The task's public parameters, with stand-ins for its ID and its operators.
-    fn unplaced_task(&self) -> Task {
+    pub fn unplaced_task(&self) -> Task {
         self.task(TaskId([0; 32]), "https://leader/".into(), "https://helper/".into())
     }
 
@@ -363,21 +399,26 @@ impl TaskSpec {
     }
 
     fn meaning(&self) -> Option<Meaning> {
-        let tidy = |text: &String| task_name::composed(text.trim());
-        let all = |texts: &[String]| texts.iter().map(tidy).collect();
-        let meaning = Meaning {
+        let meaning = metric_tables::tidied(Meaning {
             buckets: self.buckets.clone(),
-            labels: all(&self.labels),
+            labels: self.labels.clone(),
             mean: self.mean,
             rate: self.rate,
-            unit: self.unit.as_ref().map(tidy),
-            by: self.by.iter().map(|(name, labels)| (name.clone(), all(labels))).collect(),
-        };
+            unit: self.unit.clone(),
+            by: self.by.clone(),
+            metrics: self.metric.iter().map(MetricTable::metric).collect(),
+        });
         (meaning != Meaning::default()).then_some(meaning)
     }
 
     /// The type that is written, or else the one that the meaning implies.
     fn vdaf(&self) -> Vdaf {
+        // Metrics that make no type do not pass `check`.
+        if self.is_ping()
+            && let Ok(ping) = metric_tables::vdaf(&self.metric, true)
+        {
+            return ping;
+        }
         let implied = || self.meaning().unwrap_or_default().vdaf(self.dap, crypto::default_chunk_length);
         self.vdaf.clone().map_or_else(implied, |VdafSpec(vdaf)| vdaf)
     }
@@ -489,6 +530,8 @@ struct VdafTable {
     chunk_length: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
     proofs: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    layout: Option<Layout>,
 }
 
 /// The fewest proofs that the VDAF draft allows in the smaller field.
@@ -498,8 +541,15 @@ impl TryFrom<VdafTable> for VdafSpec {
     type Error = String;
 
     fn try_from(table: VdafTable) -> Result<Self, String> {
-        let VdafTable { r#type: kind, mut length, mut max, mut max_weight, mut chunk_length, mut proofs } =
-            table;
+        let VdafTable {
+            r#type: kind,
+            mut length,
+            mut max,
+            mut max_weight,
+            mut chunk_length,
+            mut proofs,
+            mut layout,
+        } = table;
         fn take<T>(value: &mut Option<T>, kind: &str, key: &str) -> Result<T, String> {
             value.take().ok_or_else(|| format!("type {kind:?} needs `{key}`"))
         }
@@ -529,6 +579,14 @@ impl TryFrom<VdafTable> for VdafSpec {
                 chunk_length: 0,
                 proofs: proofs.take().unwrap_or(DEFAULT_PROOFS),
             },
+            // Only `local.json` has this type written out.
+            "ping" => Vdaf::Ping {
+                layout: layout
+                    .take()
+                    .ok_or("for a ping, leave it out, and write a [[task.metric]] for each metric")?,
+                chunk_length: take(&mut chunk_length, &kind, "chunk_length")?,
+                proofs: take(&mut proofs, &kind, "proofs")?,
+            },
             _ => {
                 let known = "count, sum, sumvec, histogram, multihot, l1-bound-sum and multiproof-sumvec";
                 return Err(format!("type {kind:?} is none of {known}"));
@@ -549,6 +607,7 @@ impl TryFrom<VdafTable> for VdafSpec {
             max_weight.map(|_| "max_weight"),
             chunk_length.map(|_| "chunk_length"),
             proofs.map(|_| "proofs"),
+            layout.map(|_| "layout"),
         ];
         match unused.into_iter().flatten().next() {
             Some(key) => Err(format!("type {kind:?} has no `{key}`")),
@@ -580,7 +639,12 @@ impl From<VdafSpec> for VdafTable {
             Vdaf::Multihot { length, max_weight, chunk_length } => {
                 Self { max_weight: Some(max_weight), ..vector("multihot", length, chunk_length) }
             }
-            Vdaf::Ping { .. } => of("ping"),
+            Vdaf::Ping { layout, chunk_length, proofs } => Self {
+                layout: Some(layout),
+                chunk_length: Some(chunk_length),
+                proofs: Some(proofs),
+                ..of("ping")
+            },
         }
     }
 }

@@ -89,7 +89,7 @@ impl<'a> Row<'a> {
                 reports_end: task.start_of(batch.span.end).0,
                 incomplete: batch.incomplete,
             }),
-            noise_stddev: task.noise_scales().map(|scales| scales[0].stddev()),
+            noise_stddev: task.noise_stddev(),
             unit: metric.and_then(|metric| metric.meaning().unit.as_deref()),
             groups: metric.iter().flat_map(|metric| metric.groups(batch)).map(with_quantiles).collect(),
         });

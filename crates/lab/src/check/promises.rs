@@ -28,7 +28,7 @@ pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
     let released: Vec<_> = truth.replies.keys().filter_map(|&at| Some((at, truth.result(at)?))).collect();
     let size = truth.task.options.batch_size;
     let noise = Noise::of(&truth.task).map(|noise| noise.summed(size.map_or(1, |_| released.len())));
-    let mut judge = Judge { truth, released: &released, noise, verdict };
+    let mut judge = Judge { truth, released: &released, noise: noise.as_ref(), verdict };
     for (&interval, replies) in &truth.replies {
         judge.replies(interval, replies);
     }
@@ -41,7 +41,7 @@ pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
             format!("the result counts {} reports, and the ledger {aggregated}", result.count)
         });
     }
-    if let Some(Err(error)) = noise.map(|noise| noise.check_spread(&errors)) {
+    if let Some(Err(error)) = noise.as_ref().map(|noise| noise.check_spread(&errors)) {
         judge.breach(P2, first, error.to_string());
     }
     // The clusters may have had other traffic before and after the drill.
@@ -73,7 +73,7 @@ pub(super) fn check(truth: &TaskTruth, verdict: &mut Verdict) -> Result<()> {
 struct Judge<'a> {
     truth: &'a TaskTruth,
     released: &'a [(Interval, &'a Released)],
-    noise: Option<Noise>,
+    noise: Option<&'a Noise>,
     verdict: &'a mut Verdict,
 }
 
@@ -119,7 +119,7 @@ impl Judge<'_> {
     }
 
     /// Checks a released batch's size, count and totals. `errors` gets the noise of each total whose truth is known.
-    fn result(&mut self, interval: Interval, result: &Released, errors: &mut Vec<u128>) {
+    fn result(&mut self, interval: Interval, result: &Released, errors: &mut Vec<(usize, u128)>) {
         let mut expected = Expected::default();
         let at = interval.start;
         self.truth.buckets.range(interval.range()).for_each(|(_, bucket)| expected.add(bucket));
@@ -142,10 +142,10 @@ impl Judge<'_> {
             let error =
                 total.abs_diff(total.clamp(allowed.start().cast_signed(), allowed.end().cast_signed()));
             if noise.is_some() && allowed.start() == allowed.end() {
-                errors.push(error);
+                errors.push((position as usize, error));
             }
             is_exact &= allowed.start() == allowed.end();
-            self.require(error <= noise.map_or(0, |noise| noise.reach), P2, at, || {
+            self.require(error <= noise.map_or(0, |noise| noise.reach_at(position as usize)), P2, at, || {
                 format!("total {position} is {total}, and clients sent {}", show(&allowed))
             });
         }

@@ -183,7 +183,7 @@ impl Sent {
 fn addends(measurement: &Measurement) -> Vec<(u32, u64)> {
     let values = match measurement {
         Measurement::Histogram(position) => return vec![(*position as u32, 1)],
-        Measurement::Ping(_) => unimplemented!("the fleet makes no pings"),
+        Measurement::Ping(_) => unreachable!("`Content::valid` spells a ping out"),
         Measurement::Count(flag) => vec![u64::from(*flag)],
         Measurement::Sum(value) => vec![*value],
         Measurement::SumVec(values) => values.clone(),

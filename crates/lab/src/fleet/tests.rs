@@ -203,7 +203,12 @@ fn the_check_fails_on_a_wrong_count_a_wrong_total_or_an_unknown_outcome() {
     assert!(truth.check(&batch(3, [1, 2])).is_ok());
     assert!(truth.check(&batch(4, [1, 2])).is_err());
     assert!(truth.check(&batch(3, [2, 1])).is_err());
-    let noisy = BucketTruth { noise: Some(crate::noise::Noise { stddev: 4.0, reach: 80 }), ..truth.clone() };
+    let with = |of_each| BucketTruth {
+        noise: Some(crate::noise::Noise { stddev: 4.0, reach: 80, of_each }),
+        ..truth.clone()
+    };
+    let (noisy, ping) = (with(vec![]), with(vec![(1.0, 20), (4.0, 80)]));
+    assert!(ping.check(&batch(3, [21, 82])).is_ok() && ping.check(&batch(3, [22, 2])).is_err());
     assert!(noisy.check(&batch(3, [-79, 82])).is_ok());
     assert!(noisy.check(&batch(3, [1, 83])).is_err() && noisy.check(&batch(4, [1, 2])).is_err());
     assert!(BucketTruth { unknown: 1, ..truth }.check(&batch(3, [1, 2])).is_err());

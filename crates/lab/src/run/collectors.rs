@@ -218,7 +218,7 @@ impl Collectors {
         };
         let sealed = self.client.seal(std::slice::from_ref(&measurement), self.task.start_of(bucket)).await;
         if let Ok(mut reports) = sealed {
-            self.send(reports.remove(0), bucket, &Content::Valid(measurement)).await;
+            self.send(reports.remove(0), bucket, &Content::valid(&self.task.vdaf, measurement)).await;
             self.recorder.count("late reports sent", 1);
         }
     }

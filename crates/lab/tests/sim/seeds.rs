@@ -493,6 +493,32 @@ fn random_faults_break_no_promise_of_tasks_with_noise_and_a_dialect() {
     }
 }
 
+/// Each task's meaning goes through the log, the snapshots and the launch too.
+#[test]
+fn random_faults_break_no_promise_of_pings() {
+    fn named<const HAS_NOISE: bool>(_: Time) -> dap::TaskOptions {
+        let metrics = serde_json::json!([
+            {"name": "load", "buckets": Vec::from_iter(1..48), "unit": "ms"},
+            {"name": "errors", "labels": ["dns", "tls"], "mean": {"max": 100}},
+            {"name": "clicks", "mean": {"max": 3}},
+        ]);
+        let privacy = HAS_NOISE.then(|| serde_json::json!({"epsilon": 1.0}));
+        serde_json::from_value(serde_json::json!({"meaning": {"metrics": metrics}, "privacy": privacy}))
+            .unwrap()
+    }
+    let story = async |env: Arc<Env>| {
+        let mut setup = Setup { format: Format::LATEST, ..draw_setup(&env) };
+        for task in &mut setup.tasks {
+            (task.draft, task.vdaf) = (env.one_of([Draft::V18, Draft::V21]), TaskSpec::ping());
+            task.options = env.one_of([named::<false>, named::<false>, named::<true>]);
+        }
+        tell_of(env, setup, false, false).await;
+    };
+    for seed in seeds_or("0..20") {
+        run(seed, story).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
 fn sized<const SIZE: u64>(_: Time) -> dap::TaskOptions {
     dap::TaskOptions { batch_size: Some(SIZE), ..Default::default() }
 }

@@ -9,11 +9,11 @@
 use std::{collections::BTreeMap, num::NonZeroU32};
 
 use dap::{
-    Dialect, Draft, Edge, Epsilon, HpkeConfig, Interval, Layout, Mean, Meaning, Opaque, Privacy, Reason,
-    Role, Task, TaskId, TaskInterval, TaskOptions, Vdaf, collect::ShareRequest,
+    Dialect, Draft, Edge, Epsilon, HpkeConfig, Interval, Layout, Mean, Meaning, Opaque, PingMetric, Privacy,
+    Reason, Role, Task, TaskId, TaskInterval, TaskOptions, Vdaf, collect::ShareRequest,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_with::{As, DeserializeAs, SerializeAs};
+use serde_with::{As, DeserializeAs, FromInto, Same, SerializeAs};
 
 /// Marks a field as having the layout that is declared here: `#[serde(with = "As::<StoredLayout>")]`.
 pub(crate) struct StoredLayout;
@@ -71,7 +71,7 @@ struct StoredOptions {
     task_info: Option<Opaque>,
     task_interval: Option<TaskInterval>,
     dialect: Option<Dialect>,
-    #[serde(with = "As::<Option<Box<StoredLayout>>>")]
+    #[serde(with = "As::<FromInto<StoredMeasures>>")]
     meaning: Option<Box<Meaning>>,
     version_tag: Option<String>,
     batch_size: Option<u64>,
@@ -86,6 +86,42 @@ struct StoredMeaning {
     rate: bool,
     unit: Option<String>,
     by: BTreeMap<String, Vec<String>>,
+    #[serde(skip)]
+    metrics: Vec<PingMetric>,
+}
+
+/// What a task measures. Before format 8 it was an `Option`, which has the bytes of the first two variants.
+#[derive(Serialize, Deserialize)]
+enum StoredMeasures {
+    Unsaid,
+    One(#[serde(with = "StoredMeaning")] Meaning),
+    Ping(#[serde(with = "As::<Vec<(Same, StoredLayout)>>")] Vec<(String, Meaning)>),
+}
+
+impl From<Option<Box<Meaning>>> for StoredMeasures {
+    fn from(live: Option<Box<Meaning>>) -> Self {
+        match live {
+            None => Self::Unsaid,
+            Some(ping) if ping.is_ping() => {
+                Self::Ping(ping.metrics.into_iter().map(|it| (it.name, it.meaning)).collect())
+            }
+            Some(one) => Self::One(*one),
+        }
+    }
+}
+
+impl From<StoredMeasures> for Option<Box<Meaning>> {
+    fn from(stored: StoredMeasures) -> Self {
+        let meaning = match stored {
+            StoredMeasures::Unsaid => return None,
+            StoredMeasures::One(one) => one,
+            StoredMeasures::Ping(metrics) => Meaning {
+                metrics: metrics.into_iter().map(|(name, meaning)| PingMetric { name, meaning }).collect(),
+                ..Meaning::default()
+            },
+        };
+        Some(Box::new(meaning))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -192,20 +192,25 @@ impl Sim {
         let grace_ends = task.dap.start_of(interval.end).plus(task.dap.time_precision_secs / 60);
         assert!(task.settings.collect_early || self.latest_time() >= grace_ends, "R11: a batch closed early");
 
-        let mut truth = Batch { count: 0, totals: vec![0; task.counters()], ..batch };
+        let mut truth = Batch { count: 0, totals: vec![0; task.addends(0).len()], ..batch };
         let mut buckets = BTreeSet::new();
         for fate in record.fates_in(task.key, interval) {
             self.check_not_lost(&record, fate);
             if fate.is_accepted() {
                 truth.count += 1;
-                truth.totals[fate.report.counter] += 1;
+                truth
+                    .totals
+                    .iter_mut()
+                    .zip(task.addends(fate.report.counter))
+                    .for_each(|(total, it)| *total += it);
                 buckets.insert(fate.report.bucket());
             }
         }
         truth.span = buckets.into_iter().map(Interval::of).reduce(Interval::spanning).unwrap_or(interval);
-        if let Some(&[scale, ..]) = task.dap.noise_scales().as_deref() {
-            let is_near = |(total, &exact): (&i128, _)| total.abs_diff(exact) as f64 <= 20.0 * scale.stddev();
-            assert!(batch.totals.iter().zip(&truth.totals).all(is_near), "P2: no noise explains {batch:?}");
+        if let Some(scales) = task.dap.noise_scales() {
+            let is_near =
+                |at: usize| batch.totals[at].abs_diff(truth.totals[at]) as f64 <= 20.0 * scales[at].stddev();
+            assert!((0..truth.totals.len()).all(is_near), "P2: no noise explains {batch:?}");
             truth.totals.clone_from(&batch.totals);
         }
         assert_eq!(batch, truth, "P2: the result for {interval:?} is not the sum of its reports");

@@ -1,7 +1,7 @@
 //! A task with all its secrets, and the requests that its clients, its Leader and its collector make.
 
 use std::sync::{
-    Arc,
+    Arc, LazyLock,
     atomic::{AtomicUsize, Ordering},
 };
 
@@ -9,8 +9,8 @@ use aggregator::token_hash;
 use bytes::Bytes;
 use crypto::{Forgery, Measurement, Sharder, hpke};
 use dap::{
-    Bucket, Ciphertext, Draft, Interval, JobId, Media, ReportId, Role, Secret, Task, TaskId, TaskOptions,
-    Time, Vdaf, collect::Collection,
+    Bucket, Ciphertext, Draft, Interval, JobId, Layout, Media, Part, PartKind, Reading, ReportId, Role,
+    Secret, Task, TaskId, TaskOptions, Time, Vdaf, collect::Collection,
 };
 use http::{Method, Request};
 use parking_lot::Mutex;
@@ -43,6 +43,19 @@ pub struct TaskSpec {
 impl TaskSpec {
     pub const HISTOGRAM: Vdaf = Vdaf::Histogram { length: 48, chunk_length: 7 };
     pub const SUM_VEC: Vdaf = Vdaf::SumVec { length: 48, max: 1, chunk_length: 7 };
+
+    /// A ping whose first metric has the counters that reports take in turn.
+    pub fn ping() -> &'static Vdaf {
+        static PING: LazyLock<Vdaf> = LazyLock::new(|| {
+            let kinds = [
+                PartKind::Histogram { buckets: 48 },
+                PartKind::Counter { entries: 2, max: 100, optional: true },
+                PartKind::Counter { entries: 1, max: 3, optional: false },
+            ];
+            Vdaf::ping(Layout::new(kinds.map(|kind| Part { kind, noise_weight: 1 }).into()).unwrap())
+        });
+        &PING
+    }
 
     pub fn new(draft: Draft) -> Self {
         Self {
@@ -151,8 +164,19 @@ impl TaskInfo {
     pub fn counters(&self) -> usize {
         match self.dap.vdaf {
             Vdaf::Histogram { length, .. } | Vdaf::SumVec { length, .. } => length as usize,
+            Vdaf::Ping { .. } => 48,
             _ => 1,
         }
+    }
+
+    /// What the report that takes this counter adds to each total.
+    pub fn addends(&self, counter: usize) -> Vec<i128> {
+        let mut addends = Vec::from_iter((0..self.counters()).map(|at| i128::from(at == counter)));
+        if self.dap.is_ping() {
+            let (number, is_odd) = (counter as i128, counter as i128 % 2);
+            addends.extend([0, is_odd * number, is_odd * 100, is_odd, number % 4]);
+        }
+        addends
     }
 
     /// The report is valid if the task's type has no such forgery.
@@ -163,6 +187,11 @@ impl TaskInfo {
             Vdaf::SumVec { .. } => {
                 Measurement::SumVec((0..self.counters()).map(|at| u64::from(at == counter)).collect())
             }
+            Vdaf::Ping { .. } => Measurement::Ping(vec![
+                Reading::Bucket(counter),
+                if counter % 2 == 1 { Reading::Counts(vec![counter as u64, 100]) } else { Reading::Absent },
+                Reading::Counts(vec![counter as u64 % 4]),
+            ]),
             _ => Measurement::Count(true),
         };
         let forged = forgery.and_then(|forgery| self.sharder.lock().forge(id, time, forgery));
