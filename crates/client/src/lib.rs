@@ -33,11 +33,9 @@ pub use outbox::{Outbox, SlicedOutbox};
 pub use public_file::{PublicFile, Slice, SliceList};
 pub use relay::Relay;
 pub use sharder::Sharder;
-pub use transport::{
-    CollectorCredential, Stage,
-    fingerprint::{ConfirmedCredential, NamedCollector},
-    http, retry_after,
-};
+#[cfg(not(target_family = "wasm"))]
+pub use transport::fingerprint::{ConfirmedCredential, NamedCollector};
+pub use transport::{CollectorCredential, Stage, http, retry_after};
 pub use upload::{Client, SealedReport};
 
 /// This machine's wall clock.
