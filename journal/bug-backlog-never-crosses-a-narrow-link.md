@@ -1,4 +1,4 @@
-# Open: a backlog on a narrow link to the Helper fills the link and counts nothing
+# A backlog on a narrow link to the Helper filled the link and counted nothing
 
 Found by a model tester, before 0.7.0. Its report:
 
@@ -23,7 +23,7 @@ The alarm is `helper_unavailable` ("no response within 5s"), though the Helper i
 
 **Ruled out:** `--control`, on the same link and the same loaded machine, counts all of a trickle; `tc` shows the link full throughout the stall.
 
-**Open. No fix was tried.** It needs both a slow start, with smaller first jobs, and a way to split a job that is in doubt once a
-link has narrowed. Those change how every job is sent, and there was no time left to test that.
+**Fix.** [One window for each Helper](one-window-for-each-helper.md), which follows TCP's acknowledgements. The reading above was
+right about the timeouts and the Helper's 30 s. A slow start alone would not have helped, since one job can outlast them.
 
-**Test.** The tester's case, expected to fail.
+**Tests.** The tester's case, and `crates/lab/tests/sim/narrow_link.rs`.

@@ -18,4 +18,4 @@ has simply become slow.
 **Cost.** After slow answers, a Helper node that hangs holds its jobs for longer, up to 80 s.
 
 **Test.** `once_a_slow_helper_has_answered_each_job_is_sent_only_once`, in
-`crates/lab/tests/sim/foreign_helper/slowness.rs`. `limits/aimd.rs` tests the window.
+`crates/lab/tests/sim/foreign_helper/slowness.rs`. The window has since been [replaced](one-window-for-each-helper.md).

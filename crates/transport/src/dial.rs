@@ -15,15 +15,11 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream::FuturesUnordered};
 use http::Uri;
-use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
-use hyper_util::{
-    client::legacy::connect::{HttpConnector, proxy::Tunnel},
-    rt::TokioIo,
-};
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::connect::{HttpConnector, proxy::Tunnel};
 use tokio::{
-    net::TcpStream,
     sync::Semaphore,
     time::{Instant, timeout},
 };
@@ -31,6 +27,7 @@ use tower::{BoxError, Service, ServiceExt, service_fn};
 
 use crate::{
     http::literal_address,
+    meter::{Metered, Stream},
     proxy::{Proxy, ProxySettings},
 };
 
@@ -44,8 +41,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const HEAD_START: Duration = Duration::from_millis(250);
 /// The most such tries that one pool makes at once. Each holds a file, and all of a name's addresses may hang.
 const MAX_RIVALS: usize = 128;
-
-type Stream = MaybeHttpsStream<TokioIo<TcpStream>>;
 
 /// Finds a name's addresses. A port of 0 stands for the URL's.
 pub(crate) type Resolve =
@@ -67,6 +62,8 @@ pub(crate) struct Dialer {
     pub is_slow: Arc<AtomicBool>,
     /// See [`MAX_RIVALS`].
     pub rivals: Arc<Semaphore>,
+    /// Each connection gets a [meter](crate::meter).
+    pub has_meters: bool,
 }
 
 impl Dialer {
@@ -77,6 +74,7 @@ impl Dialer {
             proxies: None,
             is_slow: Arc::default(),
             rivals: Semaphore::new(MAX_RIVALS).into(),
+            has_meters: false,
         }
     }
 
@@ -144,15 +142,16 @@ impl Dialer {
 }
 
 impl Service<Uri> for Dialer {
-    type Response = Stream;
+    type Response = Metered;
     type Error = BoxError;
-    type Future = BoxFuture<'static, Result<Stream, BoxError>>;
+    type Future = BoxFuture<'static, Result<Metered, BoxError>>;
 
     fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
         Poll::Ready(Ok(()))
     }
 
     fn call(&mut self, url: Uri) -> Self::Future {
-        self.clone().dial(url).boxed()
+        let has_meter = self.has_meters;
+        self.clone().dial(url).map_ok(move |stream| Metered::new(stream, has_meter)).boxed()
     }
 }

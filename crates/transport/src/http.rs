@@ -9,7 +9,7 @@ mod handshakes;
 #[cfg(not(target_family = "wasm"))]
 mod pool;
 
-use std::{net::IpAddr, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use http::Uri;
 
@@ -34,6 +34,22 @@ const PROXY_REFUSAL: &str = "the proxy refuses this user and password, or wants 
 
 /// What it is if a [hurried](Http::hurried) request was given up.
 const SLOW: &str = "the handshake got no prompt answer";
+
+/// How far the sending of one request has come, by TCP's acknowledgements.
+#[derive(Clone, Copy, Debug)]
+pub struct Sending {
+    /// The bytes that have been acknowledged, with the head's and those that TLS adds.
+    pub bytes: u64,
+    /// For how long some were unacknowledged. That leaves out the handshake, and the server's time to answer.
+    pub took: Duration,
+    /// The connection's shortest round trip.
+    pub round_trip: Duration,
+}
+
+/// An extension of a request, for a client that follows progress. It is called a few times a second while more is
+/// acknowledged, and with the response.
+#[derive(Clone)]
+pub struct OnProgress(pub Arc<dyn Fn(Sending) + Send + Sync>);
 
 /// Why a request got no complete response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -11,6 +11,8 @@ mod headers;
 pub mod http;
 pub mod incomplete;
 pub mod long_poll;
+#[cfg(not(target_family = "wasm"))]
+mod meter;
 pub mod oblivious;
 pub mod probe;
 #[cfg(not(target_family = "wasm"))]

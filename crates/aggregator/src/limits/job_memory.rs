@@ -23,10 +23,14 @@ pub(crate) enum Holder {
 
 impl Holder {
     pub(crate) fn of(task: &TaskRecord) -> Self {
-        if task.owner().is_named() {
-            return Self::Named(task.owner());
+        Self::new(task.owner(), &task.settings.task)
+    }
+
+    pub(crate) fn new(owner: PartnerKey, task: &dap::Task) -> Self {
+        if owner.is_named() {
+            return Self::Named(owner);
         }
-        Self::Host(task.settings.task.helper_url.split('/').nth(2).unwrap_or_default().into())
+        Self::Host(task.helper_url.split('/').nth(2).unwrap_or_default().into())
     }
 
     pub(crate) fn unless_ended(task: &TaskRecord) -> Option<Self> {

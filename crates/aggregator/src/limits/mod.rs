@@ -5,13 +5,14 @@
 //! - [`disk_share`] does the same for its disks and, with [`backlog_memory`], for the memory that waiting reports take.
 //! - [`verify`] shares the compute threads fairly among partners, and then among their tasks, by [`shares`].
 //! - [`quota`] holds each of a Helper's partners to its rate.
-//! - [`aimd`] adapts the jobs in flight to what a Helper can take.
+//! - [`window`] adapts the jobs in flight, and their size, to what a Helper and the link to it can take.
+//! - [`backoff`] spaces the attempts at jobs that fail.
 //! - [`patience`] adapts the time that a Helper has to answer.
 //! - [`throttle`] slows bulk uploads to the rate of aggregation.
 //! - [`turns`] keeps large uploads from delaying small ones.
 
-pub(crate) mod aimd;
 mod backlog_memory;
+pub(crate) mod backoff;
 pub(crate) mod disk_share;
 pub(crate) mod job_memory;
 pub mod memory;
@@ -21,3 +22,4 @@ pub(crate) mod shares;
 pub(crate) mod throttle;
 pub(crate) mod turns;
 pub(crate) mod verify;
+pub(crate) mod window;

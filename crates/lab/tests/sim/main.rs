@@ -31,6 +31,7 @@ mod keyless;
 mod keys;
 mod late;
 mod losses;
+mod narrow_link;
 mod numbering;
 mod old_control;
 mod operators;

@@ -85,7 +85,7 @@ impl HttpsPeer {
     fn new_pool(&self, roots: Arc<RootCertStore>) -> Pool {
         let mut tls = tls_config_with(roots.clone());
         tls.time_provider = self.clock.clone();
-        Pool { roots, http: Http::with_tls(tls).with_most_idle(self.most_idle) }
+        Pool { roots, http: Http::with_tls(tls).with_most_idle(self.most_idle).following_progress() }
     }
 }
 

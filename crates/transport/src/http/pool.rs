@@ -7,7 +7,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{
-    Method, Request, Response, StatusCode, Uri,
+    Extensions, Method, Request, Response, StatusCode, Uri,
     header::{CONTENT_LENGTH, CONTENT_TYPE},
 };
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
@@ -20,11 +20,12 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::time::Instant;
 
 use super::{
-    Error, PROXY_REFUSAL, SLOW, UNFIT, UNTRUSTED, authorities::NO_AUTHORITIES, check_url,
+    Error, OnProgress, PROXY_REFUSAL, SLOW, UNFIT, UNTRUSTED, authorities::NO_AUTHORITIES, check_url,
     handshakes::SlowHandshakes, literal_address, tls_config_rereading,
 };
 use crate::{
     dial::{Dialer, system_resolver},
+    meter::Meter,
     proxy::ProxySettings,
 };
 
@@ -38,6 +39,8 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
 /// How long a [hurried](Http::hurried) request waits for its connection. It allows for one lost packet.
 const HURRIED_CONNECT: Duration = Duration::from_millis(1500);
+/// How often the progress of a request that is moving is read.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 tokio::task_local!(static IS_HURRIED: bool);
 
@@ -96,6 +99,12 @@ impl Http {
         Self::of(self.0.dialer.clone(), connections)
     }
 
+    /// On Linux, counts each request's timeout from when the server last acknowledged more of it, and calls its [`OnProgress`].
+    /// So a request that is still moving never times out, however narrow the link is.
+    pub fn following_progress(self) -> Self {
+        Self::of(Dialer { has_meters: true, ..self.0.dialer.clone() }, self.0.most_idle)
+    }
+
     fn with_dialer(dialer: Dialer) -> Self {
         Self::of(dialer, usize::MAX)
     }
@@ -135,6 +144,13 @@ impl Http {
         let is_connected = || connection.connection_metadata().is_some();
         let latest = || Instant::now() + handshake + timeout.min(LONGEST_TIMEOUT);
         let deadline = Mutex::new(latest());
+        let on_progress = request.extensions_mut().remove::<OnProgress>();
+        let tell = |sending| on_progress.iter().for_each(|OnProgress(tell)| tell(sending));
+        let read_meter = || {
+            let mut extras = Extensions::new();
+            connection.connection_metadata().as_ref()?.get_extras(&mut extras);
+            extras.get::<Meter>()?.read(false)
+        };
         let exchange = async {
             let response = pool.request(request.map(Full::new)).await.map_err(|error| match proxy {
                 _ if !error.is_connect() => Error::Broken(cause(&error)),
@@ -150,7 +166,10 @@ impl Http {
             {
                 connection.poison();
             }
-            let (head, body) = response.into_parts();
+            let (mut head, body) = response.into_parts();
+            if let Some((sending, _)) = head.extensions.remove::<Meter>().and_then(|meter| meter.read(true)) {
+                tell(sending);
+            }
             let body = body.map_frame(|frame| {
                 let bytes = frame.data_ref().map_or(0, Bytes::len);
                 let mut deadline = deadline.lock();
@@ -169,8 +188,17 @@ impl Http {
         };
         let is_late = async {
             let ahead = || Some(*deadline.lock()).filter(|&at| at > Instant::now());
+            let (mut acknowledged, mut gap) =
+                (0, if self.0.dialer.has_meters { LOOK_EVERY } else { LONGEST_TIMEOUT });
             while let Some(at) = ahead() {
-                tokio::time::sleep_until(at).await;
+                tokio::time::sleep_until(at.min(Instant::now() + gap)).await;
+                gap = LONGEST_TIMEOUT.min(2 * gap);
+                if let Some((sending, silence)) = read_meter().filter(|(now, _)| now.bytes > acknowledged) {
+                    (acknowledged, gap) = (sending.bytes, LOOK_EVERY);
+                    let mut deadline = deadline.lock();
+                    *deadline = (latest() - silence.min(timeout)).max(*deadline);
+                    tell(sending);
+                }
             }
         };
         let outcome = tokio::select! {

@@ -72,7 +72,7 @@ impl JobContext {
     }
 
     /// The most memory that one task's jobs may hold, which leaves a quarter to the others.
-    pub(super) fn widest_window(&self) -> u64 {
+    pub(super) fn task_memory(&self) -> u64 {
         self.memory.whole.size() / 4 * 3
     }
 }

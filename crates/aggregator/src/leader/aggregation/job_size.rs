@@ -27,8 +27,8 @@ const LARGE_BYTES: u64 = 1792 << 10;
 pub(super) struct JobLimit {
     /// The usual size of a full job.
     pub bytes: u64,
-    /// The most reports that reach the Helper in one request, if it is known to have a limit.
-    pub reports: Option<u64>,
+    /// The most reports that should go to the Helper in one request.
+    pub reports: u64,
 }
 
 /// The size of a job that is being put together, which decides whether it takes another run.
@@ -45,7 +45,7 @@ impl JobSize {
             bytes: first.bytes,
             count: first.count.into(),
             usual_bytes: limit.bytes.min(MAX_JOB_BYTES),
-            most_reports: limit.reports.unwrap_or(u64::MAX).min(MAX_JOB_REPORTS),
+            most_reports: limit.reports.min(MAX_JOB_REPORTS),
         }
     }
 
@@ -101,7 +101,7 @@ mod tests {
         let until = Default::default();
         let bytes = report_bytes * u64::from(count);
         let run = Run { first: 0, last: 0, moved: false, count, bytes, since, until };
-        let mut size = JobSize::of(&run, JobLimit { bytes: usual_bytes, reports: None });
+        let mut size = JobSize::of(&run, JobLimit { bytes: usual_bytes, reports: u64::MAX });
         while size.try_add(&run) {}
         size.count
     }

@@ -192,6 +192,21 @@ impl<'a> Preflight<'a> {
             || matches!(contact.body_limit.admits(self.attempt.prober(self.task)?, bytes).await, Ok(true)))
     }
 
+    /// Splits the open job, if it has about `count` reports, is too large for a narrow link, and has never been sent. A job may
+    /// need several splits, so they come before its reports are read and its date is tested.
+    pub(super) async fn splits_for_link(&self, count: u64) -> Result<bool, TransientError> {
+        let most = self.attempt.context.helper.window_of(self.task).most_bytes();
+        let is_too_large = self
+            .tested
+            .as_ref()
+            .ok()
+            .zip(most)
+            .is_some_and(|(it, most)| count * it.report_bytes as u64 > most);
+        Ok(is_too_large
+            && self.attempt.open_job().await?.is_some_and(|job| job.sends_in_doubt == 0)
+            && self.attempt.split(false).await?.is_some())
+    }
+
     /// Whether to verify and send a job. One that is too large is split here, before any work is spent on it.
     ///
     /// If the test failed, the job fails as it would have, but unsent. So an outage puts no further job in doubt.

@@ -7,7 +7,7 @@
 //! disk at no less than a third of its rate.
 //!
 //! Tasks that are in the same block of a backlog take their turn together, so that each entry is read once for all of
-//! them. Such groups merge as they meet. A task whose own window is full is left behind, and holds up no other.
+//! them. Such groups merge as they meet. A task that has no room of its own is left behind, and holds up no other.
 //! While more urgent reports wait, a group gets one turn in each round, and not one for each of its tasks.
 
 use std::{
@@ -26,9 +26,9 @@ const ROUND_ROBIN_PER_OLDEST: i64 = 2;
 
 /// Why a job cannot start.
 pub(super) enum Full {
-    /// Its task's window is full, or the task is backing off.
+    /// Its task holds as much memory as it may, or is failing.
     Task,
-    /// Its partner holds as much memory as it can get.
+    /// Its partner holds as much memory as it can get, or that partner's window is full.
     Partner,
     /// The node's memory for jobs is full, and its partner has none of it.
     Node,
@@ -248,7 +248,16 @@ mod tests {
                 id[0] = task as u8;
                 let urgency = if task == DUE_TASK { Urgency::Sealed } else { Urgency::Usual };
                 let (task, first, block) = (TaskKey(task), block, Some((urgency, block)));
-                let plan = Plan { task, id: JobId(id), stretches: None, count: 1, bytes: 1, first, block };
+                let plan = Plan {
+                    task,
+                    id: JobId(id),
+                    stretches: None,
+                    count: 1,
+                    bytes: 1,
+                    first,
+                    block,
+                    is_awaited: false,
+                };
                 plans.entry(task).or_default().push(plan);
             }
         }
@@ -269,7 +278,16 @@ mod tests {
         let mut plans = BTreeMap::<Holder, Plans>::new();
         for (partner, task) in [("a", 1), ("a", 2), ("a", 3), ("b", 4)] {
             let (id, task) = (JobId([task; 16]), TaskKey(task.into()));
-            let plan = Plan { task, id, stretches: None, count: 1, bytes: 1, first: 0, block: None };
+            let plan = Plan {
+                task,
+                id,
+                stretches: None,
+                count: 1,
+                bytes: 1,
+                first: 0,
+                block: None,
+                is_awaited: false,
+            };
             plans.entry(Holder::Host(partner.into())).or_default().insert(task, vec![plan]);
         }
         let (mut scheduler, mut started) = (PartnerScheduler::default(), Vec::new());

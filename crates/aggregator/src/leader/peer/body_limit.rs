@@ -74,19 +74,23 @@ impl Known {
 
 impl BodyLimit {
     /// Whether a request of `bytes` gets through. Larger sizes are tested, a doubling at a time, as far as needed.
+    ///
+    /// The tests also show the link's rate, so that a job which would hold a narrow link for long is split before it is sent.
     pub(crate) async fn admits(&self, prober: Prober<'_>, bytes: usize) -> Result<bool, PeerError> {
-        if let Some(verdict) = self.known.lock().judge(bytes) {
+        let window = prober.client.window_of(prober.task);
+        let judge = || match window.most_bytes() {
+            Some(most) if bytes as u64 > most => Some(Ok(false)),
+            _ => self.known.lock().judge(bytes),
+        };
+        if let Some(verdict) = judge() {
             return verdict;
         }
         let _growing = self.growing.lock().await;
         loop {
-            let next = {
-                let known = self.known.lock();
-                if let Some(verdict) = known.judge(bytes) {
-                    return verdict;
-                }
-                (2 * step_at_most(known.passes)).max(FIRST_BYTES)
-            };
+            if let Some(verdict) = judge() {
+                return verdict;
+            }
+            let next = (2 * step_at_most(self.known.lock().passes)).max(FIRST_BYTES);
             let (called, address) =
                 prober.client.at_any_address(prober.task, |base| prober.send_padded(base, next)).await;
             match called.outcome {

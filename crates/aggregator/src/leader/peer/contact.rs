@@ -34,6 +34,8 @@ use crate::{
 const REST_A_ROW: Duration = Duration::from_micros(10);
 /// The least time between two tests of a Helper that works, and the time between tests while an alarm lasts.
 const RETEST_AFTER: Duration = Duration::from_secs(5);
+/// What a report is taken to add to a request, until a test has shown that.
+const USUAL_REPORT_BYTES: u64 = 512;
 
 /// This node's [`Contact`] for each task.
 pub(crate) struct Contacts {
@@ -88,12 +90,17 @@ impl Contacts {
         Self { client: client.clone(), by_task: client.core.by_task() }
     }
 
-    /// The most reports that reach the task's Helper in one request, while it is known to have a limit.
-    pub(crate) fn most_reports(&self, task: TaskKey) -> Option<u64> {
-        let contact = self.by_task.lock().get(&task)?.clone();
-        let bytes = contact.body_limit.believed()?;
-        let report_bytes = contact.knowledge.lock().tested.as_ref()?.0.as_ref().ok()?.report_bytes;
-        Some((bytes / report_bytes) as u64)
+    /// How much each of the task's reports adds to a request, and the longest request that reaches its Helper, while that is
+    /// known to have a limit.
+    pub(crate) fn sizes(&self, task: TaskKey) -> (u64, Option<u64>) {
+        let Some(contact) = self.by_task.lock().get(&task).cloned() else {
+            return (USUAL_REPORT_BYTES, None);
+        };
+        let tested =
+            contact.knowledge.lock().tested.as_ref().and_then(|it| Some(it.0.as_ref().ok()?.report_bytes));
+        tested.map_or((USUAL_REPORT_BYTES, None), |bytes| {
+            (bytes as u64, contact.body_limit.believed().map(|it| it as u64))
+        })
     }
 
     /// See [`Patience::timeout`].

@@ -88,16 +88,19 @@ fn jobs_are_made_to_fit_a_limit_that_is_known() {
         let time = sim.past(&task).0;
         limit_bodies(sim, 1 << 20, too_large);
         let mut splits = Vec::new();
-        // The limit is tried again ever more seldom.
-        for _ in 0..12 {
+        // The limit is tried again ever more seldom. Rounds count from when the window has let jobs grow to it.
+        for _ in 0..24 {
             for _ in 0..6 {
                 sim.upload(NodeId(1), &sim.reports(&task, time, 500)).await;
             }
             sim.drain(&task).await;
-            splits.push(sim.leader.committed::<SplitJob>().len());
+            splits.extend(Some(sim.leader.committed::<SplitJob>().len()).filter(|&count| count > 0));
+            if splits.len() == 12 {
+                break;
+            }
         }
         let unsplit = splits.windows(2).filter(|pair| pair[0] == pair[1]).count();
-        assert!(splits[0] > 0 && unsplit >= 3, "{splits:?}");
+        assert!(splits.len() == 12 && unsplit >= 3, "{splits:?}");
     });
 }
 

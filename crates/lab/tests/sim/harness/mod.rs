@@ -14,6 +14,7 @@ mod group;
 mod history;
 mod keeping;
 mod liar;
+mod link;
 mod marks;
 mod refusals;
 mod restoring;

@@ -140,6 +140,7 @@ pub struct Wire {
     pub hides_inquiries: AtomicBool,
     /// How many requests the Leader has sent, and how many bytes their bodies had.
     pub traffic: [std::sync::atomic::AtomicUsize; 2],
+    pub link: super::link::Link,
     /// It answers for its own task, in place of the Helper.
     pub(super) liar: Mutex<Option<Arc<Liar>>>,
     /// The agreements that the Helper has been seen to hold, by their IDs.
@@ -175,6 +176,7 @@ impl Wire {
             strips_from_requests,
             hides_inquiries,
             traffic: Default::default(),
+            link: Default::default(),
             agreements: Default::default(),
             liar,
             deferred,

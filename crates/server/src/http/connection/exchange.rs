@@ -20,7 +20,7 @@ use super::{
 use crate::http::admission::Pressure;
 use crate::http::dap::{
     BodyError, SMALL_BYTES, may_be_upload,
-    min_rate::{MAX_TIME, time_for_body},
+    min_rate::{MAX_TIME, time_for_job},
 };
 
 /// The memory of a request apart from its head and body, while it is gathered.
@@ -197,7 +197,8 @@ impl Exchange {
         if self.gathered.is_some() && now - self.began > limit {
             self.fail(BodyError::BrokeOff, service);
         }
-        !self.has_ended && now - self.began > MAX_TIME + time_for_body(self.received - self.discarded)
+        let taken = if self.is_answered { 0 } else { self.received - self.discarded };
+        !self.has_ended && now - self.began > MAX_TIME + time_for_job(taken)
     }
 
     /// Whether it has had its refusal and all of its time, and its body has still not ended.

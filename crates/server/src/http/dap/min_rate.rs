@@ -5,8 +5,6 @@
 
 use std::time::Duration;
 
-use aggregator::helper::AggregationJobs;
-
 /// The longest that a request's head may take, and then its body.
 pub(crate) const MAX_TIME: Duration = Duration::from_secs(30);
 /// The rate asked of a client that holds little memory. The slowest mobile links manage it.
@@ -19,8 +17,8 @@ pub(crate) fn time_bought(bytes: usize, held: usize) -> Duration {
     Duration::from_secs_f64(bytes as f64 / rate)
 }
 
-/// The longest that a body may take, once its handler has `taken` so many bytes of it. Only a job that is being trimmed
-/// gets more than [`MAX_TIME`], for as long as it keeps the pace that is asked of the longest whole one.
-pub(crate) fn time_for_body(taken: usize) -> Duration {
-    MAX_TIME * taken.div_ceil(AggregationJobs::MAX_BODY_BYTES).max(1) as u32
+/// The longest that a Leader's body may take, once its handler has `taken` so many bytes of it. A job that has been sent can
+/// hardly be made smaller, so it gets the time that a narrow link needs. Any other body has [`MAX_TIME`].
+pub(crate) fn time_for_job(taken: usize) -> Duration {
+    MAX_TIME + time_bought(taken, 0)
 }

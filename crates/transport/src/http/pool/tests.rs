@@ -212,3 +212,37 @@ async fn a_forward_proxy_carries_the_connection_and_is_named_without_its_passwor
     let said = get(&Http::with_dialer(dialer), PATIENCE).await.unwrap_err().to_string();
     assert!(said.contains("through the proxy") && !said.contains("secret"), "{said}");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_request_times_out_only_once_the_server_takes_no_more_of_it() {
+    use tokio::io::AsyncReadExt;
+
+    const PART: usize = 128 << 10;
+    // The server reads for twice the timeout, and then stops with most of the request unread.
+    let (timeout, parts) = (Duration::from_secs(3), 60);
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(PART as u32).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(1).unwrap();
+    let (acknowledged, url) = (Arc::new(AtomicUsize::new(0)), listener.local_addr().unwrap());
+    let told = acknowledged.clone();
+    let request = Request::put(format!("http://{url}/"))
+        .extension(OnProgress(Arc::new(move |sending| told.store(sending.bytes as usize, Relaxed))));
+    let http = start().await.0.following_progress();
+    let server = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        for _ in 0..parts {
+            socket.read_exact(&mut vec![0; PART]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        std::future::pending::<()>().await
+    };
+    tokio::select! {
+        () = server => unreachable!(),
+        sent = http.send(request.body(vec![0; 4 * parts * PART].into()).unwrap(), timeout) => {
+            assert_eq!(sent.unwrap_err(), Error::Timeout(timeout));
+        }
+    }
+    assert!((parts * PART..2 * parts * PART).contains(&acknowledged.load(Relaxed)));
+}

@@ -24,7 +24,7 @@ use crate::{
     core::alarms::{AlarmKind, Trouble},
     failure_watch::FailureWatch,
     leader::{aggregation::attempt::JobContext, peer::client::PeerError},
-    limits::patience::Patience,
+    limits::{job_memory::Holder, patience::Patience, window::Window},
     wire::{
         agreement::{MAX_BODY_BYTES, Question},
         bundle::{Answers, Bundle, BundledJob, JobAnswer},
@@ -42,6 +42,7 @@ const ALARM_AFTER: Duration = Duration::from_secs(5);
 pub(super) struct Line {
     context: Arc<JobContext>,
     pub partner: PartnerKey,
+    pub window: Arc<Window>,
     /// Names it among the sources of alarms.
     name: String,
     /// The charges of its shipments.
@@ -69,6 +70,7 @@ impl Line {
         Arc::new(Self {
             context: context.clone(),
             partner,
+            window: context.helper.windows.of(&Holder::Named(partner)),
             name: format!("{lane} {partner:?}"),
             under_way: 0.into(),
             request_bytes: (MAX_BODY_BYTES / 4 * 3).into(),
@@ -118,8 +120,8 @@ impl Line {
         let partner = partner.ok_or_else(|| PeerError::unavailable("the agreement has ended"))?;
         let (began, count) = (Instant::now(), jobs.len());
         let timeout = self.heard.lock().patience.timeout(began, FIRST_TIMEOUT, failures);
-        let outcome =
-            helper.ask_partner(&partner, Question::Jobs(Bundle { time: core.now(), jobs }), timeout).await;
+        let bundle = Question::Jobs(Bundle { time: core.now(), jobs });
+        let outcome = helper.ask_partner_within(Some(&self.window), &partner, bundle, timeout).await;
         let outcome = outcome.and_then(|answers: Answers| {
             (answers.jobs.len() == count)
                 .then_some(answers)

@@ -32,7 +32,7 @@ use crate::{
         log_reader::Reports,
         peer::client::PeerError,
     },
-    limits::job_memory::JobPermit,
+    limits::{job_memory::JobPermit, window::Rank},
     wire::{
         bundle::{BundledJob, JobAnswer},
         generations::Generations,
@@ -195,19 +195,24 @@ impl Shipment {
     async fn deliver(&self, mut jobs: Vec<Sendable>) {
         let few = FEW_JOBS.max(jobs.len() / 2);
         for failures in 0.. {
-            let Some(cache) = self.sweeper.context.core.cache() else { return };
-            jobs.retain(|job| job.is_current(&cache));
-            drop(cache);
             // A proxy may answer a large body with any status, or not at all.
             let most_bytes = self.line.request_bytes.load(Relaxed) >> (failures / 2).min(MOST_FAILURES);
             let (mut unsent, mut is_answered) = (std::mem::take(&mut jobs), true);
             while !unsent.is_empty() {
+                let most_bytes =
+                    self.line.window.most_bytes().map_or(most_bytes, |it| most_bytes.min(it as usize));
                 let sizes = unsent.iter().scan(0, |sum, job| {
                     *sum += job.prepared.request.len();
                     Some(*sum)
                 });
                 let count = sizes.take_while(|&bytes| bytes <= most_bytes).count().max(1);
-                if !self.send(unsent.drain(..count).collect(), failures, &mut jobs).await {
+                let mut some = Vec::from_iter(unsent.drain(..count));
+                let bytes = some.iter().map(|job| job.prepared.request.len() as u64).sum();
+                let _room = self.line.window.take(self.sweeper.lane, Rank::Awaited, bytes).await;
+                let Some(cache) = self.sweeper.context.core.cache() else { return };
+                some.retain(|job| job.is_current(&cache));
+                drop(cache);
+                if !some.is_empty() && !self.send(some, failures, &mut jobs).await {
                     jobs.append(&mut unsent);
                     is_answered = false;
                 }

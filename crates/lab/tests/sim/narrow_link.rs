@@ -1,0 +1,125 @@
+//! A backlog behind a link that carries little, and that all of the Leader's nodes share.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use dap::{Draft, Interval, Time};
+use state::lane::SplitJob;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+/// The link's bytes a second. One node's part of a backlog would take minutes.
+const RATE: u64 = 24 << 10;
+/// The reports of a backlog at each node.
+const BACKLOG: usize = 3000;
+
+/// Runs a story with two tasks, for each kind of Helper: splitsum, and other software of a draft with and without fences.
+fn each_helper(story: impl AsyncFn(&Arc<Sim>, &Arc<TaskInfo>)) {
+    for (draft, is_foreign) in [(Draft::V18, false), (Draft::V09, true), (Draft::V18, true)] {
+        with_helper(draft, is_foreign, &story);
+    }
+}
+
+fn with_helper(draft: Draft, is_foreign: bool, story: impl AsyncFn(&Arc<Sim>, &Arc<TaskInfo>)) {
+    scenario(Setup::new([draft; 2].map(TaskSpec::new)), async |sim| {
+        if is_foreign {
+            sim.make_helper_foreign().await;
+        }
+        for task in sim.tasks() {
+            sim.store(&task, sim.past(&task).0, 4).await;
+            sim.drain(&task).await;
+        }
+        story(sim, &sim.task(0)).await;
+    });
+}
+
+/// A time that is so many buckets before the usual one, and its batch.
+fn earlier(sim: &Sim, task: &TaskInfo, buckets: u64) -> (Time, Interval) {
+    let time = sim.past(task).0.minus(buckets * task.dap.time_precision_secs);
+    (time, Interval::of(task.dap.bucket_of(time)))
+}
+
+async fn fill(sim: &Sim, task: &Arc<TaskInfo>, time: Time, each: usize) {
+    for node in sim.leader.ids() {
+        for reports in sim.reports(task, time, each).chunks(500) {
+            assert!(sim.upload(node, reports).await.iter().all(|it| *it == Upload::Stored));
+        }
+    }
+}
+
+/// Stores a backlog during an outage, after which the link has this `rate`. Returns its batch.
+async fn outage(sim: &Sim, task: &Arc<TaskInfo>, rate: u64) -> Interval {
+    let (time, batch) = earlier(sim, task, 10);
+    *sim.wire.link_fails.lock() = Some("refused");
+    fill(sim, task, time, BACKLOG).await;
+    sleep(secs(10)).await;
+    sim.wire.link.rate.store(rate, Relaxed);
+    *sim.wire.link_fails.lock() = None;
+    batch
+}
+
+#[test]
+fn a_backlog_crosses_a_narrow_link_and_no_job_is_sent_twice() {
+    each_helper(async |sim, task| {
+        let batch = outage(sim, task, RATE).await;
+        let sends = sim.wire.always(|| Act::Pass);
+        let finished = || sim.leader.committed::<state::lane::FinishJob>().len() as u64;
+        let before = finished();
+        sim.drain(task).await;
+        assert_eq!(sim.wire.link.carried[1].load(Relaxed), 0, "a request has been cut off");
+        assert_eq!(sends(), finished() - before);
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 3 * BACKLOG as u64);
+    });
+}
+
+#[test]
+fn a_wide_link_has_no_job_split() {
+    with_helper(Draft::V18, false, async |sim, task| {
+        outage(sim, task, 100 << 20).await;
+        sim.drain(task).await;
+        assert!(sim.leader.committed::<SplitJob>().is_empty());
+    });
+}
+
+#[test]
+fn a_small_task_and_an_awaited_batch_pass_a_backlog() {
+    each_helper(async |sim, task| {
+        outage(sim, task, RATE).await;
+        sleep(secs(30)).await;
+        // Awaited reports may join the backlog's last run, which then goes with them: 250 KB, at a sixth of the link.
+        for (task, limit) in [(&sim.task(1), 30), (task, 30 + 60)] {
+            let ((time, batch), began) = (earlier(sim, task, 5), Instant::now());
+            fill(sim, task, time, 20).await;
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 60);
+            assert!(began.elapsed() < secs(limit), "{:?}", began.elapsed());
+        }
+        assert!(sim.counts(&sim.leader, task).await.pending > BACKLOG as u64);
+        sim.wire.link.rate.store(0, Relaxed);
+    });
+}
+
+/// The harness fails a story in which a job that the Helper may count is changed.
+#[test]
+fn jobs_that_were_sent_before_the_link_narrowed_are_split_on_proof_or_else_wait_whole() {
+    for (draft, is_foreign) in [(Draft::V18, false), (Draft::V09, true), (Draft::V18, true)] {
+        with_helper(draft, is_foreign, async |sim, task| {
+            *sim.wire.link_fails.lock() = Some("refused");
+            let (time, batch) = earlier(sim, task, 10);
+            fill(sim, task, time, BACKLOG).await;
+            _ = sim.wire.always(|| Act::Close);
+            *sim.wire.link_fails.lock() = None;
+            sleep(secs(20)).await;
+            // These jobs do not cross before the proxy's timeout.
+            sim.wire.link.rate.store(RATE, Relaxed);
+            sim.wire.heal();
+            if is_foreign && draft == Draft::V18 {
+                sleep(secs(300)).await;
+                assert!(sim.leader.committed::<SplitJob>().iter().all(|(split, _)| !split.even_in_doubt));
+                sim.wire.link.rate.store(0, Relaxed);
+            }
+            sim.drain(task).await;
+            assert!(sim.wire.link.carried[1].load(Relaxed) > 0, "no job was too large for the link");
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 3 * BACKLOG as u64);
+        });
+    }
+}
