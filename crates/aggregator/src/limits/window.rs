@@ -34,7 +34,9 @@ const ROUND_TRIPS: u32 = 6;
 const TELLING_USAGE: f64 = 0.5;
 /// A full window holds this many new jobs, so that some are verified while others are sent.
 const JOBS_A_WINDOW: u64 = 6;
-/// No job is made smaller than this for the window's sake, or heads and test jobs would take much of the link.
+/// Nothing but a narrow link makes jobs smaller than this. Each job of a slow Helper has to time out a few times before it gets long enough.
+const USUAL_JOB: u64 = 1 << 20;
+/// No job is made much smaller than this even then, or heads and test jobs would take much of the link.
 const SMALL_JOB: u64 = 64 << 10;
 /// A task with this much to send is done in a few seconds, even on a narrow link.
 pub(crate) const SMALL_TASK: u64 = 256 << 10;
@@ -136,7 +138,8 @@ impl Window {
 
     /// How long the request of a new job should be.
     pub(crate) fn job_bytes(&self) -> u64 {
-        (self.state().width / JOBS_A_WINDOW).max(SMALL_JOB / 4 * 3)
+        let state = self.state();
+        (state.width / JOBS_A_WINDOW).max(if state.is_link_narrow { SMALL_JOB / 4 * 3 } else { USUAL_JOB })
     }
 
     /// The longest request that should be sent, if the link has proved narrow. A longer job is split, where that is safe.
