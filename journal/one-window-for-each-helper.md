@@ -29,7 +29,8 @@ second is all other TCP payload, which includes TCP's own needless resends.
 | A. A plain window of four jobs (backlogs of 60 s) | 75%, 10%* | 77%, 9% (no delay) | not run | 54%, 12%* |
 | B. Eight jobs, with their starts spaced out | 85%, 7%* | 73%, 4% | 85%, 3%* | 70%, 4%* |
 | C. Six jobs, and room is freed as bytes cross | 77%, 15% | 78%, 2% | 89%, 1% | 73%, 4% |
-| **D. C, refined** | **86%, 8%** | **75%, 2%** | **77%, 16%** | **86%, 3%** |
+| D. C, refined | 86%, 8% | 75%, 2% | 77%, 16% | 86%, 3% |
+| **D, with first jobs of 1 MB** | **82%, 13%** | not run | not run | **85%, 4%** |
 
 \* Corrected afterwards: the benchmark had taken a report of 452 bytes for one of 484.
 
@@ -42,7 +43,7 @@ resent much. **D** is C with one job fewer, which counts selective acknowledgeme
 - That a lane's list shows which open jobs a collector waits for. It does so only for reports that are in no job yet, and an awaited batch took 50 s.
 - That testing sizes is cheap. One job of 3 MB that was made during the outage cost 8 MB of tests, so a request now shows a narrow link at half its time.
 - That first jobs should be small on any link. Two jobs in place of one then took turns to time out at a slow Helper, and
-  `slow-helper-never-finishes-a-large-job` failed. Jobs now go below 1 MB only on a narrow link. The figures are from before that change.
+  `slow-helper-never-finishes-a-large-job` failed. Jobs now go below 1 MB only on a narrow link.
 
 ## Turned down on paper
 | Option | Why |
@@ -58,7 +59,7 @@ The aims were 85% of the link, and under 5% sent twice.
 - Other software gets a test before each job, which costs round trips. That is the likely cause of its 75%.
 - D's run without an outage was much worse than C's. One run of each cannot tell chance from a cause.
 - A trace of C at 500 kbit/s showed no failed job, so most of its extra bytes were TCP's resends and test jobs. Lost handshakes also sent a node on a detour.
-- A small task's result took 6 to 20 s, and a batch of 2% of the backlog 9 to 48 s. 0.7.0 took up to 209 s for that batch.
+- A small task's result took 6 to 20 s, and a batch of 2% of the backlog 9 to 48 s, and once 75 s with first jobs of 1 MB. 0.7.0 took up to 209 s for that batch.
 - A run is the least that can go ahead. In the simulator, 20 awaited reports joined a run of 500 and took 51 s, where the test had first allowed 30.
 - On loopback at about 13,000 reports a second, a report took 1.04 and 1.01 times the CPU of the build before, both in debug. The peak itself was not measured.
 - The Leader's three nodes took 0.02 to 0.04 cores in the outage, 0.05 to 0.14 while draining, and 0.01 to 0.03 idle. 0.7.0 took as much.
