@@ -31,5 +31,30 @@ most one such report for a task.
 **Later.** A first job could still lose 100 reports. A task now risks only one turn of eight in each lane before the test
 (`--one-job`), which splits a healthy task's first job. Testing before any report was built too, and lost none. It was taken
 out: every healthy Helper that drops old reports would then count a report of the Leader's, and each such task's wide batches
-would depend on control's record of it. It also changed what over 40 of the simulator's tests see. `--costs-none` is expected
-to fail.
+would depend on control's record of it. It also changed what over 40 of the simulator's tests see.
+
+## Keeping the rejected jobs
+
+The wrong guess was that a rejection must be recorded because it is final. It is final only while the Helper remembers it, and one way to mend
+a verify key is to delete the task and add it again. So the test now comes between the first rejection and its record. If the
+Leader's own report is rejected too, the job stays open, exactly as if its reply had been lost. It is sent again, with the same bytes, once a
+test passes. Nothing can count twice, since the Helper had counted none of it. The Leader's key is unchanged, so it shows no second
+verifier share. A healthy task sends what it did before.
+
+| A wrong key, 90 reports | Rejected |
+|---|---|
+| Before (`--costs-none`) | 11 |
+| Now, while the key is wrong | 0 |
+| Now, once the task is set up anew (simulator, both drafts) | 0, and all 90 count |
+
+**Cost.** One junk report that comes first now brings on the test, where it took eight.
+
+**What remains, and why.** A Helper that changes the key in place and keeps its verdicts repeats them, for up to eight reports in each lane
+(`a_wrong_verify_key_costs_no_report_if_the_helper_keeps_its_verdicts`). Only a test before any report would save those, and no test is free:
+
+| Option | Verdict |
+|---|---|
+| A report that a right key rejects and a wrong one accepts | There is none. Under a wrong key the Helper checks its share at a point that the Leader cannot know, so it rejects everything. Only an acceptance shows the key, and an accepted report counts. |
+| A valid report that is rejected after it has been verified, as a replay or in a collected batch | A new task has neither a counted ID nor a collected batch. |
+| The Leader's own report first, for every task | As above: it puts a false report into every healthy task, to spare a dozen for a Helper that could instead set its task up anew. |
+| The same reports under new IDs | Each share is encrypted for its ID. |

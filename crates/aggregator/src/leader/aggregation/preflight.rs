@@ -82,11 +82,12 @@ impl<'a> Preflight<'a> {
         self.tested.as_ref().is_ok_and(|finding| finding.agreement.description().is_none())
     }
 
-    /// Whether a job of any size would only lose its reports. That is tested once a few have been rejected, and none has counted.
+    /// Whether a job of any size would only lose its reports. That is tested while none has counted, if a few have been rejected
+    /// or an earlier test was.
     pub(super) async fn is_futile(&self) -> Result<bool, TransientError> {
         let contact = self.attempt.context.contacts.of(self.task);
         Ok(self.is_undescribed()
-            && contact.has_only_rejected(REPORTS_A_TURN).await?
+            && (contact.has_only_rejected(REPORTS_A_TURN).await? || contact.has_failed_a_test().await)
             && contact.rejects_valid_reports(self.attempt.prober(self.task)?).await?)
     }
 

@@ -4,6 +4,9 @@
 //! [`REPORTS_A_TURN`] reports. Then it is *on trial*: each lane sends a few reports at a time, and the first that counts
 //! frees the rest. Junk looks the same, and must not stop the task. So the [turns](Turn) look for a valid report in three ways.
 //! They send nothing while the Helper rejects a valid report of the Leader's own, which no junk can bring about.
+//!
+//! That test is made before the first rejection is recorded. If it fails, the rejected jobs stay open, and are sent again once
+//! it passes. A Helper whose task has been set up anew then counts them. One that has kept its verdicts repeats them.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 

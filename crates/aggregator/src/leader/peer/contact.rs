@@ -11,7 +11,11 @@ use std::{
 
 use dap::Time;
 use parking_lot::Mutex;
-use state::{TaskKey, aggregates::Outcomes, control::Phase};
+use state::{
+    GroupId, TaskKey,
+    aggregates::Outcomes,
+    control::{Phase, ReadOwnReport},
+};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -344,6 +348,18 @@ impl Contact {
             *tested_at = Some(Instant::now());
         }
         Ok(*known == Some(true))
+    }
+
+    /// Whether the Helper had rejected a valid report when it was last tested, by any node. If control cannot say, a job finds out.
+    pub(crate) async fn has_failed_a_test(&self) -> bool {
+        if self.is_working() {
+            return false;
+        }
+        if let Some(known) = self.rejects_valid.lock().await.0 {
+            return known;
+        }
+        let last = self.client.core.read_stale(GroupId::CONTROL, &ReadOwnReport(self.task.key)).await;
+        matches!(last, Ok(Some(own)) if own.shows_difference)
     }
 
     /// Notes that the Helper has accepted a report.

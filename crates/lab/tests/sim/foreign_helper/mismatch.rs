@@ -619,6 +619,64 @@ fn a_difference_that_no_test_shows_costs_few_reports() {
     });
 }
 
+/// Stores `count` reports while a Helper of other software has a wrong verify key, mends that a minute later, and says how
+/// many then count. If the Helper `keeps_verdicts`, it repeats those that it has given.
+async fn count_after_wrong_verify_key(sim: &Sim, draft: Draft, count: usize, keeps_verdicts: bool) -> u64 {
+    sim.wire.is_foreign.store(true, Ordering::Relaxed);
+    let task = sim.add_task(&TaskSpec::new(draft)).await;
+    sleep(secs(3)).await;
+    let (mended_at, mut rejected) = (tokio::time::Instant::now() + secs(60), Vec::new());
+    let oldest = sim.leader.time().minus(task.settings.max_report_age_secs + DAY_SECS);
+    sim.wire.proxy(move |sent| {
+        let reports = dap::job::decode_request(&sent.task.dap, sent.request.body()).unwrap_or_default();
+        let is_wrong = tokio::time::Instant::now() < mended_at
+            && reports.first().is_some_and(|it| it.share.metadata.time > oldest);
+        if is_wrong || keeps_verdicts && sent.reports.iter().any(|id| rejected.contains(id)) {
+            rejected.extend(sent.reports.iter().copied());
+            return Act::RejectAs(Reason::VdafVerifyError);
+        }
+        Act::Pass
+    });
+    let (time, batch) = sim.past(&task);
+    sim.store(&task, time, count).await;
+    tokio::time::sleep_until(mended_at - secs(1)).await;
+    assert_eq!(sim.counts(&sim.leader, &task).await.pending, count as u64);
+    assert!(sim.leader.has_alarm(AlarmKind::ReportsHeld));
+    sim.drain(&task).await;
+    let counted = sim.counts(&sim.leader, &task).await.aggregated;
+    // The audit of a collection allows no valid report to be missing.
+    if counted == count as u64 {
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, counted);
+    }
+    counted
+}
+
+#[test]
+fn a_wrong_verify_key_costs_no_report_if_the_helper_sets_its_task_up_anew() {
+    for (draft, count) in [(Draft::V09, 5), (Draft::V09, 90), (Draft::V18, 5), (Draft::V18, 90)] {
+        scenario(Setup::new([]), async |sim| {
+            assert_eq!(count_after_wrong_verify_key(sim, draft, count, false).await, count as u64);
+        });
+    }
+}
+
+#[test]
+fn a_wrong_verify_key_costs_few_reports_if_the_helper_keeps_its_verdicts() {
+    scenario(Setup::new([]), async |sim| {
+        let count = count_after_wrong_verify_key(sim, Draft::V18, 900, true).await;
+        assert!(count >= 900 - 3 * 8, "{count}");
+    });
+}
+
+#[test]
+#[should_panic = "the first reports are rejected"]
+fn a_wrong_verify_key_costs_no_report_if_the_helper_keeps_its_verdicts() {
+    scenario(Setup::new([]), async |sim| {
+        let count = count_after_wrong_verify_key(sim, Draft::V18, 90, true).await;
+        assert_eq!(count, 90, "the first reports are rejected");
+    });
+}
+
 #[test]
 fn junk_does_not_keep_a_new_task_on_trial() {
     for valid_come_first in [false, true] {
