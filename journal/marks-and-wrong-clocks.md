@@ -21,6 +21,22 @@ splitsum partner has been heard, all its results are marked. A lane's or a shard
 The partner's time closes no bucket: `--drop-reports` still goes by the cluster's own date, since a partner that is a year ahead would
 otherwise close a year for good. If both operators' clocks are behind, nothing knows the time, and the mark can still be missed.
 
+**A Helper of other software** was not awaited at first, since it may never send a `Date`. By reading, a Leader that was recovered on a slow clock
+could then give a short result with no mark. It now awaits every Helper. One that sends no `Date`, though HTTP demands
+it of a server with a clock, has all later results marked until it does.
+
+**Why the other misses stay.** In each row, the cluster sees the same in both columns.
+
+| What it would have to do | In one history | In the other |
+|---|---|---|
+| Mark three more hours | Both operators' clocks are three hours behind at the `recover`, and the lost nodes had taken reports of those hours. | All clocks are right, and the `recover` is three hours earlier. A later step forward looks like a suspension of the machines, which loses nothing. |
+| Mark a bucket that is hours ahead | The lost nodes' clocks were that far ahead, and they took its reports after the survivor's last entry. | Their clocks were right. The survivor has the same disk. |
+| Have `--drop-reports` close three more hours | The survivor's clock is three hours behind at the `recover`, and is corrected before the partner is heard. Those hours may lack reports. | Its clock is right, and the partner is out of reach for three hours. Those hours hold sound reports that came afterwards. |
+
+The first two would need a mark on every result for good, since nothing bounds the error. In the third, control has the same two dates either way,
+and marks those hours. Closing them would destroy sound reports in the likelier history, to replace a marked total by none in the other. Nor
+would it stop a second release to a Leader that lies, since that Leader would give the slow time.
+
 ## A report that is dated ahead
 
 While two clocks disagreed without a third, the later one admitted reports up to a day ahead. If `recover` then lost one, its bucket lay

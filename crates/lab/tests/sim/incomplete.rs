@@ -329,6 +329,22 @@ fn a_recovery_on_clocks_that_are_behind_is_dated_by_the_other_operators() {
 }
 
 #[test]
+fn a_leaders_recovery_marks_every_result_until_other_software_gives_its_time() {
+    each_draft_with(long_buckets, async |sim, task| {
+        sim.make_helper_foreign().await;
+        *sim.wire.strips.lock() = Some("splitsum");
+        recover(&sim.leader, &everything(&sim.leader)).await;
+        let unknown = later_bucket(sim, task, 4).await;
+        assert_eq!(result(sim, task, unknown).await, (4, true));
+
+        *sim.wire.date_error_secs.lock() = Some(0);
+        sleep(secs(120)).await;
+        let later = later_bucket(sim, task, 5).await;
+        assert_eq!(result(sim, task, later).await, (5, false));
+    });
+}
+
+#[test]
 fn a_recovery_on_clocks_that_are_ahead_marks_no_bucket_that_begins_once_both_operators_agree_on_the_time() {
     for recovers_leader in [false, true] {
         each_draft_with(long_buckets, async |sim, task| {

@@ -14,7 +14,7 @@
 
 use std::collections::BTreeMap;
 
-use dap::{Bucket, Interval, Time};
+use dap::{Bucket, Interval, Role, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{ClusterMetadata, Founded, PartnerKey, TaskSettings};
@@ -54,7 +54,8 @@ pub(crate) struct Incomplete {
 /// What a partner's clocks have said since control last went back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PartnersTime {
-    /// Nothing yet. A splitsum partner soon gives its time, and all results are marked until then. Other software may give none.
+    /// Nothing yet. All results are marked until then, unless the partner is a Leader of other software, which gives no time
+    /// and reads no mark.
     Awaited,
     /// The earliest time that they have given. Any is after the rollback, so clocks that were ahead count only until they are corrected.
     Earliest(Time),
@@ -198,11 +199,12 @@ impl Founded {
             Some(last) => task <= last,
             None => restores.past.added_at <= at,
         });
-        let is_splitsum = self.metadata.partners.get(&record.partner).is_some_and(|it| it.is_splitsum());
+        let can_give_time = self.metadata.identity.role == Role::Leader
+            || self.metadata.partners.get(&record.partner).is_some_and(|it| it.is_splitsum());
         let own = match own.and(self.partners_time(ReadPartnersTime(record.partner))) {
             Some(PartnersTime::Earliest(time)) => own.max(Some(time)),
             Some(PartnersTime::Agreed(time)) => Some(time),
-            Some(PartnersTime::Awaited) if is_splitsum => return Some(Bucket(u64::MAX)),
+            Some(PartnersTime::Awaited) if can_give_time => return Some(Bucket(u64::MAX)),
             Some(PartnersTime::Awaited) | None => own,
         };
         let partners = restores.partners.filter(|_| record.closed.resets() > 0).map(|it| it.since);
