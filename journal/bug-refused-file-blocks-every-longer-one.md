@@ -15,3 +15,5 @@ A later fix also doubts it if the shared lines hold 32 different runs of eight v
 so no fix is possible for those. (`a_longer_file_of_another_name_is_in_doubt_unless_any_file_might_begin_so`)
 
 **Test.** `tests/cases/upload/refused-file-blocks-every-longer-one`.
+
+**Replaced after 0.7.0,** since [that cost was a double count](upload-tickets.md). The next file is refused again, but the refusal names a lasting way out.

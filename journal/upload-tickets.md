@@ -92,6 +92,11 @@ every line was refused as too late can never finish: one mistyped `--at` would r
 file of another name, sent against the message's "never send them anew". That is the very command of the case just named, so one of the
 two must fail. (`advice-for-the-rest-counts-twice --closed --copied`)
 
+**That exception was then taken out.** A later file of a count and a longer copy of the refused one do look alike, and the exception chose
+the silent error: 100 lines counted twice. Its only gain was that a plain job went on after a late upload, and such a job already stops at any
+other failure. So an upload that was too late now holds up plain runs as any failed one does. The refusal names the ticket to delete, which
+ends it for good. `refused-file-blocks-every-longer-one` now demands that refusal, follows it, and then demands every later file as before.
+
 **Added lines** were named again by a second refusal, and counted twice.
 
 | Option | Verdict |

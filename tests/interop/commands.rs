@@ -84,7 +84,8 @@ fn a_short_batch_is_withheld_then_collected_in_every_format(clusters: &Clusters,
     assert!(csv.starts_with("start,end,count,index,total,reports_start,reports_end,incomplete\n"), "{csv}");
     assert!(csv.ends_with(&format!(",3,3,2,{edges},false\n")), "{csv}");
     assert!(clusters.run(&collect).unwrap().contains("3  2 █"));
-    assert!(clusters.run(&format!("{upload} 1")).unwrap_err().contains("refused"));
+    // Its ticket stays, and would stand in the way of the other cases' uploads.
+    assert!(clusters.run(&format!("{upload} --state late 1")).unwrap_err().contains("refused"));
 }
 
 fn a_public_task_file_is_enough(clusters: &Clusters, hour: u64) {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{As, DisplayFromStr};
 
 use super::{
-    input::{Digest, Input, Supply},
+    input::{Digest, Input},
     lines::Lines,
     resume::Origin,
 };
@@ -43,9 +43,6 @@ pub(super) struct State {
     /// See [`Input::real_path`].
     #[serde(default)]
     real_path: Option<String>,
-    /// Whether its lines came through a pipe.
-    #[serde(default)]
-    is_piped: bool,
     /// Whether a run under this ticket was refused, since it could have been the retry of an upload that had none.
     #[serde(default)]
     pub may_be_retry: bool,
@@ -75,7 +72,6 @@ impl State {
             is_unsent: true,
             is_finished: false,
             real_path: input.real_path(),
-            is_piped: matches!(input.supply, Supply::Stream),
             may_be_retry: false,
         })
     }
@@ -114,25 +110,13 @@ impl State {
         }
         let has_same_file = self.real_path.is_some() && self.real_path == asked.real_path;
         let overlaps = self.lines().overlaps(&asked.selected);
-        // Every later input of a count would begin like it.
-        if self.is_refused() {
-            return self.is_like(asked, task) || overlaps && has_same_file;
-        }
         self.digest == asked.digest || overlaps && (has_same_file || self.is_in(task, input))
     }
 
     /// Whether `asked` could be the retry of this upload after its failure, with corrected lines. Those need share nothing with
-    /// the first ones. But an upload that can never finish would stand in the way of all others for good, so it holds up only
-    /// those from its own source, and one pipe cannot be told from another.
+    /// the first ones. That holds even if every line was refused for good, since an earlier try may have stored any of them.
     pub(super) fn may_be_corrected_by(&self, asked: &Self) -> bool {
-        !(self.is_unsent || self.is_finished)
-            && self.lines().overlaps(&asked.selected)
-            && (!self.is_refused() || self.is_piped && asked.is_piped)
-    }
-
-    /// Whether every line has been refused for good. An earlier try may still have stored any of them.
-    fn is_refused(&self) -> bool {
-        self.is_settled && self.accepted.is_none()
+        !(self.is_unsent || self.is_finished) && self.lines().overlaps(&asked.selected)
     }
 
     /// Whether `input` has this upload's measurements, on their lines.
@@ -224,33 +208,27 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn any_lines_may_correct_a_failed_upload_but_only_a_pipe_one_from_a_pipe_that_was_refused() {
-        for (was_piped, is_piped) in [(false, false), (false, true), (true, false), (true, true)] {
-            let open = State { is_piped: was_piped, ..begun("11", 5, NOW) };
-            let refused = State { is_settled: true, ..open.clone() };
-            let finished = State { is_finished: true, ..open.clone() };
-            let new = State { is_piped, ..asked("0", 9, "32400").1 };
-            let found = [open, refused, finished].map(|it| it.may_be_corrected_by(&new));
-            assert_eq!(found, [true, was_piped && is_piped, false]);
-        }
+    fn any_lines_may_correct_an_upload_that_may_have_stored_some_and_has_not_finished() {
+        let (open, unsent) = (begun("11", 5, NOW), asked("11", 5, NOW).1);
+        let finished = State { is_finished: true, ..open.clone() };
+        let new = asked("0", 9, "32400").1;
+        assert_eq!([open, unsent, finished].map(|it| it.may_be_corrected_by(&new)), [true, false, false]);
     }
 
     #[test]
     fn any_input_that_begins_with_an_unfinished_uploads_lines_may_repeat_it() {
         let open = begun("11", 5, NOW);
-        let refused = State { is_settled: true, ..open.clone() };
-        let partly = State { accepted: "1".parse().ok(), ..refused.clone() };
+        let partly = State { accepted: "1".parse().ok(), ..open.clone() };
         let finished = State { is_finished: true, ..partly.clone() };
         for (digits, hour, typed, expected) in [
-            ("11", 6, NOW, [true, true, true, false]),
-            ("11", 6, "21600", [true, false, true, false]),
-            ("111", 5, NOW, [true, false, true, false]),
-            ("101", 5, NOW, [false; 4]),
-            ("1", 5, NOW, [false; 4]),
+            ("11", 6, NOW, [true, true, false]),
+            ("11", 6, "21600", [true, true, false]),
+            ("111", 5, NOW, [true, true, false]),
+            ("101", 5, NOW, [false; 3]),
+            ("1", 5, NOW, [false; 3]),
         ] {
             let (input, new) = asked(digits, hour, typed);
-            let found =
-                [&open, &refused, &partly, &finished].map(|it| it.may_be_repeated_by(&new, &task(), &input));
+            let found = [&open, &partly, &finished].map(|it| it.may_be_repeated_by(&new, &task(), &input));
             assert_eq!(found, expected, "{digits} {typed}");
         }
         for (lines, expected) in [("2-", true), ("3-", false)] {

@@ -156,6 +156,12 @@ fn refusal(
                 |named| format!("run `ln -sf {} {}` first", ticket::quoted(path), ticket::quoted(named));
             let way = named.map_or(format!("add {option}"), link);
             format!("\ntheir upload for {time} {how}: if this is its retry, {way}")
+        } else if state.is_settled && state.accepted.is_none() {
+            let (lines, ticket) = (state.lines(), ticket::quoted(path));
+            format!(
+                "\nan upload of lines {lines} for {time} is no longer taken, but may have counted: never send those lines \
+                 again, and delete its ticket {ticket}"
+            )
         } else {
             let (lines, at) = (state.lines(), state.origin.at.0);
             let way =
