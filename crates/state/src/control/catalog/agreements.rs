@@ -367,6 +367,7 @@ impl Founded {
 
     /// Removes a partner whose Leader, if it is one, is this `bearer`.
     pub(super) fn remove_partner(&mut self, key: PartnerKey, bearer: Bearer) {
+        self.accept_restore_if_taskless(key);
         self.timelines.forget(key);
         self.incomplete.forget_partner(key);
         self.helper_configs.remove(&key);

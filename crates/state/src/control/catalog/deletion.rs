@@ -145,6 +145,7 @@ impl Founded {
         let TaskRecord { settings, partner, .. } = self.metadata.tasks.remove(&task)?;
         let (revision, parameters) = (self.metadata.tasks.revision(), hash_parameters(&settings.task));
         self.change_metadata().deleted.insert(task, DeletedTask { label, revision, parameters });
+        self.accept_restore_if_taskless(partner);
         if self.metadata.partners[&partner].name.is_none() {
             self.remove_partner(partner, Bearer::Task(task));
         }

@@ -157,6 +157,15 @@ impl Founded {
         confirmed.inspect(|&copy| self.stop_all_others(copy));
     }
 
+    /// Goes on from the old copy that a partner has exposed, once none of its tasks is left for an operator to recover. Other
+    /// partners' results then keep their mark.
+    pub(in crate::control) fn accept_restore_if_taskless(&mut self, partner: PartnerKey) {
+        let has_shown = self.metadata.partners.get(&partner).is_some_and(|it| it.showed_restore_at.is_some());
+        if has_shown && self.metadata.format.has(Capability::Format8) && self.tasks_of(partner).is_empty() {
+            self.accept_restore(AcceptRestore { partners: vec![partner], expires: false });
+        }
+    }
+
     fn accept_restore_of(&mut self, AcceptRestoreOf { task, expires }: AcceptRestoreOf) {
         if let Some(partner) = self.metadata.tasks.get(&task).map(|record| record.partner) {
             self.outrun_copy(&[partner]);
