@@ -42,6 +42,17 @@ One `collect` waits for a short batch for ever, and a rare slice may never fill.
 a `--timeout`. Each slice has a future of its own, and they take turns for 64 polls. A pool of 64 slices was turned down, since 64 stuck ones would hold up
 the rest. `--follow` keeps all positions in its one file, so its record and its recovery after a kill are unchanged.
 
+## Four faults that a review found
+
+The review was model-made. Each fault came from treating a slice as a task that stands alone, and each has a case.
+
+| Case | Cause | Fix | Turned down |
+|---|---|---|---|
+| `retry-after-a-new-label-counts-twice` | Tickets were filed by task ID, and a new label sent the retry to another slice: 100 lines gave 200. | Slices share a folder of tickets. A ticket notes the labels as given, and keeps its slice. | Refusing beside any slice's failed upload, which would stop a loop over countries. |
+| `skip-for-one-slice-drops-the-others` | `--skip-to` moved every slice, and short ones are always behind: 19 reports gave 10. | `--skip-for` names the slices, and is required if there are several. | Advising `--public-by`, after which `--follow` would leave the others unfollowed. |
+| `follower-skips-a-new-slices-late-reports` | A new slice was followed from a bucket before it was added, whatever the lag. | It starts the lag earlier, and no later than the foremost other slice. | The hindmost slice, which may be a rare one that is months behind. `max_report_age` would be exact, but the public file lacks it. |
+| `follower-drops-a-slice-for-good` | One refusal ended a slice's part in a follower that ran on. | It is asked again. The follower exits once no slice is left that answers. | Exiting at once, by which one deleted slice would stop all. |
+
 ## Times
 
 4 channels by 200 countries, of which 600 slices were full. A debug build, six nodes on one machine of 32 cores with a load of 50 to 65. Two runs.

@@ -22,7 +22,7 @@ use client::{
     Aggregator, Client, Collector, CollectorCredential, LeaderSoftware, LeaderTraits, PublicFile, Slice,
     http::{Http, roots, tls_config_rereading},
 };
-use dap::{SliceName, Task};
+use dap::{SliceName, Task, TaskId};
 use serde::Deserialize;
 
 /// The options that name a task, and the authority to trust for its Leader.
@@ -74,11 +74,11 @@ impl Reach {
 }
 
 impl Source {
-    /// The client of the task, or of the slice that `--public-by` chooses.
-    fn client(&self, helper_ca: Option<&Path>) -> Result<Client> {
+    /// The client of the task, or of the slice that `--public-by` chooses. An upload that `began` in a slice stays there.
+    fn client(&self, helper_ca: Option<&Path>, began: Option<TaskId>) -> Result<Client> {
         let Some(dir) = &self.dir else {
             let file = self.task_file()?;
-            let slice = self.choose(&file)?;
+            let slice = self.choose(&file, began)?;
             let client = Client::new(slice.task(), trusting(self.ca.as_deref())?, trusting(helper_ca)?)?;
             return Ok(client.with_leader(slice.traits()));
         };
@@ -87,7 +87,8 @@ impl Source {
         let entry = match &entries[..] {
             [only] if self.public_by.is_empty() => only,
             _ => {
-                let name = self.choose(&read_public_file(&entries[0].task_file)?)?.name().to_string();
+                let file = read_public_file(&entries[0].task_file)?;
+                let name = self.choose(&file, began)?.name().to_string();
                 entries
                     .iter()
                     .find(|it| it.name == name)
@@ -99,7 +100,10 @@ impl Source {
         Ok(client.with_leader(local_traits(std::slice::from_ref(entry))?[0]))
     }
 
-    fn choose<'a>(&self, file: &'a PublicFile) -> Result<Slice<'a>> {
+    fn choose<'a>(&self, file: &'a PublicFile, began: Option<TaskId>) -> Result<Slice<'a>> {
+        if let Some(slice) = began.and_then(|id| file.slice_with_id(id)) {
+            return Ok(slice);
+        }
         let labels = Vec::from_iter(self.public_by.iter().map(|(name, label)| (&**name, &**label)));
         let slice = file.choose(&labels).context("--public-by")?;
         slice.context(

@@ -35,7 +35,7 @@ struct Settings {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let client = args.source.client(args.helper_ca.as_deref())?;
+    let client = args.source.client(args.helper_ca.as_deref(), None)?;
     let task = client.task();
     let definition = define(task).with_context(|| format!("Firefox cannot upload to {}", task.name))?;
     // This names an operator that cannot be reached, and refuses one key for both.

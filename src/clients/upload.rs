@@ -84,7 +84,10 @@ fn typed_time(text: &str) -> Result<(Time, String), String> {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let mut client = args.source.client(args.helper_ca.as_deref())?.with_patience(args.timeout);
+    let labels = state::labels(&args.source.public_by);
+    // The same labels choose another slice once one of them has been listed or dropped.
+    let began = args.ticket.as_deref().and_then(|path| ticket::slice_begun(path, &labels));
+    let mut client = args.source.client(args.helper_ca.as_deref(), began)?.with_patience(args.timeout);
     if let Some(url) = &args.relay {
         let mut relay = Relay::new(trusting(args.relay_ca.as_deref())?, url)?;
         if let Some(path) = &args.gateway_keys {
@@ -98,7 +101,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         args.input.as_deref().map_or_else(|| Ok(Input::of_arguments(&args.measurements)), Input::open)?;
     let input = input.with_values(args.notation.of(client.task())?);
     // Every line is checked before any is sent, so that a slip does not leave half a file uploaded.
-    let asked = State::new(client.task(), &input, args.lines.clone(), args.at.clone())?;
+    let mut asked = State::new(client.task(), &input, args.lines.clone(), args.at.clone())?;
+    asked.public_by = labels;
     let mut cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
     let what = (client.task(), &input);

@@ -17,7 +17,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use client::{Aggregator, LeaderTraits, follow::Follower, http::Http};
-use dap::{Bucket, Task, TaskId};
+use dap::{Bucket, SliceName, Task, TaskId};
 use tokio::task::JoinHandle;
 
 pub(super) use self::{store::followed_until, worker::short_pause};
@@ -63,6 +63,9 @@ pub(super) async fn run(args: &Args) -> Result<()> {
         (args.skip_to.is_none() && args.skip_to_batch.is_none()) || tasks.is_file(),
         "--skip-to is for one task: name its file in place of the folder"
     );
+    if args.skip_to.is_some() || args.skip_to_batch.is_some() {
+        wanted(args, tasks)?;
+    }
     let http = trusting(args.source.ca.as_deref())?;
     let _lock = position::lock(&store::positions_path(&folder)).await?;
     let store = Store::open(&folder)?;
@@ -144,18 +147,26 @@ impl Pipeline<'_> {
     }
 
     fn start_file(&mut self, path: &Path) -> Result<Vec<TaskId>> {
-        let (file, source) = (admin::setup::read_public_file(path)?, &self.args.source);
-        let wanted = file.slices().filter(|slice| source.wants(slice.name()));
-        wanted.map(|slice| self.start(path, (slice.task(), slice.traits()))).collect()
+        let slices = wanted(self.args, path)?;
+        let standings = slices.iter().filter_map(|(task, _)| self.shared.journal.standing(task.id));
+        let foremost = standings.map(|(Standing::At(at) | Standing::Ended(at))| at.start()).max();
+        slices.into_iter().map(|slice| self.start(path, slice, foremost)).collect()
     }
 
-    fn start(&mut self, path: &Path, (task, traits): (Task, LeaderTraits)) -> Result<TaskId> {
+    fn start(
+        &mut self,
+        path: &Path,
+        (task, traits): (Task, LeaderTraits),
+        foremost: Option<Bucket>,
+    ) -> Result<TaskId> {
         task.check().map_err(anyhow::Error::msg)?;
         let (id, settings) = (task.id, self.args.settings(&task, traits)?);
         let position = match self.shared.journal.standing(id) {
             _ if self.workers.contains_key(&id) => return Ok(id),
             Some(Standing::At(position) | Standing::Ended(position)) => position,
-            None => self.args.first_position(&task, &settings, self.first_bucket(&task, traits)?)?,
+            None => {
+                self.args.first_position(&task, &settings, self.first_bucket(&task, traits, foremost)?)?
+            }
         };
         let aggregator = Aggregator::new(self.http.clone(), [&task.leader_url])?;
         let leader =
@@ -169,8 +180,9 @@ impl Pipeline<'_> {
     }
 
     /// Where a task starts that has no position. This machine's clock may be wrong, and the file may have waited for any time. So
-    /// that clock can only move the start back from where the file puts it, unless the user's options say otherwise.
-    fn first_bucket(&self, task: &Task, leader: LeaderTraits) -> Result<Bucket> {
+    /// that clock can only move the start back from where the file puts it, unless the user's options say otherwise. A slice
+    /// starts no later than the `foremost` of the others.
+    fn first_bucket(&self, task: &Task, leader: LeaderTraits, foremost: Option<Bucket>) -> Result<Bucket> {
         if task.is_leader_selected() {
             return Ok(Bucket(1));
         }
@@ -184,9 +196,20 @@ impl Pipeline<'_> {
              file in place of the folder, and with `--once --from TIME`",
         )?;
         // Its operator's clocks may have been ahead, and a client's may be a little slow.
-        let first = added_at.min(client::now()).minus(task.time_precision_secs);
+        let first = match SliceName::of(&task.name).is_slice() {
+            true => task.start_of(self.args.first_of_slice(task, added_at, foremost)),
+            false => added_at.min(client::now()).minus(task.time_precision_secs),
+        };
         Ok(task.bucket_of(back.map_or(first, |back| back.min(first))))
     }
+}
+
+/// The task in a file, or those of its slices that are to be followed.
+fn wanted(args: &Args, path: &Path) -> Result<Vec<(Task, LeaderTraits)>> {
+    let file = admin::setup::read_public_file(path)?;
+    let slices = Vec::from_iter(file.slices().filter(|slice| args.source.wants(slice.name())));
+    args.check_skip(&Vec::from_iter(slices.iter().map(|slice| slice.name().clone())))?;
+    Ok(slices.iter().map(|slice| (slice.task(), slice.traits())).collect())
 }
 
 /// The task files in the folder `tasks`, or else that one file.

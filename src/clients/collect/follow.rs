@@ -1,13 +1,17 @@
 //! `collect --follow`: the polls, waits and files around the library's [`Follower`], which makes every decision.
 
-use std::{cell::RefCell, path::Path, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    path::Path,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use client::{
     Backoff, Collector, Error, LeaderTraits, Stage,
     follow::{Answer, Follower, Position, Step},
 };
-use dap::{Bucket, ProblemType, Task};
+use dap::{Bucket, ProblemType, SliceName, Task};
 use futures::{TryStreamExt, future::join_all, stream::FuturesUnordered};
 
 use super::{Narrator, Run, Session, give_up, output, position::PositionFile, sink::Sink, wait_until};
@@ -45,47 +49,48 @@ async fn follow_all(
     kept: &mut Vec<Follower>,
 ) -> Result<()> {
     let (args, task) = (sessions[0].run.args, &tasks[0]);
-    let skip_to = args.skip_edge(task)?;
+    args.check_skip(&Vec::from_iter(tasks.iter().map(|task| SliceName::of(&task.name))))?;
+    let skips = tasks.iter().map(|task| args.skip_edge(task)).collect::<Result<Vec<_>>>()?;
     let present = task.bucket_of(client::now());
     let settings = args.settings(task, traits[0])?;
     let usual = Bucket(if task.is_leader_selected() { 1 } else { present.0.saturating_sub(1) });
-    // A slice that has come since the last run is followed from its beginning. A client's clock may be a little slow.
-    let first = |place: usize, is_file_new: bool| match traits[place].added_at {
-        _ if is_file_new => args.first_position(task, &settings, first.unwrap_or(usual)),
-        Some(at) if !task.is_leader_selected() => {
-            let bucket = task.bucket_of(at.minus(task.time_precision_secs)).min(usual);
+    let first = |place: usize, foremost: Option<Bucket>| match (foremost, traits[place].added_at) {
+        (None, _) => args.first_position(task, &settings, first.unwrap_or(usual)),
+        // A slice that has come since the last run is followed from its beginning.
+        (_, Some(at)) if !task.is_leader_selected() => {
+            let bucket = args.first_of_slice(task, at, foremost).min(first.unwrap_or(usual));
             Ok(Position::at(settings.start_of_span(task, bucket)))
         }
         _ => Ok(Position::at(settings.start_of_span(task, usual))),
     };
     let mut file = PositionFile::open(path, tasks, args.printer(task), Sink::standard()?, first).await?;
-    for task in tasks {
+    for (task, skip_to) in tasks.iter().zip(skips) {
         let follower = kept.push_mut(Follower::new(task.clone(), settings, file.position(task).clone()));
         if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
             file.record(task, entry, follower.position())?;
         }
     }
-    let file = RefCell::new(file);
+    let (file, going) = (RefCell::new(file), Cell::new(tasks.len()));
     let each = sessions
         .iter_mut()
         .zip(tasks)
         .zip(kept)
-        .map(|((session, task), follower)| follow(session, task, follower, &file));
-    let ends: Vec<_> = FuturesUnordered::from_iter(each).try_collect().await?;
-    let failed = ends.iter().filter(|&&has_ended| !has_ended).count();
-    ensure!(failed == 0, "{failed} of {} slices could not be followed, and are named above", ends.len());
-    Ok(())
+        .map(|((session, task), follower)| follow(session, task, follower, &file, &going));
+    FuturesUnordered::from_iter(each).try_collect().await
 }
 
-/// Follows one task, and returns whether that has ended. A slice that the Leader refuses stops no other.
+/// Follows one task until it has ended. A slice that the Leader refuses stops no other, and is asked again for as long as any is
+/// `going`, which counts those that have neither ended nor been refused.
 async fn follow<'a>(
     Session { run, collector, seen, .. }: &mut Session<'_>,
     task: &'a Task,
     follower: &mut Follower,
     file: &RefCell<PositionFile<'a>>,
-) -> Result<bool> {
+    going: &Cell<usize>,
+) -> Result<()> {
     let whose = run.turns.whose(task);
     let mut leader = Leader { run, collector: collector.clone(), is_under_way: false };
+    let mut is_refused = false;
     loop {
         seen.guard(task, follower.job())?;
         let query = follower.query();
@@ -99,11 +104,18 @@ async fn follow<'a>(
             let asked = output::name(task, follower.query());
             let answer = match leader.poll(follower).await.with_context(|| format!("no result for {asked}")) {
                 Err(error) if run.turns.are_shared() => {
-                    say!("{whose}{error:#}");
-                    return Ok(false);
+                    narrator.say(&format!("{error:#}"));
+                    going.set(going.get() - usize::from(!std::mem::replace(&mut is_refused, true)));
+                    ensure!(going.get() > 0, "no slice can be followed, for the reasons above");
+                    backoff.pause(Some(BLOCKED_GAP)).await;
+                    continue;
                 }
                 answer => answer?,
             };
+            // A refused token looks like an outage from the second poll on.
+            if !matches!(answer, Answer::Outage(_)) {
+                going.set(going.get() + usize::from(std::mem::take(&mut is_refused)));
+            }
             let job = follower.job().clone();
             match follower.hear(answer, client::now()) {
                 Step::Record(entry) => break (entry, job),
@@ -125,7 +137,8 @@ async fn follow<'a>(
                 }
                 Step::Ended => {
                     say!("{whose}the task has ended, and has no batch from {} on", narrator.start);
-                    return Ok(true);
+                    going.set(going.get() - 1);
+                    return Ok(());
                 }
             }
         };

@@ -71,10 +71,20 @@ pub(super) fn start(task: &Task, start: Bucket) -> String {
 
 /// The option that has a follower go on from `edge`.
 pub(super) fn skip_option(task: &Task, edge: Bucket) -> String {
-    match task.is_leader_selected() {
+    let option = match task.is_leader_selected() {
         true => format!("--skip-to-batch {}", edge.0),
         false => format!("--skip-to {}", start(task, edge)),
+    };
+    if dap::SliceName::of(&task.name).is_slice() {
+        format!("{option} {}", skip_for(&task.name))
+    } else {
+        option
     }
+}
+
+/// The option that keeps a skip to the slices with this name, as a shell needs it.
+pub(super) fn skip_for(name: &str) -> String {
+    format!("--skip-for {}", shlex::try_quote(name).unwrap_or_default())
 }
 
 fn edges(task: &Task, interval: Interval) -> [String; 2] {

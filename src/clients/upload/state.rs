@@ -1,5 +1,7 @@
 //! What a ticket says of its upload, and what follows from that for a later run. Nothing here writes a file or reads a clock.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use dap::{Task, TaskId, Time};
 use serde::{Deserialize, Serialize};
@@ -46,6 +48,16 @@ pub(super) struct State {
     /// Whether a run under this ticket was refused, since it could have been the retry of an upload that had none.
     #[serde(default)]
     pub may_be_retry: bool,
+    /// The labels that were given. The slice that they choose depends on the public file.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub public_by: Labels,
+}
+
+/// The label for each dimension, in lower case.
+pub(super) type Labels = BTreeMap<String, String>;
+
+pub(super) fn labels(given: &[(String, String)]) -> Labels {
+    given.iter().map(|(name, label)| (name.to_ascii_lowercase(), label.to_ascii_lowercase())).collect()
 }
 
 /// What the reports depend on in a task's public file. Its URLs may change between runs.
@@ -73,12 +85,29 @@ impl State {
             is_finished: false,
             real_path: input.real_path(),
             may_be_retry: false,
+            public_by: Labels::new(),
         })
+    }
+
+    /// Whether it was given these labels, and there are any.
+    pub(super) fn has_labels(&self, labels: &Labels) -> bool {
+        !labels.is_empty() && self.public_by == *labels
+    }
+
+    /// Whether it is known to be for another task or slice than this one.
+    pub(super) fn is_elsewhere(&self, task: &Task) -> bool {
+        self.task.as_ref().is_some_and(|it| it.id != task.id)
     }
 
     /// The state in which the command `asked` carries on this upload, or why that is another upload.
     pub(super) fn continued_by(&self, asked: &Self, task: &Task) -> Result<Self> {
-        ensure!(self.task.as_ref().is_none_or(|it| it.id == task.id), "it is for another task");
+        if self.is_elsewhere(task) {
+            ensure!(self.has_labels(&asked.public_by), "it is for another task");
+            ensure!(
+                self.is_unsent,
+                "it began with another public file, in which these labels chose another slice: to finish it, use that file"
+            );
+        }
         ensure!(
             self.digest == asked.digest,
             "it is for other measurements, {} of them, on lines {}",
@@ -197,6 +226,19 @@ pub(super) mod tests {
         ] {
             let asked = State::new(&task, &input, "1-".parse().unwrap(), (Time(0), NOW.into())).unwrap();
             assert_eq!(first.continued_by(&asked, &task).is_ok(), continues);
+        }
+    }
+
+    #[test]
+    fn the_same_labels_continue_an_upload_in_another_slice_only_if_it_has_stored_nothing() {
+        let other = Task { id: TaskId([2; 32]), ..task() };
+        let given = |label: &str| labels(&[("country".into(), label.into())]);
+        for (is_unsent, label, continues) in [(true, "fr", true), (true, "DE", false), (false, "FR", false)] {
+            let (input, first) = asked("1", 5, NOW);
+            let first = State { is_unsent, public_by: given("FR"), ..first };
+            let again = State::new(&other, &input, "1-".parse().unwrap(), (Time(0), NOW.into())).unwrap();
+            let again = State { public_by: given(label), ..again };
+            assert_eq!(first.continued_by(&again, &other).is_ok(), continues, "{is_unsent} {label}");
         }
     }
 

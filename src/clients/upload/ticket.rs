@@ -13,9 +13,14 @@ use std::{
 
 use admin::files;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use dap::Task;
+use dap::{Task, TaskId};
 
-use super::{added, input::Input, released, state::State};
+use super::{
+    added,
+    input::Input,
+    released,
+    state::{Labels, State},
+};
 use crate::print::say;
 
 /// The extension of a ticket that `upload` has made for itself.
@@ -189,6 +194,14 @@ impl Drop for Ticket {
     fn drop(&mut self) {
         _ = self.file.unlock();
     }
+}
+
+/// The slice in which the ticket at `path` may have stored lines with these `labels`. This takes no lock and tells of no fault,
+/// since [`Ticket::named`] checks it all again.
+pub(super) fn slice_begun(path: &Path, labels: &Labels) -> Option<TaskId> {
+    let path = [path.into(), finished(path)].into_iter().find(|it: &PathBuf| it.is_file())?;
+    let state = read(&File::open(&path).ok()?, &path).ok()??;
+    (state.has_labels(labels) && !state.is_unsent).then_some(state.task?.id)
 }
 
 /// Where a ticket of `upload`'s own is once it has been set aside.

@@ -11,7 +11,7 @@ use std::{
 
 use admin::files::LockedDir;
 use anyhow::{Context, Result, bail, ensure};
-use dap::Task;
+use dap::{SliceName, Task};
 
 use super::{
     added,
@@ -35,10 +35,10 @@ pub(super) async fn begin(
 ) -> Result<Ticket> {
     let uploads = std::path::absolute(root.join("uploads"))?;
     // Of two commands that begin together, the second must see the first's ticket.
-    let folder = LockedDir::new(&uploads.join(task.id.to_string())).await;
+    let folder = LockedDir::new(&uploads.join(folder_of(task))).await;
     let folder = folder.context("the upload cannot save its ticket: give it a folder with --state")?;
     if !is_new {
-        let mut earlier = others(&uploads, &folder, (task, input))?;
+        let mut earlier = others(&uploads, &folder, &asked, (task, input))?;
         // Nobody corrects the lines of an upload that has yet to fail, so others may run beside it.
         earlier.retain(|it| {
             it.state.may_be_repeated_by(&asked, task, input)
@@ -66,8 +66,8 @@ pub(super) async fn check_named(
                 Ok(Vec::new())
             }
             _ => {
-                let folder = LockedDir::new(&uploads.join(task.id.to_string())).await?;
-                others(&uploads, &folder, (task, input))
+                let folder = LockedDir::new(&uploads.join(folder_of(task))).await?;
+                others(&uploads, &folder, &ticket.state, (task, input))
             }
         }
     };
@@ -87,8 +87,21 @@ pub(super) async fn check_named(
     Ok(())
 }
 
-/// The task's other uploads: those in its `folder`, and those of earlier releases.
-fn others(uploads: &Path, folder: &LockedDir, (task, input): (&Task, &Input)) -> Result<Vec<Earlier>> {
+/// The name of the folder with a task's tickets. Slices share one, since a retry's labels may choose another slice.
+fn folder_of(task: &Task) -> String {
+    match SliceName::of(&task.name) {
+        name if name.is_slice() => blake3::hash(name.whole().as_bytes()).to_hex()[..32].into(),
+        _ => task.id.to_string(),
+    }
+}
+
+/// The other uploads to the task, or with the labels of `asked`: those in its `folder`, and those of earlier releases.
+fn others(
+    uploads: &Path,
+    folder: &LockedDir,
+    asked: &State,
+    (task, input): (&Task, &Input),
+) -> Result<Vec<Earlier>> {
     let mut paths = entries(folder.path())?;
     paths.retain(|path| path.extension().is_some_and(|it| it == OWN_EXTENSION));
     for shelf in entries(uploads)?.into_iter().filter(|path| released::is_shelf(path)) {
@@ -98,7 +111,10 @@ fn others(uploads: &Path, folder: &LockedDir, (task, input): (&Task, &Input)) ->
                 .filter(|path| released::is_name(path) && released::is_for(path, task, input)),
         );
     }
-    paths.into_iter().filter_map(|path| Earlier::read(path).transpose()).collect()
+    let mut all: Vec<_> =
+        paths.into_iter().filter_map(|path| Earlier::read(path).transpose()).collect::<Result<_>>()?;
+    all.retain(|it| !it.state.is_elsewhere(task) || it.state.has_labels(&asked.public_by));
+    Ok(all)
 }
 
 fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
