@@ -74,3 +74,18 @@ These were weighed by reading, and only the chosen ones were built.
 for all tasks, so it cannot tell a task that the first cluster was confirmed for from one that the second has just launched. Fencing at the first job
 would come too late, since both have acknowledged uploads by then. A Leader's ID in each task's record would end it, at the price of one more change
 to every task that is launched. That was not built.
+
+## Four faults that a tester found in those fixes
+
+- **Waiting for every node stopped the uploads.** The Leader noted the asked edge as its end, but could not answer with a node down. Past the edge it
+  refused uploads for good, and the new token did not work yet. It cannot go on taking them, since its answer is that it takes none past a known end.
+  So it asks for a retry, and raises an alarm. It knows an unanswered edge by its tenure, whose end the Helper gives only after the answer. A first
+  Leader therefore keeps a tenure too, as it leaves. (`dead-node-stops-uploads-at-a-hand-over`)
+- **A Helper on old disks readmitted the earlier Leader.** One that named no move and no new restore was taken to have called the move off, which only
+  0.7.0 does. An answered end now stays until the next hand-over. The first try kept every departure of a Leader that has a tenure. By reading, that
+  locked out one which is handed the same edge again. (`old-disks-readmit-an-earlier-leader`)
+- **A batch across a forgotten edge** was released, and closed the buckets that the new Leader was to regain: 150 of 150 uploads were rejected. The earlier
+  Leader now fails it, as the Helper would have. To hold it, as it holds jobs, would let it go between the second hand-over's answer and the new
+  Leader's claim. (`earlier-leaders-batch-closes-regained-buckets`)
+- **Open: a task with a `batch_size` regains nothing** once the earlier Leader has counted any report since the restore. The first try compared the
+  batch's number with the edge, and the case failed as before. (`sized-backlog-is-not-regained`)

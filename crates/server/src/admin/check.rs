@@ -84,7 +84,8 @@ async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> 
         let end = tested.as_ref().ok().and_then(|finding| finding.helper_end());
         let left_at = tested.as_ref().ok().and_then(|finding| prober.left_at(finding));
         if let Some(at) = left_at.filter(|&at| end.is_none_or(|end| at <= end)) {
-            findings.push(finding(api::Finding::MOVE, check_move(at, own_end, prober.now)));
+            let is_awaited = tested.as_ref().is_ok_and(|finding| finding.awaits_answer);
+            findings.push(finding(api::Finding::MOVE, check_move(at, is_awaited, own_end, prober.now)));
         } else if let Some(end) = end {
             findings.push(finding("end", check_end(end, own_end, prober.now)));
         }
@@ -146,9 +147,14 @@ fn check_end(helpers: Time, own: Option<Time>, now: Time) -> Result<String> {
     Ok("it ends the task no sooner than we do".into())
 }
 
-fn check_move(at: Time, own_end: Option<Time>, now: Time) -> Result<String> {
+fn check_move(at: Time, is_awaited: bool, own_end: Option<Time>, now: Time) -> Result<String> {
     const WAY_BACK: &str = "To move it back, link a new token from the Helper's `splitsum task hand-over`";
     match at.minus(now.0).0 {
+        0 if is_awaited => {
+            bail!(
+                "its hand-over waits until each of our nodes is up or removed, and uploads get 503 until then"
+            )
+        }
         0 => bail!("another Leader has taken the task over, so uploads are refused. {WAY_BACK}"),
         _ if own_end.is_some_and(|own| own <= at) => {
             Ok("another Leader takes the task over after our end".into())

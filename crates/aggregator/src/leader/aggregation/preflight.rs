@@ -104,10 +104,9 @@ impl<'a> Preflight<'a> {
             core.metadata_and_time()?.0
         };
         // A Helper that has forgotten a move would count another Leader's buckets, or reject this one's.
-        let restored_at = self.task.handshake.restores.partners.map(|it| it.since);
-        let left = cache.metadata.departure(self.task.key).filter(|it| it.helper_restored_at < restored_at);
+        let left = cache.metadata.forgotten_departure(self.task.key);
         let forgotten = cache.metadata.tenure(self.task.key).filter(|it| it.is_forgotten);
-        let mut edges = left.map(|it| it.at).into_iter().chain(forgotten.map(|it| it.start));
+        let mut edges = left.into_iter().chain(forgotten.map(|it| it.start));
         if edges.any(|edge| edge <= self.task.dap().start_of(latest)) {
             return Err(TransientError::Busy(
                 "the Helper has forgotten the task's move: its operator must run `splitsum task hand-over` again",

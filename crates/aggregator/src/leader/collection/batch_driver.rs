@@ -207,6 +207,11 @@ impl BatchDriver {
             return Ok(Step::Stalled);
         }
         let task = self.context.core.task(self.task).await?;
+        if self.crosses_forgotten_move(&task) {
+            let fail = Fail { task: self.task, interval: self.interval, cause: BatchError::Mismatch };
+            self.context.core.propose(GroupId::CONTROL, &fail).await?;
+            return Ok(Step::HelperFailed(ASK_REFUSED_AFTER));
+        }
         let mut finish = pin!(self.finish(&task, sums));
         let _place = if is_retry {
             place.ok()
@@ -327,6 +332,15 @@ impl BatchDriver {
         };
         core.propose(GroupId::CONTROL, &Fail { task: self.task, interval, cause }).await?;
         Ok(Some(ASK_REFUSED_AFTER))
+    }
+
+    /// Whether the batch crosses the edge of a move that a restored Helper has forgotten. That would not refuse it as it should, but
+    /// close the next Leader's buckets.
+    fn crosses_forgotten_move(&self, task: &KnownTask) -> bool {
+        let edge = self.context.core.cache().and_then(|cache| cache.metadata.forgotten_departure(self.task));
+        let (dap, Interval { start, end }) = (task.dap(), self.interval);
+        !dap.is_leader_selected()
+            && edge.is_some_and(|edge| dap.start_of(start) < edge && edge < dap.start_of(end))
     }
 
     /// Has control record that the Helper may release the batch from now on. It is false if the batch has been dissolved.

@@ -45,11 +45,13 @@ pub(super) struct Dealings {
     last: Option<Result<Finding, String>>,
     /// Since when no answer has shown the Helper in good order, and how many questions have failed.
     trouble: Option<(Instant, u32)>,
+    /// Since when each answer has said that a hand-over waits for this Leader.
+    awaited_since: Option<Instant>,
 }
 
 impl Dealings {
     pub(super) fn new(under: Circumstances) -> Self {
-        Self { under, asked_at: None, is_asking: false, last: None, trouble: None }
+        Self { under, asked_at: None, is_asking: false, last: None, trouble: None, awaited_since: None }
     }
 
     /// Whether to ask now. If so, [`Self::note`] must follow.
@@ -76,6 +78,8 @@ impl Dealings {
         let failures = if outcome.is_err() { failures + 1 } else { 0 };
         (self.last, self.is_asking) = (Some(outcome), false);
         self.trouble = (!self.agrees()).then_some((since, failures));
+        let is_awaited = self.finding().is_some_and(|it| it.awaits_answer);
+        self.awaited_since = is_awaited.then(|| self.awaited_since.unwrap_or(now));
     }
 
     pub(super) fn failures(&self) -> u32 {
@@ -108,6 +112,13 @@ impl Dealings {
     /// Whether the Helper waits to hear that the task has ended here.
     pub(super) fn owes_answer(&self) -> bool {
         self.under.has_ended && self.asked_end().is_some()
+    }
+
+    /// The alarm for a hand-over that this Leader cannot answer. It holds past the edge, though the task takes no uploads then.
+    pub(super) fn hand_over_alarm(&self, now: Instant) -> Option<(AlarmKind, String)> {
+        const DETAIL: &str = "the task's hand-over waits for a node of this Leader that is down or cut off, and uploads get 503 \
+                              from its edge on: start that node, or run `splitsum member remove`";
+        (now - self.awaited_since? >= ALARM_AFTER).then(|| (AlarmKind::TaskUnconfirmed, DETAIL.into()))
     }
 
     /// The alarm that a task which is meant to take uploads calls for.

@@ -181,11 +181,9 @@ pub(super) fn status_ask(core: &Core, leader: LeaderId, task: Held<'_>, news: Ne
 /// Adds what the Leader knows of the task's moves, which a restored Helper may have forgotten.
 async fn tell_of_moves(core: &Core, metadata: &ClusterMetadata, task: &KnownTask, parameters: &mut Vec<u8>) {
     let departure = metadata.departure(task.key);
-    let helper_restored_at = task.handshake.restores.partners.map(|it| it.since);
-    let forgotten = departure.filter(|it| it.helper_restored_at < helper_restored_at);
-    Remark::add_tenure(parameters, metadata.tenure(task.key));
+    Remark::add_tenure(parameters, metadata.tenure(task.key).filter(|it| it.edge > Time(0)));
     Remark::STAYS_UNTIL.add(parameters, task.helper_ends_at.filter(|_| departure.is_none()));
-    Remark::LEFT_AT.add(parameters, forgotten.map(|it| it.at));
+    Remark::LEFT_AT.add(parameters, metadata.forgotten_departure(task.key));
     // A node that has not heard of the end goes on acknowledging uploads.
     if let Some(left) = departure
         && !crate::background::tree::have_all_heard(core, metadata).await
@@ -244,7 +242,7 @@ fn check_edge(core: &Core, settings: &TaskSettings, edge: dap::Bucket) -> Result
 }
 
 /// What becomes of the departure of a Leader that has this `token`. A Helper that names no move has called it off, unless it has been
-/// restored since. Only a hand-over then brings the Leader back, or another token at a Helper of 0.7.0, which makes none.
+/// restored since, or the move was an answered hand-over. Only a hand-over then brings the Leader back, or another token at a Helper of 0.7.0, which makes none.
 fn departure_after(
     metadata: &ClusterMetadata,
     task: TaskKey,
@@ -260,9 +258,16 @@ fn departure_after(
     });
     let Some(status) = finding.status else { return known };
     let helper_restored_at = status.generation.map(|it| it.since);
+    // Only old disks or a recovery make a Helper forget such an end. A tenure that has yet to begin may be handed over anew.
+    let is_final = |left: &Departure| {
+        metadata
+            .tenure(task)
+            .filter(|it| !it.is_forgotten && it.end == Some(left.at))
+            .is_some_and(|it| it.edge < left.at && it.edge <= metadata.watermark.unwrap_or_default())
+    };
     match finding.moved_at {
         Some(at) => Some(Departure { at, helper_restored_at, token }),
-        None => known.filter(|it| it.helper_restored_at < helper_restored_at),
+        None => known.filter(|it| is_final(it) || it.helper_restored_at < helper_restored_at),
     }
 }
 
@@ -281,6 +286,24 @@ async fn record_departure(
         core.propose_idempotent(GroupId::CONTROL, &NoteDeparture(task, departure)).await?;
     }
     Ok(departure.map(|it| it.at))
+}
+
+/// Tells control the Helper's word on this Leader's tenure, unless it knows. A move that the Helper has forgotten still ends it.
+async fn record_tenure(
+    core: &Core,
+    task: TaskKey,
+    finding: &Finding,
+    left_at: Option<Time>,
+) -> Result<(), TransientError> {
+    let Some(mut tenure) = finding.tenure.filter(|_| core.can(Capability::Format8)) else { return Ok(()) };
+    if finding.moved_at.is_none() && !tenure.is_forgotten {
+        tenure.end = tenure.end.or(left_at);
+    }
+    let tenure = Some(tenure).filter(|it| it.edge > Time(0) || left_at.is_some());
+    if core.cache().is_some_and(|cache| cache.metadata.tenure(task) != tenure) {
+        core.propose_idempotent(GroupId::CONTROL, &NoteTenure(task, tenure)).await?;
+    }
+    Ok(())
 }
 
 /// Tells control what the Helper has shown of a task, unless it knows.
@@ -307,16 +330,18 @@ pub(super) async fn record(
         core.propose_idempotent(GroupId::CONTROL, &ResumeTask { task, old_start: starts_at, at }).await?;
     }
     let left_at = record_departure(core, task, finding).await?;
-    // The departure went by the tenure that this replaces.
-    if let Some(tenure) = finding.tenure.map(|it| Some(it).filter(|it| it.edge > Time(0)))
-        && core.can(Capability::Format8)
-        && core.cache().is_some_and(|cache| cache.metadata.tenure(task) != tenure)
-    {
-        core.propose_idempotent(GroupId::CONTROL, &NoteTenure(task, tenure)).await?;
+    // The departure went by the tenure that this replaces. One that makes an end final must follow that end, which may be put off.
+    let is_final =
+        left_at.is_some() && finding.tenure.is_some_and(|it| !it.is_forgotten && it.end == left_at);
+    if !is_final {
+        record_tenure(core, task, finding, left_at).await?;
     }
     let end = finding.helper_end().into_iter().chain(left_at).min();
     if finding.span.is_some() && end != helper_ends_at {
         core.propose_idempotent(GroupId::CONTROL, &NoteHelperEnd { task, at: end }).await?;
+    }
+    if is_final {
+        record_tenure(core, task, finding, left_at).await?;
     }
     if let Some(Status { generation, lost_before, .. }) = finding.status
         && let Some(heard) = generation.filter(|&heard| handshake.restores.is_news(heard))

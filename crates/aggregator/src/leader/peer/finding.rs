@@ -53,7 +53,7 @@ pub struct Finding {
     /// What this Leader has by the last ownership that it has claimed, if the Helper is one that hands tasks over.
     pub(crate) tenure: Option<state::control::Tenure>,
     /// A hand-over waits for this Leader's answer.
-    pub(crate) awaits_answer: bool,
+    pub awaits_answer: bool,
     /// When it has gone on without some of its past, if it may have forgotten releases then.
     pub(crate) forgot_at: Option<Time>,
     /// What each well-formed report adds to a job's request. It is zero if no test job was made.

@@ -287,6 +287,7 @@ impl Watcher {
         // A Helper that is down has one alarm, and not one for each of its working tasks.
         let is_wanted = is_live && (awaits_helper || self.outage.is_none());
         let wanted = dealings.alarm(awaits_helper, Instant::now()).filter(|_| is_wanted);
+        let wanted = wanted.or_else(|| dealings.hand_over_alarm(Instant::now()));
         let name = &task.dap().name;
         alarm
             .take_if(|raised| wanted.as_ref().is_none_or(|(kind, _)| raised.1 != *kind || raised.2 != *name));

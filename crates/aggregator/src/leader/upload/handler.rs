@@ -473,7 +473,28 @@ fn check<'a>(
         CheckedReport { id: report.metadata.id, bytes: report.bytes.len(), fate }
     };
     let upload = CheckedUpload { task: task.key, reports: reports.map(check).collect(), has_untried_keys };
+    if task.helper_ends_at.is_some() {
+        check_end_is_final(cache, task, &upload)?;
+    }
     check_doubts(task, bounds, latest_admitted).map(|()| upload)
+}
+
+/// Fails if a report is refused for the edge of a hand-over that awaits this Leader's answer. No other Leader would take it.
+#[cold]
+fn check_end_is_final(
+    cache: &MetadataCache,
+    task: &KnownTask,
+    upload: &CheckedUpload,
+) -> Result<(), TransientError> {
+    let is_past_end = |report: &CheckedReport| matches!(report.fate, Err((Reason::TaskExpired, _)));
+    let is_asked =
+        task.ends_at.is_some_and(|end| cache.metadata.unanswered_edge(task.key).is_some_and(|it| it <= end));
+    if is_asked && !task.closed.has_ended() && upload.reports.iter().any(is_past_end) {
+        return Err(TransientError::Busy(
+            "the task's hand-over waits until each of this Leader's nodes is up or removed",
+        ));
+    }
+    Ok(())
 }
 
 /// Fails if the task takes no uploads for now.

@@ -66,7 +66,7 @@ pub(crate) struct Ownerships {
     pub(super) displaced: BTreeMap<TaskKey, LeaderId>,
     /// On a Leader, the edge from which its Helper has handed it each task.
     pub(super) earliest_starts: BTreeMap<TaskKey, Time>,
-    /// On a Leader, what it has had by the last hand-over of each task that it has claimed.
+    /// On a Leader, what it has had by the last hand-over of each task that it has claimed. A first Leader keeps one only as it leaves.
     pub(super) tenures: BTreeMap<TaskKey, Tenure>,
 }
 
@@ -225,6 +225,18 @@ impl ClusterMetadata {
     /// What this Leader has by a hand-over, as it was last told.
     pub fn tenure(&self, task: TaskKey) -> Option<Tenure> {
         self.ownerships.tenures.get(&task).copied()
+    }
+
+    /// The end that a hand-over asks of this Leader, while that has yet to answer. The edge will be put off, so the end is not final.
+    pub fn unanswered_edge(&self, task: TaskKey) -> Option<Time> {
+        let (at, tenure) = (self.departure(task)?.at, self.tenure(task)?);
+        (!tenure.is_forgotten && tenure.edge < at && tenure.end.is_none_or(|end| at < end)).then_some(at)
+    }
+
+    /// The edge of a move by which this Leader has left the task, if the Helper has been restored since it last named that.
+    pub fn forgotten_departure(&self, task: TaskKey) -> Option<Time> {
+        let restored_at = self.tasks.get(&task)?.handshake.restores.partners.map(|it| it.since);
+        self.departure(task).filter(|it| it.helper_restored_at < restored_at).map(|it| it.at)
     }
 
     /// See [`NoteEarliestStart`].
