@@ -87,5 +87,5 @@ to every task that is launched. That was not built.
 - **A batch across a forgotten edge** was released, and closed the buckets that the new Leader was to regain: 150 of 150 uploads were rejected. The earlier
   Leader now fails it, as the Helper would have. To hold it, as it holds jobs, would let it go between the second hand-over's answer and the new
   Leader's claim. (`earlier-leaders-batch-closes-regained-buckets`)
-- **Open: a task with a `batch_size` regains nothing** once the earlier Leader has counted any report since the restore. The first try compared the
-  batch's number with the edge, and the case failed as before. (`sized-backlog-is-not-regained`)
+- **A task with a `batch_size` regained nothing** once the earlier Leader had counted any report since the restore. Only reports dated from the edge
+  on now stand in the way. The first try compared the batch's number with the edge, and the case failed as before. (`sized-backlog-is-not-regained`)

@@ -94,9 +94,11 @@ async fn regained(visit: Visit<'_>, place: usize) -> Result<Option<Range<Time>>,
     let Some(span) = kept.and_then(|kept| owners.forgotten(ask.leader, place, kept)) else { return Ok(None) };
     let counted = counted(core, cache, task).await?;
     if dap.is_leader_selected() {
-        // Its batches have no times. Any that the restore has not closed is another Leader's work since.
-        let lost_before = record.handshake.restores.lost.map(|lost| lost.end);
-        return Ok(Some(span).filter(|_| counted.last().is_none_or(|&last| Some(last) < lost_before)));
+        // Its batches go by number. A report from its start on, in one that the restore has not closed, is another Leader's work since.
+        let (first, lost_before) =
+            (dap.bucket_of(span.start), record.handshake.restores.lost.map(|lost| lost.end));
+        let is_others = |part: &Bucket| lost_before <= Some(*part) && first <= part.dated();
+        return Ok(Some(span).filter(|_| !counted.iter().any(is_others)));
     }
     let own = owners.sender(Some(ask.leader), visit.token).map(|it| owners.spans(it)).unwrap_or_default();
     let (first, end) = (dap.bucket_of(span.start), dap.bucket_of(span.end));
