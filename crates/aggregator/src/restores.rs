@@ -56,8 +56,10 @@ impl Hearing {
             true => Some(core.read(GroupId::CONTROL, &ReadTimeline(partner)).await?),
             false => None,
         };
-        let only_listens =
-            core.cache().is_some_and(|cache| cache.metadata.era() > 0) && core.env.groups.are_lanes_stopped();
+        // A recovered control answers before it has begun its new era, and before this node's cache shows that.
+        let only_listens = core.env.groups.are_lanes_stopped()
+            && (era::check(core).await.is_err()
+                || core.cache().is_some_and(|cache| cache.metadata.era() > 0));
         Ok(Self { partner, known, only_listens })
     }
 
