@@ -8,6 +8,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 
 - [A cheaper browser in the fleet](a-cheaper-browser.md)
 - [A relay that recovers, and a client that does not believe a filter](a-relay-that-recovers.md)
+- [A second witness while a voter is away](a-second-witness.md)
 - [The peak on a thousand nodes](a-thousand-at-the-peak.md)
 - [One envelope for admin changes](admin-envelope.md)
 - [Advisories for 0.4.0 and earlier](advisories-before-0.5.0.md)
@@ -97,7 +98,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One connection type, without a socket](one-front-door.md)
 - [One right outcome for each run](one-outcome-for-each-run.md)
 - [One follower for every task](one-pipeline.md)
-- [One term, one history (built, and taken out)](one-term-one-history.md)
+- [One term, one history](one-term-one-history.md)
+- [One window for each Helper](one-window-for-each-helper.md)
 - [HTTP/2 without `h2`](our-own-http2.md)
 - [An outbox in the library](outbox.md)
 - [A check that shares no code with the product](outside-check.md)
@@ -105,6 +107,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One pace for the write path](pace.md)
 - [Pacing the front door](pacing-the-front-door.md)
 - [Partners without an agreement, and shares of disks and connections](partners-without-an-agreement.md)
+- [One Prio3 type for many metrics](ping-vdaf.md)
+- [Pings, as users write and read them](pings-as-users-see-them.md)
 - [When a retired HPKE key closes](pinned-keys.md)
 - [Power cuts at format 6](power-cuts-at-format-6.md)
 - [Prio3 in vector lanes](prio3.md)
@@ -140,6 +144,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Set-up: who signs a node's certificates](set-up.md)
 - [One shared log for a node's light logs](shared-log.md)
 - [The simulator](simulator.md)
+- [Slices and versions](slices.md)
 - [A moved task's guards are in control's log](start-guards.md)
 - [Stock cryptography in the client library](stock-client.md)
 - [Tests that were made strict again](strict-again.md)
@@ -159,6 +164,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 
 ## Bugs
 
+- [A command that had succeeded crashed as it exited](bug-a-finished-command-crashes.md)
 - [Open: a majority runs and waits](bug-a-majority-runs-and-waits.md)
 - [A node aborted as it stopped](bug-abort-at-a-stop.md)
 - [Two admin calls at once undid or passed each other](bug-admin-calls-race.md)
@@ -174,7 +180,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`audit` omitted what `task apply` had changed](bug-audit-omits-applied-changes.md)
 - [After a move back, a waiting report spoiled the other Leader's batch](bug-backlog-after-a-move-back.md)
 - [A Leader with many tasks stayed busy while its Helper was away](bug-backlog-is-listed-during-an-outage.md)
-- [Open: a backlog on a narrow link to the Helper fills the link and counts nothing](bug-backlog-never-crosses-a-narrow-link.md)
+- [A backlog on a narrow link to the Helper filled the link and counted nothing](bug-backlog-never-crosses-a-narrow-link.md)
 - [A backup kept a step of the clocks](bug-backup-in-a-step-forward.md)
 - [`backup -` succeeded, and the pipe got no backup](bug-backup-to-a-dash.md)
 - [`backup s3://…` reported success, and stayed on the local disk](bug-backup-to-a-url-stays-local.md)
@@ -189,7 +195,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Behind a limit on size, failures by chance made `upload` send a file four times over](bug-bulk-forgets-a-size-limit.md)
 - [A bundle froze a task that had sent nothing](bug-bundle-freezes-an-unused-task.md)
 - [The npm package did not open under Vite's development server](bug-bundler-loses-the-module.md)
-- [A cache's `Age` stopped an outbox with a right clock (partly open)](bug-cache-age-stops-the-outbox.md)
+- [A cache's `Age` stopped an outbox with a right clock](bug-cache-age-stops-the-outbox.md)
 - [A caching proxy stored DAP-18 polls](bug-cached-poll-holds-collect.md)
 - [Callers of one `Client` added up their patience](bug-callers-add-up-their-patience.md)
 - [A cancelled job counted after all, and its earlier hour was lost](bug-cancelled-job-counts-after-all.md)
@@ -442,7 +448,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [`partner collectors` asked for no backup](bug-new-collector-asks-for-no-backup.md)
 - [A moved Helper's first key is refused if the old one had its ID](bug-new-helpers-first-key-is-refused.md)
 - [A new key under a lost key's ID got the backlog rejected (partly open)](bug-new-key-under-a-lost-id-burns-the-backlog.md)
-- [The limits on new tasks stranded tasks of 0.7.0 (partly open)](bug-new-limits-strand-older-tasks.md)
+- [The limits on new tasks stranded tasks of 0.7.0](bug-new-limits-strand-older-tasks.md)
 - [A busy node closed a new proxy whose requests were whole](bug-new-proxy-is-closed.md)
 - [`task import --never-ran-elsewhere` ignored the file's `starts_at`](bug-new-task-ignores-its-start.md)
 - [Each new task read every partner](bug-new-task-reads-every-partner.md)
@@ -664,7 +670,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A hung Helper used up a Leader's files](bug-round-at-a-hung-helper.md)
 - [A saturated relay kept one thread](bug-saturated-relay-keeps-one-thread.md)
 - [Removing drained nodes failed uploads](bug-scaling-down-fails-uploads.md)
-- [Open: a second hand-over after a restore can strand the new Leader's waiting reports](bug-second-hand-over-strands-a-backlog.md)
+- [A second hand-over after a restore can strand the new Leader's waiting reports](bug-second-hand-over-strands-a-backlog.md)
 - [A second `--input` dropped the first](bug-second-input-drops-the-first.md)
 - [Behind a cache, a second refusal brought a closed key back](bug-second-refusal-brings-the-old-key-back.md)
 - [Open: a second restore on slow clocks passes for an earlier one](bug-second-restore-on-slow-clocks-stalls.md)
@@ -712,7 +718,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An overloaded Leader stored uploads only for senders that had left](bug-starved-leader-stops-accepting.md)
 - [`status` was healthy while a restarted node was far behind](bug-status-is-healthy-beside-a-laggard.md)
 - [The status page misled in five ways](bug-status-page-misleads.md)
-- [A step of the clocks after an outage expired a batch (partly open)](bug-step-after-an-outage-expires-a-batch.md)
+- [A step of the clocks after an outage expired a batch](bug-step-after-an-outage-expires-a-batch.md)
 - [Fixed: step forward expires a filling batch](bug-step-forward-expires-a-filling-batch.md)
 - [A brief step forward of the clocks stopped rotation](bug-step-forward-stops-rotation.md)
 - [A step of the clocks misdated a token's overlap and a task's end](bug-step-misdates-an-overlap.md)
