@@ -68,6 +68,20 @@ async fn story(env: Arc<Env>) {
     tell(env, false).await;
 }
 
+/// The Leader tests a date before it sends it, so its Helper seldom calls a real report too early. Here it has done so
+/// when the faults begin.
+async fn story_of_a_hidden_clock(env: Arc<Env>) {
+    let setup = Setup { clock_error_secs: [0, -600], founder_error_secs: [0, 0], ..draw_setup(&env) };
+    let sim = Sim::start(&env, &setup).await;
+    crate::too_early::hide_clock(&sim).await;
+    for task in sim.tasks() {
+        sim.deliver(&sim.reports(&task, sim.leader.time(), 2)).await;
+    }
+    sleep(secs(10)).await;
+    let outage = endure(sim.clone(), &setup, false, false).await;
+    sim.finish_after(outage).await;
+}
+
 /// A stormy run always ages, and its nodes fail meanwhile.
 async fn tell(env: Arc<Env>, is_stormy: bool) {
     let setup = draw_setup(&env);
@@ -652,7 +666,11 @@ fn a_seed_replays_exactly() {
 #[ignore = "takes minutes; SPLITSUM_SEEDS=FROM..TO chooses the seeds"]
 fn many_seeds_break_no_promise_and_reach_every_mark() {
     let seeds = seeds_or("0..500");
-    let reached = run_all(seeds.clone(), story);
+    let mut reached = run_all(seeds.clone(), story);
+    let some = seeds.start..seeds.start + (seeds.end - seeds.start).div_ceil(10);
+    for (mark, count) in run_all(some, story_of_a_hidden_clock) {
+        *reached.entry(mark).or_default() += count;
+    }
     println!("seeds that reached each mark, of {seeds:?}: {reached:#?}");
     // A short range is for replaying a failure.
     assert!(seeds.count() < 500 || !reached.values().any(|&count| count == 0), "a mark was never reached");

@@ -30,7 +30,7 @@ pub fn retries(sim: &Sim) -> usize {
 
 /// Has the Helper look at a report's proof before its date. Tests then show nothing of its clock, so real reports are called
 /// too early.
-async fn hide_clock(sim: &Sim) {
+pub async fn hide_clock(sim: &Sim) {
     sim.wire.proxy(
         |sent| if is_test(&sent.request) { Act::RejectAs(Reason::VdafVerifyError) } else { Act::Pass },
     );
