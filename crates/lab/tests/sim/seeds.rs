@@ -668,9 +668,8 @@ fn many_seeds_break_no_promise_and_reach_every_mark() {
     let seeds = seeds_or("0..500");
     let mut reached = run_all(seeds.clone(), story);
     let some = seeds.start..seeds.start + (seeds.end - seeds.start).div_ceil(10);
-    for (mark, count) in run_all(some, story_of_a_hidden_clock) {
-        *reached.entry(mark).or_default() += count;
-    }
+    let too_early = Mark::HelperSaidTooEarly;
+    reached.insert(too_early, run_all(some, story_of_a_hidden_clock)[&too_early]);
     println!("seeds that reached each mark, of {seeds:?}: {reached:#?}");
     // A short range is for replaying a failure.
     assert!(seeds.count() < 500 || !reached.values().any(|&count| count == 0), "a mark was never reached");
