@@ -18,3 +18,7 @@ store and release nothing meanwhile. It does not count that as an exchange, so i
 
 **Test.** `newest-disks-after-recover-control-raise-an-alarm`. With `--accept` it now recovers every group and releases a batch, and the
 alarm must then come.
+
+**It came back** once new nodes asked their Helper every 250 ms: the case failed 4 runs of 8. By reading, a recovered control answers
+before it has begun its new era, and before a node's cache shows that, so the node testified. A node whose lanes are stopped now
+also asks whether an era is due. The case then passed 10 runs of 10. That costs a survey of control's replicas, only while the lanes are stopped.

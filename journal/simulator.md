@@ -79,3 +79,12 @@ Seeds 10,000 to 20,000 had two failures, both in runs that skip a day or two.
   and a new report with that ID was accepted. Only then was the first verdict heard, and the checker took it for a second
   acceptance. It already allowed this pair when the replies came in order. It now also allows it when the first report was
   sent before its ID was forgotten, and the second after.
+
+## A mark that the seeds reached only by luck
+
+After the window of bytes and other changes had shifted the draws, none of 800 seeds reached `HelperSaidTooEarly`. The Leader tests
+a date before it sends it, and the usual story has no fault that defeats that test. A second story now begins with reports that the
+Helper has called too early, and 80 of its 80 seeds reach the mark. The usual story must still reach every other mark.
+
+Two other stories failed. With the Helper's clocks falling back in mid-run, the checker accused the Helper of taking reports that had
+been timely before the fall, so no seed covers such a fall. Hiding the clock before the task was confirmed only deferred the uploads.
