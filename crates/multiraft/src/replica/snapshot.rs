@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
-use openraft::raft::SnapshotResponse;
+use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
 
 use super::applier::{Raft, Resources, Snapshot};
 use super::client::Client;
@@ -160,6 +160,7 @@ pub(crate) async fn receive(
                 replica.has_inherited.notify_one();
                 replica.distrust().await.map_err(failed)?;
             }
+            cut_off_conflict(replica, raft, vote, theirs.last).await?;
             let installed = raft.install_full_snapshot(vote, snapshot).await;
             if is_inherited {
                 replica.has_inherited.notify_one();
@@ -170,6 +171,20 @@ pub(crate) async fn receive(
     };
     *slot = Some(next.map_err(failed)?);
     Ok(reply(Ok(())))
+}
+
+/// Has Raft cut off the entry that stands in the place of a snapshot's `last`, as it would for the leader's next append.
+///
+/// Left to the snapshot, Raft would cut back to the last commit that it knows of. After a restart that is the newest checkpoint, so
+/// committed entries would go before the snapshot is in place.
+async fn cut_off_conflict(replica: &Replica, raft: &Raft, vote: Vote, last: LogId) -> Result<(), Refusal> {
+    let own = replica.log.read(last.index..last.index + 1, 0).await.map_err(|_| Refusal::Unavailable)?;
+    if own.first().is_some_and(|entry| entry.log_id != last) {
+        let append =
+            AppendEntriesRequest { vote, prev_log_id: Some(last), entries: Vec::new(), leader_commit: None };
+        _ = raft.append_entries(append).await.map_err(|_| Refusal::Unavailable)?;
+    }
+    Ok(())
 }
 
 /// Answers [`Request::LendSnapshot`].

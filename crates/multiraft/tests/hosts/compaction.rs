@@ -49,6 +49,34 @@ fn a_dead_follower_does_not_pin_the_log_and_returns_by_snapshot() {
     rig.await_state(3, "attach hold checkpoint after");
 }
 
+/// The leader restarts with no checkpoint, so its Raft does not know that the entries which made the group are committed.
+#[test]
+fn a_leader_that_restarts_with_entries_that_never_committed_returns_by_snapshot() {
+    let mut rig = Rig::grown(3, timing());
+    let shared = rig.propose(1, "shared");
+    (2..=3).for_each(|node| rig.await_state(node, "shared"));
+    rig.cut(&[(1, 2), (1, 3)]);
+    rig.on(1, |host| async move {
+        let entry = Entry { head: "alone".into(), body: Default::default() };
+        futures::future::join_all((0..50).map(|_| host.propose(GROUP, entry.clone(), A_WHILE))).await
+    });
+    rig.kill(1);
+    for node in 2..=3 {
+        rig.stop(node);
+        rig.configs.get_mut(&node).unwrap().timing = eager();
+        rig.start(node);
+    }
+    rig.read(2);
+    let missed = rig.propose(2, "missed");
+    assert!(missed < shared + 50, "the snapshot must end among the entries that never committed");
+    until("the log is purged", || (2..=3).all(|node| rig.entry(node, missed).is_err()));
+    rig.cut(&[]);
+    rig.start(1);
+    rig.await_state(1, "shared missed");
+    rig.propose(2, "after");
+    rig.await_state(1, "shared missed after");
+}
+
 #[test]
 fn checkpoints_are_thinned_during_a_backlog() {
     let mut rig = Rig::new(1, timing());
