@@ -18,8 +18,11 @@ const PRESSED_AFTER: Duration = Duration::from_millis(200);
 pub struct Habit {
     /// Its hello may be a browser's. Any other new connection is likely to be joining a pool nearby.
     pub may_be_browser: bool,
-    /// When a request of its last succeeded.
+    /// It carries many requests at once, as under HTTP/2.
+    pub is_multiplexed: bool,
+    /// When a request of its last succeeded, and whether one had before that.
     pub(super) last_reply: Option<Instant>,
+    has_returned: bool,
     /// The shortest time from a reply to the bytes that followed it, and when it last took much longer.
     quickest_and_idle: Option<(Duration, Instant)>,
     is_pressed: bool,
@@ -37,12 +40,17 @@ pub struct Heard {
 impl Habit {
     /// Notes that a request has succeeded.
     pub fn note_reply(&mut self, now: Instant) {
-        self.last_reply = Some(now);
+        self.has_returned = self.last_reply.replace(now).is_some();
     }
 
     /// Whether a request before its current one has succeeded.
     pub fn is_reused(&self) -> bool {
         self.last_reply.is_some()
+    }
+
+    /// Whether it is one of a pool's: it carries one request at a time, and has had several. A browser's that lingers has not.
+    pub fn is_pooled(&self) -> bool {
+        self.has_returned && !self.is_multiplexed
     }
 
     /// Connections must be answered in the order of this, which is when each was last idle. Most proxies reuse their newest
