@@ -13,7 +13,7 @@ mod requests;
 mod socket;
 mod worker;
 
-use std::{io, sync::Arc, thread};
+use std::{io, net::SocketAddr, sync::Arc, thread};
 
 use mio::Poll;
 use tokio::runtime::Handle;
@@ -22,26 +22,26 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use self::{
     crew::Crew,
     inbox::{Inbox, Message},
-    listener::Listener,
+    listener::{DAP_QUEUES, Listener},
     worker::Worker,
 };
 
 pub(super) use self::worker::Shared;
 
-/// Starts the workers, which `tracker` waits for: one for each core on the DAP port, and otherwise one. Once
+/// Listens at `address` and starts the workers, which `tracker` waits for: one for each core on the DAP port, and otherwise one. Once
 /// `draining` is cancelled they finish their requests and end, and once `stopped` is they end at once.
 pub(super) fn start(
-    listener: std::net::TcpListener,
+    address: SocketAddr,
     shared: Shared,
     tracker: &TaskTracker,
     [draining, stopped]: [CancellationToken; 2],
 ) -> io::Result<()> {
     let shared = Arc::new(shared);
+    let listener = Listener::bind(address, if shared.is_dap { DAP_QUEUES } else { 1 }, shared.table.clone())?;
     let count = if shared.is_dap { shared.node.settings.cores() } else { 1 };
     let polls = (0..count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
     let inboxes = polls.iter().map(Inbox::new).collect::<io::Result<Vec<_>>>()?;
     let crew = Arc::new(Crew::new(inboxes));
-    let listener = Listener::new(listener, shared.table.clone());
     for (place, poll) in polls.into_iter().enumerate() {
         let worker = Worker::new(shared.clone(), crew.clone(), place, poll, listener.clone());
         let runtime = Handle::current();
