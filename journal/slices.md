@@ -50,7 +50,7 @@ The review was model-made. Each fault came from treating a slice as a task that 
 |---|---|---|---|
 | `retry-after-a-new-label-counts-twice` | Tickets were filed by task ID, and a new label sent the retry to another slice: 100 lines gave 200. | Slices share a folder of tickets. A ticket notes the labels as given, and keeps its slice. | Refusing beside any slice's failed upload, which would stop a loop over countries. |
 | `skip-for-one-slice-drops-the-others` | `--skip-to` moved every slice, and short ones are always behind: 19 reports gave 10. | `--skip-for` names the slices, and is required if there are several. | Advising `--public-by`, after which `--follow` would leave the others unfollowed. |
-| `follower-skips-a-new-slices-late-reports` | A new slice was followed from a bucket before it was added, whatever the lag. | It starts the lag earlier, and no later than the foremost other slice. | The hindmost slice, which may be a rare one that is months behind. `max_report_age` would be exact, but the public file lacks it. |
+| `follower-skips-a-new-slices-late-reports` | A new slice was followed from a bucket before it was added, whatever the lag. | It starts `max_report_age` earlier, which the public file now gives. That costs a poll for each empty bucket, once. | A first fix started the lag earlier, and no later than the foremost other slice. It still skipped older reports (`--ahead --no-lag`). One batch for all the earlier buckets would take one poll, but would merge hours that are full. |
 | `follower-drops-a-slice-for-good` | One refusal ended a slice's part in a follower that ran on. | It is asked again. The follower exits once no slice is left that answers. | Exiting at once, by which one deleted slice would stop all. |
 
 ## Times

@@ -17,13 +17,15 @@ use admin::{
     local::LocalTask,
     setup::{read_public_file, task_name},
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use client::{
     Aggregator, Client, Collector, CollectorCredential, LeaderSoftware, LeaderTraits, PublicFile, Slice,
     http::{Http, roots, tls_config_rereading},
 };
 use dap::{SliceName, Task, TaskId};
 use serde::Deserialize;
+
+use crate::print::say;
 
 /// The options that name a task, and the authority to trust for its Leader.
 #[derive(clap::Args)]
@@ -45,6 +47,11 @@ struct Source {
 fn parse_label(text: &str) -> Result<(String, String)> {
     let (name, label) = text.split_once('=').context("give NAME=LABEL, such as country=DE")?;
     Ok((task_name::composed(name.trim()), task_name::composed(label.trim())))
+}
+
+/// Whether a slice has this label in this dimension, in either case.
+fn has_label(slice: &SliceName, (name, label): &(String, String)) -> bool {
+    slice.labels.get(name).is_some_and(|its| its.eq_ignore_ascii_case(label))
 }
 
 /// What a collector needs besides its task.
@@ -105,21 +112,30 @@ impl Source {
             return Ok(slice);
         }
         let labels = Vec::from_iter(self.public_by.iter().map(|(name, label)| (&**name, &**label)));
-        let slice = file.choose(&labels).context("--public-by")?;
-        slice.context(
+        let slice = file.choose(&labels).context("--public-by")?.context(
             "--public-by: the task lists neither such a label nor `other` in its place, so nothing is sent",
-        )
+        )?;
+        for (name, label) in self.public_by.iter().filter(|given| !has_label(slice.name(), given)) {
+            say!("warning: the task does not list {name}={label}, so this goes to {name}=other");
+        }
+        Ok(slice)
     }
 
     /// Whether a collector wants the task with this name. `--public-by` may give some of a slice's labels, and may give several
     /// for one dimension.
     fn wants(&self, task: &SliceName) -> bool {
-        let has = |(name, label): &(String, String)| {
-            task.labels.get(name).is_some_and(|its| its.eq_ignore_ascii_case(label))
-        };
-        self.public_by
-            .iter()
-            .all(|(name, _)| self.public_by.iter().any(|other| other.0 == *name && has(other)))
+        let has =
+            |name: &String| self.public_by.iter().any(|given| given.0 == *name && has_label(task, given));
+        self.public_by.iter().all(|(name, _)| has(name))
+    }
+
+    /// Refuses a collector's label that none of these slices has. Beside a known one, it would leave totals out unnoticed.
+    fn check_labels(&self, slices: &[SliceName]) -> Result<()> {
+        let is_unknown = |given: &&(String, String)| !slices.iter().any(|slice| has_label(slice, given));
+        match self.public_by.iter().find(is_unknown) {
+            Some((name, label)) => bail!("--public-by: no slice has the label {name}={label}"),
+            None => Ok(()),
+        }
     }
 
     /// The task or the wanted slices, what their file says of the Leader, and how to collect them.
@@ -127,6 +143,7 @@ impl Source {
         const NONE: &str = "--public-by: the task has no slice with these labels";
         let Some(dir) = &self.dir else {
             let file = self.task_file()?;
+            self.check_labels(&Vec::from_iter(file.slices().map(|slice| slice.name().clone())))?;
             let slices = file.slices().filter(|slice| self.wants(slice.name()));
             let (tasks, traits): (Vec<_>, _) = slices.map(|slice| (slice.task(), slice.traits())).unzip();
             let reach = Reach {
@@ -141,6 +158,7 @@ impl Source {
         };
         let (Clusters { leader, helper, tasks }, _) = admin::local::read(dir)?;
         let mut entries = LocalTask::find_any(&tasks, &self.task)?;
+        self.check_labels(&Vec::from_iter(entries.iter().map(|entry| SliceName::of(&entry.name))))?;
         entries.retain(|entry| self.wants(&SliceName::of(&entry.name)));
         let first = entries.first().context(NONE)?;
         let credential = credential.unwrap_or(&first.collector_credential);

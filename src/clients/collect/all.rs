@@ -15,8 +15,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use admin::setup::read_public_file;
 use anyhow::{Context, Result, ensure};
-use client::{Aggregator, LeaderTraits, follow::Follower, http::Http};
+use client::{Aggregator, LeaderTraits, PublicFile, follow::Follower, http::Http};
 use dap::{Bucket, SliceName, Task, TaskId};
 use tokio::task::JoinHandle;
 
@@ -25,7 +26,7 @@ use self::{
     store::{Standing, Store},
     worker::{Leader, Shared, Worker},
 };
-use super::{Args, position};
+use super::{Args, earliest_bucket, position};
 use crate::{
     clients::trusting,
     print::{self, say},
@@ -64,7 +65,12 @@ pub(super) async fn run(args: &Args) -> Result<()> {
         "--skip-to is for one task: name its file in place of the folder"
     );
     if args.skip_to.is_some() || args.skip_to_batch.is_some() {
-        wanted(args, tasks)?;
+        wanted(args, &read_public_file(tasks)?)?;
+    }
+    if !args.source.public_by.is_empty() {
+        let files = Vec::from_iter(list(tasks)?.keys().filter_map(|path| read_public_file(path).ok()));
+        let slices = files.iter().flat_map(PublicFile::slices).map(|slice| slice.name().clone());
+        args.source.check_labels(&Vec::from_iter(slices))?;
     }
     let http = trusting(args.source.ca.as_deref())?;
     let _lock = position::lock(&store::positions_path(&folder)).await?;
@@ -147,25 +153,24 @@ impl Pipeline<'_> {
     }
 
     fn start_file(&mut self, path: &Path) -> Result<Vec<TaskId>> {
-        let slices = wanted(self.args, path)?;
-        let standings = slices.iter().filter_map(|(task, _)| self.shared.journal.standing(task.id));
-        let foremost = standings.map(|(Standing::At(at) | Standing::Ended(at))| at.start()).max();
-        slices.into_iter().map(|slice| self.start(path, slice, foremost)).collect()
+        let file = read_public_file(path)?;
+        let slices = wanted(self.args, &file)?;
+        let is_followed = slices.iter().any(|(task, _)| self.shared.journal.standing(task.id).is_some());
+        let first_added_at = file.slices().filter_map(|slice| slice.traits().added_at).min();
+        let start = |(task, traits): (Task, LeaderTraits)| {
+            self.start(path, (task, traits), is_followed || traits.added_at > first_added_at)
+        };
+        slices.into_iter().map(start).collect()
     }
 
-    fn start(
-        &mut self,
-        path: &Path,
-        (task, traits): (Task, LeaderTraits),
-        foremost: Option<Bucket>,
-    ) -> Result<TaskId> {
+    fn start(&mut self, path: &Path, (task, traits): (Task, LeaderTraits), is_later: bool) -> Result<TaskId> {
         task.check().map_err(anyhow::Error::msg)?;
         let (id, settings) = (task.id, self.args.settings(&task, traits)?);
         let position = match self.shared.journal.standing(id) {
             _ if self.workers.contains_key(&id) => return Ok(id),
             Some(Standing::At(position) | Standing::Ended(position)) => position,
             None => {
-                self.args.first_position(&task, &settings, self.first_bucket(&task, traits, foremost)?)?
+                self.args.first_position(&task, &settings, self.first_bucket(&task, traits, is_later)?)?
             }
         };
         let aggregator = Aggregator::new(self.http.clone(), [&task.leader_url])?;
@@ -181,8 +186,8 @@ impl Pipeline<'_> {
 
     /// Where a task starts that has no position. This machine's clock may be wrong, and the file may have waited for any time. So
     /// that clock can only move the start back from where the file puts it, unless the user's options say otherwise. A slice
-    /// starts no later than the `foremost` of the others.
-    fn first_bucket(&self, task: &Task, leader: LeaderTraits, foremost: Option<Bucket>) -> Result<Bucket> {
+    /// that `is_later` than others of its file starts as early as it can hold a report.
+    fn first_bucket(&self, task: &Task, leader: LeaderTraits, is_later: bool) -> Result<Bucket> {
         if task.is_leader_selected() {
             return Ok(Bucket(1));
         }
@@ -196,17 +201,18 @@ impl Pipeline<'_> {
              file in place of the folder, and with `--once --from TIME`",
         )?;
         // Its operator's clocks may have been ahead, and a client's may be a little slow.
+        let first = added_at.min(client::now()).minus(task.time_precision_secs);
         let first = match SliceName::of(&task.name).is_slice() {
-            true => task.start_of(self.args.first_of_slice(task, added_at, foremost)),
-            false => added_at.min(client::now()).minus(task.time_precision_secs),
+            true if is_later => task.start_of(earliest_bucket(task, leader, added_at)),
+            true => first.minus(self.args.lag.unwrap_or_default().as_secs()),
+            false => first,
         };
         Ok(task.bucket_of(back.map_or(first, |back| back.min(first))))
     }
 }
 
 /// The task in a file, or those of its slices that are to be followed.
-fn wanted(args: &Args, path: &Path) -> Result<Vec<(Task, LeaderTraits)>> {
-    let file = admin::setup::read_public_file(path)?;
+fn wanted(args: &Args, file: &PublicFile) -> Result<Vec<(Task, LeaderTraits)>> {
     let slices = Vec::from_iter(file.slices().filter(|slice| args.source.wants(slice.name())));
     args.check_skip(&Vec::from_iter(slices.iter().map(|slice| slice.name().clone())))?;
     Ok(slices.iter().map(|slice| (slice.task(), slice.traits())).collect())

@@ -14,7 +14,9 @@ use client::{
 use dap::{Bucket, ProblemType, SliceName, Task};
 use futures::{TryStreamExt, future::join_all, stream::FuturesUnordered};
 
-use super::{Narrator, Run, Session, give_up, output, position::PositionFile, sink::Sink, wait_until};
+use super::{
+    Narrator, Run, Session, earliest_bucket, give_up, output, position::PositionFile, sink::Sink, wait_until,
+};
 use crate::{print::say, signals::interruptible_despite_output};
 
 /// The least wait between polls while the follower is blocked, which may last for days.
@@ -54,11 +56,11 @@ async fn follow_all(
     let present = task.bucket_of(client::now());
     let settings = args.settings(task, traits[0])?;
     let usual = Bucket(if task.is_leader_selected() { 1 } else { present.0.saturating_sub(1) });
-    let first = |place: usize, foremost: Option<Bucket>| match (foremost, traits[place].added_at) {
-        (None, _) => args.first_position(task, &settings, first.unwrap_or(usual)),
+    let first = |place: usize, is_new_file: bool| match traits[place].added_at {
+        _ if is_new_file => args.first_position(task, &settings, first.unwrap_or(usual)),
         // A slice that has come since the last run is followed from its beginning.
-        (_, Some(at)) if !task.is_leader_selected() => {
-            let bucket = args.first_of_slice(task, at, foremost).min(first.unwrap_or(usual));
+        Some(at) if !task.is_leader_selected() => {
+            let bucket = earliest_bucket(task, traits[place], at).min(first.unwrap_or(usual));
             Ok(Position::at(settings.start_of_span(task, bucket)))
         }
         _ => Ok(Position::at(settings.start_of_span(task, usual))),

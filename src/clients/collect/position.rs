@@ -21,7 +21,7 @@ use client::{
     follow::{Entry, Position},
     metric::Percent,
 };
-use dap::{Bucket, Task, TaskId};
+use dap::{Task, TaskId};
 use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 use super::{
@@ -89,21 +89,20 @@ pub(super) struct PositionFile<'a> {
 
 impl<'a> PositionFile<'a> {
     /// Takes the position at `path` until this process ends, and finishes what the last follower was writing. Each of the
-    /// `tasks` that has no position starts at `first`, which gets its place among them. Unless the file is new, it also gets
-    /// the bucket that the foremost of the others is at.
+    /// `tasks` that has no position starts at `first`, which gets its place among them, and whether the file is new.
     pub(super) async fn open(
         path: &'a Path,
         tasks: &'a [Task],
         mut printer: Printer<'a>,
         output: Sink,
-        first: impl Fn(usize, Option<Bucket>) -> Result<Position>,
+        first: impl Fn(usize, bool) -> Result<Position>,
     ) -> Result<Self> {
         let _lock = lock(path).await?;
         let is_new = !path.try_exists()?;
         let mut saved = if !is_new {
             read(path, printer)?
         } else {
-            let position = first(0, None)?;
+            let position = first(0, true)?;
             let (unwritten, quantiles, recording_at, printing_at, heading) = Default::default();
             Contents {
                 version: VERSION,
@@ -129,11 +128,9 @@ impl<'a> PositionFile<'a> {
                 saved.task
             ),
         }
-        let positions = saved.other_slices.values().chain([&saved.position]);
-        let foremost = positions.map(Position::start).max().filter(|_| !is_new);
         for (place, task) in tasks.iter().enumerate() {
             if saved.position_of(task).is_none() {
-                saved.other_slices.insert(task.id, first(place, foremost)?);
+                saved.other_slices.insert(task.id, first(place, is_new)?);
             }
         }
         let heading = Heading::new(&output, &saved.heading)?;

@@ -453,17 +453,23 @@ impl<'a> Public<'a> {
     }
 
     /// The file with `list` in place of an ID, so that no program which knows no slices takes it for one task's.
-    pub(super) fn with_slices(&self, list: client::SliceList) -> Result<impl Serialize + use<>> {
+    pub(super) fn with_slices(
+        &self,
+        list: client::SliceList,
+        max_report_age_secs: u64,
+    ) -> Result<impl Serialize + use<>> {
         #[derive(Serialize)]
         struct SlicedFile {
             #[serde(flatten)]
             shared: serde_json::Map<String, serde_json::Value>,
+            /// How far back a follower must start a new slice.
+            max_report_age_secs: u64,
             #[serde(flatten)]
             list: client::SliceList,
         }
         let mut shared: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(self)?)?;
         shared.retain(|key, _| key != "id");
-        Ok(SlicedFile { shared, list })
+        Ok(SlicedFile { shared, max_report_age_secs, list })
     }
 }
 
