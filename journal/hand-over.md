@@ -70,10 +70,18 @@ These were weighed by reading, and only the chosen ones were built.
   since the Helper kept one Leader for the whole agreement. The tasks in use now stay with the Leader that is displaced. Found by reading.
 - **Two messages** named the wrong cause. (`called-off-move-misleads`)
 
-**Still open: two Leaders on a task with no counted report.** At format 7 the Helper has nowhere to keep a Leader's ID. Under an agreement it keeps one
-for all tasks, so it cannot tell a task that the first cluster was confirmed for from one that the second has just launched. Fencing at the first job
-would come too late, since both have acknowledged uploads by then. A Leader's ID in each task's record would end it, at the price of one more change
-to every task that is launched. That was not built.
+**Two Leaders on a task with no counted report.** Under an agreement the Helper kept one Leader for all tasks, so it could not tell a task that the
+first cluster was confirmed for from one that the second had just launched. Fencing at the first job would come too late, since both have acknowledged
+uploads by then. (`second-leader-takes-an-unused-task`)
+
+| Where a claim is kept | Verdict |
+|---|---|
+| In each task's record | A new layout for every row, and one more change to each task that is launched |
+| A map by task in the metadata's head | The head goes whole with every page of the feed: 1.2 MB at 100,000 tasks. |
+| **The last key that the Leader has claimed** | Chosen. Keys count up, so a claim takes four more bytes for each partner, and one command for each status exchange that has new tasks. |
+
+A claim also takes earlier tasks that nobody has been confirmed for. If two clusters launch under one agreement at the same moment, one can thus be
+refused a task of its own, for which it has acknowledged nothing. **Still open:** at format 7 the Helper has nowhere to keep a Leader's ID.
 
 ## Four faults that a tester found in those fixes
 

@@ -63,10 +63,10 @@ pub(super) async fn refusal(visit: Visit<'_>) -> Result<Option<&'static str>, Tr
     if !ask.is_new || !has_moved && metadata.partners_leader(task) == Some(ask.leader) {
         return Ok(None);
     }
-    let is_in_use = record.standing.phase != Phase::Unused;
     if record.partner.has_agreement() && !has_moved {
-        return Ok((is_in_use && metadata.partners_leader(task).is_some()).then_some(AGREEMENT_IS_USED));
+        return Ok(metadata.partners_leader(task).map(|_| AGREEMENT_IS_USED));
     }
+    let is_in_use = record.standing.phase != Phase::Unused;
     let is_owner = match owners.sender(Some(ask.leader), token) {
         None => false,
         Some(0) if owners.list()[0].leader.is_none() && has_moved => false,
@@ -120,10 +120,7 @@ pub(super) async fn note(visit: Visit<'_>) -> Result<bool, TransientError> {
     let claim = owners.claimable(leader, token).filter(|&place| match place {
         0 if metadata.has_moved(task) => true,
         // A Leader that does not stay may have left the task, unknown to this Helper's backup.
-        0 => match metadata.partners_leader(task) {
-            None => ask.is_new || stays,
-            Some(other) => ask.is_new && other != leader,
-        },
+        0 => metadata.partners_leader(task).is_none() && (ask.is_new || stays),
         // After a restore, both Leaders may be given one rotated token. That serves only a new Leader, or one that had this
         // very hand-over before the restore. One of 0.7.0 shows that by its start.
         _ => {

@@ -92,6 +92,25 @@ fn a_second_leader_under_an_agreement_gets_no_task_that_is_in_use_by_launching_a
 }
 
 #[test]
+fn one_claim_covers_a_launch_and_no_later_leader_gets_any_of_it() {
+    let control = &mut helper();
+    control.run(&AddPartner { limits: Some(Limits { max_tasks: 6, ..LIMITS }), ..acceptance(2) }).unwrap();
+    let [first, second] = [LeaderId([1; 8]), LeaderId([2; 8])];
+    let mut tasks = Vec::new();
+    for (number, claimant) in (1..).zip([None, Some(first), None, Some(second), Some(first), None]) {
+        launch(control, 2, number, |_| {}).unwrap();
+        let task = metadata(control).tasks.key_of(&TaskId([number; 32])).unwrap();
+        if let Some(leader) = claimant {
+            control.run(&ClaimTask { task, leader, token: None, regained: None });
+        }
+        tasks.push(task);
+    }
+    control.run(&ClaimTask { task: tasks[0], leader: second, token: None, regained: None });
+    let leaders = Vec::from_iter(tasks.iter().map(|&task| metadata(control).partners_leader(task)));
+    assert_eq!(leaders, [Some(first), Some(first), Some(second), Some(second), Some(first), None]);
+}
+
+#[test]
 fn each_limit_of_the_partner_and_of_the_cluster_refuses_a_launch() {
     let control = &mut helper();
     let mut refuses = |part, change: fn(&mut Launch)| assert_refused(launch(control, 0, 1, change), part);

@@ -60,9 +60,9 @@ const UNCLAIMED: &str = "no splitsum Leader has shown the token of an earlier ha
 pub(crate) struct Ownerships {
     /// On a Helper, those of each task that has moved, the oldest first.
     pub(in crate::control) moved: BTreeMap<TaskKey, Vec<Ownership>>,
-    /// On a Helper, the Leader that has claimed each partner's tasks which have not moved.
-    pub(in crate::control) leaders: BTreeMap<PartnerKey, LeaderId>,
-    /// On a Helper, the Leader of each task that was in use when another took that one's place under their agreement.
+    /// On a Helper, the Leader that has claimed each partner's tasks which have not moved, and the last task that it has claimed.
+    pub(in crate::control) leaders: BTreeMap<PartnerKey, (LeaderId, TaskKey)>,
+    /// On a Helper, the Leader that had each task when another took that one's place under their agreement.
     pub(super) displaced: BTreeMap<TaskKey, LeaderId>,
     /// On a Leader, the edge from which its Helper has handed it each task.
     pub(super) earliest_starts: BTreeMap<TaskKey, Time>,
@@ -147,8 +147,8 @@ pub struct HearOfEnd {
     pub latest: Time,
 }
 
-/// Gives a Leader the ownership that it [may claim](Owners::claimable). Under an agreement, it takes another's place, but none of
-/// the tasks that are in use.
+/// Gives a Leader the ownership that it [may claim](Owners::claimable). Under an agreement, it also gets each earlier task
+/// that has no Leader, so one command serves a whole launch. It takes another's place there, but none of that one's tasks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClaimTask {
     /// The task.
@@ -216,10 +216,13 @@ impl ClusterMetadata {
         Owners { metadata: self, task, list }
     }
 
-    /// The Leader that has claimed those tasks of this one's partner which have not moved, or had when this one came into use.
+    /// The Leader that has claimed a task which has not moved. Under an agreement, a task that was launched after the last claim has
+    /// none, unless it is in use.
     pub fn partners_leader(&self, task: TaskKey) -> Option<LeaderId> {
         let Ownerships { leaders, displaced, .. } = &self.ownerships;
-        displaced.get(&task).or(leaders.get(&self.tasks.get(&task)?.partner)).copied()
+        let TaskRecord { partner, standing, .. } = self.tasks.get(&task)?;
+        let covers = |last| task <= last || standing.phase != Phase::Unused || !partner.has_agreement();
+        displaced.get(&task).copied().or(leaders.get(partner).filter(|it| covers(it.1)).map(|it| it.0))
     }
 
     /// What this Leader has by a hand-over, as it was last told.
@@ -511,13 +514,14 @@ impl Founded {
             let mut list = owners.list.into_owned();
             (list[place].leader, list[place].regained) = (Some(leader), regained);
             self.store_ownerships(task, list);
-        } else if self.metadata.partners_leader(task) != Some(leader) {
-            let partner = record.partner;
-            let ClusterMetadata { ownerships, tasks, .. } = self.change_metadata();
-            let Some(earlier) = ownerships.leaders.insert(partner, leader) else { return };
-            for (key, _) in tasks.of_partner(partner).filter(|(_, it)| it.standing.phase != Phase::Unused) {
-                ownerships.displaced.entry(key).or_insert(earlier);
+        } else if self.metadata.partners_leader(task).is_none() {
+            let (partner, metadata) = (record.partner, self.change_metadata());
+            if metadata.ownerships.leaders.get(&partner).is_some_and(|&(earlier, _)| earlier != leader) {
+                let keys = metadata.tasks.of_partner(partner).map(|(key, _)| key);
+                let kept = Vec::from_iter(keys.filter_map(|key| Some((key, metadata.partners_leader(key)?))));
+                metadata.ownerships.displaced.extend(kept);
             }
+            metadata.ownerships.leaders.insert(partner, (leader, task));
         }
     }
 
