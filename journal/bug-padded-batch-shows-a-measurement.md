@@ -11,4 +11,10 @@ the sum of all, and none proves that only one group's entries are set. A circuit
 software verifies. A bound on the sum of all entries, as `l1-bound-sum` has, would still let a report spread over the groups, and DAP-09
 lacks that type. Neither was built.
 
-**Test.** `padded-batch-shows-a-measurement` and `one-report-counts-in-every-group`, both expected to fail.
+The ping's circuit cannot say it either. It checks each part alone, so it can tie a group's sum to that group's presence, but not make exactly
+one group present. So a task file no longer implies that type: `mean` with `by` is refused, and points to `public_by`, whose slices are separate
+tasks. The refusal is in the file and not at the cluster, since a restore or a move adds an old task anew. A file that names the `vdaf` gets the ID
+that it had. With each group as (value, `max` − value), `l1-bound-sum` would hold a report to the weight of one. But that changes what the totals
+mean under the same keys, and covers neither DAP-09 nor `labels`.
+
+**Test.** `padded-batch-shows-a-measurement` and `one-report-counts-in-every-group --named`, both expected to fail.

@@ -129,6 +129,18 @@ fn a_meaning_that_cannot_work_is_refused_with_its_key_and_cause() {
     }
 }
 
+#[test]
+fn mean_with_by_is_refused_with_the_line_that_keeps_an_existing_task_as_it_is() {
+    for draft in ["dap = 9", "dap = 18"] {
+        let keys = "mean = { max = 1000 }\nlabels = ['x', 'y']\nby = { arm = ['a', 'b', 'c'] }";
+        let text = CLEAN.replace(CLEAN.lines().nth(3).unwrap(), keys).replace("dap = 9", draft);
+        let error = format!("{:#}", TaskSpec::parse(&text, "tasks.toml").unwrap_err());
+        let (_, line) = error.split_once("keeps its ID with ").unwrap();
+        let task = TaskSpec::parse(&[&text, line].concat(), "tasks.toml").unwrap()[0].unplaced_task();
+        assert_eq!(task.vdaf, task.options.meaning.unwrap().vdaf(task.draft, crypto::default_chunk_length));
+    }
+}
+
 #[tokio::test]
 async fn a_node_for_production_is_not_set_up_until_its_witness_has_a_place() {
     let folder = tempfile::tempdir().unwrap();

@@ -317,6 +317,7 @@ impl TaskSpec {
                 )
             }
         }
+        self.check_groups_are_proved()?;
         // A cluster may hold an imported task from before this limit, so it judges those itself.
         if self.agreed.is_none() {
             check_sum_fits(self.dap, &self.vdaf())?;
@@ -346,6 +347,18 @@ impl TaskSpec {
             }
         }
         TaskSettings::check_held_sums(&task, age).map_err(anyhow::Error::msg)
+    }
+
+    /// Refuses to imply a type in which one report could count in every group. A task that has that type names it.
+    fn check_groups_are_proved(&self) -> Result<()> {
+        match self.vdaf() {
+            Vdaf::SumVec { length, max, .. } if self.vdaf.is_none() && !self.by.is_empty() => bail!(
+                "by: with mean, a dishonest client's one report could count in every group. Use public_by, or buckets in \
+                 place of mean. A task that exists already keeps its ID with \
+                 vdaf = {{ type = \"sumvec\", length = {length}, max = {max} }}"
+            ),
+            _ => Ok(()),
+        }
     }
 
     /// How many slices its `public_by` makes, if it has that.
