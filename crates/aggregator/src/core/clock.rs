@@ -102,6 +102,8 @@ struct Readings {
     origin: Option<Reading>,
     /// How far the later clock was ahead of the last reading, if only two answered and they disagreed.
     disputed: Option<Duration>,
+    /// Whether any reading since this node's start was undisputed. No stop of the cluster then explains a clock that is far ahead.
+    has_agreed: bool,
     /// What the other operator had said by the last reading.
     witness: Witness,
 }
@@ -116,7 +118,7 @@ impl Readings {
             Some(origin) => (origin, Some((last.1, last))),
             None => (last, None),
         };
-        Self { last, believed, step, origin, disputed: None, witness: Witness::Nobody }
+        Self { last, believed, step, origin, disputed: None, has_agreed: false, witness: Witness::Nobody }
     }
 
     fn followed_by(self, last: Reading, witness: Witness) -> Self {
@@ -225,6 +227,14 @@ impl ClusterClock {
     /// by this, since that loses it at some Leaders, whereas one that is taken early still counts in its own bucket.
     pub(crate) fn later_of_two(&self) -> Option<Time> {
         self.time_by(|readings, moment| readings.last.at(moment) + readings.disputed.unwrap_or_default())
+    }
+
+    /// The [later of two](Self::later_of_two), unless that has run over a day ahead while this node has counted the time itself.
+    pub(crate) fn later_if_plausible(&self) -> Option<Time> {
+        self.time_by(|it, moment| {
+            let at_most = if it.has_agreed { MAX_OUTVOTED } else { Duration::MAX };
+            it.last.at(moment) + it.disputed.unwrap_or_default().min(at_most)
+        })
     }
 
     /// The time that a Helper tells its Leader: cluster time, or a disputed later clock that the `leader`'s agrees with.
@@ -387,7 +397,8 @@ impl ClusterClock {
                 // Until there is a watermark, the time may be the founder's alone, and its correction is no step.
                 _ => Readings::first(reading, self.vouched_for(watermark, reading.1)),
             };
-            Some(Readings { disputed, witness, ..readings }.into())
+            let has_agreed = readings.has_agreed || disputed.is_none();
+            Some(Readings { disputed, has_agreed, witness, ..readings }.into())
         });
     }
 }

@@ -1,5 +1,7 @@
 //! Clocks that are wrong or are stepped: what the operators are told, and that cluster time keeps up.
 
+use std::sync::Arc;
+
 use aggregator::AlarmKind;
 use dap::Interval;
 use state::{
@@ -49,7 +51,7 @@ fn a_cluster_raises_an_alarm_while_its_clocks_disagree() {
 }
 
 /// Runs `test` on a task of hourly buckets, once a collector waits for the present hour, which has enough reports.
-fn with_this_hour_awaited(test: impl AsyncFn(&Sim, &std::sync::Arc<TaskInfo>)) {
+fn with_this_hour_awaited(test: impl AsyncFn(&Sim, &Arc<TaskInfo>)) {
     for draft in DRAFTS {
         let spec = TaskSpec { precision_secs: 3600, max_age_secs: 3600, ..TaskSpec::new(draft) };
         scenario(Setup::new([spec]), async |sim| {
@@ -259,18 +261,34 @@ fn a_helpers_clock_that_is_years_ahead_while_a_voter_is_down_expires_nothing_and
     });
 }
 
-/// A known issue: to a Helper this looks like a long stop, after which the later clock is the right one.
+/// Has a Helper's second node run years ahead while the third is down, and sends a job with a distant report to each node.
+async fn assert_no_distant_report_counts(sim: &Arc<Sim>, task: &Arc<TaskInfo>, restarts: bool) {
+    sim.helper.crash(NodeId(3));
+    sim.helper.host(NodeId(2), |host| host.clock_error_secs = 3650 * DAY_SECS as i64);
+    if restarts {
+        sim.helper.restart(NodeId(2));
+    }
+    sleep(secs(60)).await;
+    let leader = ForeignLeader::new(sim, task);
+    let job = leader.job(&sim.reports(task, sim.past(task).0.plus(2 * DAY_SECS), 1));
+    for id in [NodeId(1), NodeId(2)] {
+        let reply = sim.helper.serve(id, job.request.clone()).await.unwrap();
+        assert_eq!(reply.status(), 503, "a report of the day after tomorrow counts");
+    }
+    sim.helper.start(NodeId(3));
+    assert_eq!(leader.verdicts(&job).await, [Err(dap::Reason::ReportTooEarly)]);
+}
+
+#[test]
+fn a_helpers_clock_that_is_years_ahead_admits_no_distant_report_while_a_voter_is_down() {
+    each_draft(async |sim, task| assert_no_distant_report_counts(sim, task, false).await);
+}
+
+/// A known issue: to that node this looks like a long stop, after which the later clock is the right one.
 #[test]
 #[should_panic(expected = "a report of the day after tomorrow counts")]
-fn a_helpers_clock_that_is_years_ahead_admits_no_distant_report_while_a_voter_is_down() {
-    each_draft(async |sim, task| {
-        sim.helper.crash(NodeId(3));
-        sim.helper.host(NodeId(2), |host| host.clock_error_secs = 3650 * DAY_SECS as i64);
-        sleep(secs(60)).await;
-        let distant = sim.reports(task, sim.past(task).0.plus(2 * DAY_SECS), 1);
-        let (verdicts, _) = ForeignLeader::new(sim, task).aggregate(&distant).await;
-        assert_ne!(verdicts, [Ok(())], "a report of the day after tomorrow counts");
-    });
+fn nor_does_it_admit_one_at_a_node_that_has_started_meanwhile() {
+    each_draft(async |sim, task| assert_no_distant_report_counts(sim, task, true).await);
 }
 
 #[test]
