@@ -9,6 +9,19 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
 
+      # A node that is back within seconds of each crash is never down for long enough. A rolling upgrade starts it once.
+      - alert: SplitsumNodeRestarting
+        expr: changes(splitsum_start_time_seconds[15m]) > 2
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has started {{ $value }} times in 15 minutes"}
+
+      # Service discovery drops a dead node, which then has no `up` at all.
+      - alert: SplitsumNodeNotScraped
+        expr: max by (job) (splitsum_members) - count by (job) (up{job=~"splitsum.*"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} members of {{ $labels.job }} are not scraped"}
+
       - alert: SplitsumClusterDown
         expr: (max by (job) (splitsum_ready) or 0 * count by (job) (up{job=~"splitsum.*"})) == 0
         for: 1m

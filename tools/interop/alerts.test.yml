@@ -7,6 +7,8 @@ tests:
       - {series: 'up{job="splitsum-h",instance="b"}', values: 0x60}
       - {series: 'up{job="splitsum-l",instance="a"}', values: 1x60}
       - {series: 'splitsum_ready{job="splitsum-l",instance="a"}', values: 0x60}
+      - {series: 'splitsum_start_time_seconds{job="splitsum-l",instance="a"}', values: 1x45 2 3 4x20}
+      - {series: 'splitsum_members{job="splitsum-l",instance="a"}', values: 2x60}
       - {series: 'splitsum_replicas_leaderless{job="splitsum-l",instance="a"}', values: 2x60}
       - {series: 'splitsum_replicas_recovering{job="splitsum-l",instance="a"}', values: 1x60}
       - {series: 'splitsum_alarms{job="splitsum-l",instance="a",kind="uploads_refused"}', values: 1x60}
@@ -29,7 +31,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 55m
-        exp_samples: [{value: 16}]
+        exp_samples: [{value: 18}]
       - expr: count(ALERTS{alertstate="firing",alertname="SplitsumClusterDown"})
         eval_time: 55m
         exp_samples: [{value: 2}]
@@ -38,6 +40,8 @@ tests:
     input_series:
       - {series: 'up{job="splitsum-l",instance="a"}', values: 1x60}
       - {series: 'splitsum_ready{job="splitsum-l",instance="a"}', values: 1x60}
+      - {series: 'splitsum_start_time_seconds{job="splitsum-l",instance="a"}', values: 1x45 2 3x20}
+      - {series: 'splitsum_members{job="splitsum-l",instance="a"}', values: 1x60}
       - {series: 'splitsum_replicas_leaderless{job="splitsum-l",instance="a"}', values: 0x60}
       - {series: 'splitsum_replicas_recovering{job="splitsum-l",instance="a"}', values: 0x60}
       - {series: 'splitsum_alarms{job="splitsum-l",instance="a",kind="uploads_refused"}', values: 0x60}
