@@ -424,7 +424,7 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
 }
 
 /// Says so if the limit on open sums has given a task less than the usual `max_report_age`.
-fn tell_short_age(spec: &TaskSpec, max_report_age_secs: u64) {
+pub(crate) fn tell_short_age(spec: &TaskSpec, max_report_age_secs: u64) {
     if spec.is_shortened_to(max_report_age_secs) {
         print::say!(
             "{} has a max_report_age of {}, since a week of its buckets would take too much memory. A longer \

@@ -6,7 +6,7 @@ use admin::setup::TaskSpec;
 use anyhow::Result;
 use lab::local::{Local, Options};
 
-use crate::{node::SettingArgs, print, signals::interruptible};
+use crate::{node::SettingArgs, operator::task::tell_short_age, print, signals::interruptible};
 
 /// Further tasks are only in `local.json`.
 const MAX_TASKS_LISTED: usize = 50;
@@ -81,6 +81,9 @@ async fn up(args: Up) -> Result<()> {
     };
     // Dropping an unfinished set-up stops the nodes that it started.
     let local = interruptible(Local::up(&std::env::current_exe()?, &args.dir, &options)).await?;
+    for spec in options.tasks.iter().flatten() {
+        tell_short_age(spec, spec.max_report_age_secs(None));
+    }
     print::report(args.json, &local, |local| {
         let nodes =
             local.nodes().map(|node| [node.name.clone(), node.url.clone(), node.log.display().to_string()]);
