@@ -108,6 +108,7 @@ test("the pages say when the Helper's nodes stop, and name the task in the alarm
   process.kill(third);
   await shows(helper.page, "#nodes", /helper-3\s+no answer/);
   await shows(helper.page, "#problems", /fewer than three replicas/);
+  await shows(helper.page, "#problems", /What to do.*Start each node that does not answer/s);
   await photograph(helper.page, "helper");
   process.kill(second);
   await shows(helper.page, "#problems", /no leader is known: control/);

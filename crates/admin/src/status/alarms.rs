@@ -67,7 +67,9 @@ impl ClusterAlarm {
     /// Puts a task that it concerns in place of `TASK` in the advice, so that the command runs as it is written.
     pub(super) fn name_a_task(&mut self, known: &[TaskInfo]) {
         let is_of_peer = |it: &&TaskInfo| {
-            self.tasks.is_empty() && it.task.helper_url.split('/').nth(2) == self.peer.as_deref()
+            self.tasks.is_empty()
+                && it.task.helper_url.split('/').nth(2) == self.peer.as_deref()
+                && (it.unconfirmed || self.kind != AlarmKind::TaskUnconfirmed)
         };
         // Another operator may have chosen the name, and a shell will read it.
         let is_plain =

@@ -17,6 +17,8 @@ use super::{Outcome, Session};
 
 /// How long the Helper has for each test.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// The subject of the finding that compares the operators' copies of the task.
+const PARAMETERS: &str = "parameters";
 
 impl Session<'_> {
     pub(super) async fn check(&self, api::CheckTask { task }: api::CheckTask) -> Outcome<Vec<api::Finding>> {
@@ -30,7 +32,14 @@ impl Session<'_> {
             timeout: TIMEOUT,
             is_patient: false,
         };
-        Ok(join_all(addresses_of(&task).iter().map(|url| check_address(prober, url, own_end))).await.concat())
+        let findings = join_all(addresses_of(&task).iter().map(|url| check_address(prober, url, own_end)))
+            .await
+            .concat();
+        if findings.iter().any(|it| it.subject == PARAMETERS && !it.ok) {
+            // That test needs this cluster's control, so its failure may be no fault of the Helper's.
+            self.require_fresh()?;
+        }
+        Ok(findings)
     }
 
     /// Whether anything answers at any of the addresses of the task's Helper.
@@ -90,7 +99,7 @@ async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> 
             findings.push(finding("end", check_end(end, own_end, prober.now)));
         }
         let agreement = tested.map_err(Into::into).and_then(|finding| check_parameters(finding.agreement));
-        findings.push(finding("parameters", agreement));
+        findings.push(finding(PARAMETERS, agreement));
     }
     findings
 }

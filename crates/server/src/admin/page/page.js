@@ -12,6 +12,10 @@ const REFRESH_MS = 3000;
 const CHART_SECS = 900;
 /** How the node's advice about a lost majority begins. */
 const LOST_MAJORITY = "a majority is out of reach. ";
+const SILENT_NODE =
+  "Start each node that does not answer. If one is gone for good, destroy its data and run `splitsum member remove NAME`";
+const AILING_NODE =
+  "Follow the detail, and read the log of the node that it names. Restart no other meanwhile";
 /** These alarms then only follow from it, so their own advice would mislead. */
 const EFFECTS_OF_LOST_MAJORITY = ["control_unreadable", "work_stalled", "requests_deferred"];
 
@@ -79,7 +83,7 @@ function showVerdict(verdict, notices) {
 }
 
 /** @param {Status} status */
-function showProblems({ healthy, problems, alarms }) {
+function showProblems({ healthy, problems, alarms, nodes: all }) {
   const others = problems.slice(0, problems.length - alarms.length);
   const advice = others.find((text) => text.startsWith(LOST_MAJORITY));
   const effects = alarms.filter((alarm) => advice && EFFECTS_OF_LOST_MAJORITY.includes(alarm.kind));
@@ -93,7 +97,10 @@ function showProblems({ healthy, problems, alarms }) {
         ["What to do", withCode(advice.slice(LOST_MAJORITY.length))],
         ["Detail", [list], "detail"],
       ])
-    : html("article", "", html("h2", "bad", "Problems with this cluster's nodes"), list);
+    : notice("Problems with this cluster's nodes", [
+        ["What to do", withCode(all.some((node) => node.error) ? SILENT_NODE : AILING_NODE)],
+        ["Detail", [list]],
+      ]);
   showVerdict(healthy ? "Healthy" : "Needs attention", [
     ...(others.length ? [first] : []),
     ...alarms.filter((alarm) => !effects.includes(alarm)).map(alarmNotice),
