@@ -43,6 +43,8 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     match command.unwrap_or(Command::List) {
         Command::List => {}
         Command::New { name, partner, read_only, out } => {
+            // The audit log records this as it is given.
+            let read_only = read_only || partner.is_none();
             add(&admin, api::TokenInfo { name, partner, read_only, id: None }, &out).await?;
             print::say!("{} is a secret. Give it to the token's holder alone", out.display());
         }

@@ -110,6 +110,10 @@ async fn limited_tokens_do_only_their_part_and_both_records_outlive_any_node() {
     ] {
         assert!(csv.contains(line), "{line} is not in {csv}");
     }
+    let added = audit.as_array().unwrap().iter().find(|entry| entry["object"] == "watch").unwrap();
+    assert!(added["details"].as_str().unwrap().contains("read_only=true"), "{added}");
+    let launches = succeeds(dir, &format!("audit --csv {HELPER}")).await;
+    assert!(launches.contains(",partner a,launch-tasks,\"a, of-a\",done"), "{launches}");
     let releases = clusters.json(leader, "releases").await;
     assert_eq!(releases, clusters.json(helper, "releases").await);
     let key = admin::setup::CollectorKey::read(&dir.join("b.pub.json")).unwrap().hpke_config;

@@ -20,6 +20,7 @@ mod bundle;
 mod gate;
 mod job_body;
 mod keys;
+mod launch_log;
 mod ownership;
 mod partner;
 mod release;
