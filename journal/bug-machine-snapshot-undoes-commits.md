@@ -27,7 +27,7 @@ keep the uptime running. The two that run hold just what they would if the first
 run would mean that no returning node ever makes a majority. Nor is there a clock to compare at a partner of 0.6.0.
 
 **Tried: a process that has stood still for 2 s recovers,** as after a reboot. A machine that is resumed with its uptime running on sees that gap, so this
-was built (branch `forks-pause-recovers`). In a hosts test the paused node then lent no vote until both others were back. But a plain pause looks the same.
+was built. Its branch, `forks-pause-recovers`, no longer exists, and was never merged, so only this account of it is left. In a hosts test the paused node then lent no vote until both others were back. But a plain pause looks the same.
 With one node just dead, a pause of 3 s on another stopped the group for all 30 s of the test, and it would wait until the dead node is back or the operator
 runs `recover`. So swapping or a debugger would turn one lost node into an outage, to guard against a restore that the manual forbids. Nor did it help the
 open test, whose process is stopped at the snapshot. It was not taken. A paused leader only [gives up its term](one-term-one-history.md).
