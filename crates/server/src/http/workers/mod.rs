@@ -22,7 +22,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use self::{
     crew::Crew,
     inbox::{Inbox, Message},
-    listener::{DAP_QUEUES, Listener},
+    listener::{Listener, queues_for},
     worker::Worker,
 };
 
@@ -37,8 +37,9 @@ pub(super) fn start(
     [draining, stopped]: [CancellationToken; 2],
 ) -> io::Result<()> {
     let shared = Arc::new(shared);
-    let listener = Listener::bind(address, if shared.is_dap { DAP_QUEUES } else { 1 }, shared.table.clone())?;
     let count = if shared.is_dap { shared.node.settings.cores() } else { 1 };
+    let queues = if shared.is_dap { queues_for(count) } else { 1 };
+    let listener = Listener::bind(address, queues, shared.table.clone())?;
     let polls = (0..count).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
     let inboxes = polls.iter().map(Inbox::new).collect::<io::Result<Vec<_>>>()?;
     let crew = Arc::new(Crew::new(inboxes));
