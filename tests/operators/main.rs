@@ -22,6 +22,7 @@ mod partners;
 mod peer;
 mod pings;
 mod races;
+mod recorder;
 mod restarts;
 mod restoring;
 mod rotation;

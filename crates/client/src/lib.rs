@@ -13,8 +13,11 @@ mod keys;
 mod leader_traits;
 pub mod metric;
 pub mod outbox;
+#[cfg(not(target_family = "wasm"))]
+mod per_process;
 mod prio3;
 mod public_file;
+pub mod recorder;
 mod relay;
 #[cfg_attr(target_family = "wasm", path = "runtime/browser.rs")]
 mod runtime;
@@ -30,7 +33,12 @@ pub use keys::SavedKeys;
 pub use leader_traits::{LeaderSoftware, LeaderTraits};
 #[cfg(not(target_family = "wasm"))]
 pub use outbox::{Outbox, SlicedOutbox};
+#[cfg(not(target_family = "wasm"))]
+#[doc(hidden)]
+pub use per_process::PerProcess;
 pub use public_file::{PublicFile, Slice, SliceList};
+#[cfg(not(target_family = "wasm"))]
+pub use recorder::Recorder;
 pub use relay::Relay;
 pub use sharder::Sharder;
 #[cfg(not(target_family = "wasm"))]

@@ -14,6 +14,7 @@ mod values;
 use dap::{Edge, Mean, Meaning, Measurement, MeasurementError, Task, Vdaf};
 
 pub use self::values::Values;
+pub(crate) use self::values::place_of;
 #[cfg(not(target_family = "wasm"))]
 pub use self::{
     quantile::{Percent, Quantile},
@@ -100,7 +101,7 @@ impl From<MeasurementError> for ValueError {
     }
 }
 
-fn refuse<T>(cause: impl Into<String>) -> Result<T, ValueError> {
+pub(crate) fn refuse<T>(cause: impl Into<String>) -> Result<T, ValueError> {
     Err(ValueError(cause.into()))
 }
 

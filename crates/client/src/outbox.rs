@@ -25,6 +25,8 @@ pub use self::{
     queue::{Item, Queue},
 };
 #[cfg(not(target_family = "wasm"))]
+pub(crate) use self::{folder::Folder, on_disk::invalid};
+#[cfg(not(target_family = "wasm"))]
 pub use self::{on_disk::Outbox, sliced::SlicedOutbox};
 use crate::Error;
 

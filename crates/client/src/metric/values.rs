@@ -72,11 +72,7 @@ impl Values {
     pub(super) fn measurement(&self, metrics: &[PingMetric]) -> Result<Measurement, ValueError> {
         let mut given = vec![None; metrics.len()];
         for (name, value) in self.iter() {
-            let Some(place) = metrics.iter().position(|it| it.name.eq_ignore_ascii_case(name)) else {
-                let shown = if name.len() <= MAX_SHOWN_BYTES { format!(" {name:?}") } else { String::new() };
-                let known = list(metrics.iter().map(|it| &it.name));
-                return refuse(format!("unknown metric{shown}: the task has {known}"));
-            };
+            let place = place_of(metrics, name)?;
             if given[place].replace(value).is_some() {
                 refuse(format!("metric {:?} is given twice", metrics[place].name))?;
             }
@@ -88,16 +84,37 @@ impl Values {
     }
 }
 
+/// The place of the metric with this name.
+pub(crate) fn place_of(metrics: &[PingMetric], name: &str) -> Result<usize, ValueError> {
+    metrics.iter().position(|it| it.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
+        let shown = if name.len() <= MAX_SHOWN_BYTES { format!(" {name:?}") } else { String::new() };
+        ValueError(format!("unknown metric{shown}: the task has {}", list(metrics.iter().map(|it| &it.name))))
+    })
+}
+
 impl Value<'_> {
     /// What stands for this value of one of a ping's metrics, in a [`Measurement::Ping`].
-    pub fn reading(self, PingMetric { name, meaning }: &PingMetric) -> Result<Reading, ValueError> {
-        let counts = |value: Value<'_>| entries(meaning, value, 0).map(Reading::Counts);
+    pub fn reading(self, metric: &PingMetric) -> Result<Reading, ValueError> {
+        self.reading_up_to(u64::MAX, metric)
+    }
+
+    /// The same, but a counter's numbers above `cap` count as `cap`.
+    pub(crate) fn reading_up_to(
+        self,
+        cap: u64,
+        PingMetric { name, meaning }: &PingMetric,
+    ) -> Result<Reading, ValueError> {
+        let counts = |numbers: &[u64]| {
+            let capped = Vec::from_iter(numbers.iter().map(|&number| number.min(cap)));
+            entries(meaning, Value::Numbers(&capped), 0).map(Reading::Counts)
+        };
         let reading = match self {
             _ if meaning.mean.is_none() => bucket(meaning, self).map(Reading::Bucket),
             Self::Named(values) if !meaning.labels.is_empty() => {
-                in_order(&meaning.labels, values).and_then(|numbers| counts(Value::Numbers(&numbers)))
+                in_order(&meaning.labels, values).and_then(|numbers| counts(&numbers))
             }
-            _ => counts(self),
+            Self::Numbers(numbers) => counts(numbers),
+            _ => self.whole().and_then(|number| counts(&[number])),
         };
         reading.map_err(|cause| ValueError(format!("metric {name:?}: {cause}")))
     }

@@ -16,10 +16,10 @@ const RESERVE_STEP: u64 = 16 << 10;
 
 /// One task's folder.
 #[derive(Clone, Debug)]
-pub(super) struct Folder(PathBuf);
+pub(crate) struct Folder(PathBuf);
 
 impl Folder {
-    pub(super) fn create(path: &Path) -> io::Result<Self> {
+    pub(crate) fn create(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
         let mut builder = fs::DirBuilder::new();
@@ -78,7 +78,7 @@ impl Folder {
         if file.metadata()?.len() > wanted { file.set_len(wanted) } else { Ok(()) }
     }
 
-    pub(super) fn read(&self) -> io::Result<Queue> {
+    pub(crate) fn read(&self) -> io::Result<Queue> {
         match fs::read(self.0.join("queue")) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Queue::default()),
             read => Ok(Queue::decode(&read?)),
@@ -86,7 +86,7 @@ impl Folder {
     }
 
     /// Changes the queue atomically and durably.
-    fn rewrite<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
+    pub(crate) fn rewrite<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
         let _lock = self.lock(|| Ok(()))?;
         let mut queue = self.read()?;
         let result = change(&mut queue);
@@ -108,7 +108,7 @@ impl Folder {
         Ok(result)
     }
 
-    pub(super) fn take_turn(&self) -> io::Result<Option<Turn>> {
+    pub(crate) fn take_turn(&self) -> io::Result<Option<Turn>> {
         self.or_afresh(|| Turn::take(&self.0))
     }
 

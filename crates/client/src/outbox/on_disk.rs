@@ -69,12 +69,8 @@ impl Outbox {
     ///
     /// `settled` gets each final outcome before its measurement is removed, so after a kill it may get one again. Do not record
     /// a refused measurement anew: it may have counted at an earlier try.
-    pub async fn flush(&self, mut settled: impl FnMut(ReportId, Result<(), Error>)) -> io::Result<Flush> {
-        let settled = |id, outcome| {
-            settled(id, outcome);
-            Ok(())
-        };
-        self.try_flush(settled).await
+    pub async fn flush(&self, settled: impl FnMut(ReportId, Result<(), Error>)) -> io::Result<Flush> {
+        self.try_flush(never_failing(settled)).await
     }
 
     /// Like [`Self::flush`], but an error of `settled` ends it as a kill would, so that no outcome goes unreported.
@@ -87,6 +83,16 @@ impl Outbox {
     }
 }
 
-pub(super) fn invalid(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
+/// What `flush` was given, as `try_flush` takes it.
+pub(super) fn never_failing(
+    mut settled: impl FnMut(ReportId, Result<(), Error>),
+) -> impl FnMut(ReportId, Result<(), Error>) -> io::Result<()> {
+    move |id, outcome| {
+        settled(id, outcome);
+        Ok(())
+    }
+}
+
+pub(crate) fn invalid(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, error)
 }

@@ -112,10 +112,30 @@ struct StoredMark {
     round: u64,
 }
 
+#[derive(Serialize, Deserialize)]
+struct StoredAttachment {
+    attachment: String,
+    crc: u32,
+}
+
+impl StoredAttachment {
+    fn of(text: &String) -> Self {
+        Self { attachment: text.clone(), crc: crc32fast::hash(text.as_bytes()) }
+    }
+
+    fn sound(self) -> Option<String> {
+        (self.crc == crc32fast::hash(self.attachment.as_bytes())).then_some(self.attachment)
+    }
+}
+
 /// An outbox's measurements, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Queue {
-    items: Vec<Item>,
+    pub(crate) items: Vec<Item>,
+    /// What a recorder changes together with the items. It is stored twice, so that damage to one copy costs nothing.
+    pub(crate) attachment: Option<String>,
+    /// No item is given a date before this. It is not stored.
+    pub(crate) earliest_date: Time,
     /// The lines that fail their checksum. They are not stored again.
     damaged: Vec<ReportId>,
     pause: Option<Pause>,
@@ -131,6 +151,8 @@ impl Queue {
         Self {
             items: sound.into_iter().map(|line| line.item).collect(),
             damaged: damaged.into_iter().map(|line| line.item.id).collect(),
+            attachment: objects(bytes, r#"{"attachment":"#).find_map(StoredAttachment::sound),
+            earliest_date: Time::default(),
             pause: objects(bytes, r#"{"failures":"#).next(),
             mark: objects(bytes, r#"{"round":"#).next().map(|StoredMark { round }| round),
         }
@@ -139,7 +161,8 @@ impl Queue {
     /// The bytes to store.
     pub fn encode(&self) -> Vec<u8> {
         let head = self.pause.iter().map(line).chain(self.mark.map(|round| line(&StoredMark { round })));
-        Vec::from_iter(head.chain(self.items.iter().map(Item::line))).concat()
+        let attached = self.attachment.iter().map(|text| line(&StoredAttachment::of(text)).repeat(2));
+        Vec::from_iter(head.chain(attached).chain(self.items.iter().map(Item::line))).concat()
     }
 
     /// The measurements that have no outcome.
@@ -185,8 +208,9 @@ impl Queue {
     ) -> (Vec<(ReportId, Time, Measurement)>, HashSet<ReportId>) {
         self.mark = Some(round.mark);
         let (mut items, mut newly_dated) = (Vec::new(), HashSet::new());
+        let date = round.date.filter(|&date| date >= self.earliest_date);
         for item in self.items.iter_mut().filter(|item| round.ids.contains(&item.id)) {
-            let Some(time) = item.time.or(round.date) else { continue };
+            let Some(time) = item.time.or(date) else { continue };
             if item.time.replace(time).is_none() {
                 newly_dated.insert(item.id);
             }

@@ -9,7 +9,10 @@ use std::{
 
 use dap::{ReportId, SliceName, TaskId};
 
-use super::{DEFAULT_MAX_BYTES, Flush, Outbox, on_disk::invalid};
+use super::{
+    DEFAULT_MAX_BYTES, Flush, Outbox,
+    on_disk::{invalid, never_failing},
+};
 use crate::{Client, Error, PublicFile, Slice, metric::Value};
 
 type Connect = dyn Fn(&Slice<'_>) -> Result<Client, Error> + Send + Sync;
@@ -96,12 +99,8 @@ impl SlicedOutbox {
     }
 
     /// Does [`Outbox::flush`] for each slice. One that pauses holds up no other.
-    pub async fn flush(&self, mut settled: impl FnMut(ReportId, Result<(), Error>)) -> io::Result<Flush> {
-        let settled = |id, outcome| {
-            settled(id, outcome);
-            Ok(())
-        };
-        self.try_flush(settled).await
+    pub async fn flush(&self, settled: impl FnMut(ReportId, Result<(), Error>)) -> io::Result<Flush> {
+        self.try_flush(never_failing(settled)).await
     }
 
     /// Does [`Outbox::try_flush`] for each slice. The pause is the one that ends first.

@@ -17,7 +17,7 @@ fn taken() -> MutexGuard<'static, Vec<(u32, PathBuf)>> {
 }
 
 /// It ends when it is dropped, or its process dies.
-pub(super) struct Turn {
+pub(crate) struct Turn {
     // Closing any descriptor of the file ends the process's lock, so this is closed before another thread may open it.
     _file: File,
     _entry: Entry,

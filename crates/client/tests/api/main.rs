@@ -5,6 +5,7 @@ mod cryptography;
 mod keys;
 mod outbox;
 mod public_file;
+mod recorder;
 mod relay;
 mod stand_in;
 mod transport;
