@@ -73,6 +73,9 @@ pub(crate) struct Args {
     /// The keys that the Leader's gateway publishes [default: fetch them from the Leader itself, once a day]
     #[arg(long, value_name = "FILE", requires = "relay")]
     gateway_keys: Option<PathBuf>,
+    /// Add this header to each upload, for a gateway of your own. With --relay, only the relay sees it
+    #[arg(long, value_name = "'NAME: VALUE'", env = "SPLITSUM_UPLOAD_HEADER", hide_env_values = true)]
+    header: Vec<String>,
     /// Print each report's outcome as JSON
     #[arg(long)]
     json: bool,
@@ -88,6 +91,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     // The same labels choose another slice once one of them has been listed or dropped.
     let began = args.ticket.as_deref().and_then(|path| ticket::slice_begun(path, &labels));
     let mut client = args.source.client(args.helper_ca.as_deref(), began)?.with_patience(args.timeout);
+    for header in args.header.iter().filter(|header| !header.is_empty()) {
+        let (name, value) = header.split_once(':').context("--header takes a name, a colon and a value")?;
+        client = client.with_header(name, value)?;
+    }
     if let Some(url) = &args.relay {
         let mut relay = Relay::new(trusting(args.relay_ca.as_deref())?, url)?;
         if let Some(path) = &args.gateway_keys {

@@ -155,9 +155,11 @@ async fn a_ping_goes_from_its_task_file_to_labelled_results_with_and_without_noi
         ["count,task,metric,reports,percent,low,high,unit", "4,daily,page-load,3,50,100,1000,ms"]
     );
     let table = collect("daily", "--quantiles 50").await;
-    for part in
-        ["\npage-load: 3 reports\n", "  p50: 100 to 1000 ms\n", "\ncrashed: 2 reports\n  rate  50.00%"]
-    {
+    for part in [
+        "\npage-load: 3 reports\n",
+        "  p50 by install: 100 to 1000 ms\n",
+        "\ncrashed: 2 reports\n  rate  50.00%",
+    ] {
         assert!(table.contains(part) && !table.contains("too few"), "{table}");
     }
 

@@ -25,7 +25,7 @@ fn tasks() -> String {
     let version = |version| {
         format!(
             "[[task]]\nname = 'app'\nversion = {version}\ndap = 18\ntime_precision = '1s'\nmax_report_age = '20m'\n\
-             min_batch_size = 1\npublic_by = {{ channel = ['beta', 'release'] }}\n\
+             min_batch_size = 2\npublic_by = {{ channel = ['beta', 'release'] }}\n\
              [[task.metric]]\nname = 'runs'\nlabels = {labels:?}\nmean = {{ max = 9 }}\n"
         )
     };
@@ -100,10 +100,12 @@ async fn an_app_that_is_killed_counts_each_saved_value_once_in_one_ping_a_bucket
         }
         longest = longest.mul_f64(if was_idle { 0.7 } else { 1.3 }).min(Duration::from_secs(1));
     }
-    // One ping may be queued, and each task may have an open period.
-    let recorder = open(dir, 0);
-    for _ in 0..=INSTALLS.len() {
-        send(&recorder, || {}).await;
+    // One ping may be queued, and each task may have an open period. After those, each task gets its minimum.
+    for (run, pings) in [(0, 1 + INSTALLS.len()), (0, 2), (1, 2), (2, 2)] {
+        let recorder = open(dir, run);
+        for _ in 0..pings {
+            send(&recorder, || {}).await;
+        }
     }
 
     let (query, mut pings) = (Interval { start, end: Bucket(client::now().0 + 1) }, HashMap::new());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use dap::{HpkeConfig, Task};
-use http::{Request, Response, Uri, header::CONTENT_TYPE, request};
+use http::{HeaderMap, Request, Response, Uri, header::CONTENT_TYPE, request};
 use tokio::sync::Mutex;
 use transport::oblivious::{self, KEY_PROBLEM, REQUEST_TYPE};
 
@@ -48,12 +48,14 @@ impl Relay {
         &self,
         key: &HpkeConfig,
         inner: &[u8],
-        timeout: Duration,
+        Route { timeout, headers, .. }: Route<'_>,
     ) -> Result<Response<Bytes>, Error> {
         let (sealed, reader) = ohttp::ClientRequest::from_encoded_config(&oblivious::encode_key(key))
             .and_then(|request| request.encapsulate(inner))
             .map_err(|error| Error::input(format!("the gateway's key is unusable: {error}")))?;
-        let request = Request::post(&self.url).header(CONTENT_TYPE, REQUEST_TYPE).body(sealed.into());
+        let head = Request::post(&self.url).header(CONTENT_TYPE, REQUEST_TYPE);
+        let head = headers.into_iter().flatten().fold(head, |head, (name, value)| head.header(name, value));
+        let request = head.body(sealed.into());
         let outer = self.http.send(request.map_err(Error::input)?, timeout).await.map_err(Error::from);
         let outer = outer.and_then(|outer| match check_status(&outer).map_err(Error::from) {
             // DAP's own problems come only inside. Believing this one could have the report made again, and count twice.
@@ -84,6 +86,8 @@ pub(crate) struct Route<'a> {
     pub patience: Duration,
     /// How long the relay has to answer.
     pub timeout: Duration,
+    /// The app's headers. They are for the relay, since inside they could tell the Leader who sends.
+    pub headers: Option<&'a HeaderMap>,
 }
 
 impl<'a> Route<'a> {
@@ -98,7 +102,7 @@ impl<'a> Route<'a> {
         Box::pin(async move {
             let request = oblivious::encode_request(&head.body(body).map_err(Error::input)?);
             let response = match &self.relay.pinned_key {
-                Some(key) => self.relay.send(key, &request, self.timeout).await?,
+                Some(key) => self.relay.send(key, &request, self).await?,
                 None => self.send_under_fetched_key(&request).await?,
             };
             match check_status(&response).map_err(Error::from) {
@@ -122,7 +126,7 @@ impl<'a> Route<'a> {
     /// No reply makes it fetch the key again. The Leader could give that reply to one report, and see which address then asks.
     async fn send_under_fetched_key(self, request: &[u8]) -> Result<Response<Bytes>, Error> {
         let key = self.gateway_key().await?;
-        self.relay.send(&key, request, self.timeout).await.map_err(|mut error| {
+        self.relay.send(&key, request, self).await.map_err(|mut error| {
             // A relay may put an error of its own in place of the gateway's word that the key is closed.
             match &mut error {
                 Error::Refused(problem) => problem.detail += IF_THE_KEY_IS_CLOSED,

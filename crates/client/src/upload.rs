@@ -9,7 +9,9 @@ use std::{
 use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::{StreamExt, future::join_all, stream};
-use http::{Method, Request, Response, StatusCode, header::CONTENT_TYPE, request};
+use http::{
+    HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header::CONTENT_TYPE, request,
+};
 use tokio::sync::Mutex;
 use transport::{random, receipt::Receipt};
 
@@ -31,6 +33,21 @@ const SLOW_BYTES_PER_SEC: usize = 16 << 10;
 const SINGLE_REQUESTS_AT_ONCE: usize = 32;
 /// How long a request is retried by default: long enough for an operator to fail over to another node.
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
+/// The headers that say what a request is or how it travels, and that an app therefore cannot add.
+const OWN_HEADERS: [&str; 12] = [
+    "connection",
+    "content-encoding",
+    "content-length",
+    "content-type",
+    "expect",
+    "host",
+    "keep-alive",
+    "proxy-connection",
+    "te",
+    "trailer",
+    "transfer-encoding",
+    "upgrade",
+];
 
 /// Uploads measurements for one task. It can be shared between Tokio tasks.
 pub struct Client {
@@ -38,6 +55,8 @@ pub struct Client {
     leader: Aggregator,
     helper: Aggregator,
     relay: Option<Relay>,
+    /// What the app adds to each upload.
+    headers: HeaderMap,
     leader_software: Option<LeaderSoftware>,
     patience: Duration,
     bulk_size: BulkSize,
@@ -119,6 +138,7 @@ impl Client {
             leader,
             helper,
             relay: None,
+            headers: HeaderMap::new(),
             leader_software: None,
             patience: DEFAULT_PATIENCE,
             bulk_size: BulkSize::new(),
@@ -133,6 +153,33 @@ impl Client {
     /// any reply says, unless it is [pinned](Relay::with_gateway_keys).
     pub fn through(self, relay: Relay) -> Self {
         Self { relay: Some(relay), ..self }
+    }
+
+    /// Adds a header to each upload, for a gateway of the app's maker. It replaces any earlier one of that name.
+    ///
+    /// Requests for keys do not have it, so the Helper never sees it. With a relay, only the relay does.
+    pub fn with_header(mut self, name: &str, value: &str) -> Result<Self, Error> {
+        // A message quotes neither, since a value may be a secret, and be given in the place of a name.
+        let name = HeaderName::try_from(name).map_err(|_| Error::input("a header's name is not valid"))?;
+        if OWN_HEADERS.contains(&name.as_str()) {
+            return Err(Error::input(format!("the header {name} is the client's own")));
+        }
+        let value =
+            HeaderValue::try_from(value.trim_matches([' ', '\t'])).ok().filter(|it| it.to_str().is_ok());
+        let mut value = value.ok_or_else(|| Error::input("a header's value is not printable ASCII"))?;
+        value.set_sensitive(true);
+        self.headers.try_insert(name, value).map_err(Error::input)?;
+        Ok(self)
+    }
+
+    /// Does [`Self::with_header`] for each name and value.
+    pub fn with_headers(
+        self,
+        headers: impl IntoIterator<Item = (impl AsRef<str>, impl AsRef<str>)>,
+    ) -> Result<Self, Error> {
+        headers
+            .into_iter()
+            .try_fold(self, |client, (name, value)| client.with_header(name.as_ref(), value.as_ref()))
     }
 
     /// How long a request is tried again after transient failures. The default is 30 seconds.
@@ -431,7 +478,14 @@ impl Client {
 
     fn route(&self, timeout: Duration) -> Option<Route<'_>> {
         let relay = self.relay.as_ref()?;
-        Some(Route { relay, leader: &self.leader, key: &self.gateway_key, patience: self.patience, timeout })
+        Some(Route {
+            relay,
+            leader: &self.leader,
+            key: &self.gateway_key,
+            patience: self.patience,
+            timeout,
+            headers: None,
+        })
     }
 
     /// Sends one upload once, directly or through the relay.
@@ -444,6 +498,7 @@ impl Client {
         let (head, path) = (head(self.task.draft), resource(&self.task));
         match self.route(timeout) {
             Some(route) => {
+                let route = Route { headers: Some(&self.headers), ..route };
                 let result = route.send(head.uri(relay::url_of(&self.task, &path)), body).await;
                 // Once the relay has had the request, a failure is an unknown outcome.
                 attempt.is_unsent = matches!(result, Err(Error::Retry { .. } | Error::Input(_)));
@@ -451,6 +506,7 @@ impl Client {
             }
             None => {
                 let path = self.leader.path(&path);
+                let head = self.headers.iter().fold(head, |head, (name, value)| head.header(name, value));
                 let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, |_| {}).await;
                 result.map_err(|failure| {
                     attempt.is_unavailable = failure.is_unavailable;
@@ -640,7 +696,7 @@ pub fn head(draft: Draft) -> request::Builder {
     };
     Request::builder()
         .method(method)
-        .header(CONTENT_TYPE, http::HeaderValue::from_static(Media::Upload.name(draft)))
+        .header(CONTENT_TYPE, HeaderValue::from_static(Media::Upload.name(draft)))
 }
 
 /// The body of one request.

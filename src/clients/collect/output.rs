@@ -253,10 +253,12 @@ impl<'a> Printer<'a> {
             for ((label, mean), bar) in columns.zip(cells(&totals, if totals.len() > 1 { 40 } else { 0 })) {
                 writeln!(out, "  {label}  {mean}  {}", bar.trim_end())?;
             }
+            // An install's ping has one value, however many events it stands for.
+            let by = if group.part.is_some() { " by install" } else { "" };
             for &percent in self.quantiles_of(&group) {
                 match group.quantile(percent) {
-                    Some(Quantile { range, .. }) => writeln!(out, "  p{percent}: {range}{unit}")?,
-                    None => writeln!(out, "  p{percent}: too few reports")?,
+                    Some(Quantile { range, .. }) => writeln!(out, "  p{percent}{by}: {range}{unit}")?,
+                    None => writeln!(out, "  p{percent}{by}: too few reports")?,
                 }
             }
         }

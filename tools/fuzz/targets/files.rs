@@ -13,6 +13,8 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     if let Ok(file) = client::PublicFile::from_json(text.as_bytes()) {
         file.slices().take(2).for_each(|slice| drop(slice.to_json()));
     }
+    let queue = client::outbox::Queue::decode(text.as_bytes());
+    assert_eq!(client::outbox::Queue::decode(&queue.encode()).items(), queue.items());
     for error in
         [TaskSpec::parse(text, ORIGIN).err(), Scenario::parse(text, ORIGIN).err()].into_iter().flatten()
     {

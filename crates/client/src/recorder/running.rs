@@ -18,6 +18,20 @@ pub enum Verb {
     Set,
 }
 
+impl std::str::FromStr for Verb {
+    type Err = ValueError;
+
+    /// Reads the name of a recorder's method, for other languages.
+    fn from_str(name: &str) -> Result<Self, ValueError> {
+        match name {
+            "add" => Ok(Self::Add),
+            "sample" => Ok(Self::Sample),
+            "set" => Ok(Self::Set),
+            _ => refuse("a recorder can add, sample and set"),
+        }
+    }
+}
+
 /// What has been recorded, by each metric's place in the ping.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Running(BTreeMap<usize, Slot>);

@@ -2,6 +2,7 @@
 
 mod collect;
 mod cryptography;
+mod headers;
 mod keys;
 mod outbox;
 mod public_file;

@@ -26,6 +26,8 @@ pub(super) struct Seen {
     pub connections: usize,
     /// Each fetch gets keys with a new configuration ID.
     pub key_fetches: u8,
+    /// The headers of all requests for keys.
+    pub asked_with: http::HeaderMap,
     /// The key that each fetch gets, in place of a new one.
     pub only_key: Option<crypto::hpke::PrivateKey>,
     /// The headers of each reply with keys.
@@ -95,6 +97,7 @@ impl Seen {
     ) -> Scripted {
         if request.uri().path().ends_with("/hpke_config") {
             self.key_fetches += 1;
+            self.asked_with.extend(request.headers().clone());
             let key = self.only_key.clone().unwrap_or_else(crypto::hpke::PrivateKey::generate);
             let usable = key.config(self.key_fetches);
             let foreign = HpkeConfig { id: 0, kem_id: 0x10, ..usable.clone() };
