@@ -2,6 +2,7 @@
 
 import json
 import logging
+import weakref
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime
@@ -14,7 +15,7 @@ from ._core import OutboxFullError, RefusedError
 from ._values import labels, plain, seconds
 from .results import Batch
 
-__all__ = ["Batch", "Collector", "Flush", "Outbox", "OutboxFullError", "RefusedError", "slices"]
+__all__ = ["Batch", "Collector", "Flush", "Outbox", "OutboxFullError", "Recorder", "RefusedError", "Tick", "slices"]
 
 _Path: TypeAlias = str | PathLike[str]
 _One: TypeAlias = float | str | bool | Sequence[int]
@@ -52,17 +53,20 @@ class Outbox:
         *,
         leader_ca: _Path | None = None,
         helper_ca: _Path | None = None,
+        headers: _Labels | None = None,
         max_bytes: int = 1 << 20,
         timeout: float = 30,
     ) -> None:
         """Opens the outbox of the task whose public file is `task`. This needs no network.
 
         `leader_ca` and `helper_ca` are PEM files, each trusted for that operator in place of the system's authorities.
-        A request that fails is tried again for `timeout` seconds.
+        `headers` are added to each upload, for a gateway of your own. A request that fails is tried again for `timeout`
+        seconds.
         """
         if not 0 <= max_bytes < 1 << 64:
             raise ValueError("max_bytes is negative, or too large")
-        self._core = _core.Outbox(_read(task), folder, _authority(leader_ca), _authority(helper_ca), max_bytes, timeout)
+        authorities = _authority(leader_ca), _authority(helper_ca)
+        self._core = _core.Outbox(_read(task), folder, authorities, labels(headers, "headers"), max_bytes, timeout)
 
     @overload
     def record(self, value: _Value, *, by: _Labels | None = None, time: datetime | None = None) -> str: ...
@@ -107,7 +111,108 @@ class Outbox:
         anew: it may have counted at an earlier try.
         """
         state, until, cause = self._core.flush(settled)
-        return Flush(state, None if until is None else datetime.fromtimestamp(until, UTC), cause)
+        return Flush(state, _time(until), cause)
+
+
+@dataclass(frozen=True)
+class Tick:
+    """How a tick has ended. In each case the values are saved."""
+
+    state: Literal["waiting", "sent", "lost", "paused", "busy", "disabled"]
+    """Whether no ping is due, one is accepted, one is refused for good, one is left for a later tick, another tick is
+    sending it, or the recorder is off."""
+    until: datetime | None = None
+    """When the next ping is due, or the pause ends."""
+    cause: str | None = None
+    """Why the ping is lost, or what has just failed."""
+
+
+# How many kinds of bad value a recorder logs, each once. An app may make up names without end.
+_MAX_WARNINGS = 100
+
+
+class Recorder:
+    """Gathers an app's values, and sends at most one ping in each of the task's buckets.
+
+    No period counts twice, whenever the program is killed. Threads and processes may share a folder. Recording only
+    touches memory, and never raises: a value that does not fit is ignored, and its cause is logged once.
+    """
+
+    def __init__(
+        self,
+        task: _Path,
+        folder: _Path,
+        *,
+        public_by: _Labels | None = None,
+        leader_ca: _Path | None = None,
+        helper_ca: _Path | None = None,
+        headers: _Labels | None = None,
+        timeout: float = 30,
+    ) -> None:
+        """Opens the recorder of the ping whose public file is `task`. This needs no network.
+
+        `public_by` has this install's labels, if the task has slices. The other arguments are as for `Outbox`.
+        """
+        by, authorities = labels(public_by, "public_by"), (_authority(leader_ca), _authority(helper_ca))
+        self._core = _core.Recorder(_read(task), folder, by, authorities, labels(headers, "headers"), timeout)
+        self._warned: dict[str, None] = {}
+        weakref.finalize(self, _save_at_end, self._core)
+
+    def add(self, metric: str, amount: int = 1, *, label: str | None = None) -> None:
+        """Adds to a counter, or to one of its labels, up to its `max`."""
+        self._record("add", metric, lambda: amount if label is None else {label: amount})
+
+    def sample(self, metric: str, value: _One | Mapping[str, int] | None) -> None:
+        """Offers a value. The ping has one of the period's, each with the same chance, so results are by install."""
+        self._record("sample", metric, lambda: value)
+
+    def set(self, metric: str, value: _One | Mapping[str, int] | None) -> None:
+        """Replaces a metric's value for this period."""
+        self._record("set", metric, lambda: value)
+
+    def _record(self, verb: Literal["add", "sample", "set"], metric: str, value: Callable[[], object]) -> None:
+        try:
+            if (given := value()) is not None:
+                self._core.record(verb, metric, plain(given))
+        except Exception as error:
+            # Another exception's message may show the value, which is private.
+            cause = str(error) if type(error) is ValueError else f"it raises {type(error).__name__}"
+            if cause not in self._warned and len(self._warned) < _MAX_WARNINGS:
+                self._warned[cause] = None
+                logging.getLogger(__name__).warning("a value is ignored: %s", cause)
+
+    def tick(self) -> Tick:
+        """Saves the values, and sends a ping if one is due. Call it at start, and about once a minute.
+
+        A lost ping is logged too. An `OSError` is the disk's, and the values then stay in memory for the next call.
+        """
+        state, until, cause = self._core.tick()
+        if state == "lost":
+            logging.getLogger(__name__).warning("a ping is lost: %s", cause)
+        return Tick(state, _time(until), cause)
+
+    def save(self) -> None:
+        """Saves the values, with no network. So does a normal exit, but not that of a worker of `multiprocessing`."""
+        self._core.save()
+
+    def set_enabled(self, enabled: bool) -> None:
+        """Turns the ping on or off for every process, version and slice, also after a restart.
+
+        Turning it off erases all that has not been sent. After an `OSError` it holds in this process, and the next
+        tick stores it.
+        """
+        self._core.set_enabled(enabled)
+
+    def is_enabled(self) -> bool:
+        """Whether it is on. Another process's change shows after the next tick."""
+        return self._core.is_enabled()
+
+
+def _save_at_end(core: _core.Recorder) -> None:
+    try:
+        core.save()
+    except OSError as error:
+        logging.getLogger(__name__).warning("the last values are not saved: %s", error)
 
 
 class Collector:
@@ -157,6 +262,10 @@ class Collector:
 def slices(task: _Path) -> list[dict[str, str]]:
     """The labels of each slice in a task's public file. A task without slices has one, with no labels."""
     return _core.slices(_read(task))
+
+
+def _time(seconds: int | None) -> datetime | None:
+    return None if seconds is None else datetime.fromtimestamp(seconds, UTC)
 
 
 def _read(path: _Path) -> str:

@@ -2,7 +2,7 @@ from collections.abc import Callable
 from os import PathLike
 from typing import Literal, Self, final
 
-__all__ = ["Collector", "Outbox", "OutboxFullError", "RefusedError", "slices"]
+__all__ = ["Collector", "Outbox", "OutboxFullError", "Recorder", "RefusedError", "slices"]
 
 def slices(task: str) -> list[dict[str, str]]: ...
 
@@ -15,8 +15,8 @@ class Outbox:
         cls,
         task: str,
         folder: str | PathLike[str],
-        leader_ca: str | None,
-        helper_ca: str | None,
+        authorities: tuple[str | None, str | None],
+        headers: dict[str, str],
         max_bytes: int,
         timeout: float,
     ) -> Self: ...
@@ -25,6 +25,25 @@ class Outbox:
     def flush(
         self, settled: Callable[[str, str | None], object]
     ) -> tuple[Literal["done", "busy", "paused"], int | None, str | None]: ...
+
+@final
+class Recorder:
+    def __new__(
+        cls,
+        task: str,
+        folder: str | PathLike[str],
+        public_by: dict[str, str],
+        authorities: tuple[str | None, str | None],
+        headers: dict[str, str],
+        timeout: float,
+    ) -> Self: ...
+    def record(self, verb: Literal["add", "sample", "set"], metric: str, value: object) -> None: ...
+    def tick(
+        self,
+    ) -> tuple[Literal["waiting", "sent", "lost", "paused", "busy", "disabled"], int | None, str | None]: ...
+    def save(self) -> None: ...
+    def set_enabled(self, is_enabled: bool) -> None: ...
+    def is_enabled(self) -> bool: ...
 
 @final
 class Collector:

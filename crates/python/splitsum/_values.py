@@ -46,7 +46,7 @@ def _scalar(value: Any) -> object:
 def labels(by: Mapping[str, str] | None, name: str = "by") -> dict[str, str]:
     given = {} if by is None else dict(by)
     if not all(isinstance(text, str) for pair in given.items() for text in pair):
-        raise ValueError(f"{name} takes a string for each dimension")
+        raise ValueError(f"{name} takes a string for each {'name' if name == 'headers' else 'dimension'}")
     return given
 
 

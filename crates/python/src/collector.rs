@@ -50,7 +50,7 @@ impl Collector {
         quantiles: Vec<f64>,
         timeout: f64,
     ) -> PyResult<String> {
-        let collector = self.0.get(py)?;
+        let collector = self.0.get()?;
         let task = collector.task();
         let edge = |time| {
             Some(task.bucket_of(Time(time))).filter(|&bucket| task.start_of(bucket) == Time(time)).ok_or_else(
@@ -79,7 +79,7 @@ impl Collector {
         quantiles: Vec<f64>,
         timeout: f64,
     ) -> PyResult<String> {
-        let collector = self.0.get(py)?;
+        let collector = self.0.get()?;
         let quantiles = percents(collector.task(), quantiles)?;
         let batch = match last_had {
             Some(last) => run(py, collector.collect_batch_after(number, last, seconds(timeout)?)),

@@ -4,6 +4,7 @@
 mod collector;
 mod outbox;
 mod per_process;
+mod recorder;
 
 use std::{collections::BTreeMap, pin::pin, time::Duration};
 
@@ -32,6 +33,7 @@ mod native {
         RefusedError,
         collector::{Collector, slices},
         outbox::{Outbox, OutboxFullError},
+        recorder::Recorder,
     };
 }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use client::{
-    Client, PublicFile, SlicedOutbox, Time,
+    Client, Error, PublicFile, SlicedOutbox, Time,
     metric::{Value, Values},
     outbox::Flush,
 };
@@ -18,7 +18,7 @@ use crate::{call_back, invalid, pairs, per_process::PerProcess, raised, run, sec
 
 /// A value of built-in types, as `splitsum/_values.py` makes it. A `bool` is a number too, so it is tried first.
 #[derive(FromPyObject)]
-enum Given {
+pub(crate) enum Given {
     Flag(bool),
     Whole(u64),
     Label(String),
@@ -33,7 +33,15 @@ fn named(given: &Bound<'_, PyAny>) -> PyResult<Values> {
 }
 
 impl Given {
-    fn value(&self) -> Value<'_> {
+    pub(crate) fn of(value: &Bound<'_, PyAny>) -> PyResult<Self> {
+        value.extract().map_err(|_| {
+            invalid(
+                "a value is a number, a label, a bool, a list of whole numbers from 0 up, or a dict of such",
+            )
+        })
+    }
+
+    pub(crate) fn value(&self) -> Value<'_> {
         match self {
             &Self::Flag(flag) => Value::Flag(flag),
             Self::Whole(whole) if *whole >> f64::MANTISSA_DIGITS != 0 => {
@@ -57,20 +65,21 @@ impl Outbox {
     fn new(
         task: &str,
         folder: PathBuf,
-        leader_ca: Option<&str>,
-        helper_ca: Option<&str>,
+        authorities: (Option<String>, Option<String>),
+        headers: BTreeMap<String, String>,
         max_bytes: u64,
         timeout: f64,
     ) -> PyResult<Self> {
         let file = PublicFile::from_json(task.as_bytes()).map_err(raised)?;
-        let (folder, patience) = (std::path::absolute(Path::new(".").join(folder))?, seconds(timeout)?);
-        let authorities = Arc::new((trusting(leader_ca)?, trusting(helper_ca)?));
+        let folder = std::path::absolute(Path::new(".").join(folder))?;
+        let connect = Arc::new(connecting(authorities, headers, timeout)?);
+        if let Some(slice) = file.slices().next() {
+            connect(slice.to_json().as_bytes()).map_err(raised)?;
+        }
         let open = move || {
-            let authorities = authorities.clone();
-            let outbox = SlicedOutbox::open(&folder, file.clone(), move |slice| {
-                let client = Client::from_json(slice.to_json().as_bytes(), authorities.0(), authorities.1())?;
-                Ok(client.with_patience(patience))
-            });
+            let connect = connect.clone();
+            let outbox =
+                SlicedOutbox::open(&folder, file.clone(), move |slice| connect(slice.to_json().as_bytes()));
             let outbox = outbox.map_err(failed)?.with_max_bytes(max_bytes);
             // A file or a folder that will not do shows now.
             match file.is_sliced() {
@@ -90,12 +99,8 @@ impl Outbox {
         public_by: BTreeMap<String, String>,
         time: Option<u64>,
     ) -> PyResult<Option<String>> {
-        let given: Given = value.extract().map_err(|_| {
-            invalid(
-                "a value is a number, a label, a bool, a list of whole numbers from 0 up, or a dict of such",
-            )
-        })?;
-        let all = self.0.get(py)?;
+        let given = Given::of(value)?;
+        let all = self.0.get()?;
         let measurement = given.value().measurement(all.file().parameters(), &pairs(&by)).map_err(invalid)?;
         let Some(outbox) = py.detach(|| all.choose(&pairs(&public_by))).map_err(failed)? else {
             return Ok(None);
@@ -107,7 +112,7 @@ impl Outbox {
     }
 
     fn queued(&self, py: Python<'_>) -> PyResult<Vec<String>> {
-        let outbox = self.0.get(py)?;
+        let outbox = self.0.get()?;
         Ok(py.detach(|| outbox.queued())?.iter().map(ToString::to_string).collect())
     }
 
@@ -117,7 +122,7 @@ impl Outbox {
         py: Python<'_>,
         settled: Py<PyAny>,
     ) -> PyResult<(&'static str, Option<u64>, Option<String>)> {
-        let outbox = self.0.get(py)?;
+        let outbox = self.0.get()?;
         let flush = outbox.try_flush(|id, outcome| {
             let outcome = (id.to_string(), outcome.err().map(|error| error.to_string()));
             let told = call_back(|py| settled.call1(py, outcome).map(drop).map_err(io::Error::from));
@@ -131,7 +136,20 @@ impl Outbox {
     }
 }
 
-fn failed(error: io::Error) -> PyErr {
+/// What makes the client of a public file, with the Leader's and the Helper's authorities.
+pub(crate) fn connecting(
+    (leader, helper): (Option<String>, Option<String>),
+    headers: BTreeMap<String, String>,
+    timeout: f64,
+) -> PyResult<impl Fn(&[u8]) -> Result<Client, Error>> {
+    let (leader, helper, patience) =
+        (trusting(leader.as_deref())?, trusting(helper.as_deref())?, seconds(timeout)?);
+    Ok(move |file: &[u8]| {
+        Client::from_json(file, leader(), helper())?.with_patience(patience).with_headers(&headers)
+    })
+}
+
+pub(crate) fn failed(error: io::Error) -> PyErr {
     match error.kind() {
         io::ErrorKind::InvalidInput => invalid(error),
         io::ErrorKind::QuotaExceeded => OutboxFullError::new_err(error.to_string()),

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from pages import OnClusters, ask, splitsum
 
-from splitsum import Collector, Outbox, OutboxFullError, RefusedError, slices
+from splitsum import Collector, Outbox, OutboxFullError, Recorder, RefusedError, slices
 
 HOUR = timedelta(hours=1)
 NOW = datetime.now(UTC).replace(minute=0, second=0, microsecond=0)
@@ -52,6 +52,37 @@ class Api(OnClusters):
     def outbox(self, name, **options):
         trust = {"leader_ca": "D/leader/ca.pem", "helper_ca": "D/helper/ca.pem"}
         return Outbox(f"D/leader/tasks/{name}.task.json", self.id(), **trust | options)
+
+    def test_a_recorder_ignores_bad_values_and_logs_each_cause_once_without_them(self):
+        class Hostile(dict):
+            def __iter__(self):
+                raise KeyError("secret")
+
+        recorder = Recorder("D/leader/tasks/ping.task.json", self.id())
+        values = [float("nan"), -1, 10**400, "secret", "\ud800", b"secret", [[]], {1: 2}, Hostile(), HOUR, object()]
+        with self.assertLogs("splitsum") as logs:
+            for call in recorder.add, recorder.sample, recorder.set:
+                for name in "load", "errors", "other", None:
+                    self.assertEqual({call(name, value) for value in values}, {None})
+            recorder.add("errors", label=[])
+        self.assertEqual(len(logs.output), len(set(logs.output)))
+        self.assertNotIn("secret", "".join(logs.output))
+        self.assertEqual(recorder.tick().state, "waiting")
+        self.assertNotIn("reading", next(Path(self.id()).glob("*/queue")).read_text())
+
+    def test_a_recorder_saves_as_it_ends_and_erases_that_when_it_is_turned_off(self):
+        def opened(name="ping", **options):
+            return Recorder(f"D/leader/tasks/{name}.task.json", self.id(), **options)
+
+        opened().add("errors", label="a")
+        queue = next(Path(self.id()).glob("*/queue"))
+        self.assertIn("reading", queue.read_text())
+        opened().set_enabled(False)
+        self.assertEqual((opened().is_enabled(), opened().tick().state), (False, "disabled"))
+        self.assertNotIn("reading", queue.read_text())
+        self.assertRaisesRegex(ValueError, "no ping", opened, "rate")
+        for open_one in opened, self.outbox:
+            self.assertRaisesRegex(ValueError, "own", open_one, "ping", headers={"Host": "a"})
 
     def test_every_kind_of_value_gives_its_totals(self):
         for name, (_, _, values, _) in TASKS.items():

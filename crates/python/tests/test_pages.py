@@ -1,4 +1,4 @@
-"""The README's example, the guide to pings and the tutorial."""
+"""The README's example, the guides to pings and to the recorder, and the tutorial."""
 
 import json
 from pathlib import Path
@@ -14,6 +14,11 @@ class Readme(OnClusters):
 class Pings(OnClusters):
     def test_the_guide_prints_what_it_says(self):
         self.follow("docs/guides/pings.md")
+
+
+class Recording(OnClusters):
+    def test_the_guide_prints_what_it_says(self):
+        self.follow("docs/guides/recorder.md")
 
 
 class Tutorial(OnClusters):
