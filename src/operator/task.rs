@@ -427,7 +427,7 @@ async fn import(operator: &Operator, args: Import) -> Result<()> {
 pub(crate) fn tell_short_age(spec: &TaskSpec, max_report_age_secs: u64) {
     if spec.is_shortened_to(max_report_age_secs) {
         print::say!(
-            "{} has a max_report_age of {}, since a week of its buckets would take too much memory. A longer \
+            "{} has a max_report_age of {}, since a week of its buckets would take too much room. A longer \
              time_precision allows more",
             spec.name,
             print::span(max_report_age_secs)

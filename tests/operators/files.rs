@@ -56,7 +56,7 @@ async fn a_wrong_task_file_is_named_with_its_key_and_cause_before_anything_start
         ("length = 32", "length = 32, max = 3", &["vdaf", "has no `max`"]),
         (
             "32, chunk_length = 6 }",
-            "100_000 }\nmax_report_age = '7d'",
+            "100_000 }\nmax_report_age = '27d'",
             &["max_report_age", "32 MB", "time_precision"],
         ),
         (histogram, "\"Prio3L1BoundSum\", length = 4, max = 7", &["vdaf.type", "DAP-18"]),

@@ -6,9 +6,10 @@ extern crate state as splitsum_state;
 #[path = "../../state/tests/machines/fixture.rs"]
 mod fixture;
 
-use std::{fs, io, ops::Range, path::PathBuf, rc::Rc};
+use std::{collections::BTreeMap, fs, io, ops::Range, path::PathBuf, rc::Rc};
 
-use dap::{Bucket, Interval, JobId, Reason, Role};
+use crypto::BatchAggregation;
+use dap::{Bucket, Field, Interval, JobId, Reason, Role};
 use fixture::*;
 use multiraft::{Entry, GroupId, Machine, Machines as _};
 use splitsum_server::env::Machines;
@@ -381,6 +382,105 @@ fn a_lanes_counts_and_refusals_leave_memory_and_only_queries_for_them_wait_for_t
     let fills = |number| ReadFills { task: TASK, intervals: vec![batch(number)] }.encode();
     let [old, open] = [0, 10_000].map(|number| pair.machine.query_at_once(&fills(number)).unwrap());
     assert!(old.is_none() && open.is_some() && !pair.machine.blocks());
+}
+
+/// The aggregation of one report with a sum of a megabyte, each of whose entries is `value`.
+fn long_sum(value: u64) -> BatchAggregation {
+    let stored = (1_u64, [0_u8; 32], Field::F64, value.to_le_bytes().repeat(1 << 17));
+    state::format::decode(&state::format::append(&stored, Vec::new())).unwrap()
+}
+
+/// A shard that has cold sums, beside the total that each of its buckets must have.
+struct ColdShard {
+    pair: Pair,
+    totals: BTreeMap<Bucket, (u64, u64)>,
+}
+
+impl ColdShard {
+    fn new(format: Format) -> Self {
+        let mut pair = shard();
+        pair.apply(Switch.encode_for(format)).unwrap();
+        pair.run(&decisions(&control(Role::Helper, 1)));
+        Self { pair, totals: BTreeMap::new() }
+    }
+
+    /// Adds a long sum to the first bucket of each of these batches.
+    fn add(&mut self, numbers: impl IntoIterator<Item = u64>) {
+        for bucket in numbers.into_iter().map(|number| batch(number).start) {
+            let (mut command, value) = (job(&self.pair, bucket), self.pair.log.len() as u64);
+            command.parts[0].aggregation = long_sum(value);
+            self.pair.run(&command).unwrap();
+            let (count, total) = self.totals.entry(bucket).or_default();
+            (*count, *total) = (*count + 1, *total + value);
+        }
+    }
+
+    fn assert_totals(&self) {
+        for (&bucket, &(count, total)) in &self.totals {
+            let sums = self.pair.ask(&ReadSums { task: TASK, interval: Interval::of(bucket) }).unwrap();
+            assert_eq!((sums.aggregation.count, sums.span), (count, Some(Interval::of(bucket))));
+            assert!(sums.aggregation.expose_share() == long_sum(total).expose_share());
+        }
+    }
+}
+
+const MB: u64 = 1 << 20;
+
+#[test]
+fn long_sums_leave_memory_and_late_reports_neither_change_them_nor_pile_up_on_disk() {
+    let (mut shard, mut unsaved) = (ColdShard::new(Format::V8), ColdShard::new(Format::V8));
+    for round in 0..8 {
+        let numbers = || (0..40).map(|at| (at * 7 + round) % 40);
+        // Some sums cool twice between two checkpoints, and some while one is written.
+        shard.add(numbers().take(23).chain(numbers().take(11)));
+        assert!(shard.pair.machine.wants_checkpoint());
+        let (write, entries, files) = (shard.pair.machine.checkpoint(), shard.pair.log.len(), tempdir().unwrap());
+        assert!(!shard.pair.machine.wants_checkpoint());
+        shard.add(numbers().skip(23));
+        let saved = Saved { state: write(files.path()).unwrap(), files, entries };
+        assert!(saved.state.len() as u64 <= 17 * MB && saved.history_bytes() < 3 * 40 * MB);
+        shard.pair.saved = Some(saved.into());
+        if round % 3 == 2 {
+            shard.pair.restart().unwrap();
+            shard.assert_totals();
+        }
+        if round < 3 {
+            unsaved.add(numbers().take(23).chain(numbers().take(11)).chain(numbers().skip(23)));
+            assert_eq!(shard.pair.machine.digest()().unwrap(), unsaved.pair.machine.digest()().unwrap());
+        }
+    }
+    shard.assert_totals();
+
+    let mut control = control(Role::Helper, 1);
+    (0..40).for_each(|number| _ = control.run(&result(number, 0)).unwrap());
+    shard.pair.run(&decisions(&control));
+    let saved = shard.pair.checkpoint().unwrap();
+    assert!((saved.state.len() as u64) < MB && saved.history_bytes() < MB, "collected sums stay");
+}
+
+#[test]
+fn a_cold_sum_that_cannot_be_read_gives_no_total() {
+    let mut shard = ColdShard::new(Format::V8);
+    shard.add(0..20);
+    let file = &shard.pair.checkpoint().unwrap().paths("history")[0];
+    shard.add(0..1);
+    flip_bit(file, 10);
+    let query = ReadSums { task: TASK, interval: batch(0) };
+    assert!(shard.pair.machine.query(&query.encode()).is_err_and(is_damage));
+    flip_bit(file, 10);
+    shard.assert_totals();
+}
+
+#[test]
+fn sums_cool_only_from_format_8_on_and_then_with_the_earlier_ones() {
+    let mut shard = ColdShard::new(Format::V7);
+    shard.add(0..20);
+    assert_eq!(shard.pair.checkpoint().unwrap().history_bytes(), 0);
+    shard.pair.apply(Switch.encode_for(Format::V8)).unwrap();
+    shard.add(15..37);
+    assert!((shard.pair.checkpoint().unwrap().state.len() as u64) < MB);
+    shard.pair.restart().unwrap();
+    shard.assert_totals();
 }
 
 fn pass_minutes(pair: &mut Pair, minutes: u64, step_secs: u64) {

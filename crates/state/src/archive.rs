@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     TaskKey,
+    cold::ColdSums,
     format::{append, decode},
 };
 
@@ -30,6 +31,8 @@ pub enum Kind {
     Refusals,
     /// In a lane or a shard, the [sizes](crate::usage::Sizes) of such a bucket's reports.
     Sizes,
+    /// In a lane or a shard, a part of an open bucket's [cold sum](crate::cold).
+    Sum,
 }
 
 /// The name of a row. A task's rows of one kind lie together.
@@ -78,6 +81,9 @@ pub struct Archive {
     floors: BTreeMap<(TaskKey, Kind), u64>,
     /// The tasks whose rows are all deleted.
     erased: RangeSet<TaskKey>,
+    /// Only lanes and shards have any, and [they store it](crate::past::with_cold_sums) from format 8 on.
+    #[serde(skip)]
+    pub(crate) cold: ColdSums,
 }
 
 impl Archive {
@@ -85,6 +91,7 @@ impl Archive {
     pub fn has_deleted(&self, key: &Key) -> bool {
         self.erased.contains(&key.task)
             || self.floors.get(&(key.task, key.kind)).is_some_and(|&floor| key.stamp < floor)
+            || key.kind == Kind::Sum && self.cold.last_row(key.task, dap::Bucket(key.at)).is_none()
     }
 
     /// The rows with these keys, in order.
@@ -96,7 +103,7 @@ impl Archive {
     }
 
     /// Where rows are, the newest first.
-    fn places(&self) -> impl Iterator<Item = &dyn Shelf> {
+    pub(crate) fn places(&self) -> impl Iterator<Item = &dyn Shelf> {
         [&self.loose as &dyn Shelf].into_iter().chain(self.shelves.iter().rev().map(|shelf| &**shelf))
     }
 

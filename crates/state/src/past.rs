@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 
+use crypto::BatchAggregation;
 use dap::{Bucket, Time};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -44,6 +45,12 @@ impl Past {
         self.rows += 1;
     }
 
+    /// Adds to a bucket's [cold sum](crate::cold).
+    pub(crate) fn cool(&mut self, task: TaskKey, bucket: Bucket, sum: BatchAggregation) {
+        self.archive.cool(task, bucket, self.rows, sum);
+        self.rows += 1;
+    }
+
     /// The task's rows from this bucket on, in order.
     pub(crate) fn read<T: DeserializeOwned>(
         &self,
@@ -52,5 +59,22 @@ impl Past {
         from: Bucket,
     ) -> impl Iterator<Item = (Bucket, T)> {
         self.archive.read_from(task, kind, from.0).map(|(at, counts)| (Bucket(at), counts))
+    }
+}
+
+/// The layout of a [`Past`] from format 8 on. Its own is that of formats 6 and 7.
+pub(crate) mod with_cold_sums {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Past;
+
+    pub(crate) fn serialize<S: Serializer>(past: &Past, to: S) -> Result<S::Ok, S::Error> {
+        (past, &past.archive.cold).serialize(to)
+    }
+
+    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Past, D::Error> {
+        let (mut past, cold) = <(Past, _)>::deserialize(from)?;
+        past.archive.cold = cold;
+        Ok(past)
     }
 }

@@ -346,7 +346,7 @@ impl TaskSpec {
                 None => bail!("{cause}. No max_report_age is short enough for these {count} slices"),
             }
         }
-        TaskSettings::check_held_sums(&task, age).map_err(anyhow::Error::msg)
+        TaskSettings::check_held_sums(&task, age, state::Format::LATEST).map_err(anyhow::Error::msg)
     }
 
     /// Refuses to imply a type in which one report could count in every group. A task that has that type names it.

@@ -128,7 +128,7 @@ pub(super) fn check_among_others<'t>(
     let is_held = old.as_ref().is_some_and(|old| old.task.vdaf == *vdaf);
     check(settings)
         .and_then(|()| settings.check_format(metadata.format).map_err(anyhow::Error::msg))
-        .and_then(|()| settings.check_new_sums(old.as_ref()).map_err(anyhow::Error::msg))
+        .and_then(|()| settings.check_new_sums(old.as_ref(), metadata.format).map_err(anyhow::Error::msg))
         .and_then(|()| {
             (old.is_some() || !settings.tokens.is_empty()).then_some(()).context("it has no token")
         })

@@ -106,7 +106,7 @@ impl multiraft::Machine for LaneMachine {
     }
 
     fn wants_checkpoint(&self) -> bool {
-        false
+        self.1.is_behind(self.0.coolings())
     }
 
     fn oldest_needed(&self) -> Option<u64> {
@@ -167,7 +167,7 @@ impl multiraft::Machine for ShardMachine {
     }
 
     fn wants_checkpoint(&self) -> bool {
-        self.0.ids.wants_checkpoint() || self.0.jobs.wants_checkpoint()
+        self.0.ids.wants_checkpoint() || self.0.jobs.wants_checkpoint() || self.1.is_behind(self.0.accounts.coolings())
     }
 
     fn oldest_needed(&self) -> Option<u64> {

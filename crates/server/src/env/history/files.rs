@@ -13,6 +13,7 @@ use std::{
 use itertools::Itertools;
 use state::{
     archive::{Archive, Key},
+    cold,
     control::Control,
     format::append,
 };
@@ -158,7 +159,7 @@ impl Files {
         let bytes = loose + self.packs.as_ref().map_or(0, |packs| packs.bytes());
         if bytes >= LOOSE_BYTES && self.has_room_for(bytes)? {
             let (loose, packs) = (std::mem::take(&mut archive.loose), self.packs.take());
-            self.write(archive, packs.iter().map(|it| &**it as &dyn Source).chain([&loose as _]))?;
+            self.write(archive, packs.iter().map(|it| &**it as &dyn Source).chain([&loose as _]).collect())?;
         }
         self.merge(archive)?;
         self.check_some()
@@ -170,12 +171,9 @@ impl Files {
         Ok(disk.f_bavail * disk.f_frsize >= 2 * bytes)
     }
 
-    fn write<'a>(
-        &mut self,
-        archive: &'a Archive,
-        sources: impl Iterator<Item = &'a dyn Source>,
-    ) -> io::Result<()> {
-        let mut rows = live_rows(archive, sources);
+    fn write(&mut self, archive: &Archive, sources: Vec<&dyn Source>) -> io::Result<()> {
+        let held = self.volumes.clone();
+        let mut rows = live_rows(archive, sources, held.iter().map(|it| &**it as _).collect());
         while let Some(volume) = Volume::write(&self.dir, self.next_number, &mut rows, merging::MOST_BYTES)? {
             self.volumes.push(volume.into());
             self.next_number += 1;
@@ -193,7 +191,7 @@ impl Files {
                 break;
             }
             let old = Vec::from_iter(picked.into_iter().rev().map(|at| self.volumes.remove(at)));
-            self.write(archive, old.iter().map(|volume| &**volume as _))?;
+            self.write(archive, old.iter().map(|volume| &**volume as _).collect())?;
             for volume in old {
                 // The machine reads on through its open file.
                 fs::remove_file(volume.label.path(&self.dir))?;
@@ -223,10 +221,20 @@ impl Files {
     }
 }
 
-/// The rows of all `sources` that `archive` has not deleted, in order.
-pub(super) fn live_rows<'a>(archive: &'a Archive, sources: impl Iterator<Item = &'a dyn Source>) -> Rows<'a> {
+/// The rows of all `sources` that `archive` still needs, in order. Each is [whole](cold::whole), and the parts for that may also
+/// be in `others`. Both lists have the oldest first.
+pub(super) fn live_rows<'a>(
+    archive: &'a Archive,
+    sources: Vec<&'a dyn Source>,
+    others: Vec<&'a dyn Source>,
+) -> Rows<'a> {
     // An error comes first.
     let order = |row: &io::Result<(Key, _)>| row.as_ref().ok().map(|(key, _)| *key);
-    let all = sources.map(|source| source.read(Key::ALL)).kmerge_by(move |a, b| order(a) < order(b));
-    Box::new(all.filter_ok(|(key, _)| !archive.has_deleted(key)))
+    let all = sources.iter().map(|&source| source.read(Key::ALL)).kmerge_by(move |a, b| order(a) < order(b));
+    let live = all.filter_ok(|(key, _)| !archive.has_deleted(key) && !archive.has_superseded(key));
+    let find = move |key| {
+        let found = others.iter().chain(&sources).rev().find_map(|source| source.read(key..=key).next());
+        Ok(found.transpose()?.map(|(_, value)| value))
+    };
+    Box::new(live.map(move |row| cold::whole(row?, &find)))
 }

@@ -49,6 +49,8 @@ pub(super) struct History {
     reads: Reads,
     /// What the last checkpoint has left, until the machine takes it up.
     shelved: Arc<Mutex<Option<Shelved>>>,
+    /// The [`Archive::coolings`] of the last state that was frozen for a checkpoint.
+    coolings: u64,
 }
 
 struct Shelved {
@@ -71,12 +73,15 @@ impl History {
     /// The state of a checkpoint, or an empty one, with its history.
     pub(super) fn open<S: Archived>(work_dir: &Path, from: Option<(&[u8], &Path)>) -> io::Result<(S, Self)> {
         let mut history =
-            Self { files: Files::new(work_dir), reads: Reads::default(), shelved: Arc::default() };
+            Self { files: Files::new(work_dir), reads: Reads::default(), shelved: Arc::default(), coolings: 0 };
         let Some((bytes, dir)) = from else { return Ok((S::default(), history)) };
         let saved = Saved::split(bytes)?;
         let mut state: S = state::load(saved.state)?;
         history.files.open(saved, dir, state.as_control())?;
-        state.archive().into_iter().for_each(|archive| history.attach(archive));
+        if let Some(archive) = state.archive() {
+            history.attach(archive);
+            history.coolings = archive.coolings();
+        }
         Ok((state, history))
     }
 
@@ -95,6 +100,11 @@ impl History {
         keys.iter().for_each(|key| _ = archive.loose.remove(key));
         self.files.replace(files);
         self.attach(archive);
+    }
+
+    /// Whether sums have cooled since the last checkpoint. They wait in memory for the next.
+    pub(super) fn is_behind(&self, coolings: u64) -> bool {
+        coolings > self.coolings
     }
 
     pub(super) fn apply(&self, command: impl FnOnce() -> io::Result<Vec<u8>>) -> io::Result<Bytes> {
@@ -120,10 +130,11 @@ impl History {
     /// Saves a `frozen` state as `encode` has it, with as few rows as can be. Checkpoints are taken one at a time, and one that
     /// fails has the machine opened anew.
     pub(super) fn checkpoint<S: Archived>(
-        &self,
+        &mut self,
         mut frozen: S,
         encode: impl FnOnce(S, &Path) -> io::Result<Vec<u8>> + Send + 'static,
     ) -> Checkpointer {
+        self.coolings = frozen.archive().map_or(0, |archive| archive.coolings());
         let (mut files, shelved, is_sound) = (self.files.clone(), self.shelved.clone(), self.reads.check());
         Box::new(move |dir| {
             is_sound?;
@@ -165,7 +176,7 @@ pub(super) struct Drained {
 
 impl Drained {
     pub(super) fn rows(&self) -> impl Iterator<Item = io::Result<Row>> {
-        files::live_rows(&self.archive, self.sources.iter().map(|source| &**source))
+        files::live_rows(&self.archive, self.sources.iter().map(|source| &**source).collect(), Vec::new())
     }
 
     /// The hash of the rest of a `state` and these.

@@ -29,6 +29,9 @@ use super::{Rows, Source, damage};
 const BLOCK_BYTES: usize = 4000;
 /// A label has up to this many samples, and a large volume's at least half as many.
 const MOST_SAMPLES: usize = 128;
+/// This many superseded rows count as one that is deleted, so that a volume stays until they are half of it. Late reports can
+/// supersede all cold sums again and again.
+const SUPERSEDED_SHARE: usize = 4;
 
 /// All that a checkpoint's state says of a volume.
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,9 +83,10 @@ impl Label {
         self.root.offset + u64::from(self.root.len)
     }
 
-    /// About how much of it holds rows that `archive` has deleted.
+    /// About how much of it holds rows that `archive` has deleted. Superseded ones count for less.
     pub(super) fn dead_bytes(&self, archive: &Archive) -> u64 {
-        let dead = self.samples.iter().filter(|key| archive.has_deleted(key)).count();
+        let superseded = self.samples.iter().filter(|key| archive.has_superseded(key)).count();
+        let dead = self.samples.iter().filter(|key| archive.has_deleted(key)).count() + superseded / SUPERSEDED_SHARE;
         self.bytes() * dead as u64 / self.samples.len() as u64
     }
 }

@@ -80,7 +80,7 @@ pub struct RetireTasks {
 impl Launch {
     /// Refuses a task that is too large to be a new one.
     pub fn check_new_sums(&self) -> Result<(), &'static str> {
-        self.settings(Secret::new([])).check_new_sums(None)
+        self.settings(Secret::new([])).check_new_sums(None, crate::Format::LATEST)
     }
 
     fn settings(&self, verify_key: Secret) -> TaskSettings {
@@ -183,7 +183,7 @@ impl ClusterMetadata {
         )?;
         shape_of(task)?;
         if self.format.has(Capability::LaunchLimits) {
-            settings.check_bare_sums().map_err(|it| Declined(it.into()))?;
+            settings.check_bare_sums(self.format).map_err(|it| Declined(it.into()))?;
         }
         if self.format.has(Capability::Format8) {
             self.check_launched_sums(&settings)?;
@@ -209,7 +209,7 @@ impl ClusterMetadata {
     /// A task that release 0.7.0 took may be over the limit, and control may have forgotten it. A Leader learns from its Helper
     /// whether that is so. A Helper would have only the Leader's word, so its operator decides.
     fn check_launched_sums(&self, settings: &TaskSettings) -> Result<(), Declined> {
-        let Err(cause) = settings.check_new_sums(None) else { return Ok(()) };
+        let Err(cause) = settings.check_new_sums(None, self.format) else { return Ok(()) };
         match (self.identity.role, self.may_have_forgotten(None)) {
             _ if self.launch_policy.takes_older_tasks => Ok(()),
             (_, false) => Err(Declined(cause.into())),

@@ -177,7 +177,7 @@ impl TaskSettings {
 
     fn check(&self, role: Role, format: Format) -> Result<(), &'static str> {
         self.check_parameters(format)?;
-        Self::check_held_sums(&self.task, self.max_report_age_secs)?;
+        Self::check_held_sums(&self.task, self.max_report_age_secs, format)?;
         (self.helper.is_some() == (role == Role::Leader))
             .then_some(())
             .ok_or("this task was made for the other operator")
