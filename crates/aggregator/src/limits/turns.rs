@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 use super::memory::{Budget, Permit};
 
 /// An upload up to this size is small, and never waits here.
-const SMALL_BYTES: usize = 16 << 10;
+const SMALL_BYTES: usize = 32 << 10;
 /// The bytes of large uploads that may be on their way to a lane. They take about 10 ms to store.
 const WINDOW_BYTES: u64 = 1 << 20;
 /// How long the window stays after a small upload.

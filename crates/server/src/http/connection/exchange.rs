@@ -19,7 +19,7 @@ use super::{
 };
 use crate::http::admission::Pressure;
 use crate::http::dap::{
-    BodyError, SMALL_BYTES, may_be_upload,
+    BATCHED_BYTES, BodyError, SMALL_BYTES, may_be_upload,
     min_rate::{MAX_TIME, time_for_job},
 };
 
@@ -92,7 +92,7 @@ impl Exchange {
         let expect = head.headers.get(EXPECT);
         let awaits_continue =
             expect.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
-        let is_small = declared.is_none_or(|len| len <= SMALL_BYTES as u64);
+        let is_small = declared.is_none_or(|len| len <= BATCHED_BYTES as u64);
         let is_gathered =
             declared == Some(0) || (is_small && !awaits_continue && may_be_upload(head.uri.path()));
         let (pipe, body) = pipe(declared);
@@ -131,13 +131,20 @@ impl Exchange {
                 .gathered
                 .as_ref()
                 .and_then(|(head, _)| UploadHead::of(&head.method, head.uri.path(), &head.headers))
-                && self.received <= SMALL_BYTES
+                && self.received <= BATCHED_BYTES
                 && service.take_upload(self.stream, &head, &self.pipe.lock().bytes)
             {
                 self.gathered = None;
             }
         }
-        if is_end || self.received >= SMALL_BYTES {
+        if is_end || self.received >= BATCHED_BYTES {
+            self.start_handler(service);
+        }
+    }
+
+    /// Stops gathering a body that has filled the `window` of bytes that may wait for a handler, since no more could come.
+    pub(super) fn gather_within(&mut self, window: usize, service: &mut dyn Service) {
+        if self.received >= window {
             self.start_handler(service);
         }
     }

@@ -46,7 +46,7 @@ use transport::{
 use super::{HungUp, Patient};
 
 pub(crate) use self::{
-    batch::{UploadBatch, UploadHead},
+    batch::{BATCHED_BYTES, UploadBatch, UploadHead},
     body::{BodyError, Content, SMALL_BYTES},
     reply::{Refusal, Reply, allow_any_page, empty},
     upload::may_be_upload,

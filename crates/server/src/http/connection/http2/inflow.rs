@@ -81,11 +81,12 @@ impl Inflow {
     }
 
     /// Opens the window of stream `id` for what its handler has taken, if that is due.
-    pub(super) fn reopen_stream(&self, id: u32, arriving: &mut Arriving, out: &mut Vec<u8>) {
+    pub(super) fn reopen_stream(&self, id: u32, arriving: &mut Arriving, turn: &mut Turn<'_>) {
+        arriving.exchange.gather_within(self.window, turn.service);
         let used = arriving.flow_bytes - arriving.released;
         let taken = used.saturating_sub(arriving.exchange.held());
         if taken > 0 && used >= self.window / UPDATE_SHARE {
-            frame::put_window_update(out, id, taken);
+            frame::put_window_update(turn.output, id, taken);
             arriving.released += taken;
         }
     }

@@ -161,7 +161,7 @@ impl Http2 {
             // A stream that is closed has had its exchange ended.
             if !arriving.exchange.has_ended {
                 unfinished += 1;
-                self.inflow.reopen_stream(*id, arriving, turn.output);
+                self.inflow.reopen_stream(*id, arriving, turn);
                 *allowed = self.inflow.allowed(arriving).max(*allowed);
                 if arriving.exchange.take_continue() {
                     self.outflow.put_continue(*id, turn.output);
