@@ -270,6 +270,35 @@ fn a_body_that_has_arrived_is_never_evicted_and_one_that_has_stalled_is_refused_
 }
 
 #[test]
+fn a_ping_that_comes_in_pieces_joins_the_batch_unless_its_connection_may_not_hold_it() {
+    let head = b"PUT /reports HTTP/1.1\r\ncontent-type: a\r\ncontent-length: 21000\r\n\r\n";
+    for (pressure, handlers) in [(Pressure::Easy, 0), (Pressure::Tight, 1)] {
+        let mut rig = Rig::new();
+        rig.send(&[&head[..], &[7; 17_000]].concat());
+        rig.pressure = pressure;
+        rig.send(&[7; 4000]);
+        assert_eq!(rig.node.handlers.len(), handlers);
+        (0..3).for_each(|_| rig.run_handlers(|_| true));
+        assert_eq!(rig.node.stored, [[7; 21_000]]);
+    }
+    // So many unfinished requests make each one's window narrower than a ping.
+    for (others, handlers) in [(0, 0), (400, 1)] {
+        let mut peer = Peer::new();
+        (0..others).for_each(|nth| peer.send(&post(2 * nth + 1, "/reports", &[])));
+        peer.send(&post(1001, "/reports", &[]));
+        let mut sent = peer.send_body(1001, 21_000);
+        assert_eq!(peer.rig.node.handlers.len(), handlers);
+        peer.run_handlers("/reports");
+        sent += peer.send_body(1001, 21_000 - sent);
+        assert_eq!(sent, 21_000);
+        peer.send(&frame(DATA, END_STREAM, 1001, &[]));
+        assert_eq!(peer.rig.node.handlers.len(), handlers);
+        peer.run_handlers("/reports");
+        assert!(peer.has_succeeded(1001) && peer.rig.node.stored == [[7; 21_000]]);
+    }
+}
+
+#[test]
 fn a_slow_http1_body_is_not_refused_for_memory_that_others_hold() {
     let mut rig = Rig::new();
     rig.pressure = Pressure::Short;
