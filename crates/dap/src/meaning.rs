@@ -85,7 +85,10 @@ impl TryFrom<f64> for Edge {
     fn try_from(value: f64) -> Result<Self, Self::Error> {
         if value == 0.0 {
             Ok(Self::ZERO)
-        } else if (1e-6..=1e15).contains(&value.abs()) && format!("{value:.14e}").parse() == Ok(value) {
+        } else if (1e-6..=1e15).contains(&value.abs())
+            // A ping has hundreds of edges, and printing them would be most of the cost of decoding its task.
+            && (value.fract() == 0.0 || format!("{value:.14e}").parse() == Ok(value))
+        {
             Ok(Self(value))
         } else {
             Err("an edge has at most 15 significant digits, and is 0 or from 0.000001 to 1e15 in size")
