@@ -434,7 +434,8 @@ fn long_sums_leave_memory_and_late_reports_neither_change_them_nor_pile_up_on_di
         // Some sums cool twice between two checkpoints, and some while one is written.
         shard.add(numbers().take(23).chain(numbers().take(11)));
         assert!(shard.pair.machine.wants_checkpoint());
-        let (write, entries, files) = (shard.pair.machine.checkpoint(), shard.pair.log.len(), tempdir().unwrap());
+        let (write, entries, files) =
+            (shard.pair.machine.checkpoint(), shard.pair.log.len(), tempdir().unwrap());
         assert!(!shard.pair.machine.wants_checkpoint());
         shard.add(numbers().skip(23));
         let saved = Saved { state: write(files.path()).unwrap(), files, entries };

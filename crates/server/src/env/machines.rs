@@ -167,7 +167,9 @@ impl multiraft::Machine for ShardMachine {
     }
 
     fn wants_checkpoint(&self) -> bool {
-        self.0.ids.wants_checkpoint() || self.0.jobs.wants_checkpoint() || self.1.is_behind(self.0.accounts.coolings())
+        self.0.ids.wants_checkpoint()
+            || self.0.jobs.wants_checkpoint()
+            || self.1.is_behind(self.0.accounts.coolings())
     }
 
     fn oldest_needed(&self) -> Option<u64> {

@@ -6,7 +6,8 @@ use splitsum_state::{Format, control::*};
 use crate::fixture::*;
 
 #[test]
-fn a_histogram_of_100_000_may_have_twenty_open_buckets_or_from_format_8_on_640_and_one_of_10_000_any_number() {
+fn a_histogram_of_100_000_may_have_twenty_open_buckets_or_from_format_8_on_640_and_one_of_10_000_any_number()
+{
     for role in [Role::Leader, Role::Helper] {
         for (format, length, hours, is_taken) in [
             (Format::V7, 100_000, 19, true),
@@ -48,9 +49,19 @@ fn the_default_age_is_a_week_or_the_most_whole_buckets_that_pass() {
     for (vdaf, time_precision_secs, age) in cases {
         settings.task = Task { vdaf, time_precision_secs, ..settings.task };
         settings.max_report_age_secs = TaskSettings::default_report_age_secs(&settings.task);
-        assert_eq!((settings.max_report_age_secs, settings.check_new_sums(None, Format::LATEST)), (age, Ok(())));
+        assert_eq!(
+            (settings.max_report_age_secs, settings.check_new_sums(None, Format::LATEST)),
+            (age, Ok(()))
+        );
         settings.max_report_age_secs += time_precision_secs;
-        assert_eq!(settings.check_new_sums(None, Format::LATEST).is_ok(), age == TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS);
-        assert_eq!(settings.check_new_sums(Some(&settings), Format::LATEST), Ok(()), "a task that is held goes on");
+        assert_eq!(
+            settings.check_new_sums(None, Format::LATEST).is_ok(),
+            age == TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS
+        );
+        assert_eq!(
+            settings.check_new_sums(Some(&settings), Format::LATEST),
+            Ok(()),
+            "a task that is held goes on"
+        );
     }
 }

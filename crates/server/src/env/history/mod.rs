@@ -72,8 +72,12 @@ pub(super) trait Archived: state::format::Checkpoint + Default + Send + 'static 
 impl History {
     /// The state of a checkpoint, or an empty one, with its history.
     pub(super) fn open<S: Archived>(work_dir: &Path, from: Option<(&[u8], &Path)>) -> io::Result<(S, Self)> {
-        let mut history =
-            Self { files: Files::new(work_dir), reads: Reads::default(), shelved: Arc::default(), coolings: 0 };
+        let mut history = Self {
+            files: Files::new(work_dir),
+            reads: Reads::default(),
+            shelved: Arc::default(),
+            coolings: 0,
+        };
         let Some((bytes, dir)) = from else { return Ok((S::default(), history)) };
         let saved = Saved::split(bytes)?;
         let mut state: S = state::load(saved.state)?;

@@ -86,7 +86,8 @@ impl Label {
     /// About how much of it holds rows that `archive` has deleted. Superseded ones count for less.
     pub(super) fn dead_bytes(&self, archive: &Archive) -> u64 {
         let superseded = self.samples.iter().filter(|key| archive.has_superseded(key)).count();
-        let dead = self.samples.iter().filter(|key| archive.has_deleted(key)).count() + superseded / SUPERSEDED_SHARE;
+        let dead = self.samples.iter().filter(|key| archive.has_deleted(key)).count()
+            + superseded / SUPERSEDED_SHARE;
         self.bytes() * dead as u64 / self.samples.len() as u64
     }
 }

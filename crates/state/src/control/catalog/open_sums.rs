@@ -95,7 +95,11 @@ impl TaskSettings {
     }
 
     /// Refuses a task that no release has taken at this `format`. It is for files and log entries, which may name a task of an earlier release.
-    pub fn check_held_sums(task: &Task, max_report_age_secs: u64, format: Format) -> Result<(), &'static str> {
+    pub fn check_held_sums(
+        task: &Task,
+        max_report_age_secs: u64,
+        format: Format,
+    ) -> Result<(), &'static str> {
         let is_long = task.vdaf.vector().is_some_and(|(length, _)| length > ONCE_UNLIMITED_LENGTH);
         if is_long { check(open_bytes(task, max_report_age_secs, sum_bytes(task, format))) } else { Ok(()) }
     }
