@@ -11,8 +11,8 @@ for _ in {1..20}; do separate+=(--task '{ type = "histogram", length = 32 }'); d
 for _ in {1..15}; do
   separate+=(--task '{ type = "sum", max = 255 }' --task '{ type = "sumvec", length = 8, max = 255 }')
 done
-# The reports of quiet slices wait for up to 12 s, so a shorter run would not be a steady one.
-ping=(--task ping --rate 3000 --seconds 45 --workers 8)
+# The reports of quiet slices wait for up to 16 s, so a shorter run would not be a steady one.
+ping=(--task ping --rate 3000 --seconds 50 --workers 8)
 
 bench() { "$splitsum" bench --json "$@"; }
 {

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use aggregator::AlarmKind;
 use crypto::Forgery;
-use dap::{Draft, Problem};
+use dap::{Draft, Problem, Vdaf};
 use futures::future::{join, join_all};
 use state::{
     control::PauseTask,
@@ -82,6 +82,26 @@ fn reports_wait_for_company_unless_a_collector_asks() {
             assert!(has_waited);
         };
         tokio::select! { biased; () = story => {}, _ = trickle => {} }
+    });
+}
+
+#[test]
+fn megabytes_of_one_task_go_in_bundles_while_they_are_few_reports() {
+    scenario(Setup::new([]), async |sim| {
+        const WIDE: Vdaf = Vdaf::Histogram { length: 1000, chunk_length: 32 };
+        let tasks = sim.launch_among(&[TaskSpec { vdaf: &WIDE, ..TaskSpec::new(Draft::V18) }], TASKS).await;
+        *sim.wire.link_fails.lock() = Some("refused");
+        for _ in 0..30 {
+            let reports = sim.reports(&tasks[0], sim.past(&tasks[0]).0, 10);
+            assert_eq!(sim.upload(sim.leader.ids()[0], &reports).await, [Upload::Stored; 10]);
+        }
+        sim.wire.proxy(|sent| match aggregator::wire::agreement::named_by(sent.request.uri().path()) {
+            Some(_) => Act::Pass,
+            None => Act::Refuse(Problem::plain(503, "only bundles pass")),
+        });
+        *sim.wire.link_fails.lock() = None;
+        assert_counts(sim, &tasks, 300).await;
+        assert!(sim.leader.committed::<CreateJob>().len() > 1, "one job holds more than a load");
     });
 }
 

@@ -5,7 +5,7 @@ use state::lane::{MAX_MIXED_JOB_BYTES, Run};
 /// How many reports are verified at a time. Fewer cost nearly as much.
 const GROUP: u64 = 8;
 /// Reports of this length are long: a job of the usual size would hold too few of them.
-const LONG_REPORT_BYTES: u64 = 32 << 10;
+pub(super) const LONG_REPORT_BYTES: u64 = 32 << 10;
 /// How many long reports a job should hold. Its sum can be as long as a report, and both operators store it, so
 /// this makes the sum a small part of the cost.
 const WANTED_LONG_REPORTS: u64 = 48;

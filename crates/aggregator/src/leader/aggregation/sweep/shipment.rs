@@ -154,7 +154,7 @@ impl Shipment {
             self.sweeper.attend([key]);
             return Ok(None);
         };
-        let wait = super::wait_for_company(&cache.metadata).unwrap_or_default();
+        let wait = self.sweeper.wait().unwrap_or_default();
         let attempt = Attempt {
             core: core.clone(),
             context: context.clone(),

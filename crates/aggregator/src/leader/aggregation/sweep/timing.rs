@@ -11,12 +11,28 @@ const MANY_TASKS: usize = 64;
 const WAIT_PER_TASK: Duration = Duration::from_millis(5);
 /// The shortest and the longest wait. With the longest, reports still count within a minute.
 const WAITS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(45)];
+/// For each this many bytes of a report, it waits as long as a short one. A job's sum and the empty places in its last group cost as
+/// much as several of its reports, so jobs of longer reports need more company.
+const BYTES_PER_WAIT: u64 = 4 << 10;
+/// But it waits at most this many times as long. The more has gathered, the more often that is read.
+const MOST_WAITS: u64 = 4;
 
-/// How long a quiet task's reports wait for company. It is `None` if the cluster has too few tasks for sweeps.
-pub(crate) fn wait_for_company(metadata: &ClusterMetadata) -> Option<Duration> {
+/// How many times as long as short ones reports of this length wait.
+pub(super) fn wait_factor(report_bytes: u64) -> u64 {
+    (report_bytes / BYTES_PER_WAIT).clamp(1, MOST_WAITS)
+}
+
+/// Whether the cluster has enough tasks for sweeps.
+pub(crate) fn has_sweeps(metadata: &ClusterMetadata) -> bool {
+    wait_for_company(metadata, 0).is_some()
+}
+
+/// How long quiet tasks' reports of about this length wait for company. It is `None` if the cluster has too few tasks for sweeps.
+pub(crate) fn wait_for_company(metadata: &ClusterMetadata, report_bytes: u64) -> Option<Duration> {
     // Each task without an agreement has a partner of its own.
     let tasks = metadata.tasks.len().saturating_sub(metadata.partners.len());
-    (tasks >= MANY_TASKS).then(|| (WAIT_PER_TASK * tasks as u32).clamp(WAITS[0], WAITS[1]))
+    let wait = WAIT_PER_TASK * tasks as u32 * wait_factor(report_bytes) as u32;
+    (tasks >= MANY_TASKS).then(|| wait.clamp(WAITS[0], WAITS[1]))
 }
 
 /// What the looks at the end of one lane's log have shown.
