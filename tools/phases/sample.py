@@ -29,7 +29,7 @@ def read(path: pathlib.Path) -> str:
 
 
 def machine(interface: str, disk: str) -> Iterator[tuple[str, float]]:
-    for state, ticks in zip(CPU_STATES, read(PROC / "stat").split()[1:]):
+    for state, ticks in zip(CPU_STATES, read(PROC / "stat").split()[1:], strict=False):
         yield f"cpu.{state}", int(ticks)
     for way in ["rx", "tx"]:
         yield f"net.{way}", int(pathlib.Path(f"/sys/class/net/{interface}/statistics/{way}_bytes").read_text())
@@ -61,7 +61,7 @@ class Threads:
     def update(self, process: pathlib.Path, step: float) -> None:
         for thread in process.glob("task/*"):
             name = re.sub(r"[-\d]+$", "", read(thread / "comm").strip())
-            for state, word in zip(["running", "runnable"], read(thread / "schedstat").split()):
+            for state, word in zip(["running", "runnable"], read(thread / "schedstat").split(), strict=False):
                 key = (thread.name, state)
                 self.totals[f"{state}.{name}"] += (int(word) - self.latest.get(key, 0)) / 1e9
                 self.latest[key] = int(word)

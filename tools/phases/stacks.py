@@ -24,7 +24,7 @@ KERNEL = {
 # The first that matches the function that ran.
 USER = {
     "computing: ciphers and checksums": r"aes|gcm|crc|sha256|sha512|blake|xxh",
-    "computing: HPKE, Prio3 and handshakes": r"splitsum_crypto|aws_lc|keccak|mlkem|prio::",
+    "computing: HPKE, Prio3 and handshakes": r"splitsum_crypto|aws_lc|25519|keccak|mlkem|prio::",
     "computing: copying and allocating": r"mem(cpy|move|set|cmp)|alloc|^_?mi_|_rjem|free",
     "computing: the rest": r"",
 }

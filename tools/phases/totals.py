@@ -4,6 +4,7 @@
 Usage: totals.py COLLECTED SUMMARY...
 
 It fails unless every task with a valid report has one batch, and that is exact. The tasks must have no noise.
+Uploads without an outcome may have been counted, so with those a failure proves nothing.
 """
 
 import collections
@@ -11,6 +12,13 @@ import itertools
 import json
 import pathlib
 import sys
+from typing import Any
+
+
+def name_of(batch: dict[str, Any]) -> str:
+    """The name that a fleet has for a batch's task or slice."""
+    labels = ",".join(f"{name}={label}" for name, label in (batch.get("public_by") or {}).items())
+    return f"{batch['task']}::{labels}" if labels else str(batch["task"])
 
 
 def main(collected: pathlib.Path, *summaries: pathlib.Path) -> None:
@@ -23,7 +31,7 @@ def main(collected: pathlib.Path, *summaries: pathlib.Path) -> None:
             truth[task["name"]] = [sum(pair) for pair in pairs]
             unknown += bucket["unknown"]
     batches = [json.loads(line) for line in collected.read_text().splitlines()]
-    found = {batch["task"]: [batch["count"], *batch["totals"]] for batch in batches}
+    found = {name_of(batch): [batch["count"], *batch["totals"]] for batch in batches}
     sent = {name: figures for name, figures in truth.items() if figures[0]}
     wrong = [name for name in sent | found if found.get(name) != sent.get(name)]
     counted, valid = (sum(figures[0] for figures in side.values()) for side in [found, sent])
