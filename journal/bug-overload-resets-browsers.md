@@ -8,7 +8,7 @@ timeout, and not 503.
 **Cause.** A 503 needs a TLS handshake, and the handshake is most of what a browser's upload costs. The connections that a
 node has no time for overflow the kernel's queue, or are closed after 5 s.
 
-**No fix was tried.** A node that could answer them all could nearly store them all. Nothing is acknowledged, so nothing that
+**No fix was tried then.** [The queues are now longer](overload-at-the-door.md). A node that could answer them all could nearly store them all. Nothing is acknowledged, so nothing that
 was promised is lost.
 
 **Test.** `tests/cases/http/overload-resets-browsers --all-answered`, which [is expected to fail](one-outcome-for-each-run.md).
