@@ -1,10 +1,11 @@
-//! The commands of a task's clients and its collector: `upload`, `collect` and `firefox`. They work with any DAP server.
+//! The commands of a task's clients and its collector: `upload`, `collect`, `results` and `firefox`. They work with any DAP server.
 //!
 //! This module holds what they share: the options that say where the task comes from. That is either a task file, or
 //! the `local.json` of clusters that `local up` started.
 
 pub(crate) mod collect;
 pub(crate) mod firefox;
+pub(crate) mod results;
 pub(crate) mod upload;
 
 use std::{

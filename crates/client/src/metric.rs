@@ -18,7 +18,7 @@ pub(crate) use self::values::place_of;
 #[cfg(not(target_family = "wasm"))]
 pub use self::{
     quantile::{Percent, Quantile},
-    results::{Cell, Group, OfPing, Range},
+    results::{Cell, DEVIATIONS, DEVIATIONS_OF_EMPTY, Group, OfPing, Range, Spread},
     row::Row,
 };
 
@@ -233,7 +233,8 @@ fn find(labels: &[String], label: &str, what: &str) -> Result<usize, ValueError>
 }
 
 /// The first few of `texts`, for a message.
-fn list<'a>(texts: impl IntoIterator<Item = &'a String>) -> String {
+#[doc(hidden)]
+pub fn list<'a>(texts: impl IntoIterator<Item = &'a String>) -> String {
     let mut texts = texts.into_iter();
     let shown = Vec::from_iter(texts.by_ref().take(12).map(|text| format!("{text:?}"))).join(", ");
     match texts.count() {

@@ -13,9 +13,22 @@ from typing import Literal, TypeAlias, overload
 from . import _core
 from ._core import OutboxFullError, RefusedError
 from ._values import labels, plain, seconds
+from .analysis import Figure, analyze
 from .results import Batch
 
-__all__ = ["Batch", "Collector", "Flush", "Outbox", "OutboxFullError", "Recorder", "RefusedError", "Tick", "slices"]
+__all__ = [
+    "Batch",
+    "Collector",
+    "Figure",
+    "Flush",
+    "Outbox",
+    "OutboxFullError",
+    "Recorder",
+    "RefusedError",
+    "Tick",
+    "analyze",
+    "slices",
+]
 
 _Path: TypeAlias = str | PathLike[str]
 _One: TypeAlias = float | str | bool | Sequence[int]

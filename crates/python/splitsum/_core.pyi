@@ -1,10 +1,14 @@
 from collections.abc import Callable
 from os import PathLike
+from pathlib import Path
 from typing import Literal, Self, final
 
-__all__ = ["Collector", "Outbox", "OutboxFullError", "Recorder", "RefusedError", "slices"]
+__all__ = ["Collector", "Outbox", "OutboxFullError", "Recorder", "RefusedError", "analyze", "slices"]
 
 def slices(task: str) -> list[dict[str, str]]: ...
+def analyze(
+    tasks: list[str], saved: list[Path], question: str, with_chart: bool
+) -> tuple[str, list[str], str | None]: ...
 
 class RefusedError(Exception): ...
 class OutboxFullError(OSError): ...

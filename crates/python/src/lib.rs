@@ -1,6 +1,7 @@
 //! The native part of the Python package. The interface that programs see, with its types, is in `splitsum/__init__.py`.
 #![cfg(feature = "python")]
 
+mod analysis;
 mod collector;
 mod outbox;
 mod per_process;
@@ -31,6 +32,7 @@ mod native {
     #[pymodule_export]
     use super::{
         RefusedError,
+        analysis::analyze,
         collector::{Collector, slices},
         outbox::{Outbox, OutboxFullError},
         recorder::Recorder,

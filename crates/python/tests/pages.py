@@ -28,18 +28,21 @@ class OnClusters(unittest.TestCase):
         cls.enterClassContext(contextlib.chdir(cls.enterClassContext(tempfile.TemporaryDirectory())))
         cls.addClassCleanup(splitsum, "local down --dir D")
 
-    def follow(self, page):
+    def follow(self, page, under=()):
         """Saves the page's files and runs its commands. Lines of their output must start as its `text` blocks say."""
         blocks = re.findall(r"^```(\w+)\n(.*?)^```$", (ROOT / page).read_text(), re.M | re.S)
         for language, text in blocks:
-            if language in ("python", "toml"):
-                Path(text.splitlines()[0].removeprefix("# ")).write_text(text)
+            if language in ("python", "toml", "sql"):
+                Path(text.splitlines()[0].removeprefix("# ").removeprefix("-- ")).write_text(text)
         script = "".join(text for language, text in blocks if language == "sh")
-        run = subprocess.run(["bash", "-euc", script], check=True, stdout=subprocess.PIPE, text=True, timeout=600)
+        run = subprocess.run(
+            [*under, "bash", "-euc", script], check=True, stdout=subprocess.PIPE, text=True, timeout=600
+        )
         expected = "".join(text for language, text in blocks if language == "text").splitlines()
         self.assertTrue(expected)
         for line in expected:
             self.assertRegex(run.stdout, "(?m)^" + re.escape(line))
+        return run.stdout
 
     def becomes(self, read, expected):
         deadline = time.monotonic() + 120

@@ -1,4 +1,4 @@
-"""The README's example, the guides to pings and to the recorder, and the tutorial."""
+"""The README's example, the guides to pings, the recorder and results, and the tutorial."""
 
 import json
 from pathlib import Path
@@ -19,6 +19,14 @@ class Pings(OnClusters):
 class Recording(OnClusters):
     def test_the_guide_prints_what_it_says(self):
         self.follow("docs/guides/recorder.md")
+
+
+class Results(OnClusters):
+    def test_the_guide_prints_what_it_says_and_both_databases_load_its_rows(self):
+        printed = self.follow("docs/guides/results.md", under=["pg_virtualenv"])
+        self.assertIn("p95  1947 ms   1895 to 2034 ms    +10.1% (+5.1% to +15.9%)", printed)
+        self.assertEqual(printed.count("slower in 2 hours"), 2)
+        self.assertIn("branch=treatment", Path("trend.svg").read_text())
 
 
 class Tutorial(OnClusters):

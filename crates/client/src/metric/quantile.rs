@@ -67,7 +67,7 @@ impl Group<'_> {
     /// There is none unless the task has `buckets`, and the group has more reports than noise could explain.
     pub fn quantile(&self, percent: Percent) -> Option<Quantile> {
         let (buckets, count) = (self.cells.len(), self.cells.iter().map(|cell| cell.total).sum::<i128>());
-        if count as f64 <= DEVIATIONS_OF_EMPTY * self.noise * (buckets as f64).sqrt() {
+        if count as f64 <= DEVIATIONS_OF_EMPTY * self.spread.noise * (buckets as f64).sqrt() {
             return None;
         }
         let share = f64::from(percent) / 100.0;
@@ -77,8 +77,9 @@ impl Group<'_> {
             below += cell.total;
             let excess = (below * WHOLE - count * i128::from(percent.0)) as f64 / WHOLE as f64;
             let [within, beyond] = [place + 1, buckets - place - 1].map(|buckets| buckets as f64);
-            let doubt =
-                DEVIATIONS * self.noise * (within * (1.0 - share).powi(2) + beyond * share.powi(2)).sqrt();
+            let doubt = DEVIATIONS
+                * self.spread.noise
+                * (within * (1.0 - share).powi(2) + beyond * share.powi(2)).sqrt();
             if excess >= -doubt {
                 first.get_or_insert(place);
             }

@@ -9,9 +9,9 @@ use super::{Metric, floor};
 use crate::Batch;
 
 /// How many standard deviations of noise are allowed for. It stays within them about 19 times in 20.
-pub(super) const DEVIATIONS: f64 = 2.0;
+pub const DEVIATIONS: f64 = 2.0;
 /// By how many a group's count must pass zero to show that it has reports. A metric may have thousands of empty groups.
-pub(super) const DEVIATIONS_OF_EMPTY: f64 = 4.0;
+pub const DEVIATIONS_OF_EMPTY: f64 = 4.0;
 
 /// The reports that have one label of each dimension. A task without dimensions has one group, and a ping has one for each
 /// metric, of the reports that have a value of it.
@@ -27,15 +27,31 @@ pub struct Group<'a> {
     pub count: i128,
     /// One for each bucket or label, or else one.
     pub cells: Vec<Cell<'a>>,
-    /// The standard deviation of the noise in each total.
+    /// How far its numbers can stray.
     #[serde(skip)]
-    pub(super) noise: f64,
+    pub spread: Spread,
     /// What its numbers are in.
     #[serde(skip)]
     pub unit: Option<&'a str>,
     /// Whether its totals count reports, so that each mean is a share. Otherwise they add up numbers.
     #[serde(skip)]
     pub counts_reports: bool,
+    /// Whether its cells have the task's `labels`.
+    #[serde(skip)]
+    pub has_labels: bool,
+}
+
+/// What a group's totals and count vary by.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Spread {
+    /// The standard deviation of the noise in each cell's total.
+    pub noise: f64,
+    /// That of the noise in the count.
+    pub count_noise: f64,
+    /// Whether the count is a sum that takes in each cell's total, and so its noise.
+    pub count_adds_totals: bool,
+    /// The most that one report adds to a total.
+    pub most: f64,
 }
 
 /// What sets one metric of a ping apart from the others.
@@ -98,12 +114,8 @@ struct Unlabelled<'t> {
     totals: &'t [i128],
     /// Those that are cells. The others only give the count.
     shown: std::ops::Range<usize>,
-    /// The standard deviation of the noise in each of those.
-    noise: f64,
     count: f64,
-    count_noise: f64,
-    /// The most that one report adds to a total.
-    most: f64,
+    spread: Spread,
     counts_reports: bool,
 }
 
@@ -131,13 +143,15 @@ impl<'a> Metric<'a> {
                 (usize::from(*rate)..len, totals.iter().sum::<i128>() as f64, noise * (len as f64).sqrt())
             }
         };
+        let count_adds_totals = mean.is_none() && !by.is_empty();
         let by = by.iter().rev().scan(number, |rest, (name, labels)| {
             let label = &labels[*rest % labels.len()];
             *rest /= labels.len();
             Some((name.as_str(), label.as_str()))
         });
         let first = number * len;
-        let group = Unlabelled { first, totals, shown, noise, count, count_noise, most, counts_reports };
+        let spread = Spread { noise, count_noise, count_adds_totals, most };
+        let group = Unlabelled { first, totals, shown, count, spread, counts_reports };
         Group { by: by.collect(), ..group.label(self.meaning) }
     }
 
@@ -168,10 +182,13 @@ impl<'a> Metric<'a> {
                 first,
                 totals,
                 shown,
-                noise: noise_at(first).unwrap_or(0.0),
                 count: count as f64,
-                count_noise: count_noise.unwrap_or(0.0),
-                most: meaning.mean.map_or(1.0, |mean| mean.max as f64),
+                spread: Spread {
+                    noise: noise_at(first).unwrap_or(0.0),
+                    count_noise: count_noise.unwrap_or(0.0),
+                    count_adds_totals: false,
+                    most: meaning.mean.map_or(1.0, |mean| mean.max as f64),
+                },
                 counts_reports: meaning.mean.is_none(),
             };
             groups.push(Group { part: Some(part), ..group.label(meaning) });
@@ -183,7 +200,7 @@ impl<'a> Metric<'a> {
 
 impl Unlabelled<'_> {
     fn label(self, meaning: &Meaning) -> Group<'_> {
-        let Self { first, totals, shown, noise, count, count_noise, most, counts_reports } = self;
+        let Self { first, totals, shown, count, spread, counts_reports } = self;
         let Meaning { buckets, labels, rate, unit, .. } = meaning;
         let cell = |place: usize| {
             let range = (!buckets.is_empty()).then(|| Range {
@@ -197,8 +214,8 @@ impl Unlabelled<'_> {
                 label: range.map_or(label.into(), |range| range.to_string().into()),
                 range,
                 total: totals[place],
-                mean: (count > DEVIATIONS_OF_EMPTY * count_noise)
-                    .then(|| (totals[place] as f64 / count).clamp(0.0, most)),
+                mean: (count > DEVIATIONS_OF_EMPTY * spread.count_noise)
+                    .then(|| (totals[place] as f64 / count).clamp(0.0, spread.most)),
             }
         };
         Group {
@@ -206,7 +223,8 @@ impl Unlabelled<'_> {
             by: BTreeMap::new(),
             count: count.round() as i128,
             cells: shown.map(cell).collect(),
-            noise,
+            spread,
+            has_labels: !labels.is_empty(),
             unit: unit.as_deref(),
             counts_reports,
         }

@@ -1,0 +1,118 @@
+//! Figures as a picture: a panel for each statistic of each metric, with a line for each of its labels.
+
+use std::collections::BTreeMap;
+
+use plotters::{coord::Shift, prelude::*};
+
+use crate::{Error, Figure, date, refuse};
+
+/// More than this cannot be read.
+const MAX_PANELS: usize = 12;
+/// As many as the palette has colours that stand apart.
+const MAX_LINES: usize = 12;
+const PANEL_PIXELS: (u32, u32) = (960, 320);
+/// How much of the panel's width and height is left empty at each side.
+const MARGIN: f64 = 0.08;
+
+type Lines<'a> = BTreeMap<String, Vec<&'a Figure>>;
+
+/// The figures in SVG. Each estimate has a bar for its interval, and a cross if it is incomplete.
+pub fn chart(figures: &[Figure]) -> Result<String, Error> {
+    let mut panels = BTreeMap::<_, Lines<'_>>::new();
+    for figure in figures.iter().filter(|it| it.estimate.is_some()) {
+        let unit = figure.unit.as_ref().map(|unit| format!(", in {unit}")).unwrap_or_default();
+        let lines = panels.entry(format!("{}: {}{unit}", figure.name(), figure.statistic)).or_default();
+        let name = format!("{} {}", figure.label.as_deref().unwrap_or_default(), figure.group());
+        lines.entry(name.trim().to_owned()).or_default().push(figure);
+    }
+    if panels.is_empty() {
+        return refuse("no figure has an estimate, so there is nothing to draw");
+    } else if panels.len() > MAX_PANELS || panels.values().any(|lines| lines.len() > MAX_LINES) {
+        return refuse(format!(
+            "a chart has at most {MAX_PANELS} panels of {MAX_LINES} lines: ask for fewer metrics or labels"
+        ));
+    }
+    let mut svg = String::new();
+    draw(&mut svg, &panels).or_else(|error| refuse(format!("cannot draw the chart: {error}")))?;
+    Ok(svg)
+}
+
+type Drawn = Result<(), Box<dyn std::error::Error>>;
+
+fn draw(svg: &mut String, panels: &BTreeMap<String, Lines<'_>>) -> Drawn {
+    let (width, height) = PANEL_PIXELS;
+    let whole = SVGBackend::with_string(svg, (width, height * panels.len() as u32)).into_drawing_area();
+    whole.fill(&WHITE)?;
+    for (area, (title, lines)) in whole.split_evenly((panels.len(), 1)).iter().zip(panels) {
+        draw_panel(area, title, lines)?;
+    }
+    Ok(whole.present()?)
+}
+
+fn draw_panel(area: &DrawingArea<SVGBackend<'_>, Shift>, title: &str, lines: &Lines<'_>) -> Drawn {
+    let all = || lines.values().flatten();
+    let periods = Vec::from_iter(std::collections::BTreeSet::from_iter(all().filter_map(|it| it.period)));
+    // Time counts in the shortest step between periods, so that each tick is a period's start. Without periods, each line has a place.
+    let first = periods.first().copied();
+    let step = periods.windows(2).map(|pair| pair[1] - pair[0]).min().unwrap_or(1);
+    let x = |place: usize, figure: &Figure| {
+        figure.period.zip(first).map_or(place as u64, |(period, first)| (period - first) / step) as i64
+    };
+    let last = lines
+        .values()
+        .enumerate()
+        .flat_map(|(place, line)| line.iter().map(move |it| x(place, it)))
+        .max()
+        .unwrap_or(0);
+    let tick = |&x: &i64| match (first, u64::try_from(x)) {
+        (_, Err(_)) => String::new(),
+        _ if x > last => String::new(),
+        (Some(first), Ok(x)) => {
+            date(first + x * step).replace("T00:00:00Z", "").replace(":00Z", "").replace('T', " ")
+        }
+        (None, Ok(x)) => lines.keys().nth(x as usize).cloned().unwrap_or_default(),
+    };
+    let ys = || all().flat_map(|it| [it.low, it.estimate, it.high]).flatten();
+    let (low, high) = (ys().fold(f64::INFINITY, f64::min), ys().fold(f64::NEG_INFINITY, f64::max));
+    let margin = if high > low { (high - low) * MARGIN } else { 1.0 };
+    let side = 1 + (last as f64 * MARGIN) as i64;
+    let mut chart = ChartBuilder::on(area)
+        .caption(title, ("sans-serif", 18))
+        .margin(12)
+        .x_label_area_size(28)
+        .y_label_area_size(64)
+        .build_cartesian_2d(-side..last + side, low - margin..high + margin)?;
+    let ticks = if first.is_some() { 7 } else { MAX_LINES + 3 };
+    chart.configure_mesh().light_line_style(TRANSPARENT).x_labels(ticks).x_label_formatter(&tick).draw()?;
+    for (place, (name, line)) in lines.iter().enumerate() {
+        let colour = Palette99::pick(place).to_rgba();
+        let points = || line.iter().filter_map(|&it| Some((x(place, it), it.estimate?, it)));
+        let bar = |(x, y, it): (i64, f64, &Figure)| {
+            ErrorBar::new_vertical(
+                x,
+                it.low.unwrap_or(low - margin),
+                y,
+                it.high.unwrap_or(high + margin),
+                colour.filled(),
+                5,
+            )
+        };
+        chart.draw_series(points().map(bar))?;
+        chart.draw_series(
+            points().filter(|it| it.2.incomplete).map(|(x, y, _)| Cross::new((x, y), 7, BLACK)),
+        )?;
+        let drawn =
+            chart.draw_series(LineSeries::new(points().map(|(x, y, _)| (x, y)), colour.stroke_width(2)))?;
+        drawn
+            .label(name)
+            .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], colour.stroke_width(2)));
+    }
+    if first.is_some() && lines.len() > 1 {
+        chart
+            .configure_series_labels()
+            .position(SeriesLabelPosition::UpperLeft)
+            .background_style(WHITE.mix(0.8))
+            .draw()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,76 @@
+//! Which batches of one slice have been read, so that none counts twice and none is missed in silence.
+
+use std::ops::Range;
+
+use rangemap::RangeMap;
+
+/// A batch, as far as its neighbours need it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Extent {
+    /// Its seconds, or its number if the task has a `batch_size`.
+    pub place: Range<u64>,
+    /// Its seconds.
+    pub time: Range<u64>,
+    /// A hash of its result.
+    pub digest: u64,
+}
+
+/// How a batch stands to those that were read before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Novelty {
+    New,
+    Repeated,
+    /// It overlaps another, or has the same place and another result.
+    Conflicting,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Coverage {
+    batches: RangeMap<u64, Extent>,
+    /// From the first place that a batch or a skip names to the last.
+    known: Option<Range<u64>>,
+}
+
+impl Coverage {
+    pub(crate) fn add(&mut self, batch: Extent) -> Novelty {
+        if let Some((_, earlier)) = self.batches.overlapping(&batch.place).next() {
+            return if *earlier == batch { Novelty::Repeated } else { Novelty::Conflicting };
+        }
+        self.expect(batch.place.clone());
+        self.batches.insert(batch.place.clone(), batch);
+        Novelty::New
+    }
+
+    /// Notes a place that should have a batch.
+    pub(crate) fn expect(&mut self, place: Range<u64>) {
+        self.known = Some(self.known.take().map_or(place.clone(), |known| hull(known, place)));
+    }
+
+    /// The times of the places that have no batch. Those of a numbered batch lie among its neighbours'.
+    pub(crate) fn holes(&self, is_numbered: bool) -> Vec<Range<u64>> {
+        let time = |hole: Range<u64>| {
+            let before = hole.start.checked_sub(1).and_then(|place| self.batches.get(&place));
+            let start = before.map_or(0, |it| it.time.start);
+            start..self.batches.get(&hole.end).map_or(u64::MAX, |it| it.time.end.max(start + 1))
+        };
+        let holes = self.known.iter().flat_map(|known| self.batches.gaps(known));
+        holes.map(|hole| if is_numbered { time(hole) } else { hole }).collect()
+    }
+
+    /// Whether the slice's batches reach over `time`. Numbered ones end at no common edge, so for them an overlap is enough.
+    pub(crate) fn reaches(&self, time: &Range<u64>, is_numbered: bool) -> bool {
+        let ends = self.batches.first_range_value().zip(self.batches.last_range_value());
+        ends.is_some_and(|((_, first), (_, last))| match is_numbered {
+            true => overlap(&(first.time.start..last.time.end), time),
+            false => first.time.start <= time.start && time.end <= last.time.end,
+        })
+    }
+}
+
+pub(crate) fn hull(one: Range<u64>, other: Range<u64>) -> Range<u64> {
+    one.start.min(other.start)..one.end.max(other.end)
+}
+
+pub(crate) fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+    one.start.max(other.start) < one.end.min(other.end)
+}
