@@ -24,6 +24,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Cheaper syncs, fewer checkpoints, and disks with few operations](cheaper-syncs.md)
 - [Running CI's steps side by side](ci-side-by-side.md)
 - [A step of all of an operator's clocks](clock-steps.md)
+- [Cold sums](cold-sums.md)
 - [Idle and stalled connections](connections.md)
 - [Copying a stuck backlog fast enough](copying-a-backlog.md)
 - [What a request costs at the door, and what binds it](cost-of-a-request.md)
@@ -103,6 +104,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [HTTP/2 without `h2`](our-own-http2.md)
 - [An outbox in the library](outbox.md)
 - [A check that shares no code with the product](outside-check.md)
+- [Overload at the door, and a balancer under a crash](overload-at-the-door.md)
 - [Whom to refuse when the Leader is overloaded](overload.md)
 - [One pace for the write path](pace.md)
 - [Pacing the front door](pacing-the-front-door.md)
@@ -118,6 +120,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Quiet tasks' jobs go in bundles](quiet-tasks-in-bundles.md)
 - [Reading format 4 against the promises](reading-format-4.md)
 - [A full cluster stays in the balancer](ready-when-full.md)
+- [The Recorder](recorder.md)
 - [A recovery stops tasks with a batch size](recovery-and-selected-batches.md)
 - [Recovery is told, or waits](recovery-is-told.md)
 - [Replicas that come back: the model, and what it changed](recovery-model.md)
@@ -129,6 +132,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The log: how entries reach the disk](replication-log.md)
 - [Recovery in the crate](replication-recovery.md)
 - [A report's cryptography, against its floor](report-cryptography.md)
+- [Saved batches are added up offline, and a quantile's interval allows for its interpolation](results-with-intervals.md)
 - [A resumed upload sends the same report IDs](resuming-uploads.md)
 - [Removing each rule](rule-removal.md)
 - [The rules' rarer cases](rules-in-full.md)
@@ -159,6 +163,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An upload is told whether it is a retry](upload-tickets.md)
 - [Collection jobs that wait, and that pile up](waiting-batches.md)
 - [What stops the engine](what-stops-the-engine.md)
+- [Where the time goes](where-the-time-goes.md)
 - [What the disk costs a report, and writing without a copy](writing-without-a-copy.md)
 - [X-Wing beside X25519](x-wing.md)
 
@@ -166,6 +171,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 
 - [A command that had succeeded crashed as it exited](bug-a-finished-command-crashes.md)
 - [Open: a majority runs and waits](bug-a-majority-runs-and-waits.md)
+- [A snapshot cut off committed entries, and a debug build died of it](bug-a-snapshot-cut-off-committed-entries.md)
 - [A node aborted as it stopped](bug-abort-at-a-stop.md)
 - [Two admin calls at once undid or passed each other](bug-admin-calls-race.md)
 - [A metric missed jobs](bug-aggregated-metric-undercounts.md)
@@ -708,7 +714,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A slowly filling `batch_size` batch of long vectors stops for good at the Helper's new cap on sums](bug-slow-sized-batch-never-fills.md)
 - [Slow uploads were refused beside idle connections](bug-slow-upload-refused-beside-idle-connections.md)
 - [A Helper whose clock was behind kept the Leader's time behind for good](bug-slow-witness-keeps-time-behind.md)
-- [Open: small pool falls behind](bug-small-pool-falls-behind.md)
+- [A small pool fell behind an idle node](bug-small-pool-falls-behind.md)
 - [`upload` did not get past a proxy's limit below 512 KB](bug-small-size-limit-stops-upload.md)
 - [A snapshot from before the upgrade undid commits](bug-snapshot-from-before-the-upgrade.md)
 - [A node refused uploads for a start that had been lifted](bug-stale-node-refuses-lifted-start.md)
