@@ -42,7 +42,7 @@ Kept connections needed no change: offered 90,000 uploads a second on 12,000 of 
 **Not measured.** The kernel dropped 135,000 packets a second, and on loopback the clients' cores paid for that. On a network the node's would.
 
 **Still open.** A browser that is never served gets no 503, since that takes the handshake that the node has no time for. `overload-resets-browsers --all-answered`
-now passes its first round, and fails once other programs take most of the core.
+now passes its first round. A release build nearly passed the last, beside 16 busy programs, so it has a further one with 64.
 
 ## The manual's haproxy file
 It had no `option redispatch`, so haproxy tried a dead node three times more, until its checks had failed 6 s later. One node of three was killed
