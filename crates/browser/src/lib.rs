@@ -1,7 +1,8 @@
-//! The library's outbox, as `ts/index.ts` calls it. On other targets this crate is empty.
+//! The library's outbox and recorder, as `ts/` calls them. On other targets this crate is empty.
 
 #![cfg(target_family = "wasm")]
 
+mod recorder;
 mod slices;
 mod store;
 mod value;
@@ -9,13 +10,13 @@ mod value;
 use std::{collections::BTreeMap, time::Duration};
 
 use client::{
-    Client, Task, Time,
+    Client, Error, Task, Time,
     dap::Shape,
     http::Http,
     outbox::{self, DEFAULT_MAX_BYTES, Flush, Item, Store},
 };
 use js_sys::{Function, RangeError};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use wasm_bindgen::prelude::*;
 
 use crate::{store::Database, value::Given};
@@ -38,7 +39,7 @@ impl Core {
     /// Checks a task's public file.
     #[wasm_bindgen(constructor)]
     pub fn new(file: String) -> Result<Self, JsValue> {
-        let task = client(&file)?.task().clone();
+        let task = Uploads::default().client(file.as_bytes()).map_err(invalid)?.task().clone();
         Shape::of_task(&task).map_err(invalid)?;
         Ok(Self { file, task })
     }
@@ -76,14 +77,11 @@ impl Core {
     pub async fn flush(
         &self,
         database: Database,
-        patience_ms: Option<f64>,
+        uploads: JsValue,
         #[wasm_bindgen(unchecked_param_type = "(id: string, refusal: string | undefined) => void")]
         settled: Function,
     ) -> Result<JsValue, JsValue> {
-        let mut client = client(&self.file)?;
-        if let Some(ms) = patience_ms {
-            client = client.with_patience(Duration::from_millis(ms as u64));
-        }
+        let client = Uploads::read(uploads)?.client(self.file.as_bytes()).map_err(invalid)?;
         let flush = outbox::flush(&client, &database, |id, outcome| {
             let refusal = outcome.err().map(|error| error.to_string());
             settled.call2(&JsValue::NULL, &id.to_string().into(), &refusal.into()).map(drop)
@@ -93,10 +91,30 @@ impl Core {
     }
 }
 
-/// A client for one flush. Between flushes the browser's cache keeps the Helper's key, since only it knows the key's age.
-/// The Leader's is not cached, since asking for it is how a flush learns that the device is online.
-fn client(file: &str) -> Result<Client, JsValue> {
-    Client::from_json(file.as_bytes(), Http::UNCACHED, Http::CACHED).map_err(invalid)
+/// The app's options for its uploads, as in `ts/options.ts`.
+#[derive(Default, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Uploads {
+    patience_ms: Option<f64>,
+    headers: BTreeMap<String, String>,
+}
+
+impl Uploads {
+    fn read(given: JsValue) -> Result<Self, JsValue> {
+        serde_wasm_bindgen::from_value(given)
+            .map_err(|_| invalid("patienceMs is a number, and each header a string"))
+    }
+
+    /// A client for one flush. Between flushes the browser's cache keeps the Helper's key, since only it knows the key's age.
+    /// The Leader's is not cached, since asking for it is how a flush learns that the device is online.
+    fn client(&self, file: &[u8]) -> Result<Client, Error> {
+        let client = Client::from_json(file, Http::UNCACHED, Http::CACHED)?.with_headers(&self.headers)?;
+        Ok(self
+            .patience_ms
+            .map(|ms| Duration::from_millis(ms as u64))
+            .into_iter()
+            .fold(client, Client::with_patience))
+    }
 }
 
 fn labels(given: JsValue, option: &str) -> Result<BTreeMap<String, String>, JsValue> {

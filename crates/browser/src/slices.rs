@@ -3,19 +3,22 @@
 use client::{PublicFile, dap::Shape};
 use wasm_bindgen::prelude::*;
 
-use crate::{Core, invalid, labels, pairs};
+use crate::{Core, Uploads, invalid, labels, pairs};
 
 /// The slices of a public file, each known by its name. A file without slices has one.
 #[wasm_bindgen]
-pub struct Slices(PublicFile);
+pub struct Slices(pub(crate) PublicFile);
 
 #[wasm_bindgen]
 impl Slices {
-    /// Checks the file, and derives no ID.
+    /// Checks the file and the options for uploads, and derives one ID.
     #[wasm_bindgen(constructor)]
-    pub fn new(file: &str) -> Result<Self, JsValue> {
+    pub fn new(file: &str, uploads: JsValue) -> Result<Self, JsValue> {
         let file = PublicFile::from_json(file.as_bytes()).map_err(invalid)?;
         Shape::of_task(file.parameters()).map_err(invalid)?;
+        if let Some(slice) = file.slices().next() {
+            Uploads::read(uploads)?.client(slice.to_json().as_bytes()).map_err(invalid)?;
+        }
         Ok(Self(file))
     }
 

@@ -1,6 +1,9 @@
 // A queue's bytes in IndexedDB. They are kept in pieces, each under the offset at which it ends, so that
 // recording reads none of them. What the bytes mean is up to the Rust library.
 
+/** How the name of each database begins. A task's ID follows, or the name of a recorder's store. */
+export const PREFIX = "splitsum/";
+
 const PIECES = "pieces";
 
 export class Database {

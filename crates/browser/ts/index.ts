@@ -1,15 +1,16 @@
-import init, { type Core, Slices } from "../wasm/core.js";
-import { Database } from "./database.js";
+import type { Core, Slices } from "../wasm/core.js";
+import { Database, PREFIX } from "./database.js";
+import { load } from "./load.js";
+import { composed, known, type UploadOptions, type Uploads, uploadsOf } from "./options.js";
 import { inTurn } from "./turn.js";
 import { copyOf, type Ping, type Value } from "./value.js";
 
-export type { Ping, Value };
+export { Recorder, type RecorderOptions, type Tick } from "./recorder.js";
+export type { Ping, UploadOptions, Value };
 
-export interface OutboxOptions {
+export interface OutboxOptions extends UploadOptions {
   /** The size at which `record` fails. The default, 1 MB, holds about 13,000 values of a histogram, in each slice. */
   maxBytes?: number;
-  /** How long a flush tries a failing request again before it pauses. The default is 30 seconds. */
-  patienceMs?: number;
 }
 
 export interface RecordOptions {
@@ -48,40 +49,29 @@ interface Queue {
   database: Database;
 }
 
-/** How the name of a queue's database begins. Its task's ID follows. */
-const PREFIX = "splitsum/";
-
-let loading: Promise<unknown> | undefined;
-
 /** One task's values, which wait in IndexedDB until the Leader has them. An origin's tabs and workers share it. */
 export class Outbox {
   readonly #slices: Slices;
-  readonly #options: OutboxOptions;
+  readonly #uploads: Uploads;
+  readonly #maxBytes: number | undefined;
   readonly #queues = new Map<string, Queue>();
   /** The databases that have been looked up among the slices. They may be other tasks'. */
   readonly #lookedUp = new Set<string>();
 
-  private constructor(slices: Slices, options: OutboxOptions) {
+  private constructor(slices: Slices, uploads: Uploads, maxBytes: number | undefined) {
     this.#slices = slices;
-    this.#options = options;
+    this.#uploads = uploads;
+    this.#maxBytes = maxBytes;
     if (!slices.isSliced) this.#choose({});
   }
 
   /** Opens the outbox of a task, given the text of its public file. This contacts neither operator. */
   static async open(task: string, options: OutboxOptions = {}): Promise<Outbox> {
-    if (!globalThis.isSecureContext)
-      throw new Error("splitsum runs only in pages from https:// or localhost");
-    if (typeof task !== "string") throw new RangeError("the task is not the text of its public file");
-    const { maxBytes, patienceMs } = known(options, ["maxBytes", "patienceMs"]);
-    for (const [name, limit = 0] of Object.entries({ maxBytes, patienceMs })) {
-      if (!(limit >= 0)) throw new RangeError(`${name} is not a number from 0 up`);
-    }
-    loading ??= init().catch((error) => {
-      loading = undefined;
-      throw error;
-    });
-    await loading;
-    return new Outbox(new Slices(task), { maxBytes, patienceMs });
+    const { maxBytes } = known(options, ["maxBytes", "patienceMs", "headers"]);
+    if (maxBytes !== undefined && !(maxBytes >= 0))
+      throw new RangeError("maxBytes is not a number from 0 up");
+    const uploads = uploadsOf(options);
+    return new Outbox(await load(task, uploads), uploads, maxBytes);
   }
 
   /**
@@ -100,7 +90,7 @@ export class Outbox {
     // The core reads them a moment later, by when the caller may have changed them.
     const copy = copyOf(value);
     const queue = this.#choose({ ...publicBy });
-    return queue?.core.record(queue.database, copy, { ...by }, seconds, this.#options.maxBytes);
+    return queue?.core.record(queue.database, copy, { ...by }, seconds, this.#maxBytes);
   }
 
   /** The IDs of the values that have no outcome yet, oldest first within each slice. */
@@ -125,9 +115,7 @@ export class Outbox {
 
   async #flush({ core, name, database }: Queue, settled: (outcome: Outcome) => void): Promise<Flush> {
     const flush = await inTurn(name, async (): Promise<Flush> => {
-      const pause = await core.flush(database, this.#options.patienceMs, (id, refusal) =>
-        settled({ id, refusal }),
-      );
+      const pause = await core.flush(database, this.#uploads, (id, refusal) => settled({ id, refusal }));
       return pause
         ? { state: "paused", until: new Date(pause.until * 1000), cause: pause.cause }
         : { state: "done" };
@@ -136,11 +124,7 @@ export class Outbox {
   }
 
   #choose(publicBy: Record<string, unknown>): Queue | undefined {
-    const composed = Object.entries(publicBy).map(([name, label]) => [
-      name,
-      typeof label === "string" ? label.normalize() : label,
-    ]);
-    return this.#open(this.#slices.choose(Object.fromEntries(composed)));
+    return this.#open(this.#slices.choose(composed(publicBy)));
   }
 
   #open(slice: string | undefined): Queue | undefined {
@@ -170,13 +154,6 @@ function joined(a: Flush, b: Flush): Flush {
   if (b.state !== "paused") return a;
   const until = new Date(Math.min(a.until.getTime(), b.until.getTime()));
   return { state: "paused", until, cause: a.cause ?? b.cause };
-}
-
-/** A misspelt `time` would otherwise count the value in another hour. */
-function known<T extends object>(options: T, names: (keyof T & string)[]): T {
-  const isPlain = Object.prototype.toString.call(options) === "[object Object]";
-  if (isPlain && Object.keys(options).every((given) => names.some((name) => name === given))) return options;
-  throw new RangeError(`the options are not an object with only ${names.join(" and ")}`);
 }
 
 function secondsOf(time: Date): bigint {

@@ -64,10 +64,17 @@ const sliced = {
   keys: "rate = true\npublic_by = { os = ['mac'], country = ['Perú', 'other'] }",
 };
 
-/** These tests date values in buckets that have ended, and the Leader lets a clock be only five minutes slow. */
-const precisionOf = (name: string) => (["tabs", "offline"].includes(name) ? "1m" : "1h");
+const recorded = {
+  name: "recorded",
+  dap: 18,
+  keys: `max_report_age = '6h'\npublic_by = { os = ['mac'] }
+metric = [{ name = 'n', mean = { max = 99 } }, { name = 'errors', labels = ['a'], mean = { max = 9 } }, { name = 'load', buckets = [9] }]`,
+};
 
-export const taskFile = [...cases, ...others, sliced]
+/** These tests date values in buckets that have ended, and the Leader lets a clock be only five minutes slow. */
+const precisionOf = (name: string) => (["tabs", "offline", "recorded"].includes(name) ? "1m" : "1h");
+
+export const taskFile = [...cases, ...others, sliced, recorded]
   .map(
     ({ name, dap, keys }) =>
       `[[task]]\nname = '${name}'\ndap = ${dap}\n${keys}\ntime_precision = '${precisionOf(name)}'\nmin_batch_size = 2`,

@@ -25,6 +25,7 @@ const PAGE = `<!doctype html>
 <script>
   var [realFetch, realNow] = [fetch.bind(window), Date.now];
   var setClockBack = (hours) => { Date.now = () => realNow() - hours * 3600_000; };
+  var stopClockAt = (ms) => { Date.now = () => ms; };
   var isOnline = true;
   Object.defineProperty(navigator, "onLine", { get: () => isOnline });
   var setOnline = (is) => { [isOnline, fetch] = [is, is ? realFetch : () => Promise.reject(new TypeError())]; };
@@ -32,6 +33,8 @@ const PAGE = `<!doctype html>
   var fileOf = async (name) => (await realFetch(name + ".task.json")).text();
   var openFile = async (...given) => (await import("/node_modules/splitsum/dist/index.js")).Outbox.open(...given);
   var outboxOf = async (name, options) => openFile(await fileOf(name), options);
+  var recorderOf = async (name, options) =>
+    (await import("/node_modules/splitsum/dist/index.js")).Recorder.open(await fileOf(name), options);
   var onUpload = (upload) => { fetch = (url, init) => (init.body ? upload : realFetch)(url, init); };
 </script>`;
 
@@ -89,6 +92,33 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
     await assertCollected("sliced::country=other", 2, [1]);
   },
 
+  async "a recorder's tabs send one ping a bucket, which counts once if its tab is closed"(open) {
+    const [first, second] = [await open(), await open()];
+    // Each step runs at the very end of a past bucket, when its ping is sure to be due.
+    const start = Math.floor(Date.now() / 60_000 - 2) * 60_000 - 1;
+    const at = (step: number) => `stopClockAt(${start + step * 60_000});`;
+    const opening = `window.app = await recorderOf("recorded", { publicBy: { os: "mac" }, headers: { "x-app": "ours" } });`;
+    const whileOff = `${at(0)} ${opening} app.add("n", 50); await app.save(); await app.setEnabled(false);
+      ${opening} const found = [app.isEnabled(), await app.tick()]; await app.setEnabled(true); return found`;
+    assert.deepEqual(await first.run(whileOff), [false, { state: "disabled" }]);
+    const recording = `${at(0)} ${opening} app.add("n", 3); app.add("errors", 5n, "a"); app.sample("load", 850);
+      for (const bad of [NaN, -1, "x", {}, [[]], Symbol(), new Date(), { get a() { throw 1; } }])
+        for (const name of ["n", "load", "other", 5, undefined]) for (const verb of ["add", "sample", "set"]) app[verb](name, bad);
+      return (await app.tick()).state`;
+    assert.deepEqual([await first.run(recording), await second.run(recording)], ["waiting", "waiting"]);
+
+    await first.run(`${at(1)}
+      onUpload((url, init) => realFetch(url, init).then(() => new Promise(() => window.header = init.headers.get("x-app"))));
+      app.tick();`);
+    await eventually(async () => assert.equal(await first.run("return window.header"), "ours"));
+    assert.deepEqual(await second.run(`${at(1)} app.add("n"); return app.tick()`), { state: "busy" });
+    await first.close();
+    await eventually(async () => assert.deepEqual(await second.run("return app.tick()"), { state: "sent" }));
+    assert.equal(await second.run("return (await app.tick()).state"), "waiting");
+    assert.deepEqual(await second.run(`${at(2)} return app.tick()`), { state: "sent" });
+    await assertCollected("recorded::os=mac", 2, [7, 9, 0, 1, 1]);
+  },
+
   async "what does not fit is refused with its cause, and is not stored"(open) {
     const tab = await open();
     for (const [name, call, cause] of [
@@ -118,6 +148,10 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
       ["histogram-18", "outbox.record(2 ** 32)", /bucket/],
       ["sum-9", "(await outboxOf('sum-9', { maxBytes: 10 })).record(1)", /^QuotaExceededError.*full/],
       ["sum-9", "outboxOf('sum-9', { maxBytes: NaN })", /maxBytes/],
+      ["sum-9", "outboxOf('sum-9', { headers: new Headers({ a: 'b' }) })", /headers is not an object/],
+      ["sum-9", "outboxOf('sum-9', { headers: { 'Content-Type': 'b' } })", /the client's own/],
+      ["sum-9", "recorderOf('sum-9')", /^RangeError.*no ping/],
+      ["sum-9", "recorderOf('recorded')", /one label for each of os/],
       ["sum-9", "openFile('<html>')", /not a task's public file/],
       [
         "sum-9",
