@@ -2,7 +2,7 @@
 # Checks that the client library can be used from outside this repository. It publishes nothing.
 #
 # It packages the library and the crates under it. Then it compiles the first Rust example of docs/guides/clients.md in a new
-# project, whose only dependency is the line that the same page gives.
+# project, whose only dependency is the line that the same page gives, and with it that of docs/guides/recorder.md.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 root=$PWD
@@ -28,17 +28,17 @@ if cargo tree --locked -p splitsum-client --edges normal --prefix none | grep '^
   exit 1
 fi
 
-# Prints the manual's first block of code in the language $1, and fails if there is none.
+# Prints the first block of code in the language $1 of the guide $2, and fails if there is none.
 first_block() {
   awk -v fence="\`\`\`$1" '
     inside && $0 == "```" { found = 1; exit }
     inside { print }
     index($0, fence) == 1 { inside = 1 }
-    END { if (!found) { print "docs/guides/clients.md has no block that opens with " fence >"/dev/stderr"; exit 1 } }
-  ' "$root/docs/guides/clients.md"
+    END { if (!found) { print FILENAME " has no block that opens with " fence >"/dev/stderr"; exit 1 } }
+  ' "$root/docs/guides/$2.md"
 }
 
-dependency=$(first_block toml | sed '/^\[dependencies\]$/d; /^$/d')
+dependency=$(first_block toml clients | sed '/^\[dependencies\]$/d; /^$/d')
 if [[ $dependency != splitsum-client* || $dependency == *$'\n'* ]]; then
   echo "docs/guides/clients.md must give splitsum-client as the only dependency" >&2
   exit 1
@@ -51,8 +51,10 @@ cd "$outside/example"
 printf '[package]\nname = "example"\nedition = "2024"\n\n[dependencies]\n%s\n' "$dependency" >Cargo.toml
 {
   echo '#![allow(dead_code)]'
-  first_block rust
+  echo 'mod recorder;'
+  first_block rust clients
 } >src/lib.rs
+first_block rust recorder >src/recorder.rs
 # The repository's versions of other crates, so that the result does not change with the registry.
 cp "$root/Cargo.lock" .
 cargo check

@@ -32,8 +32,8 @@ class OnClusters(unittest.TestCase):
         """Saves the page's files and runs its commands. Lines of their output must start as its `text` blocks say."""
         blocks = re.findall(r"^```(\w+)\n(.*?)^```$", (ROOT / page).read_text(), re.M | re.S)
         for language, text in blocks:
-            if language in ("python", "toml", "sql"):
-                Path(text.splitlines()[0].removeprefix("# ").removeprefix("-- ")).write_text(text)
+            if language in ("cpp", "python", "toml", "sql"):
+                Path(text.splitlines()[0].lstrip("#/- ")).write_text(text)
         script = "".join(text for language, text in blocks if language == "sh")
         run = subprocess.run(
             [*under, "bash", "-euc", script], check=True, stdout=subprocess.PIPE, text=True, timeout=600
