@@ -90,6 +90,30 @@ None of these was kept. Times are medians over the chosen ladder's, on Zen 5.
 that ECDSA uses read it. That is 42 additions for 64: 0.64 of the time with IFMA (0.50 µs) and 0.70 with AVX2 (1.8 µs), for 129 KB a table instead of 48.
 It makes each TLS key share, and all four products of a fleet's report, which fell from 4.8 µs to 3.3 in a profile.
 
+## Limbs of 52 bits, on Intel
+The third try had judged them on Zen 5 alone. Intel's server cores run two 512-bit operations a cycle of any kind, so there only the count
+matters, and that machine's ladders were two fifths of a report's CPU in bulk. The compiler had also turned each fold's shifts and
+additions into `vpmullq`, 45 times a step, which is probably three operations there.
+
+The multiplier ignores a limb's top 12 bits. So with 52-bit limbs a carry needs no mask, and a product no doubling. The offset that
+a subtraction needs is the value that a product's columns start from, and the multiples of x₁ are made ahead.
+
+| One ladder on a busy Emerald Rapids, in turns in one process | Instructions a step | Best, µs | Median of 1,000 |
+|---|--:|--:|--:|
+| 51 bits | 997 | 5.62 | 7.60 |
+| 52 bits (**chosen**) | 916 | 5.19 | 6.55 |
+
+A prototype of it gave 0.95 of all CPU in bulk, in two pairs. **It was not timed on Zen 5,** where the third try's form lost 2% on a quiet core and
+gained 5% on a busy one. The tables and the inversion keep 51 bits, whose code they share with AVX2.
+
+About 720 of a step's instructions need one of the two ports, and 498 of those multiply. These were counted on paper and not built:
+
+| Idea | Why not |
+|---|---|
+| x₂ and z₂ from one product and two squares, which spares a carry | 207 operations for 181 |
+| The top limbs multiplied by 19 and 32 beforehand, which spares a column | One operation a product |
+| A ninth ladder in the scalar ports | At most a tenth, and nothing while the core's other thread is busy |
+
 ## How it is checked
-The field is compared with big integers at its bounds, with limbs chosen so that their products round off nearly half a limb. The
+Each form of the field is compared with big integers at its bounds, with limbs chosen so that their products round off nearly half a limb. The
 ladder is compared with AWS-LC on edge points and on 10,000 seeded batches. The branch tracer now runs on AVX2 too.

@@ -43,6 +43,22 @@ The client's prover is `prio`'s, with the circuit as a type of its own: 0.7 to 1
 a whole report with its encryption took 4.8 to 5.8 ms, and the first took 37 ms. The server's code accepted 100 such
 reports, made in a throw-away test.
 
+## A cheaper range check
+
+Each digit's weight in each proof is the last one's times its call's ratio. That product and the two that use it were about 49 vector operations, 5,220 times a
+ping, in three loops of which two waited on their own sums. The ratio is now also kept divided by a limb's base, so its product takes one step of
+Montgomery's reduction and not two. Field64 skips a half-product that is always zero, and one loop does all three: about 31 operations.
+
+| µs a report, before → after | Leader, IFMA | Helper, IFMA | Leader, AVX2 | Helper, AVX2 |
+|---|--:|--:|--:|--:|
+| The reference ping | 16.9 → 13.2 | 19.3 → 15.7 | 60.7 → 58.2 | 68.9 → 67.5 |
+| Histogram(1,000) | 11.7 → 10.5 | 14.2 → 13.1 | 25.1 → 24.8 | 33.0 → 32.3 |
+| Histogram(32) | 0.85 → 0.88 | 1.08 → 1.11 | 2.38 → 2.45 | 3.13 → 3.19 |
+
+These are medians of 300 turns in one process, on a busy Emerald Rapids. The three changes were not timed apart. Six columns do not repay
+the ratio's preparation, so short reports lose 0.03 µs. One ratio for all calls, as in VDAF-08, would remove the product altogether. That
+changes the type and its error, for about 2 µs an operator, and was left.
+
 ## Noise
 
 One scale for all totals, from the summed sensitivity of 34,465, puts a deviation of 68,930 on every bucket at epsilon 1.
