@@ -29,3 +29,15 @@ code that is already inlined by hand. Its link runs on one core, so no larger ma
 Whoever builds once for a large deployment can have it with `CARGO_PROFILE_RELEASE_LTO=fat cargo build --release --no-default-features`.
 
 Not tried: one codegen unit for every crate as well.
+
+## A profiled build
+`tools/release/build-with-profile.sh` trains on five loads and builds again. `crypto` is left out, so that its selections stay free of branches.
+
+| CPU a report, profiled over plain, on a busy AMD EPYC without IFMA | Three pairs |
+|---|---|
+| Bulk, 60,000/s | 1.00, 0.96, 0.94 |
+| HTTP/2, 60,000/s | 0.97, 0.97, 0.98 |
+| Pooled, 3,000/s | 0.93, 0.89, 0.92 |
+
+It is a script and not the default, since it takes two builds and an `llvm-profdata` that matches the compiler. Its binary has the test tools, which the training needs.
+Training under `bench` failed: that kills its nodes, and the counts that they wrote as they ran (`%c`) could not be read.
