@@ -21,8 +21,8 @@ Bulk is 60,000/s, and pings are 3,000/s. Old is two arenas that keep small pages
 
 The wrong guess was that keeping the pages was the gain. It adds little to huge pages, and it broke the limit on clients' memory. Browsers gave
 0.99, 0.99 and 0.98 while overloaded, so one arena did not hurt there. An idle node has 14 MB of its own for 8, so `local` leaves huge pages off on a crowded
-machine. [An earlier try](each-thing-once.md) lost 4% with them. Not measured: a machine whose memory is so
-fragmented that a fault must compact it first.
+machine. [An earlier try](each-thing-once.md) lost 4% with them. Not measured: the tail on a machine whose
+memory is so fragmented that a fault must compact it first.
 
 ## Tried, and not kept
 
@@ -50,6 +50,11 @@ Without IFMA, where [the new ladder](ladder.md#limbs-of-52-bits-on-intel) does n
 options, pairs gave 1.00 and 1.00 in bulk, 1.02 and 1.03 over HTTP/2, and 1.03 and 1.02 at 3,000/s. Profiles of both under HTTP/2, made at once, had 226,877 and 226,936
 samples, and no function grew by over 0.25% of them. So if there is such a cost, it is small and spread out.
 
+With IFMA there was only an overloaded Emerald Rapids, with four times as much work as cores, and half of the runs did not sustain their rate. At 40,000/s
+pairs gave 1.00, 1.06 and 0.99 in bulk, and 0.97, 0.92 and 1.05 over HTTP/2. At 60,000/s over HTTP/2 they gave 0.91, 0.95 and 1.01, none sustained. The largest node was
+usually 10 to 40 MB larger. Two profiles made at once, in bulk at 30,000/s, had 41.6 µs for 43.2. Vector code fell from 17.8 to 16.0, but **page faults only from 2.3 to 2.1.**
+That machine had little free memory, which may be why. A quiet machine with IFMA has not been measured.
+
 ## What stands in the way
 This is the profile in bulk with IFMA, before the ladder and the pages changed.
 
@@ -58,8 +63,8 @@ This is the profile in bulk with IFMA, before the ladder and the pages changed.
 | Vector cryptography, mostly two ladders | 17.7 | The ladder's 720 operations a step on two ports. It is now about 2 less. |
 | Sockets and disks, in the kernel | about 4.5 | Three copies |
 | AES-GCM, CRC and the job's digests | 3.0 | The bytes. A job's SHA-256 is 0.9, and is part of the protocol between operators. |
-| Page faults | 1.7 | Mostly gone |
+| Page faults | 1.7 | Pages that go back after a second |
 | Copies | 1.5 | See above |
 | Raft, Tokio, HTTP, jobs and the replay check | about 9.5 | No function has over 0.2. [A profiled build](release-profile.md#a-profiled-build) takes a part. |
 
-To reach 0.75, nearly two thirds of the last row would have to go as well.
+To reach 0.75, two thirds or more of the last row would have to go as well.
