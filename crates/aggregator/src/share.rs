@@ -1,8 +1,7 @@
-//! The steps towards a batch's aggregate share that both roles take: sealing its buckets in every group, adding up
-//! their sums, and encrypting the total, with any noise, to the collector.
+//! The steps towards a batch's aggregate share that both roles take: adding up its sums in every group,
+//! and encrypting the total, with any noise, to the collector.
 
-use dap::{Interval, Role, Task, collect::ShareRequest, selected::Selector};
-use futures::future::try_join_all;
+use dap::{Interval, Role, Shape, Task, collect::ShareRequest, selected::Selector};
 use state::{
     GroupId, TaskKey,
     aggregates::{Gone, ReadSums, Sums},
@@ -54,6 +53,11 @@ impl NamedRequest {
     }
 }
 
+/// The length of the task's aggregate share. Unlike its verifier, this needs no tables.
+pub(crate) fn share_bytes(task: &Task) -> usize {
+    Shape::new(task.draft, &task.vdaf).expect("it was checked when it came").output_bytes()
+}
+
 /// Adds the task's noise to a share, and encrypts it to the collector. This is the only way that a sum leaves the cluster.
 pub(crate) async fn encrypt_share(
     core: &Core,
@@ -81,31 +85,10 @@ pub(crate) async fn read_sums(
     task: TaskKey,
     interval: Interval,
 ) -> Result<Result<Sums, Gone>, TransientError> {
-    let query = ReadSums { task, interval };
     let mut total = Sums::default();
-    for part in try_join_all(groups.iter().map(|&group| core.read(group, &query))).await? {
-        let Ok(part) = part else { return Ok(part) };
+    for part in core.read_each(groups, &ReadSums { task, interval }).await? {
+        let Ok(part) = part? else { return Ok(Err(Gone)) };
         total.add(&part);
     }
     Ok(Ok(total))
-}
-
-/// Returns once each of `groups` has closed every bucket of `task` that control had closed before the call.
-pub(crate) async fn spread_seals(
-    core: &Core,
-    groups: &[GroupId],
-    task: TaskKey,
-) -> Result<(), TransientError> {
-    core.refresh().await?;
-    let closed = &core.task(task).await?.closed;
-    try_join_all(groups.iter().map(|&group| core.close_in(group, task, closed))).await.map(drop)
-}
-
-/// Returns once every lane has applied all that control had closed of these tasks before the call, their ends included.
-pub(crate) async fn close_lanes(core: &Core, tasks: &[TaskKey]) -> Result<(), TransientError> {
-    let cache = core.refresh().await?;
-    let closed = tasks.iter().filter_map(|key| Some((*key, cache.metadata.tasks.get(key)?.closed.clone())));
-    let closed = Vec::from_iter(closed);
-    let lanes = Vec::from_iter(cache.metadata.placement.lanes());
-    try_join_all(lanes.into_iter().map(|lane| core.close_all_in(lane, &closed, None))).await.map(drop)
 }

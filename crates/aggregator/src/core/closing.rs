@@ -1,60 +1,83 @@
-//! Tells a lane or a shard of closed buckets, those of many tasks in one entry.
+//! Tells lanes or shards of closed buckets, those of many tasks in one entry.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use dap::Time;
-use parking_lot::Mutex;
+use futures::future::try_join_all;
 use state::{
     Closed, GroupId, TaskKey,
     aggregates::{Close, CloseInPart},
 };
-use tokio::time::Instant;
 
-use super::Core;
+use super::{Core, metadata::MetadataCache, waves::Way};
 use crate::error::TransientError;
 
 /// The most tasks in one entry. The group does nothing else while it applies one.
 const TASKS_PER_ENTRY: usize = 2048;
 
-/// What waits to be told to each group.
-#[derive(Default)]
-pub(super) struct Closings(Mutex<BTreeMap<GroupId, Arc<Closing>>>);
+/// The groups that are to hear of some tasks' seals.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Sealing(Vec<GroupId>);
 
-#[derive(Default)]
-struct Closing {
-    /// A task leaves only once the group has applied the revision that is here.
-    waiting: Mutex<BTreeMap<TaskKey, Closed>>,
-    /// When the last entry that failed was proposed, and why it failed. It is locked while an entry is under way.
-    turn: tokio::sync::Mutex<Option<(Instant, TransientError)>>,
+impl Way for Sealing {
+    type Sender = Core;
+    type Request = TaskKey;
+    type Reply = Result<(), TransientError>;
+
+    fn bytes(_: &TaskKey) -> usize {
+        size_of::<Closed>()
+    }
+
+    fn gap(&self, core: &Core) -> Duration {
+        core.gap_for(self.0.len())
+    }
+
+    async fn carry(&self, core: &Core, tasks: Vec<TaskKey>) -> Vec<Self::Reply> {
+        let close = async {
+            let cache = core.refresh().await?;
+            core.close_as_in(&cache, &self.0, &tasks).await.map(|()| cache)
+        };
+        let outcome = close.await;
+        let reply = |task: &TaskKey| match outcome
+            .as_ref()
+            .map_err(Clone::clone)?
+            .metadata
+            .tasks
+            .contains_key(task)
+        {
+            true => Ok(()),
+            false => Err(TransientError::local(format!("control has no task {}", task.0))),
+        };
+        tasks.iter().map(reply).collect()
+    }
 }
 
 impl Core {
-    /// Returns once `group` has closed these buckets. Callers that come while an entry is under way share the next.
-    pub(crate) async fn close_in(
+    /// Returns once each of `groups` has closed every bucket of `task` that control had closed before the call. Callers that
+    /// come at about the same time share the entries.
+    pub(crate) async fn spread_seals(&self, groups: &[GroupId], task: TaskKey) -> Result<(), TransientError> {
+        self.seals.join(&self.shared(), Sealing(groups.into()), task).await.ok_or(TransientError::Starting)?
+    }
+
+    /// Returns once every lane has applied all that control had closed of these tasks before the call, their ends included.
+    pub async fn close_lanes(&self, tasks: &[TaskKey]) -> Result<(), TransientError> {
+        let cache = self.refresh().await?;
+        self.close_as_in(&cache, &Vec::from_iter(cache.metadata.placement.lanes()), tasks).await
+    }
+
+    /// Tells `groups` what the `cache` has as closed of these tasks.
+    async fn close_as_in(
         &self,
-        group: GroupId,
-        task: TaskKey,
-        closed: &Closed,
+        cache: &MetadataCache,
+        groups: &[GroupId],
+        tasks: &[TaskKey],
     ) -> Result<(), TransientError> {
-        let (closing, called_at) = (self.closings.0.lock().entry(group).or_default().clone(), Instant::now());
-        let keep_later = |held: &mut Closed| {
-            if held.revision() <= closed.revision() {
-                *held = closed.clone();
-            }
-        };
-        closing.waiting.lock().entry(task).and_modify(keep_later).or_insert_with(|| closed.clone());
-        let mut last_failure = closing.turn.lock().await;
-        if !closing.waiting.lock().contains_key(&task) {
-            return Ok(());
-        } else if let Some((_, error)) = last_failure.as_ref().filter(|(at, _)| *at > called_at) {
-            return Err(error.clone());
-        }
-        let (tasks, began_at) = (Vec::from_iter(closing.waiting.lock().clone()), Instant::now());
-        let outcome = self.close_all_in(group, &tasks, None).await;
-        outcome.inspect_err(|error| *last_failure = Some((began_at, error.clone())))?;
-        let told = BTreeMap::from_iter(tasks);
-        closing.waiting.lock().retain(|task, closed| told.get(task) != Some(closed));
-        Ok(())
+        let closed = |&task: &TaskKey| Some((task, cache.metadata.tasks.get(&task)?.closed.clone()));
+        let closed = Vec::from_iter(BTreeSet::from_iter(tasks).into_iter().filter_map(closed));
+        try_join_all(groups.iter().map(|&group| self.close_all_in(group, &closed, None))).await.map(drop)
     }
 
     /// Tells `group` of these tasks, and only with the last of them of the `watermark`.

@@ -34,11 +34,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use dap::{Problem, Time};
 use state::control::BatchError;
-use state::control::{LeaderId, TokenHash};
+use state::control::{LeaderId, PartnerKey, TokenHash};
 use tokio::sync::Mutex;
 
 use self::aggregate_share::release_share;
 use crate::{
+    Shares,
     batching::rounds::Rounds,
     core::{
         Core,
@@ -60,6 +61,9 @@ pub use self::{
     partner::Partners,
 };
 
+/// How many of the batches that one partner has asked for together a node works on at once.
+const BATCHES_PER_PARTNER: usize = 2048;
+
 /// The state that only a Helper node has.
 pub struct Helper {
     /// Verifies and adds up the reports that the Leader sends.
@@ -68,6 +72,7 @@ pub struct Helper {
     pub partners: Partners,
     core: Arc<Core>,
     probes: Mutex<ShardProbes>,
+    releasing: Shares<PartnerKey>,
 }
 
 impl Helper {
@@ -77,6 +82,7 @@ impl Helper {
             partners: Partners::new(core),
             core: core.clone(),
             probes: Mutex::default(),
+            releasing: Shares::new(BATCHES_PER_PARTNER),
         }
     }
 

@@ -17,7 +17,7 @@ use crate::{
     core::{Core, metadata::KnownTask},
     error::RequestError,
     incomplete::{ANY_DATE, is_incomplete, may_lack},
-    share::{read_sums, spread_seals},
+    share::read_sums,
     wire::vouching::{Comparison, UNSOUND_INQUIRY},
 };
 
@@ -31,7 +31,7 @@ pub(super) async fn compare(core: &Core, task: &KnownTask, body: &[u8]) -> Resul
     let request = decode_request(core, task, body).await?.request;
     let cache = core.cache_with(|cache| cache.is_ready).await?;
     // That brings the shards any reset of their sums too.
-    spread_seals(core, cache.shards()?, task.key).await?;
+    core.spread_seals(cache.shards()?, task.key).await?;
     let sums = read_sums(core, cache.shards()?, task.key, request.batch).await?;
     let (key, interval) = (task.key, request.batch);
     let leaders = (request.count, request.checksum);

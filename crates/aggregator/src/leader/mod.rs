@@ -78,7 +78,7 @@ impl Leader {
             collection_jobs: CollectionJobs::new(core, &censuses),
             launcher: Launcher::new(&helper),
             jobs: Arc::new(JobContext::new(core, &helper, &throttles)),
-            batches: Arc::new(BatchContext { core: core.clone(), censuses, helper }),
+            batches: Arc::new(BatchContext::new(helper, censuses)),
         }
     }
 

@@ -1,7 +1,7 @@
 //! What two splitsum operators tell each other under a standing [agreement](state::control::Agreement).
 //!
 //! The Leader posts a `Request` to the Helper's [`RESOURCE`], with the partner's bearer token. One request is about many tasks:
-//! it launches or deletes them, or carries their [status exchange](crate::wire::status) or [jobs](crate::wire::bundle).
+//! it launches or deletes them, or carries their [status exchange](crate::wire::status), [jobs](crate::wire::bundle) or requests for shares.
 //! Its body and the reply's each end with a MAC under the agreement's secret, so a proxy can lose or repeat them,
 //! but never change them.
 //!
@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use crate::{
     core::Core,
     wire::{
-        bundle::{Answers, Bundle},
+        bundle::Bundle,
         lost_keys,
         status::{Status, StatusAsk},
         test_job::Description,
@@ -96,8 +96,21 @@ pub fn request_with(agreement: &Agreement, bundle: Bundle, nonce: [u8; 16]) -> V
     seal(agreement, None, &Request { nonce, question: Question::Jobs(bundle) })
 }
 
-/// The answers in the `reply` to such a request.
-pub fn answers_in(agreement: &Agreement, body: &[u8], reply: &[u8]) -> Option<Answers> {
+/// The requests for shares in a request's `body`, if it has those.
+pub fn share_asks_in(agreement: &Agreement, body: &[u8]) -> Option<Vec<ShareAsk>> {
+    match open(agreement, None, body)? {
+        Request { question: Question::Shares(asks), .. } => Some(asks),
+        _ => None,
+    }
+}
+
+/// The body of a request for these shares.
+pub fn request_for_shares(agreement: &Agreement, asks: Vec<ShareAsk>, nonce: [u8; 16]) -> Vec<u8> {
+    seal(agreement, None, &Request { nonce, question: Question::Shares(asks) })
+}
+
+/// The answers in the `reply` to a request with this `body`.
+pub fn answers_in<T: DeserializeOwned>(agreement: &Agreement, body: &[u8], reply: &[u8]) -> Option<T> {
     open(agreement, Some(Digest::of(body)), reply)
 }
 
@@ -126,8 +139,27 @@ pub(crate) enum Question {
     Changes(Box<ChangesAsk>),
     /// This Leader has deleted these tasks. The reply is empty.
     Delete(LeaderId, Vec<TaskId>),
-    /// The reply is [`Answers`].
+    /// The reply is [`Answers`](crate::wire::bundle::Answers).
     Jobs(Bundle),
+    /// The reply has an encoded [`ResultBody`](state::control::ResultBody) for each, or none if the Leader must ask for that share by
+    /// itself. Only a Helper that has made the [remark](crate::wire::status::Remark::TAKES_SHARES) is asked.
+    Shares(Vec<ShareAsk>),
+}
+
+/// One batch of a request for many shares.
+#[derive(Serialize, Deserialize)]
+pub struct ShareAsk {
+    /// Its task.
+    pub task: TaskId,
+    /// The very bytes that it would have in DAP.
+    pub request: bytes::Bytes,
+    /// The [name](crate::wire::collector_key) of the collector's key.
+    pub collector_key: String,
+}
+
+impl ShareAsk {
+    /// A longer share would keep the others waiting for its noise and its bytes.
+    pub(crate) const LONGEST_SHARE_BYTES: usize = 16 << 10;
 }
 
 /// One task of [`Question::Launch`].

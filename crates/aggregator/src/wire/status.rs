@@ -89,6 +89,8 @@ impl Remark {
     pub(crate) const LEFT_AT: Self = Self("left_at");
     /// From a Helper: when it last went on from a control that may have forgotten releases of the task.
     pub(crate) const FORGOT_AT: Self = Self("forgot_at");
+    /// From a Helper under an agreement: all its nodes answer a request for many shares. The time is zero.
+    pub(crate) const TAKES_SHARES: Self = Self("takes_shares");
 
     /// Adds the remark to a `description`, if there is a `time`.
     pub(crate) fn add(self, description: &mut Vec<u8>, time: Option<Time>) {

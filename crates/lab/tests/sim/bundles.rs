@@ -4,11 +4,15 @@ use std::{num::NonZeroU32, sync::Arc};
 
 use aggregator::{
     AlarmKind, Trouble,
-    wire::{agreement, bundle::JobAnswer},
+    wire::{
+        agreement,
+        bundle::{Answers, JobAnswer},
+    },
 };
 use bytes::Bytes;
 use dap::{Draft, Interval, Media};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use state::{
     control::{Agreement, ChangePartner, DeleteTasks, PartnerChange},
     lane::{CreateJob, ReadBacklog},
@@ -53,12 +57,12 @@ fn has_trouble(sim: &Sim, trouble: Trouble) -> bool {
 }
 
 /// The Helper's answers to a request that a partner with this `token` has made.
-async fn answers(sim: &Sim, agreed: &Agreement, token: &str, body: Vec<u8>) -> Vec<JobAnswer> {
+pub async fn answers<T: DeserializeOwned>(sim: &Sim, agreed: &Agreement, token: &str, body: Vec<u8>) -> T {
     let request = http::Request::post(format!("/{}{}", agreement::RESOURCE, hex::encode(agreed.id.0)))
         .header("authorization", format!("Bearer {token}"))
         .header("content-type", Media::JobRequest.name(Draft::V18));
     let reply = sim.helper.serve(sim.helper.any_id(), request.body(body.clone().into()).unwrap()).await;
-    agreement::answers_in(agreed, &body, reply.unwrap().body()).unwrap().jobs
+    agreement::answers_in(agreed, &body, reply.unwrap().body()).unwrap()
 }
 
 #[test]
@@ -81,8 +85,9 @@ fn a_helper_judges_no_job_of_another_partner_s_task_or_with_a_wrong_fingerprint(
         for (agreed, token, bundle) in
             [(&stranger.agreement, "q-token", bundle()), (&own, "p-token", misnamed)]
         {
-            let answers = answers(sim, agreed, token, agreement::request_with(agreed, bundle, [1; 16])).await;
-            assert_eq!(answers.iter().filter(|it| matches!(it, JobAnswer::Refused)).count(), USED);
+            let answers: Answers =
+                answers(sim, agreed, token, agreement::request_with(agreed, bundle, [1; 16])).await;
+            assert_eq!(answers.jobs.iter().filter(|it| matches!(it, JobAnswer::Refused)).count(), USED);
         }
         for task in tasks {
             assert_eq!(sim.counts(&sim.helper, task).await.stored, 0);
@@ -171,7 +176,8 @@ fn a_restored_leader_s_bundles_count_and_those_of_the_lost_one_do_not() {
         sim.restore(&sim.leader, &backup, Some(lost_at)).await;
         fill(sim, tasks, time).await;
         assert_counts(sim, tasks, 2).await;
-        assert!(matches!(answers(sim, &own, "p-token", late.into()).await[..], [JobAnswer::Later]));
+        let answers: Answers = answers(sim, &own, "p-token", late.into()).await;
+        assert!(matches!(answers.jobs[..], [JobAnswer::Later]));
         sim.skip(secs(600)).await;
         for task in &tasks[..4] {
             assert_eq!(sim.collect(task, Interval::of(task.dap.bucket_of(time))).await.unwrap().count, 2);

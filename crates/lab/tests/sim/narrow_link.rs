@@ -84,19 +84,20 @@ fn a_wide_link_has_no_job_split() {
 #[test]
 fn a_small_task_and_an_awaited_batch_pass_a_backlog() {
     // Awaited reports may join the backlog's last run, which then goes with them: 250 KB, at a sixth of the link.
-    pass_a_backlog(30 + 60);
+    pass_a_backlog(30, 30 + 60);
 }
 
 #[test]
 #[should_panic = "the awaited batch took"]
 fn an_awaited_batch_passes_a_backlog_as_soon_as_a_small_task_does() {
-    pass_a_backlog(30);
+    // Whether they join it depends on the moment.
+    [30, 10, 20, 40].into_iter().for_each(|after_secs| pass_a_backlog(after_secs, 30));
 }
 
-fn pass_a_backlog(awaited_secs: u64) {
+fn pass_a_backlog(after_secs: u64, awaited_secs: u64) {
     each_helper(async |sim, task| {
         outage(sim, task, RATE).await;
-        sleep(secs(30)).await;
+        sleep(secs(after_secs)).await;
         for (name, task, limit) in [("small task", &sim.task(1), 30), ("awaited batch", task, awaited_secs)] {
             let ((time, batch), began) = (earlier(sim, task, 5), Instant::now());
             fill(sim, task, time, 20).await;

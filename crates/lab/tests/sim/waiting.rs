@@ -126,12 +126,13 @@ fn a_report_that_is_repeated_without_end_does_not_hide_that_its_batch_is_short_u
         let (time, batch) = sim.past(task);
         let report = sim.store(task, time, 1).await;
         sim.drain(task).await;
-        let repeat = async {
+        // The copies come so close together that no poll finds none pending, which would rightly be told that the batch is short.
+        let repeat = futures::future::join_all((0..4).map(async |_| {
             loop {
                 sim.deliver(&report).await;
-                sleep(Duration::from_millis(100)).await;
+                sleep(Duration::from_millis(20)).await;
             }
-        };
+        }));
         let watch = async {
             sleep(secs(5)).await;
             let mut job = sim.collection(task, batch);
@@ -150,7 +151,7 @@ fn a_report_that_is_repeated_without_end_does_not_hide_that_its_batch_is_short_u
         tokio::select! {
             biased;
             () = watch => {}
-            () = repeat => {}
+            _ = repeat => {}
         }
     });
 }

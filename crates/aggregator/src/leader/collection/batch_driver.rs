@@ -14,17 +14,16 @@ use state::{
     aggregates::{Gone, Sums},
     control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, ReadBatch, ResultBody, Seal},
 };
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
+    admission::{Admission, TaskPlaces},
     answers::{ASK_AGAIN_AFTER, ASK_REFUSED_AFTER, Refusals, is_borne_out, may_show_difference},
     census::Censuses,
     comparison::lose_differing,
     helper_share::{NoShare, ShareFetcher, Source},
     offsets::Offsets,
+    share_waves::ShareWaves,
 };
 use crate::{
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
@@ -33,24 +32,13 @@ use crate::{
     leader::Prober,
     leader::peer::client::{HelperClient, PeerError},
     settings::FULL_RATE_POLLERS,
-    share::{NamedRequest, encrypt_share, read_sums, spread_seals},
+    share::{NamedRequest, encrypt_share, read_sums},
 };
 
 /// How long the Helper has to give its status.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(30);
-/// How many batches, of all tasks, may be sealing or reading their lanes at once. Each waits for a read of control, which
-/// they share, so this bounds the rate of an hourly round.
-pub(super) const LANE_STEPS_AT_ONCE: u32 = 512;
-/// A batch counts as one more of those for each this many bytes of its sums.
-const BYTES_PER_LANE_STEP: usize = 4096;
-/// The most that it counts as.
-const MOST_LANE_STEPS: usize = 16;
-/// How many of one task's batches may be on their way to the Helper's share at once.
-const BATCHES_AT_ONCE: usize = 32;
 /// A batch that has waited this long for the Helper makes way for the next, and counts as a retry from then on.
 const FIRST_TRY_TIMEOUT: Duration = Duration::from_secs(2);
-/// How many more may be trying again after the Helper has failed them, or kept them waiting.
-const RETRIES_AT_ONCE: usize = 8;
 /// A retry that fails keeps its place for this long, which limits a task to 32 failed retries a second.
 const RETRY_SPACING: Duration = Duration::from_millis(250);
 
@@ -63,25 +51,6 @@ pub(super) fn wait_since(core: &Core, since: Instant) -> Duration {
     let wait = (since.elapsed() / 8).clamp(Duration::from_millis(50), Duration::from_secs(2));
     // A look reads every lane.
     core.spaced(wait, FULL_RATE_POLLERS)
-}
-
-/// What one task's drivers share. A batch that waits for the Helper holds nothing that another task needs, and one
-/// that the Helper has failed holds nothing that the task's other batches need (bulkheads).
-pub(super) struct Limits {
-    batches: Semaphore,
-    retries: Semaphore,
-    /// Shared with all other tasks, and never held while the Helper is asked.
-    lane_steps: Arc<Semaphore>,
-}
-
-impl Limits {
-    pub(super) fn new(lane_steps: Arc<Semaphore>) -> Self {
-        Self {
-            batches: Semaphore::new(BATCHES_AT_ONCE),
-            retries: Semaphore::new(RETRIES_AT_ONCE),
-            lane_steps,
-        }
-    }
 }
 
 /// How far a step got.
@@ -101,6 +70,15 @@ pub(crate) struct BatchContext {
     pub core: Arc<Core>,
     pub censuses: Arc<Censuses>,
     pub helper: Arc<HelperClient>,
+    shares: ShareWaves,
+    admission: Admission,
+}
+
+impl BatchContext {
+    pub(crate) fn new(helper: Arc<HelperClient>, censuses: Arc<Censuses>) -> Self {
+        let (core, shares) = (helper.core.clone(), ShareWaves::new(&helper));
+        Self { core, censuses, helper, shares, admission: Admission::new() }
+    }
 }
 
 /// Takes one interval from enough reports to a stored result.
@@ -159,12 +137,12 @@ impl BatchDriver {
         }
     }
 
-    pub(super) async fn run(mut self, limits: Arc<Limits>) {
+    pub(super) async fn run(mut self, places: Arc<TaskPlaces>) {
         let mut failures =
             FailureWatch::new(&self.context.core, format!("collect a batch of task {}", self.task.0));
         let mut last = Step::Stalled;
         loop {
-            last = failures.note(self.step(last, &limits).await).unwrap_or(last);
+            last = failures.note(self.step(last, &places).await).unwrap_or(last);
             let at_least = match last {
                 Step::Finished => return,
                 Step::HelperFailed(wait) => wait,
@@ -175,7 +153,7 @@ impl BatchDriver {
     }
 
     /// Takes the batch as far as it can go now, given how far the `last` step got.
-    async fn step(&mut self, last: Step, limits: &Limits) -> Result<Step, TransientError> {
+    async fn step(&mut self, last: Step, places: &TaskPlaces) -> Result<Step, TransientError> {
         // All of a task's draining batches share one census, where each would read sums of its own.
         if last == Step::Draining
             && self.context.censuses.take(self.task, &[self.interval]).await?.fill(self.interval).pending > 0
@@ -183,10 +161,10 @@ impl BatchDriver {
             return Ok(Step::Draining);
         }
         let is_retry = matches!(last, Step::HelperFailed(_));
-        let place = if is_retry { &limits.retries } else { &limits.batches }.acquire().await;
-        let task = self.context.core.task(self.task).await?;
-        let (weight, size) = (1 + task.verifier.work() / BYTES_PER_LANE_STEP, task.dap().options.batch_size);
-        let lane_step = limits.lane_steps.acquire_many(weight.min(MOST_LANE_STEPS) as u32).await;
+        let context = self.context.clone();
+        let task = context.core.task(self.task).await?;
+        let (place, lane_step) = context.admission.enter(&task, places, is_retry).await;
+        let size = task.dap().options.batch_size;
         if self.lanes.is_none() {
             self.lanes = self.seal().await?;
         }
@@ -214,16 +192,16 @@ impl BatchDriver {
         }
         let mut finish = pin!(self.finish(&task, sums));
         let _place = if is_retry {
-            place.ok()
+            place
         } else if let Ok(step) = timeout(FIRST_TRY_TIMEOUT, &mut finish).await {
             return step;
         } else {
             drop(place);
             // Asking for a share can be repeated, so a request that finds no place is dropped and queues for one.
-            let Ok(place) = limits.retries.try_acquire() else {
+            let Some(place) = places.try_retry() else {
                 return Ok(Step::HelperFailed(Duration::ZERO));
             };
-            Some(place)
+            place
         };
         let step = finish.await?;
         if step != Step::Finished {
@@ -253,7 +231,7 @@ impl BatchDriver {
         let Ok(Some(Batch::Sealed { lanes, .. } | Batch::Asked { lanes, .. })) = batch else {
             return Ok(None);
         };
-        spread_seals(core, &lanes, task).await?;
+        core.spread_seals(&lanes, task).await?;
         self.since = Instant::now();
         Ok(Some(lanes))
     }
@@ -375,7 +353,11 @@ impl BatchDriver {
         }
         let fetched = loop {
             let request = &self.offsets.added_to(&named);
-            match self.fetcher.fetch(Source { helper: &self.context.helper, task, request }).await {
+            match self
+                .fetcher
+                .fetch(&self.context.shares, Source { helper: &self.context.helper, task, request })
+                .await
+            {
                 Err(error) if self.offsets.tries_other(&error) => {}
                 outcome => break outcome,
             }

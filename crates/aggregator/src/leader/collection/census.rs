@@ -10,7 +10,7 @@ use std::{
 };
 
 use dap::{Bucket, Interval, Time};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use state::{
     GroupId, TaskKey,
     aggregates::{Fill, ReadFills},
@@ -187,7 +187,7 @@ async fn count(core: &Core, task: TaskKey, intervals: BTreeSet<Interval>) -> Res
     let began_at = Instant::now();
     let asked = Vec::from_iter(core.metadata_and_time()?.0.metadata.placement.lanes());
     let query = ReadFills { task, intervals: pieces(&intervals) };
-    let answers = join_all(asked.iter().map(|&lane| core.read(lane, &query))).await;
+    let answers = core.read_each(&asked, &query).await?;
     let is_whole = answers.iter().all(Result::is_ok);
     let (lanes, answers): (Vec<_>, Vec<_>) =
         asked.into_iter().zip(answers).filter_map(|(lane, fills)| Some((lane, fills.ok()?))).unzip();

@@ -21,7 +21,7 @@ use crate::{
     core::metadata::KnownTask,
     incomplete::{counts, is_incomplete},
     leader::peer::client::{HelperClient, PeerError},
-    share::{NamedRequest, read_sums, spread_seals},
+    share::{NamedRequest, read_sums},
     wire::vouching::{Comparison, Inquiry},
 };
 
@@ -54,7 +54,7 @@ pub(super) async fn lose_differing(
     }
     // The inquiries name the Helper's last restore that `task` knows of, so the lanes must have reset their sums for that.
     let lanes = core.refresh().await?.groups_with_sums()?;
-    spread_seals(core, &lanes, task.key).await?;
+    core.spread_seals(&lanes, task.key).await?;
     let (mut lost, mut parts) = (BTreeSet::new(), vec![interval]);
     while let Some(part @ Interval { start, end }) = parts.pop().filter(|_| lost.len() < MOST_LOST) {
         let verdict = compare(helper, task, &lanes, part).await?;

@@ -70,6 +70,11 @@ impl Inflow {
         Self { patience, interval_secs, mark: None, has_grown: was_held }
     }
 
+    /// When a count that has not been seen to grow will have been watched for a glance. No look before that can show calm.
+    pub(super) fn glance_ends_at(&self) -> Option<Instant> {
+        self.mark.filter(|_| !self.has_grown).map(|(at, _)| at + self.patience.glance())
+    }
+
     /// Notes the interval's count at `now`.
     ///
     /// A count from before the watch began, `earlier`, saves the glance if it shows calm, so that a collector that

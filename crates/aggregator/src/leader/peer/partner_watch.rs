@@ -29,7 +29,7 @@ use crate::{
     restores::Hearing,
     wire::{
         agreement::{Changes, ChangesAsk, Cursor, MAX_TASKS, Question},
-        status::leader_id,
+        status::{Remark, leader_id},
     },
 };
 
@@ -176,6 +176,13 @@ impl PartnerWatcher {
             self.client.ask_partner(partner, Question::Changes(ask.into()), self.timeout()).await?;
         self.patience.note_answer(Instant::now(), began.elapsed());
         ensure!(changes.tasks.len() == tasks.len(), "it answers for other tasks than it was asked about");
+        if let Some((description, _)) = changes.tasks.iter().flatten().next() {
+            let mut partners = self.client.takes_shares.lock();
+            match Remark::TAKES_SHARES.read(&description.parameters) {
+                Some(_) => partners.insert(self.partner),
+                None => partners.remove(&self.partner),
+            };
+        }
         let time = changes.tasks.iter().flatten().find_map(|(_, status)| status.time);
         hearing.end(core, changes.testimony, time).await?;
 

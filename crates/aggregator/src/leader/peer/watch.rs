@@ -43,7 +43,6 @@ use crate::{
     },
     error::TransientError,
     limits::patience::Patience,
-    share::close_lanes,
     wire::test_job::SPANS_HEADER,
 };
 
@@ -153,7 +152,7 @@ impl Drop for RaisedAlarm {
 
 /// A time by which every lane had heard that these tasks have ended.
 pub(super) async fn closing_time(core: &Core, tasks: &[TaskKey]) -> Result<dap::Time, TransientError> {
-    close_lanes(core, tasks).await?;
+    core.close_lanes(tasks).await?;
     Ok(core.time_bounds()?.latest)
 }
 

@@ -10,8 +10,8 @@ use std::{
 };
 
 use aggregator::wire::{
-    agreement,
-    bundle::{BundledJob, JobAnswer},
+    agreement::{self, ShareAsk},
+    bundle::{Answers, BundledJob, JobAnswer},
     test_job::NOT_STARTED_HEADER,
     vouching::{INQUIRY_RESOURCE, Inquiry, RECEIPT_HEADER},
 };
@@ -400,7 +400,7 @@ impl Wire {
         }
     }
 
-    /// The history hears of each job of a bundle as if it had gone by itself, and the script of the whole.
+    /// The history hears of each job of a bundle, and each share of a wave, as if it had gone by itself, and the script of the whole.
     async fn pass_to_partner(
         &self,
         id: state::control::AgreementId,
@@ -423,10 +423,19 @@ impl Wire {
         };
         let bundle = agreed.as_ref().and_then(|it| agreement::bundle_in(it, &body));
         let jobs = Vec::from_iter(bundle.into_iter().flat_map(|it| it.jobs).map(alone));
-        let act = jobs.first().zip(self.script.lock().as_mut()).map_or(Act::Pass, |(first, script)| {
-            let reports = jobs.iter().flat_map(|job| job.reports.clone()).collect();
-            script(&Sent { task: first.task.clone(), reports, request: request.clone() })
-        });
+        let share_alone = |ShareAsk { task, request, .. }| {
+            let request = Request::post(format!("/tasks/{task}/aggregate_shares")).body(request);
+            self.history.leader_sent(from, [now, self.helper.time()], request.unwrap())
+        };
+        let asks = agreed.as_ref().and_then(|it| agreement::share_asks_in(it, &body));
+        let asks = Vec::from_iter(asks.into_iter().flatten().map(share_alone));
+        let act = jobs.first().or(asks.first()).zip(self.script.lock().as_mut()).map_or(
+            Act::Pass,
+            |(first, script)| {
+                let reports = jobs.iter().flat_map(|job| job.reports.clone()).collect();
+                script(&Sent { task: first.task.clone(), reports, request: request.clone() })
+            },
+        );
         match act {
             Act::Lose => return std::future::pending().await,
             Act::Close | Act::Unreachable => return Err(broken()),
@@ -438,8 +447,16 @@ impl Wire {
             _ => {}
         }
         let reply = if env.transit().await { self.helper.serve(to, request).await } else { None };
-        let answers = agreed.zip(reply.as_ref()).filter(|_| !jobs.is_empty());
-        let answers = answers.and_then(|(agreed, reply)| agreement::answers_in(&agreed, &body, reply.body()));
+        let answered = |sent: &[Sent]| agreed.as_ref().zip(reply.as_ref()).filter(|_| !sent.is_empty());
+        let shares: Option<Vec<Option<Bytes>>> =
+            answered(&asks).and_then(|(agreed, reply)| agreement::answers_in(agreed, &body, reply.body()));
+        for (ask, share) in asks.iter().zip(shares.into_iter().flatten()) {
+            let Some(share) = share else { continue };
+            let reply = Response::new(state::control::ResultBody::decode(share).message);
+            self.history.helper_answered(ask, self.helper.time(), &reply);
+        }
+        let answers: Option<Answers> =
+            answered(&jobs).and_then(|(agreed, reply)| agreement::answers_in(agreed, &body, reply.body()));
         for (job, answer) in jobs.iter().zip(answers.into_iter().flat_map(|it| it.jobs)) {
             let JobAnswer::Verdicts { body, not_started_before } = answer else { continue };
             let mut reply = Response::new(body);
