@@ -47,6 +47,9 @@ struct Up {
     /// Launch this many tasks of mixed types with buckets of a minute, named metric-1 and so on, in place of the default ones
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     many_tasks: Option<u32>,
+    /// Spread those over this many agreements, each with a collector of its own [default: 1]
+    #[arg(long, value_name = "N", requires = "many_tasks", value_parser = clap::value_parser!(u32).range(1..=1000))]
+    partners: Option<u32>,
     /// How many groups share each cluster's report IDs [default: 16]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
@@ -74,6 +77,7 @@ async fn up(args: Up) -> Result<()> {
         helpers: args.helpers,
         tasks: args.tasks.as_deref().map(TaskSpec::read).transpose()?,
         many_tasks: args.many_tasks,
+        partners: args.partners,
         shards: args.shards,
         copies: args.copies,
         settings: args.settings.table()?,

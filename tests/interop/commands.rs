@@ -253,6 +253,15 @@ fn the_benchmark_settles_what_it_offers_and_cleans_up() {
 
 #[test]
 #[ignore = "runs clusters of its own under load"]
+fn the_benchmark_of_the_round_is_exact_through_its_faults_and_cleans_up() {
+    let line = "bench --round --many-tasks 100 --partners 2 --faults kill-driver,pause-helper --rate 500 --connections 48 --json";
+    let rounds: Vec<Value> = serde_json::from_str(&run_in_scratch(line)).unwrap();
+    assert_eq!(Vec::from_iter(rounds.iter().map(|it| &it["fault"])), ["none", "kill-driver", "pause-helper"]);
+    assert!(rounds.iter().all(|round| round["batches"].as_u64() > Some(50)), "{rounds:?}");
+}
+
+#[test]
+#[ignore = "runs clusters of its own under load"]
 fn the_benchmark_compares_two_builds_and_cleans_up() {
     let old = env!("CARGO_BIN_EXE_splitsum");
     let line = format!(

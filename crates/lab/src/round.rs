@@ -7,8 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use client::Collector;
-use dap::Interval;
+use client::{Backoff, Batch, CollectionJob, Collector, Error, Progress};
+use dap::{Interval, TaskId};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::{sync::Semaphore, task::JoinSet};
 
@@ -16,8 +17,13 @@ use crate::{fleet::Summary, local::Local};
 
 /// The longest wait for a result.
 const PATIENCE: Duration = Duration::from_secs(600);
-/// How many batches are awaited at once. Each takes a connection, and so one of the files that a process may have open.
-const AT_ONCE: usize = 4000;
+/// How many polls are under way. Each takes a connection, and so one of the files that a process may have open.
+const POLLS_AT_ONCE: usize = 1000;
+/// How many collectors are made at once. Each checks its task's ID, which takes a millisecond.
+const MADE_AT_ONCE: usize = 32;
+
+/// A collector for each task that a fleet has sent to. As with `collect --all`, they share their connections.
+pub struct Collectors(HashMap<TaskId, Arc<Collector>>);
 
 /// What a round found. Every total in it was exact.
 #[derive(Debug, Default, Serialize)]
@@ -30,68 +36,91 @@ pub struct Round {
     pub too_small: usize,
     /// When half of the results had come.
     pub median_secs: f64,
+    /// When nine in ten had.
+    pub p90_secs: f64,
     /// When the last had.
     pub last_secs: f64,
 }
 
-impl Round {
-    /// Collects, as one batch for each task, all the buckets that the fleet sent to. Nobody else may have sent to them.
-    pub async fn run(local: &Local, sent: &Summary) -> Result<Self> {
+impl Collectors {
+    /// Makes those for the tasks in a fleet's summary.
+    pub async fn of(local: &Local, sent: &Summary) -> Result<Self> {
         let entries = HashMap::<_, _>::from_iter(local.tasks.iter().map(|entry| (entry.id, entry)));
-        let (mut round, mut pools, mut due) = (Self::default(), BTreeMap::new(), Vec::new());
-        for truth in &sent.tasks {
-            let (entry, whole) = (entries[&truth.id], truth.whole());
-            let task = entry.task(&local.leader.url, &local.helper.url)?;
-            let buckets = truth.buckets.iter().map(|bucket| Interval::of(task.bucket_of(bucket.start)));
-            let Some(span) =
-                buckets.reduce(Interval::spanning).filter(|_| whole.valid >= task.min_batch_size)
-            else {
-                round.too_small += 1;
-                continue;
-            };
-            if !pools.contains_key(&entry.path) {
-                pools.insert(entry.path.clone(), local.leader.aggregator(&entry.path)?);
+        let mut pools = BTreeMap::new();
+        for path in local.tasks.iter().map(|entry| &entry.path) {
+            if !pools.contains_key(path) {
+                pools.insert(path, local.leader.aggregator(path)?);
             }
-            due.push((
-                Collector::via(task, pools[&entry.path].clone(), entry.credential()?.assume_confirmed())?,
-                span,
-                whole,
-            ));
         }
+        let make = async |id: TaskId| {
+            let (entry, leader) = (entries[&id].clone(), pools[&entries[&id].path].clone());
+            let task = entry.task(&local.leader.url, &local.helper.url)?;
+            let make =
+                move || anyhow::Ok(Collector::via(task, leader, entry.credential()?.assume_confirmed())?);
+            anyhow::Ok((id, Arc::new(tokio::task::spawn_blocking(make).await??.without_long_polls())))
+        };
+        let ids = Vec::from_iter(sent.tasks.iter().map(|truth| truth.id));
+        Ok(Self(stream::iter(ids).map(make).buffer_unordered(MADE_AT_ONCE).try_collect().await?))
+    }
+
+    /// Collects, as one batch for each task, all the buckets that the fleet sent to. Nobody else may have sent to them.
+    pub async fn round(&self, sent: &Summary) -> Result<Round> {
+        let due = Vec::from_iter(sent.tasks.iter().filter_map(|truth| {
+            let (collector, whole) = (&self.0[&truth.id], truth.whole());
+            let buckets =
+                truth.buckets.iter().map(|bucket| Interval::of(collector.task().bucket_of(bucket.start)));
+            let span = buckets.reduce(Interval::spanning)?;
+            (whole.valid >= collector.task().min_batch_size).then(|| (collector.clone(), span, whole))
+        }));
         ensure!(!due.is_empty(), "no task got enough valid reports to be collected");
-        let (began, turns) = (Instant::now(), Arc::new(Semaphore::new(AT_ONCE)));
-        let mut results = JoinSet::from_iter(due.into_iter().zip(std::iter::repeat(turns)).map(
+        let (began, turns) = (Instant::now(), Arc::new(Semaphore::new(POLLS_AT_ONCE)));
+        let results = JoinSet::from_iter(due.into_iter().zip(std::iter::repeat(turns)).map(
             |((collector, span, truth), turns)| async move {
-                let _turn = turns.acquire().await;
                 let name = &collector.task().name;
-                let batch = collector
-                    .collect(span, PATIENCE)
-                    .await
-                    .with_context(|| format!("no result for {name}"))?;
+                let batch = collect(&collector, span, &turns).await;
+                let batch = batch.with_context(|| format!("no result for {name}"))?;
                 truth.check(&batch).with_context(|| format!("the total of {name} is wrong"))?;
-                anyhow::Ok(batch.count)
+                anyhow::Ok((began.elapsed(), batch.count))
             },
         ));
-        let half = results.len().div_ceil(2);
-        while let Some(count) = results.join_next().await {
-            round.reports += count??;
-            round.batches += 1;
-            round.last_secs = began.elapsed().as_secs_f64();
-            if round.batches == half {
-                round.median_secs = round.last_secs;
-            }
-        }
-        Ok(round)
+        let mut results = results.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+        results.sort();
+        let secs_until = |tenths: usize| results[(results.len() * tenths).div_ceil(10) - 1].0.as_secs_f64();
+        Ok(Round {
+            batches: results.len(),
+            reports: results.iter().map(|(_, count)| count).sum(),
+            too_small: sent.tasks.len() - results.len(),
+            median_secs: secs_until(5),
+            p90_secs: secs_until(9),
+            last_secs: secs_until(10),
+        })
+    }
+}
+
+/// Waits for a batch, and has one of the `turns` only during each poll.
+async fn collect(collector: &Collector, span: Interval, turns: &Semaphore) -> Result<Batch> {
+    let (mut job, mut backoff) = (CollectionJob::new(span), Backoff::new(PATIENCE));
+    loop {
+        let turn = turns.acquire().await;
+        let (cause, after) = match collector.poll(&mut job).await {
+            Ok(Progress::Ready(batch)) => return Ok(batch),
+            Ok(Progress::Waiting { reason, retry_after }) => (reason.unwrap_or_default(), retry_after),
+            Err(Error::Retry { cause, after } | Error::Unknown { cause, after, .. }) => (cause, after),
+            Err(error) => return Err(error.into()),
+        };
+        drop(turn);
+        ensure!(backoff.pause(after).await, "it still waits: {cause}");
     }
 }
 
 impl std::fmt::Display for Round {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { batches, reports, too_small, median_secs, last_secs } = self;
+        let Self { batches, reports, too_small, median_secs, p90_secs, last_secs } = self;
         write!(
             f,
             "{batches} batches of {reports} reports in all were collected in {last_secs:.1} s, half of them in \
-             {median_secs:.1} s, and every total is exact. {too_small} tasks got too few reports."
+             {median_secs:.1} s and nine in ten in {p90_secs:.1} s, and every total is exact. {too_small} tasks got too \
+             few reports."
         )
     }
 }

@@ -11,6 +11,7 @@ use admin::{
     setup::{self, ApplyPlan, HelperPlan, TaskSpec},
 };
 use anyhow::{Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use state::control::Limits;
 
 use super::{Local, LocalTask};
@@ -29,6 +30,8 @@ const TYPES: [&str; 5] = [
 ];
 /// It is as low as a Helper allows, so that a short run fills the batches of quiet tasks too.
 const MIN_BATCH_SIZE: u64 = 2;
+/// How many agreements are made and filled at the same time.
+const PARTNERS_AT_ONCE: usize = 8;
 /// The longest wait for one call.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -41,11 +44,19 @@ fn task_file(count: u32) -> String {
 }
 
 impl Local {
-    /// Launches those of the tasks `metric-1` to `metric-COUNT` that the clusters lack.
-    pub(super) async fn launch_many(&mut self, helper: &HelperPlan, count: u32) -> Result<()> {
+    /// Launches those of the tasks `metric-1` to `metric-COUNT` that the clusters lack. They go to the `partners` in turn.
+    pub(super) async fn launch_many(&mut self, helper: &HelperPlan, count: u32, partners: u32) -> Result<()> {
         let specs = TaskSpec::parse(&task_file(count), "the generated tasks")?;
         let limits = Limits { min_batch_size: MIN_BATCH_SIZE, max_tasks: u32::MAX, ..Limits::default() };
-        self.launch(PARTNER, helper, limits, &specs, &self.dir.join("leader").join(PARTNER)).await.map(drop)
+        let launch = async |number: u32| {
+            let partner = if number == 0 { PARTNER.into() } else { format!("{PARTNER}-{}", number + 1) };
+            let own = Vec::from_iter(specs.iter().skip(number as usize).step_by(partners as usize).cloned());
+            self.launch(&partner, helper, limits, &own, &self.dir.join("leader").join(&partner)).await
+        };
+        let launches = Vec::from_iter((0..partners.min(count)).map(launch));
+        let tasks = stream::iter(launches).buffered(PARTNERS_AT_ONCE).try_concat().await?;
+        self.add_new(tasks);
+        Ok(())
     }
 
     /// Launches the slices of a task file. As for its other tasks, the public files go in `out`, and each has a credential.
@@ -61,8 +72,8 @@ impl Local {
             max_report_bytes: u32::MAX,
             ..Limits::default()
         };
-        let credential =
-            files::read_text(&self.launch(PARTNER_OF_SLICES, helper, limits, specs, out).await?)?;
+        self.add_new(self.launch(PARTNER_OF_SLICES, helper, limits, specs, out).await?);
+        let credential = files::read_text(&self.credential_of(PARTNER_OF_SLICES))?;
         for spec in specs.iter().filter(|spec| spec.is_first_of_its_file()) {
             files::write(
                 &self.dir.join(format!("collector/{}.json", spec.file_stem())),
@@ -73,18 +84,27 @@ impl Local {
         Ok(())
     }
 
-    /// Makes the agreement if it is missing, and applies `specs` under it. Returns the path of its collector's credential.
+    fn credential_of(&self, partner: &str) -> PathBuf {
+        self.dir.join(format!("collector/{partner}.json"))
+    }
+
+    fn add_new(&mut self, tasks: Vec<LocalTask>) {
+        let known = HashSet::<_>::from_iter(self.tasks.iter().map(|task| task.id));
+        self.tasks.extend(tasks.into_iter().filter(|task| !known.contains(&task.id)));
+    }
+
+    /// Makes the agreement if it is missing, and applies `specs` under it.
     async fn launch(
-        &mut self,
+        &self,
         partner: &str,
         helper: &HelperPlan,
         limits: Limits,
         specs: &[TaskSpec],
         out: &Path,
-    ) -> Result<PathBuf> {
+    ) -> Result<Vec<LocalTask>> {
         let (leader, folder) =
             (self.leader.admin()?.with_patience(PATIENCE), self.dir.join("leader").join(partner));
-        let credential = self.dir.join(format!("collector/{partner}.json"));
+        let credential = self.credential_of(partner);
         let (_, collector) = setup::make_collector(&credential, None, None).await?;
         let offer =
             setup::propose_partner(&leader, partner, helper, &[collector], &folder, setup::Forgotten::Refuse)
@@ -99,12 +119,13 @@ impl Local {
             refused.first_key_value()
         );
 
-        let known = HashSet::<_>::from_iter(self.tasks.iter().map(|task| task.id));
+        let mut launched = Vec::new();
         for spec in specs.iter().filter(|spec| spec.is_first_of_its_file()) {
             let tasks = LocalTask::of_file(out.join(format!("{}.task.json", spec.file_stem())))?;
-            let new = tasks.into_iter().filter(|task| !known.contains(&task.id));
-            self.tasks.extend(new.map(|task| LocalTask { collector_credential: credential.clone(), ..task }));
+            launched.extend(
+                tasks.into_iter().map(|task| LocalTask { collector_credential: credential.clone(), ..task }),
+            );
         }
-        Ok(credential)
+        Ok(launched)
     }
 }

@@ -84,6 +84,8 @@ pub struct Options {
     pub tasks: Option<Vec<TaskSpec>>,
     /// How many tasks of mixed types to launch under one agreement. A folder with these gets no default tasks.
     pub many_tasks: Option<u32>,
+    /// How many agreements to spread those over, if not one.
+    pub partners: Option<u32>,
     /// How many groups share each new cluster's report IDs.
     pub shards: Option<u16>,
     /// How many replicas each group of a new cluster has.
@@ -247,7 +249,7 @@ impl Builder<'_> {
             local.launch_slices(&helper, &slices, &out).await?;
         }
         if let Some(count) = self.options.many_tasks {
-            local.launch_many(&helper, count).await?;
+            local.launch_many(&helper, count, self.options.partners.unwrap_or(1)).await?;
         }
         let leader = local.leader.admin()?.with_patience(SETUP_TIMEOUT);
         let is_awaited = |held: &admin::api::TaskInfo| {
