@@ -106,6 +106,33 @@ fn megabytes_of_one_task_go_in_bundles_while_they_are_few_reports() {
 }
 
 #[test]
+fn busy_tasks_that_could_fill_the_memory_for_jobs_do_not_starve_the_quiet_ones() {
+    let mut setup = Setup::new([]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (64, 4);
+    scenario(setup, async |sim| {
+        // Such reports fill the memory long before their requests fill the Helper's window.
+        const LONG: Vdaf = Vdaf::Histogram { length: 2500, chunk_length: 50 };
+        let [short, long] =
+            [TaskSpec::new(Draft::V18), TaskSpec { vdaf: &LONG, ..TaskSpec::new(Draft::V18) }];
+        let tasks = sim.launch_among(&[short, long, long], TASKS).await;
+        let (quiet, busy, time, node) = (&tasks[0], &tasks[1..], sim.past(&tasks[0]).0, sim.leader.ids()[0]);
+        let sends = std::sync::atomic::AtomicU32::new(0);
+        sim.wire.proxy(move |sent| match aggregator::wire::agreement::named_by(sent.request.uri().path()) {
+            Some(_) => Act::Pass,
+            // The jobs end at different moments, as they do under load.
+            None => Act::Delay(secs(3) + secs(1) / 3 * (sends.fetch_add(1, Relaxed) % 11)),
+        });
+        let uploads = Vec::from_iter(busy.iter().cycle().take(250).map(|task| sim.reports(task, time, 4)));
+        join_all(uploads.iter().map(|reports| sim.upload(node, reports))).await;
+        sleep(secs(15)).await;
+        sim.upload(node, &sim.reports(quiet, time, 2)).await;
+        sleep(secs(10)).await;
+        assert!(sim.counts(&sim.leader, &busy[0]).await.pending > 0, "the busy tasks have caught up");
+        assert_eq!(sim.counts(&sim.leader, quiet).await.aggregated, 2);
+    });
+}
+
+#[test]
 fn an_outage_makes_no_jobs_and_raises_an_alarm_until_it_is_over() {
     among(0, async |sim, tasks| {
         *sim.wire.link_fails.lock() = Some("refused");
