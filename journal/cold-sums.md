@@ -32,3 +32,14 @@ buckets remain the most. That gives 800 hourly slices 155 hours, and not quite a
 
 Sums that have cooled stay in memory until the next checkpoint, which the group asks for at once. Nothing slows jobs if checkpoints
 fall behind, or if the disk has no room for a volume. A collected bucket's sum stays in its encrypted volume until an eighth of that is dead.
+
+## Figures
+
+Single runs of `splitsum bench --late 1` on a very busy machine, with reports spread over six days. Every total was exact.
+
+| Load | Largest node | CPU a report |
+|---|--:|--:|
+| 800 even daily slices of the ping, 916 a second for 70 s, with 3 shards | 562 MB | 602 µs |
+| A histogram of 100,000 in hourly buckets, 12 a second for a minute, with 16 shards | 1,179 MB | 104 ms |
+
+With 16 shards the ping was not run. By arithmetic, 13 more add at most 32 MB each.
