@@ -42,7 +42,7 @@ At 2,000 a second a ping cost 507, 392 and 556 µs before, and 324, 336 and 380 
 |---|---|
 | A task was busy by its bytes, so 28 pings in a sweep gave it jobs of its own, and 4 in a job kept it so. | Its rate of reports decides. A sweep cuts a task's reports into jobs of 2 MB. |
 | The wait took no account of length, though a job's sum and empty lanes grow with it. | Reports wait once for each 4 KB, up to four times: 16 s for these slices. |
-| Printing edges to count their digits took about a twentieth of the first 18 s, as each slice's first use changed its record. | Whole numbers are not printed. |
+| Printing edges to count their digits took about a twentieth of the first 18 s, probably since each slice's first use changed its record. | Whole numbers are not printed. |
 | Under overload, busy tasks held all memory for jobs, while sweeps had to leave a quarter free. Quiet tasks' reports then never went, and kept the whole log. | Among many tasks it is the busy ones that leave room, and a lone partner's sweeps take any that is free. The simulator shows the fault and the fix. |
 
 The first two changes, with a wait of 12 s, took a ping from 671 to 625 µs in runs side by side, each slice's first use included. One task cost 247
