@@ -8,8 +8,12 @@
 //! No secret is sent. Both operators derive a task's ID from its parameters, and its verify key from its ID. So a launch that is
 //! repeated makes the same task, and a Leader can choose neither.
 
+use std::collections::HashMap;
+
+use crypto::{hpke::salted_ids, simd::Backend};
 use dap::{Secret, Task, TaskId, Time};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
     control::{Agreement, AgreementId, KeyName, Launch, LaunchTasks, LeaderId, Room, Testimony},
@@ -54,10 +58,9 @@ fn derive(agreement: &Agreement, context: &str, parts: &[&[u8]]) -> blake3::Hash
     hasher.finalize()
 }
 
-/// The ID of the agreement's task with these parameters, which must have passed [`Task::check`]. It takes a millisecond.
-pub fn task_id(agreement: &Agreement, task: &Task) -> TaskId {
-    let salt = derive(agreement, "splitsum task salt, format 1", &[&task.hashed_parameters()]);
-    task.salted_id(*salt.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+/// Stands for the agreement's task with these parameters, which must have passed [`Task::check`]. Its ID's salt is the start of this.
+fn seed_of(agreement: &Agreement, task: &Task) -> blake3::Hash {
+    derive(agreement, "splitsum task salt, format 1", &[&task.hashed_parameters()])
 }
 
 /// The verify key of one of the agreement's tasks.
@@ -213,11 +216,20 @@ pub(crate) struct Changes {
 }
 
 /// Gives new tasks their IDs and verify keys. That takes at most half of a node's cores, which requests get in turn.
-pub(crate) struct Deriver(Semaphore);
+pub(crate) struct Deriver {
+    turns: Semaphore,
+    /// The IDs that trials have derived, by their [seeds](seed_of), until the launches that follow take them.
+    tried: Mutex<HashMap<blake3::Hash, TaskId>>,
+}
 
 impl Deriver {
+    /// How many IDs one turn derives. They fill the widest vectors twice, and take some milliseconds.
+    const IDS_A_TURN: usize = 32;
+    /// All trials' IDs are forgotten when they are this many, since no launch need follow. They then take 17 MB.
+    const MOST_TRIED: usize = 200_000;
+
     pub(crate) fn new(core: &Core) -> Self {
-        Self(Semaphore::new(Self::at_once(core)))
+        Self { turns: Semaphore::new(Self::at_once(core)), tried: Mutex::default() }
     }
 
     fn at_once(core: &Core) -> usize {
@@ -231,27 +243,48 @@ impl Deriver {
         core: &Core,
         agreement: &Agreement,
         launches: Vec<(Launch, Option<TaskId>)>,
+        is_trial: bool,
     ) -> LaunchTasks {
-        let agreement = std::sync::Arc::new(agreement.clone());
-        let complete = |(mut launch, held): (Launch, Option<TaskId>)| {
-            let agreement = agreement.clone();
-            async move {
-                let work = move || {
-                    launch.task.id = held.unwrap_or_else(|| task_id(&agreement, &launch.task));
-                    let key = verify_key(&agreement, &launch.task);
-                    (launch, key)
-                };
-                if held.is_some() {
-                    return work();
-                }
-                let _turn = self.0.acquire().await;
-                core.compute(work).await
-            }
-        };
-        let tasks: Vec<_> =
-            stream::iter(launches).map(complete).buffered(Self::at_once(core)).collect().await;
+        let new = launches.iter().filter(|(_, held)| held.is_none()).map(|(launch, _)| &launch.task);
+        let mut ids = self.ids(core, agreement, new.collect(), is_trial).await.into_iter();
+        let tasks = Vec::from_iter(launches.into_iter().map(|(mut launch, held)| {
+            launch.task.id = held.or_else(|| ids.next()).expect("each new task has an ID");
+            let key = verify_key(agreement, &launch.task);
+            (launch, key)
+        }));
         let now = if tasks.is_empty() { None } else { steady_time(core).await };
         LaunchTasks { agreement: agreement.id, tasks, now }
+    }
+
+    async fn ids(
+        &self,
+        core: &Core,
+        agreement: &Agreement,
+        tasks: Vec<&Task>,
+        is_trial: bool,
+    ) -> Vec<TaskId> {
+        let seeds = Vec::from_iter(tasks.iter().map(|task| seed_of(agreement, task)));
+        let mut known = Vec::from_iter(seeds.iter().map(|seed| self.tried.lock().remove(seed)));
+        let missing = Vec::from_iter((0..tasks.len()).filter(|&at| known[at].is_none()));
+        let salted = |&at: &usize| {
+            (tasks[at].clone(), *seeds[at].as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        };
+        let turns =
+            Vec::from_iter(missing.chunks(Self::IDS_A_TURN).map(|it| Vec::from_iter(it.iter().map(salted))));
+        let derive = async |tasks: Vec<(Task, _)>| {
+            let _turn = self.turns.acquire().await;
+            core.compute(move || salted_ids(Backend::best(), &tasks)).await
+        };
+        let derived: Vec<_> = stream::iter(turns).map(derive).buffered(Self::at_once(core)).concat().await;
+        missing.into_iter().zip(derived).for_each(|(at, id)| known[at] = Some(id));
+        let (ids, mut tried) = (Vec::from_iter(known.into_iter().flatten()), self.tried.lock());
+        if tried.is_empty() || tried.len() >= Self::MOST_TRIED {
+            *tried = HashMap::new();
+        }
+        if is_trial {
+            tried.extend(seeds.into_iter().zip(ids.iter().copied()));
+        }
+        ids
     }
 }
 

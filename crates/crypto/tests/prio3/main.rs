@@ -7,4 +7,5 @@ mod pair;
 mod pings;
 mod reports;
 mod stock;
+mod task_ids;
 mod vectors;
