@@ -12,7 +12,7 @@ use state::{
 use super::{Outcome, Session};
 
 /// How many tasks one reply is about. No group stops for long to add up that many.
-const PAGE: usize = 200;
+const PAGE: usize = 2000;
 
 impl Session<'_> {
     pub(super) async fn usage(&self, call: api::ReadUsage) -> Outcome<Vec<api::TaskUsage>> {

@@ -1,7 +1,7 @@
 //! Volumes: immutable files of an archive's rows, in the order of their keys.
 //!
 //! A volume is a tree of blocks. A leaf holds rows, and any other block the last key and the place of each of its children. So a
-//! row is found in three or four reads, and only the volume's [`Label`] is in memory.
+//! row is found in three or four reads, and only the volume's [`Label`] and one path to a leaf are in memory.
 //!
 //! Each block is encrypted with its offset as the nonce, under a key that is drawn for this volume and kept in its label. So a
 //! stolen disk shows nothing, and a block from any other place or file is damage.
@@ -17,6 +17,7 @@ use std::{
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use state::{
     archive::{Archive, Key, Row},
@@ -58,6 +59,8 @@ pub(super) struct Volume {
     pub label: Label,
     file: File,
     cipher: LessSafeKey,
+    /// Where the last read began. A query about many tasks makes a read for each in order, and most begin in the same leaf.
+    bookmark: Mutex<Option<(Key, Vec<Bytes>)>>,
 }
 
 fn cipher(secret: &[u8; 32]) -> LessSafeKey {
@@ -95,7 +98,8 @@ impl Label {
 impl Volume {
     /// Opens a volume, and reads its root.
     pub(super) fn open(dir: &Path, label: Label) -> io::Result<Self> {
-        let volume = Self { file: File::open(label.path(dir))?, cipher: cipher(&label.secret), label };
+        let (file, cipher) = (File::open(label.path(dir))?, cipher(&label.secret));
+        let volume = Self { file, cipher, label, bookmark: Mutex::default() };
         volume.block(volume.label.root).map(|_| volume)
     }
 
@@ -132,7 +136,7 @@ impl Volume {
     /// Reads rows from the device, and not from memory, which would hide damage until the next reboot.
     pub(super) fn check(&self, keys: RangeInclusive<Key>) -> io::Result<()> {
         rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?;
-        self.read(keys).try_for_each(|row| row.map(drop))
+        self.read_on(keys, || Ok(vec![self.block(self.label.root)?])).try_for_each(|row| row.map(drop))
     }
 
     fn block(&self, Place { offset, len }: Place) -> io::Result<Bytes> {
@@ -144,42 +148,70 @@ impl Volume {
         Ok(bytes.into())
     }
 
-    /// The next row from `first` on. `path` has what is unread of each block, from the root down.
-    fn next_row(&self, path: &mut Vec<Bytes>, first: Key) -> io::Result<Option<Row>> {
+    /// Goes to the next row from `first` on, and returns it with its length in the leaf. `path` has what is unread of each block,
+    /// from the root down.
+    fn seek(&self, path: &mut Vec<Bytes>, first: Key) -> io::Result<Option<(Row, usize)>> {
         loop {
             let is_leaf = path.len() == self.label.levels;
             let Some(block) = path.last_mut() else { return Ok(None) };
-            let (mut rest, mut found) = (&block[..], None);
-            while found.is_none() && !rest.is_empty() {
-                let (key, value): (Key, &[u8]);
-                ((key, value), rest) =
-                    postcard::take_from_bytes(rest).map_err(|_| damage("is unreadable"))?;
-                found = (key >= first).then(|| (key, block.slice_ref(value)));
+            let (mut unread, mut found) = (&block[..], None);
+            while found.is_none() && !unread.is_empty() {
+                let ((key, value), rest): ((Key, &[u8]), _) =
+                    postcard::take_from_bytes(unread).map_err(|_| damage("is unreadable"))?;
+                match key >= first {
+                    true => found = Some(((key, block.slice_ref(value)), unread.len() - rest.len())),
+                    false => unread = rest,
+                }
             }
-            block.advance(block.len() - rest.len());
+            block.advance(block.len() - unread.len());
             match found {
                 None => _ = path.pop(),
-                Some(row) if is_leaf => return Ok(Some(row)),
-                Some((_, child)) => path.push(self.block(decode(&child)?)?),
+                Some(_) if is_leaf => return Ok(found),
+                Some(((_, child), len)) => {
+                    block.advance(len);
+                    path.push(self.block(decode(&child)?)?);
+                }
             }
         }
     }
-}
 
-impl Source for Volume {
-    fn read(&self, keys: RangeInclusive<Key>) -> Rows<'_> {
+    /// The path to the first row from `first` on.
+    fn path_to(&self, first: Key) -> io::Result<Vec<Bytes>> {
+        let bookmark = self.bookmark.lock().take().filter(|(at, _)| *at <= first);
+        let mut path =
+            bookmark.map_or_else(|| self.block(self.label.root).map(|root| vec![root]), |it| Ok(it.1))?;
+        self.seek(&mut path, first)?;
+        *self.bookmark.lock() = Some((first, path.clone()));
+        Ok(path)
+    }
+
+    /// The rows with these keys. `begin` gives a path that is not beyond them, once the first is asked for.
+    fn read_on<'a>(
+        &'a self,
+        keys: RangeInclusive<Key>,
+        begin: impl FnOnce() -> io::Result<Vec<Bytes>> + 'a,
+    ) -> Rows<'a> {
         let (first, last) = keys.into_inner();
         let (least, greatest) = self.label.span;
         let is_of_another_time =
             (first.task, first.kind) == (last.task, last.kind) && (last.at < least || greatest < first.at);
         let overlaps =
             !is_of_another_time && first <= *self.label.keys.end() && *self.label.keys.start() <= last;
-        let (mut root, mut path) = (overlaps.then_some(self.label.root), Vec::new());
+        let (mut begin, mut path) = (overlaps.then_some(begin), Vec::new());
         let mut next = move || {
-            path.extend(root.take().map(|root| self.block(root)).transpose()?);
-            Ok(self.next_row(&mut path, first)?.filter(|(key, _)| *key <= last))
+            path.extend(begin.take().map(|begin| begin()).transpose()?.into_iter().flatten());
+            let Some((row, len)) = self.seek(&mut path, first)? else { return Ok(None) };
+            path.last_mut().expect("it ends with the row's leaf").advance(len);
+            Ok(Some(row).filter(|(key, _)| *key <= last))
         };
         Box::new(iter::from_fn(move || next().transpose()).fuse())
+    }
+}
+
+impl Source for Volume {
+    fn read(&self, keys: RangeInclusive<Key>) -> Rows<'_> {
+        let first = *keys.start();
+        self.read_on(keys, move || self.path_to(first))
     }
 }
 
