@@ -11,12 +11,14 @@
 use std::collections::HashMap;
 
 use crypto::{hpke::salted_ids, simd::Backend};
-use dap::{Secret, Task, TaskId, Time};
+use dap::{Role, Secret, Task, TaskId, Time};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
-    control::{Agreement, AgreementId, KeyName, Launch, LaunchTasks, LeaderId, Room, Testimony},
+    control::{
+        Agreement, AgreementId, ClusterMetadata, KeyName, Launch, LaunchTasks, LeaderId, Room, Testimony,
+    },
     format,
 };
 use tokio::sync::Semaphore;
@@ -58,9 +60,21 @@ fn derive(agreement: &Agreement, context: &str, parts: &[&[u8]]) -> blake3::Hash
     hasher.finalize()
 }
 
-/// Stands for the agreement's task with these parameters, which must have passed [`Task::check`]. Its ID's salt is the start of this.
+/// Stands for the agreement's task with these parameters, which must have passed [`Task::check`].
 fn seed_of(agreement: &Agreement, task: &Task) -> blake3::Hash {
     derive(agreement, "splitsum task salt, format 1", &[&task.hashed_parameters()])
+}
+
+fn salt_of(seed: &blake3::Hash) -> [u8; TaskId::SALT_BYTES] {
+    *seed.as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// An ID that does for a Helper's trial, which names no new ID and only asks whether it is taken. Neither the real one nor this
+/// is, if no ID that the cluster has had begins with that salt.
+fn stand_in(metadata: &ClusterMetadata, seed: &blake3::Hash) -> Option<TaskId> {
+    let [first, id, last] =
+        [&[0; 32], seed.as_bytes(), &[0xff; 32]].map(|hash| TaskId::salted(salt_of(seed), hash));
+    (!metadata.tasks.has_any_of(first..=last) && !metadata.deleted.has_any_of(first..=last)).then_some(id)
 }
 
 /// The verify key of one of the agreement's tasks.
@@ -218,7 +232,7 @@ pub(crate) struct Changes {
 /// Gives new tasks their IDs and verify keys. That takes at most half of a node's cores, which requests get in turn.
 pub(crate) struct Deriver {
     turns: Semaphore,
-    /// The IDs that trials have derived, by their [seeds](seed_of), until the launches that follow take them.
+    /// The IDs that a Leader's trials have derived, by their [seeds](seed_of), until the launches that follow take them.
     tried: Mutex<HashMap<blake3::Hash, TaskId>>,
 }
 
@@ -236,17 +250,18 @@ impl Deriver {
         core.settings.cores().div_ceil(2)
     }
 
-    /// The command for launches that have been [judged](state::control::ClusterMetadata::judge_launch). One of a task that the
-    /// cluster holds comes with its ID, since the task may have been moved under the agreement.
+    /// The command for launches that have been [judged](ClusterMetadata::judge_launch). One of a task that the
+    /// cluster holds comes with its ID, since the task may have been moved under the agreement. In a `trial`, the command is fit only
+    /// to be [rehearsed](ClusterMetadata::rehearse) on that metadata.
     pub(crate) async fn complete(
         &self,
         core: &Core,
         agreement: &Agreement,
         launches: Vec<(Launch, Option<TaskId>)>,
-        is_trial: bool,
+        trial: Option<&ClusterMetadata>,
     ) -> LaunchTasks {
         let new = launches.iter().filter(|(_, held)| held.is_none()).map(|(launch, _)| &launch.task);
-        let mut ids = self.ids(core, agreement, new.collect(), is_trial).await.into_iter();
+        let mut ids = self.ids(core, agreement, new.collect(), trial).await.into_iter();
         let tasks = Vec::from_iter(launches.into_iter().map(|(mut launch, held)| {
             launch.task.id = held.or_else(|| ids.next()).expect("each new task has an ID");
             let key = verify_key(agreement, &launch.task);
@@ -261,14 +276,16 @@ impl Deriver {
         core: &Core,
         agreement: &Agreement,
         tasks: Vec<&Task>,
-        is_trial: bool,
+        trial: Option<&ClusterMetadata>,
     ) -> Vec<TaskId> {
         let seeds = Vec::from_iter(tasks.iter().map(|task| seed_of(agreement, task)));
-        let mut known = Vec::from_iter(seeds.iter().map(|seed| self.tried.lock().remove(seed)));
+        let helper_on_trial = trial.filter(|it| it.identity.role == Role::Helper);
+        let mut known = Vec::from_iter(seeds.iter().map(|seed| match helper_on_trial {
+            Some(metadata) => stand_in(metadata, seed),
+            None => self.tried.lock().remove(seed),
+        }));
         let missing = Vec::from_iter((0..tasks.len()).filter(|&at| known[at].is_none()));
-        let salted = |&at: &usize| {
-            (tasks[at].clone(), *seeds[at].as_bytes().first_chunk().expect("a hash has 32 bytes"))
-        };
+        let salted = |&at: &usize| (tasks[at].clone(), salt_of(&seeds[at]));
         let turns =
             Vec::from_iter(missing.chunks(Self::IDS_A_TURN).map(|it| Vec::from_iter(it.iter().map(salted))));
         let derive = async |tasks: Vec<(Task, _)>| {
@@ -281,7 +298,7 @@ impl Deriver {
         if tried.is_empty() || tried.len() >= Self::MOST_TRIED {
             *tried = HashMap::new();
         }
-        if is_trial {
+        if trial.is_some() && helper_on_trial.is_none() {
             tried.extend(seeds.into_iter().zip(ids.iter().copied()));
         }
         ids

@@ -93,7 +93,7 @@ impl Launcher {
                 Err(declined) => Verdict::Refused(declined.0),
             });
         }
-        let mut command = self.deriver.complete(core, agreement, judged, is_trial).await;
+        let mut command = self.deriver.complete(core, agreement, judged, is_trial.then_some(metadata)).await;
         let outcomes = metadata.rehearse(command.clone());
         let mut offered = Vec::new();
         for ((place, outcome), task) in places.into_iter().zip(outcomes).zip(command.tasks.drain(..)) {

@@ -5,6 +5,8 @@
 //!
 //! Each lane and shard is [told](crate::Closed::of_deleted_task), and tells a recovered control that has forgotten.
 
+use std::ops::RangeInclusive;
+
 use dap::{Epsilon, HpkeConfig, Shape, Task, TaskId};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
@@ -90,6 +92,11 @@ impl DeletedTasks {
     /// The one that had this ID.
     pub fn with_id(&self, id: &TaskId) -> Option<&TaskLabel> {
         self.indexes().by_id.get(id).map(|key| &self[key].label)
+    }
+
+    /// Whether any had one of these IDs.
+    pub fn has_any_of(&self, ids: RangeInclusive<TaskId>) -> bool {
+        self.indexes().by_id.range(ids).next().is_some()
     }
 
     /// The IDs of a partner's that were deleted after this revision of the tasks, each with its own, in the order of those.

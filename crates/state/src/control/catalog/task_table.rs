@@ -1,6 +1,6 @@
 //! The table of tasks, and the ways to find one without a search.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use dap::{Role, SliceName, TaskId};
 use imbl::{OrdMap, OrdSet};
@@ -83,6 +83,11 @@ impl Tasks {
     /// The key of the task with this ID.
     pub fn key_of(&self, id: &TaskId) -> Option<TaskKey> {
         self.indexes().by_id.get(id).copied()
+    }
+
+    /// Whether any has one of these IDs.
+    pub fn has_any_of(&self, ids: RangeInclusive<TaskId>) -> bool {
+        self.indexes().by_id.range(ids).next().is_some()
     }
 
     /// The task with this ID.
