@@ -6,7 +6,7 @@ use aggregator::AlarmKind;
 use dap::{BatchId, Draft, JobId, Obstacle, Reason, selected::key_of};
 use state::{
     GroupId, GroupKind,
-    control::{AcceptRestore, NoteRecoveries},
+    control::{AcceptRestore, NoteRecoveries, ReadPlaces},
     lane::{CreateJob, WaiveProof},
 };
 use tokio::time::sleep;
@@ -28,6 +28,16 @@ pub async fn recover(cluster: &Arc<Cluster>, kept: &[(GroupId, usize)]) {
     kept.iter().for_each(|&(id, kept)| cluster.group(id, |group| group.recover(&cluster.env, kept)));
     cluster.heal();
     until("the recovered cluster is ready", async || cluster.is_ready()).await;
+}
+
+/// A lane or a shard that tells control of its recovery only after the operator has chosen stops the task again.
+pub async fn until_control_has_heard(cluster: &Cluster, kept: &[(GroupId, usize)]) {
+    until("control has heard of each group", async || {
+        let notes = cluster.committed::<NoteRecoveries>();
+        let mut groups = kept.iter().filter(|(group, _)| *group != GroupId::CONTROL);
+        groups.all(|(group, _)| notes.iter().any(|(note, _)| note.counts.contains_key(group)))
+    })
+    .await;
 }
 
 /// Does what `task recover` does.
@@ -120,15 +130,13 @@ async fn goes_on_after_a_job_is_reopened(sim: &Sim, task: &Arc<TaskInfo>, expire
     let while_open = lengths(&sim.leader, GroupKind::Lane);
     sim.wire.heal();
     sim.drain(task).await;
+    // A job that still held its places would be sent as before, and its batch would lack nothing.
+    let held = || sim.leader.group(GroupId::CONTROL, |group| group.ask(&ReadPlaces(task.key))).held;
+    until("the places are returned", async || held().is_empty()).await;
 
     sim.history.forget_jobs(&reports);
     recover(&sim.leader, &while_open).await;
-    // A lane that tells control only after the operator has chosen stops the task again.
-    until("control has heard of each lane", async || {
-        let notes = sim.leader.committed::<NoteRecoveries>();
-        while_open.iter().all(|(lane, _)| notes.iter().any(|(note, _)| note.counts.contains_key(lane)))
-    })
-    .await;
+    until_control_has_heard(&sim.leader, &while_open).await;
     go_on(&sim.leader, task, expires).await;
     if expires {
         sim.skip(secs(DAY_SECS + 1200)).await;

@@ -15,6 +15,7 @@ mod open_sums;
 mod pings;
 mod race;
 mod restoring;
+mod selected;
 mod start;
 mod succession;
 mod tokens;

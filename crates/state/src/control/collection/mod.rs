@@ -8,10 +8,16 @@ mod overlap;
 mod requests;
 mod results;
 mod second_copies;
+mod selected_past;
 pub(super) mod selection;
 mod sweep;
 
-pub(crate) use self::{ages::Ages, batches::Batches, requests::Holds, selection::Selection};
+pub(crate) use self::{
+    ages::Ages,
+    batches::Batches,
+    requests::Holds,
+    selection::{Selected, Selection},
+};
 pub use self::{
     ages::KeepResults,
     batches::{
@@ -26,7 +32,7 @@ pub use self::{
     selection::{
         AbandonBatch, AssignBatch, FindBatch, FindSuccessor, ListEndedBatches, MayHaveExpired, NumberBatch,
         Occupancy, Places, ReadNumberDue, ReadPlaces, ReadSelector, ReturnPlaces, TakePlaces,
-        TakeTimelyPlaces,
+        TakeSiftedPlaces, TakeTimelyPlaces,
     },
 };
 
