@@ -14,3 +14,17 @@ archive first, as would the nodes that judge by their cache. Neither helps the t
 every lane must know them.
 
 **Test.** `controls_state_does_not_grow_with_the_gaps_between_a_tasks_batches`, expected to fail.
+
+## Looked at again for 0.8.0
+
+[Collected selected batches now leave memory](many-batches-at-once.md). The gaps stay, and a model weighed three ways by reading.
+
+| Option | Why not yet |
+|---|---|
+| Drop the ranges before the expiry | Buckets expire after 90 days by default, so an hourly task keeps up to 1,080 gaps anyway. About twelve callers would have to ask the archive, among them those that keep a batch from being released twice. |
+| Pack ranges as differences, at about 2 bytes each and not 16 | A lookup becomes a scan, so a ledger or a restore would take the square of the gaps. It would pass the test, whose gaps are regular, and still grow. |
+| Share equal ranges among a node's groups | It would save about 19 of 20 copies, but nothing in checkpoints or messages, and adds a hash table to every seal. |
+
+The cause is that every group holds, and is sent, each task's whole `Closed`. A gap costs a node 32 bytes in each of about 20 groups,
+so 10,000 hourly tasks that are short every other hour would take 7 GB after 90 days. A group needs the ranges only of buckets that can
+still get a report or hold one of its sums. Sending it changes, and not the whole set, would let it forget the rest.

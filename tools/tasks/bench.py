@@ -55,7 +55,9 @@ class Clusters:
         return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
     def largest_mb(self) -> float:
-        return max(int((node / "statm").read_text().split()[1]) for node in self.nodes) * os.sysconf("SC_PAGESIZE") / 1e6
+        return (
+            max(int((node / "statm").read_text().split()[1]) for node in self.nodes) * os.sysconf("SC_PAGESIZE") / 1e6
+        )
 
 
 @contextmanager
@@ -89,7 +91,11 @@ def many_tasks(pair: Clusters, options: argparse.Namespace) -> None:
         for minutes_ago, is_spread in ((300, True), (290, False), (280, True)):
             cpu = pair.cpu_secs()
             few = [f"metric-{number + 1}" for number in range(TYPES)]
-            count = load(minutes_ago, reports * share, "--uneven") if is_spread else load(minutes_ago, reports / TYPES, *few)
+            count = (
+                load(minutes_ago, reports * share, "--uneven")
+                if is_spread
+                else load(minutes_ago, reports / TYPES, *few)
+            )
             # Quiet tasks' reports wait some seconds for company.
             time.sleep(10)
             costs.append((pair.cpu_secs() - cpu) / count * 1e6)

@@ -1,0 +1,50 @@
+# Filling many selected batches at once
+
+**Problem.** A task with `batch_size = 100` counted about 200 reports a second, however idle the nodes were. [One batch filled at a
+time](selected-batches.md), and each took a job's whole round of commits. Control also kept every batch's ID for good, and looked
+through all of them for each new batch. At 50 batches a second that would be four million a day.
+
+The limit is the cost of a job. A job names one batch, so 5,000 reports a second are at least 50 jobs a second, and with half a
+second for each, 25 batches must be open at once.
+
+## Who may begin the next batch
+
+Open batches were once rejected because one invalid report can leave 99 + 50 with no result. A stranger can send junk, so that must
+not depend on luck. These were weighed by reading, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A window that grows as batches fill | Junk after a burst strands as many batches as the window has. |
+| Begin one only while a backlog could fill all holes | The backlog may be junk too. |
+| Give whole jobs new batches, and leave remainders to the filling one | A follower goes by numbers, and would wait at the unfilled one. |
+| **Begin one once all places before it are held for reports that the Helper has found valid** | Chosen. |
+
+The inquiry that sifts floods of junk already says which reports are valid, and a Helper of 0.7.0 answers it. A job is sifted if it
+does not fit the free places, or if several batches are filling. So a quiet task pays nothing but one more read, and a busy one a
+second verification. One entry then cuts the job into batches, which all take their places and go at once. With other software
+nothing changes.
+
+## What went wrong
+
+- **Sifting does not judge dates.** Two of the simulator's 40 stories left 3 and 13 batches unfilled, after outages that had made
+  reports too old for the Helper. A job now counts as sure only while its reports are young enough to upload, and inside the task's
+  span. A job that is under way when such an outage begins can still leave a hole, which later reports fill first. The simulator's
+  audit now excuses just those batches. A collector that asks for one while no job is under way gets the next full one.
+- Two stories of recovery had relied on timing: that every shard had told control before the operator went on, and that the next job
+  had returned the last one's places. Each now waits for that.
+
+## Memory
+
+A collected batch goes to the archive when the next begins, with a row under the hash of its ID and of its key. 3,000 batches leave
+control's state under 10 KB. A backup still holds them all. Batches that expire uncollected stay in memory, since a collector's key
+can still be given to one.
+
+## Figures
+
+FIGURES
+
+## What stands in the way
+
+- Numbers never pass the seconds since 2026 began. That is about 32 million now, so 50 batches a second last a week. After that, or
+  after a restore, the task gets one batch a second. Finer numbers need more than the 31 bits that a batch's buckets have for them.
+- Each piece of a job reads all of that job's reports from the log, and is charged for them.
