@@ -30,12 +30,14 @@ pub async fn recover(cluster: &Arc<Cluster>, kept: &[(GroupId, usize)]) {
     until("the recovered cluster is ready", async || cluster.is_ready()).await;
 }
 
-/// A lane or a shard that tells control of its recovery only after the operator has chosen stops the task again.
+/// A group whose recovery control learns of only after the operator has chosen stops the task again. So does control's own.
 pub async fn until_control_has_heard(cluster: &Cluster, kept: &[(GroupId, usize)]) {
     until("control has heard of each group", async || {
-        let notes = cluster.committed::<NoteRecoveries>();
-        let mut groups = kept.iter().filter(|(group, _)| *group != GroupId::CONTROL);
-        groups.all(|(group, _)| notes.iter().any(|(note, _)| note.counts.contains_key(group)))
+        let (notes, metadata) = (cluster.committed::<NoteRecoveries>(), cluster.metadata());
+        kept.iter().all(|(group, _)| match *group {
+            GroupId::CONTROL => metadata.era() > 0 && !metadata.is_era_undated(),
+            _ => notes.iter().any(|(note, _)| note.counts.contains_key(group)),
+        })
     })
     .await;
 }
