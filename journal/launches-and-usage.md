@@ -36,4 +36,17 @@ reads again to learn whether the fault lasts.
 
 ## Figures
 
-FIGURES
+All are of one machine whose load was 80 to 400, so only large differences mean anything. No alternating runs on a quiet machine
+were made.
+
+| Among 100,000 tasks | Before | After |
+|---|--:|--:|
+| Launching them, without the last option | 873 s | 265 s, for about 125 s of CPU in all |
+| `partner usage` at the Leader, with 62,000 batches | 51.5 s | 6.3 and 5.3 s, for 1.9 and 1.8 s of CPU |
+| The same at the Helper | 64.1 s | 6.7 and 5.6 s, for 4.2 and 4.7 s of CPU |
+
+Both builds gave the same usage. The two changes to it were not timed apart.
+
+**What stands in the way.** A launch still has two hashes a task in series, at 0.18 ms each with IFMA's 16 lanes. That is 36 s for 100,000
+tasks on one thread a node. A processor with only AVX2 was not measured. Usage still asks each of 16 shards about every task, though
+most hold nothing of it.

@@ -41,10 +41,19 @@ can still be given to one.
 
 ## Figures
 
-FIGURES
+Single runs of `tools/tasks/bench.py sized`, on a machine whose load was 80 to 200. No alternating runs on a quiet machine were made.
+
+| | Offered | Counted | CPU a report |
+|---|--:|---|--:|
+| Before | 5,000 a second for 10 s | 6,800 in 30 s | 1,484 µs |
+| After, in a debug build | 2,000 a second for 10 s | All 20,200 in 15 s | 429 µs |
+
+With one node's syncs at 0.4 s, 40 batches filled in 10 s, where 22 had taken 46 s.
 
 ## What stands in the way
 
+- `collect --follow` asks for one batch at a time, and got 8 in those 15 s. A task waits once its uncollected batches could hold 64 MB,
+  which for this one is 1,250. So a lasting rate needs many requests at once, with `--batch` or `collect_batch`.
 - Numbers never pass the seconds since 2026 began. That is about 32 million now, so 50 batches a second last a week. After that, or
   after a restore, the task gets one batch a second. Finer numbers need more than the 31 bits that a batch's buckets have for them.
 - Each piece of a job reads all of that job's reports from the log, and is charged for them.
