@@ -36,7 +36,9 @@ At 2,000 a second a ping cost 507, 392 and 556 µs before, and 324, 336 and 380 
 
 ## Slices
 
-800 uneven slices cost 928 µs a ping, and one task 310. The aim was 1.3 times, and **it is missed.**
+The aim is 1.3 times one task's cost. In two pairs of runs side by side, at 1,500 a second for 50 s, 800 uneven slices now cost 519 and 525 µs
+a ping, and one task 388 and 404: **1.34 and 1.30 times.** At that rate one task is dear too. At 3,000 a second it has cost 247, so the ratio may
+be worse under more load. Before the changes below, a run of 15 s gave 1,063 against 365, much of it each slice's first use.
 
 | Found | Changed |
 |---|---|
@@ -48,7 +50,7 @@ At 2,000 a second a ping cost 507, 392 and 556 µs before, and 324, 336 and 380 
 The first two changes, with a wait of 12 s, took a ping from 671 to 625 µs in runs side by side, each slice's first use included. One task cost 247
 beside them, at more than twice their rate. Their gains were not measured apart.
 
-The wrong guess was that a job costs 500 µs besides its reports. By the difference from one task it is about three times that. After the first use, at
+The wrong guess was that a job costs 500 µs besides its reports. By the difference from one task it is about three times that. With a wait of 12 s, after the first use, at
 1,700 a second, a job held 8.3 pings and a ping cost 466 µs. A profile of that run shows what stands in the way:
 
 | µs a ping, at both operators | 800 slices | What would lower it |
@@ -58,4 +60,4 @@ The wrong guess was that a job costs 500 µs besides its reports. By the differe
 | Reading whole entries again, for each 64 MB of a sweep's jobs | 25 | Sections that can be read and checked alone. At high rates a span is read six times. |
 | Copying reports out of their entries | 17 | |
 
-A longer wait cannot close the gap. A sweep holds at most 20,000 pings, or about 25 for each job, and a longer one would be read more often.
+A still longer wait would gain little. A sweep holds at most 20,000 pings, or about 25 for each job, and a longer one would be read more often.
