@@ -29,3 +29,18 @@ it first. In one history a new date counts it twice, and in the other the old da
 | Smaller requests | They lose fewer values, but only one value in each request passes the test, at a round trip for each. |
 
 So the outbox keeps its promise of at most once, and tells the program of each value that it gives up.
+
+## What can be saved: a report that never leaves
+The argument above holds only once the body has left. A rate limit needs only the head, so the outbox now asks with `Expect: 100-continue` before
+any report leaves for the first time. If the refusal comes first, the device knows that it sent nothing, and takes the date back. That covers the
+lone first value and a limit that begins in mid-flush, for any length of absence, and a 503 as well.
+
+| Also weighed, by reasoning | Why not |
+|---|---|
+| Rounds of 1, 1, 2, 4 and so on | That passes `burst-limit-costs-an-outbox-its-queue`, but meets a limit on requests sooner. If each request is refused by chance, each value is at stake as often as before. |
+| Sending the probe to the upload's path | It saves only the first value, and takes one of the device's allowed requests. |
+
+**Cost.** One round trip for each request with new reports, or a second at a server that ignores the header. A node does not gather such a request
+with others. `fetch` forbids the header, and a relay's request is one sealed body. A proxy that says 100 and then 429 costs what it did.
+
+**Test.** `nginx-limit-costs-an-outbox-nothing`, with real nginx.

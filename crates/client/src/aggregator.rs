@@ -14,7 +14,7 @@ use http::{HeaderMap, Request, Response, Uri, request, uri::PathAndQuery};
 use crate::{
     Error,
     error::{Failure, check_status},
-    http::{Http, check_url},
+    http::{BodyWithheld, Http, check_url},
     runtime::{Instant, sleep},
 };
 
@@ -99,7 +99,10 @@ impl Aggregator {
             Failure { is_unavailable: is_unsent, is_unsent, ..Error::from(error).into() }
         });
         let result = result.inspect(|response| inspect(response.headers()));
-        let result = result.and_then(|response| check_status(&response).map(|()| response));
+        let result = result.and_then(|response| {
+            let is_unsent = response.extensions().get::<BodyWithheld>().is_some();
+            check_status(&response).map(|()| response).map_err(|failure| Failure { is_unsent, ..failure })
+        });
         if result.as_ref().is_err_and(|failure: &Failure| Error::from(failure.clone()).is_transient()) {
             self.pass_over(current);
         }

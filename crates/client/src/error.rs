@@ -201,7 +201,7 @@ pub(crate) struct Failure {
     pub is_bare: bool,
     /// No connection was made, or the reply was 429 or 503, so a smaller request would have failed too.
     pub is_unavailable: bool,
-    /// No connection was made.
+    /// No connection was made, or the reply came before the body had left.
     pub is_unsent: bool,
 }
 

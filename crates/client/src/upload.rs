@@ -10,7 +10,9 @@ use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::{StreamExt, future::join_all, stream};
 use http::{
-    HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, header::CONTENT_TYPE, request,
+    HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode,
+    header::{CONTENT_TYPE, EXPECT},
+    request,
 };
 use tokio::sync::Mutex;
 use transport::{random, receipt::Receipt};
@@ -79,8 +81,10 @@ struct Keys {
 struct Attempt {
     /// The Leader is down or busy, so a smaller request would have failed too.
     is_unavailable: bool,
-    /// No connection was made, so nothing has left this machine.
+    /// No report has left this machine.
     is_unsent: bool,
+    /// The request's body waits for the server's word, which a browser cannot do.
+    asks_first: bool,
 }
 
 /// Sees each request of an upload.
@@ -88,6 +92,11 @@ pub(crate) trait Gate: Sync {
     /// Whether a request with these reports may leave now. If not, the upload ends.
     fn admits(&self, _reports: &[SealedReport]) -> bool {
         true
+    }
+
+    /// Whether it is worth a round trip to keep these reports from leaving for a server that refuses every request.
+    fn asks_first(&self, _reports: &[SealedReport]) -> bool {
+        false
     }
 
     /// Gets each request that may have reached the Leader, with its reply.
@@ -507,6 +516,7 @@ impl Client {
             None => {
                 let path = self.leader.path(&path);
                 let head = self.headers.iter().fold(head, |head, (name, value)| head.header(name, value));
+                let head = if attempt.asks_first { head.header(EXPECT, "100-continue") } else { head };
                 let result = self.leader.send_inspecting(head, &path, body.clone(), timeout, |_| {}).await;
                 result.map_err(|failure| {
                     attempt.is_unavailable = failure.is_unavailable;
@@ -572,9 +582,10 @@ impl Client {
                 return (outcomes, true);
             }
             let (body, address, began) = (join(sent), self.leader.current(), Instant::now());
-            let mut attempt = Attempt::default();
+            let asks_first = cfg!(not(target_family = "wasm")) && gate.asks_first(sent);
+            let mut attempt = Attempt { asks_first, ..Attempt::default() };
             let reply = self.try_once(sent, &body, timeout, &mut attempt).await;
-            let Attempt { is_unavailable, is_unsent } = attempt;
+            let Attempt { is_unavailable, is_unsent, .. } = attempt;
             if !is_unsent {
                 gate.note_sent(sent, &reply);
             }

@@ -7,6 +7,8 @@ mod fetch;
 #[cfg(not(target_family = "wasm"))]
 mod handshakes;
 #[cfg(not(target_family = "wasm"))]
+mod held_body;
+#[cfg(not(target_family = "wasm"))]
 mod pool;
 
 use std::{net::IpAddr, sync::Arc, time::Duration};
@@ -50,6 +52,10 @@ pub struct Sending {
 /// acknowledged, and with the response.
 #[derive(Clone)]
 pub struct OnProgress(pub Arc<dyn Fn(Sending) + Send + Sync>);
+
+/// An extension of a response that has come before any of its request's body left, so nobody can have passed that on.
+#[derive(Clone, Copy, Debug)]
+pub struct BodyWithheld;
 
 /// Why a request got no complete response.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

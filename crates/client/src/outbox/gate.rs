@@ -57,6 +57,11 @@ impl Gate for DateGate {
         !withholds
     }
 
+    fn asks_first(&self, reports: &[SealedReport]) -> bool {
+        let passage = self.passage();
+        reports.iter().any(|report| passage.unsent.contains(&report.id))
+    }
+
     fn note_sent(&self, reports: &[SealedReport], reply: &Reply) {
         let refuses_date = |id| match reply {
             Ok(refused) => matches!(refused.get(id), Some(Reason::BatchCollected | Reason::ReportDropped)),

@@ -1,7 +1,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use splitsum_client::http::{Error, Http, check_url};
+use splitsum_client::http::{BodyWithheld, Error, Http, check_url};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
+};
 
 use crate::{
     http,
@@ -60,4 +64,45 @@ async fn a_hurried_request_is_given_up_only_while_it_has_no_connection() {
 async fn a_response_past_the_limit_is_refused() {
     let server = StandIn::start(|_, _| reply(200, vec![0; (64 << 20) + 1])).await;
     assert_eq!(get(&http(), &server.url, Duration::from_secs(60)).await, Err(Error::TooLarge));
+}
+
+/// Takes a connection, and reads a request's head. Returns whether that asks first.
+async fn accept(listener: &TcpListener) -> (BufReader<TcpStream>, bool) {
+    let (mut link, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
+    while link.read_line(&mut head).await.unwrap() > 2 {}
+    assert!(head.contains("content-length: 4"), "{head}");
+    (link, head.contains("expect: 100-continue"))
+}
+
+/// The server says `first` to the head. Returns the status, whether the body is said to be withheld, and whether it has arrived.
+async fn send_to_one_that_says(first: &str) -> (u16, bool, bool) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let request = ::http::Request::post(format!("http://{}/", listener.local_addr().unwrap()));
+    let request = request.header("expect", "100-continue").body(Bytes::from("body")).unwrap();
+    let serve = async {
+        let (mut link, asks) = accept(&listener).await;
+        assert!(asks);
+        link.write_all(first.as_bytes()).await.unwrap();
+        let mut has_arrived = link.read_exact(&mut [0; 4]).await.is_ok();
+        if first.contains("417") && !has_arrived {
+            let (again, asks) = accept(&listener).await;
+            link = again;
+            has_arrived = !asks && link.read_exact(&mut [0; 4]).await.is_ok();
+        }
+        _ = link.write_all(b"HTTP/1.1 503 \r\ncontent-length: 0\r\n\r\n").await;
+        has_arrived
+    };
+    let http = http();
+    let (response, has_arrived) = tokio::join!(http.send(request, Duration::from_secs(60)), serve);
+    let response = response.unwrap();
+    (response.status().as_u16(), response.extensions().get::<BodyWithheld>().is_some(), has_arrived)
+}
+
+#[tokio::test]
+async fn a_body_leaves_unless_its_head_is_refused_and_only_then_is_said_to_be_withheld() {
+    let refusal = |status| format!("HTTP/1.1 {status} \r\ncontent-length: 2\r\n\r\nno");
+    assert_eq!(send_to_one_that_says(&refusal(429)).await, (429, true, false));
+    for first in ["HTTP/1.1 100 Continue\r\n\r\n", "", &refusal(417)] {
+        assert_eq!(send_to_one_that_says(first).await, (503, false, true), "{first}");
+    }
 }

@@ -8,9 +8,9 @@ use std::{fmt, sync::Arc, time::Duration};
 use bytes::Bytes;
 use http::{
     Extensions, Method, Request, Response, StatusCode, Uri,
-    header::{CONTENT_LENGTH, CONTENT_TYPE},
+    header::{CONTENT_LENGTH, CONTENT_TYPE, EXPECT},
 };
-use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper_util::{
     client::legacy::{Client, connect::capture_connection},
     rt::{TokioExecutor, TokioTimer},
@@ -20,8 +20,12 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio::time::Instant;
 
 use super::{
-    Error, OnProgress, PROXY_REFUSAL, SLOW, UNFIT, UNTRUSTED, authorities::NO_AUTHORITIES, check_url,
-    handshakes::SlowHandshakes, literal_address, tls_config_rereading,
+    BodyWithheld, Error, OnProgress, PROXY_REFUSAL, SLOW, UNFIT, UNTRUSTED,
+    authorities::NO_AUTHORITIES,
+    check_url,
+    handshakes::SlowHandshakes,
+    held_body::{HeldBody, RequestBody},
+    literal_address, tls_config_rereading,
 };
 use crate::{
     dial::{Dialer, system_resolver},
@@ -58,7 +62,7 @@ struct Shared {
     handshakes: SlowHandshakes,
 }
 
-type Pool = Client<Dialer, Full<Bytes>>;
+type Pool = Client<Dialer, RequestBody>;
 
 fn new_pool(dialer: &Dialer, most_idle: usize) -> Arc<Pool> {
     let mut pool = Client::builder(TokioExecutor::new());
@@ -124,7 +128,25 @@ impl Http {
     /// No more than `timeout` is ever left. Redirects are not followed.
     ///
     /// Once a handshake has proved longer than a request's wait, its time is added to the waits at that address.
+    ///
+    /// With `Expect: 100-continue`, the body waits up to a second for the server's word. A response that comes first has [`BodyWithheld`].
     pub async fn send(
+        &self,
+        mut request: Request<Bytes>,
+        timeout: Duration,
+    ) -> Result<Response<Bytes>, Error> {
+        loop {
+            let again = request.headers().contains_key(EXPECT).then(|| request.clone());
+            let response = self.exchange(request, timeout).await?;
+            let is_unsupported = response.status() == StatusCode::EXPECTATION_FAILED
+                && response.extensions().get::<BodyWithheld>().is_some();
+            let Some(plain) = again.filter(|_| is_unsupported) else { return Ok(response) };
+            request = plain;
+            request.headers_mut().remove(EXPECT);
+        }
+    }
+
+    async fn exchange(
         &self,
         mut request: Request<Bytes>,
         timeout: Duration,
@@ -152,7 +174,9 @@ impl Http {
             extras.get::<Meter>()?.read(false)
         };
         let exchange = async {
-            let response = pool.request(request.map(Full::new)).await.map_err(|error| match proxy {
+            let (request, mut held) = HeldBody::take_from(request);
+            let response = held.release_during(pool.request(request), is_connected).await;
+            let response = response.map_err(|error| match proxy {
                 _ if !error.is_connect() => Error::Broken(cause(&error)),
                 Some(Ok(proxy)) => {
                     Error::Connect(format!("{}, through the proxy {}", cause(&error), proxy.url))
@@ -167,6 +191,9 @@ impl Http {
                 connection.poison();
             }
             let (mut head, body) = response.into_parts();
+            if held.is_withheld() {
+                head.extensions.insert(BodyWithheld);
+            }
             if let Some((sending, _)) = head.extensions.remove::<Meter>().and_then(|meter| meter.read(true)) {
                 tell(sending);
             }

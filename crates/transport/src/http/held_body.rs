@@ -1,0 +1,71 @@
+//! `Expect: 100-continue` (RFC 9110, section 10.1.1), for which `hyper`'s client does not wait by itself.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{TryFutureExt, channel::oneshot, stream};
+use http::{
+    Request, StatusCode,
+    header::{CONTENT_LENGTH, EXPECT},
+};
+use http_body_util::{BodyExt, Either, Full, StreamBody, combinators::BoxBody};
+use hyper::body::Frame;
+use tokio::{sync::Notify, time::timeout};
+
+/// How long a body waits for a server that may ignore the question, as in `curl`.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub(super) type RequestBody = Either<Full<Bytes>, BoxBody<Bytes, oneshot::Canceled>>;
+
+/// The body of a request that asks first, until it is let go. Dropping it before then breaks the connection.
+pub(super) struct HeldBody(Option<(Bytes, oneshot::Sender<Bytes>, Arc<Notify>)>);
+
+impl HeldBody {
+    /// Holds nothing unless the request has `Expect`.
+    pub(super) fn take_from(mut request: Request<Bytes>) -> (Request<RequestBody>, Self) {
+        if !request.headers().contains_key(EXPECT) {
+            return (request.map(|body| Either::Left(Full::new(body))), Self(None));
+        }
+        let (body, (sender, receiver)) = (std::mem::take(request.body_mut()), oneshot::channel());
+        request.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+        let invited = Arc::new(Notify::new());
+        let invite = invited.clone();
+        hyper::ext::on_informational(&mut request, move |response| {
+            if response.status() == StatusCode::CONTINUE {
+                invite.notify_one();
+            }
+        });
+        let later = StreamBody::new(stream::once(receiver.map_ok(Frame::data)));
+        (request.map(|_| Either::Right(BodyExt::boxed(later))), Self(Some((body, sender, invited))))
+    }
+
+    /// Awaits the `response`, and meanwhile lets the body go once the server asks for it or stays silent.
+    pub(super) async fn release_during<F: Future>(
+        &mut self,
+        response: F,
+        is_connected: impl Fn() -> bool,
+    ) -> F::Output {
+        let mut response = pin!(response);
+        if let Some((.., invited)) = &self.0 {
+            let is_due = async {
+                // A slow handshake does not use up the wait.
+                while timeout(PATIENCE, invited.notified()).await.is_err() && !is_connected() {}
+            };
+            tokio::select! {
+                biased;
+                early = &mut response => return early,
+                () = is_due => {}
+            }
+        }
+        if let Some((body, sender, _)) = self.0.take() {
+            // If the request has failed, the response says why.
+            _ = sender.send(body);
+        }
+        response.await
+    }
+
+    /// Whether none of it has left.
+    pub(super) fn is_withheld(&self) -> bool {
+        self.0.is_some()
+    }
+}
