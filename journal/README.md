@@ -27,6 +27,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Cold sums](cold-sums.md)
 - [Idle and stalled connections](connections.md)
 - [Copying a stuck backlog fast enough](copying-a-backlog.md)
+- [The cost of a ping, and of its slices](cost-of-a-ping.md)
 - [What a request costs at the door, and what binds it](cost-of-a-request.md)
 - [What format 8's fixes cost a report](cost-of-ending-the-losses.md)
 - [What the fixes after 0.6.0 cost](cost-of-the-fixes-after-0.6.0.md)
@@ -72,6 +73,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One mark for a result that may lack reports](incomplete-results.md)
 - [Runs against the Janus server](janus-interop.md)
 - [One wake-up does everything](keeping-step.md)
+- [Huge pages, and how long freed ones are kept](kept-pages.md)
 - [When an old HPKE key may be deleted](key-rotation.md)
 - [Keys go with the task](keys-go-with-the-task.md)
 - [The X25519 ladder, again](ladder.md)
@@ -79,12 +81,14 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One lane trait for three processors](lanes.md)
 - [Large uploads, and resuming them](large-uploads.md)
 - [Jobs that span buckets](late-reports.md)
+- [Launching many tasks, and adding up their usage](launches-and-usage.md)
 - [Leads in the latest fixes](leads-in-the-latest-fixes.md)
 - [A lean fleet, in several processes](lean-fleet.md)
 - [Limited tokens, the audit log and the list of releases](limited-tokens-and-records.md)
 - [The links between nodes](links.md)
 - [Only a live poll seals a batch](live-polls.md)
 - [Seeing lost reports](lost-reports.md)
+- [Filling many selected batches at once](many-batches-at-once.md)
 - [Many tasks, costly tasks and long vectors](many-tasks.md)
 - [A mark that is ahead of its disk](marks-ahead-of-disks.md)
 - [The mark, wrong clocks and forgotten releases](marks-and-wrong-clocks.md)
@@ -134,6 +138,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [A report's cryptography, against its floor](report-cryptography.md)
 - [Saved batches are added up offline, and a quantile's interval allows for its interpolation](results-with-intervals.md)
 - [A resumed upload sends the same report IDs](resuming-uploads.md)
+- [The hourly round in waves](rounds.md)
 - [Removing each rule](rule-removal.md)
 - [The rules' rarer cases](rules-in-full.md)
 - [Elastic membership, and a thousand nodes on one machine](scale.md)
@@ -163,6 +168,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [An upload is told whether it is a retry](upload-tickets.md)
 - [Collection jobs that wait, and that pile up](waiting-batches.md)
 - [What stops the engine](what-stops-the-engine.md)
+- [Where a browser's time goes](where-a-browser-s-time-goes.md)
 - [Where the time goes](where-the-time-goes.md)
 - [What the disk costs a report, and writing without a copy](writing-without-a-copy.md)
 - [X-Wing beside X25519](x-wing.md)
@@ -504,7 +510,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One passing refusal by the Helper reached collectors as final](bug-one-refusal-is-final.md)
 - [One address of the Helper's that answered 4xx stopped the counting](bug-one-refusing-helper-address.md)
 - [One restore raised `cluster_restored` again after `task recover`](bug-one-restore-raises-two-alarms.md)
-- [One voter's slow disk slows a `batch_size` task (open)](bug-one-slow-disk-throttles-a-sized-task.md)
+- [One voter's slow disk slows a `batch_size` task](bug-one-slow-disk-throttles-a-sized-task.md)
 - [One stalled stream cut its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
 - [One slow snapshot held up every other](bug-one-thread-verifies-all-snapshots.md)
 - [A retry beside a running orphan still counted twice](bug-orphan-goes-unseen.md)
