@@ -34,6 +34,11 @@ timeouts, at 500 to a million reports a branch, with and without noise. The wors
 and the worst of a rate 946 times. Most of the quantiles' held it more than 965 times, so they are wider than they must be. With 50,000
 reports a branch, a rise of 10.8% inside one bucket gave, for example, +9.1% (5.0 to 13.2), and with noise at epsilon 1, +11.9% (7.8 to 17.0).
 
+**A wrong first version.** It drew the lines in every bucket, and fell back to even spacing. A model tester found that for values whose deviation
+is a tenth of their mean, the median's interval held the truth in 0 of 100 trials: with nothing beyond the next edge, the bound of its share gave a
+line where the reports gave none. And one added report moved an estimate by 13%, from one rule to the other. A bucket across which the logit rises
+by more than 2 now has no estimate, and its edges are the interval. The simulation has two such populations.
+
 **It is still an assumption.** For small whole numbers the true quantile sits on an edge, and the estimate does not. The task file cannot
 say that a metric is whole, so the manual points to the bucket's range for those.
 

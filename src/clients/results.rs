@@ -23,8 +23,8 @@ pub(crate) struct Args {
     /// The public file of each task and version that is to be added up
     #[arg(value_name = "TASK", required = true)]
     tasks: Vec<PathBuf>,
-    /// The --state folder of `collect --all`, or a file of JSON lines from any other `collect`. It may be repeated
-    #[arg(long = "in", value_name = "PATH", required = true)]
+    /// The --state folder of `collect --all`, or a file of JSON lines from any other `collect`. There may be several
+    #[arg(long = "in", value_name = "PATH", required = true, num_args = 1..)]
     saved: Vec<PathBuf>,
     /// The buckets that ended most recently, such as 7d. With --every, whole periods or days
     #[arg(long, value_name = "SPAN", value_parser = files::duration::parse_exact, conflicts_with_all = ["from", "to"])]
@@ -95,6 +95,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
         question.only.len() == args.only.len(),
         "--only takes one label of a dimension: use --by to see several"
     );
+    let is_svg = |path: &PathBuf| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("svg"));
+    ensure!(
+        args.chart.as_ref().is_none_or(is_svg),
+        "a chart is SVG, so give --chart a name that ends in .svg"
+    );
     let answer = analysis::analyze(&tasks, &args.saved, &question)?;
     if let Some(path) = &args.chart {
         files::write(path, analysis::chart(&answer.figures)?, Access::Public)?;
@@ -119,13 +124,14 @@ fn table_row(it: &Figure) -> [String; 9] {
     };
     let number = |value: f64| four_digits(scale * value);
     let percent = |share: f64| format!("{:+.1}%", 100.0 * share);
-    let change = it
-        .change
-        .map(|change| format!("{} ({})", percent(change), range(it.change_low, it.change_high, percent)));
-    let difference = || {
-        it.difference.map(|by| {
-            format!("by {}{unit} ({})", number(by), range(it.difference_low, it.difference_high, number))
-        })
+    let change = match (it.change, it.change_low.or(it.change_high), it.difference_low.or(it.difference_high))
+    {
+        (Some(change), ..) => {
+            format!("{} ({})", percent(change), range(it.change_low, it.change_high, percent))
+        }
+        (_, Some(_), _) => range(it.change_low, it.change_high, percent),
+        (.., Some(_)) => range(it.difference_low, it.difference_high, number) + &unit,
+        _ => String::new(),
     };
     let marks = [
         it.incomplete.then(|| "INCOMPLETE".into()),
@@ -143,7 +149,7 @@ fn table_row(it: &Figure) -> [String; 9] {
         } else {
             "too few reports".into()
         },
-        change.or_else(difference).unwrap_or_default(),
+        change,
         Vec::from_iter(marks.into_iter().flatten()).join(", "),
     ]
 }

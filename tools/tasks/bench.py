@@ -74,8 +74,8 @@ def many_tasks(pair: Clusters, options: argparse.Namespace) -> None:
     began, cpu = time.monotonic(), pair.cpu_secs()
     pair.up("--many-tasks", options.tasks)
     print(
-        f"launch: {options.tasks} tasks in {time.monotonic() - began:.1f} s, {pair.cpu_secs() - cpu:.0f} s of the nodes' "
-        f"CPU; largest node {pair.largest_mb():.0f} MB"
+        f"launch: {options.tasks} tasks in {time.monotonic() - began:.1f} s, {pair.cpu_secs() - cpu:.0f} s of "
+        f"the nodes' CPU; largest node {pair.largest_mb():.0f} MB"
     )
     # The busiest of n tasks gets about this share of an uneven load.
     share = 1 / sum(1 / rank for rank in range(1, options.tasks + 1))
@@ -143,8 +143,8 @@ def sized(pair: Clusters, options: argparse.Namespace) -> None:
     results = [json.loads(line) for line in record.read_text().splitlines()]
     assert results and all(it["count"] == options.batch_size for it in results), results
     print(
-        f"sized: {counted} of {valid} counted in {secs:.1f} s, {counted / secs:.0f} a second, {cpu / counted * 1e6:.0f} us "
-        f"each; {len(results)} batches collected meanwhile"
+        f"sized: {counted} of {valid} counted in {secs:.1f} s, {counted / secs:.0f} a second, "
+        f"{cpu / counted * 1e6:.0f} us each; {len(results)} batches collected meanwhile"
     )
 
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use plotters::{coord::Shift, prelude::*};
 
-use crate::{Error, Figure, date, refuse};
+use crate::{Error, Figure, Statistic, date, refuse};
 
 /// More than this cannot be read.
 const MAX_PANELS: usize = 12;
@@ -16,17 +16,18 @@ const MARGIN: f64 = 0.08;
 
 type Lines<'a> = BTreeMap<String, Vec<&'a Figure>>;
 
-/// The figures in SVG. Each estimate has a bar for its interval, and a cross if it is incomplete.
+/// The figures in SVG. Each has a bar for its interval, and a cross if it is incomplete or lacks a slice.
 pub fn chart(figures: &[Figure]) -> Result<String, Error> {
     let mut panels = BTreeMap::<_, Lines<'_>>::new();
-    for figure in figures.iter().filter(|it| it.estimate.is_some()) {
-        let unit = figure.unit.as_ref().map(|unit| format!(", in {unit}")).unwrap_or_default();
+    for figure in figures.iter().filter(|it| it.low.or(it.high).is_some()) {
+        let unit = figure.unit.as_deref().or((figure.statistic == Statistic::Share).then_some("%"));
+        let unit = unit.map(|unit| format!(", in {unit}")).unwrap_or_default();
         let lines = panels.entry(format!("{}: {}{unit}", figure.name(), figure.statistic)).or_default();
         let name = format!("{} {}", figure.label.as_deref().unwrap_or_default(), figure.group());
         lines.entry(name.trim().to_owned()).or_default().push(figure);
     }
     if panels.is_empty() {
-        return refuse("no figure has an estimate, so there is nothing to draw");
+        return refuse("every figure has too few reports, so there is nothing to draw");
     } else if panels.len() > MAX_PANELS || panels.values().any(|lines| lines.len() > MAX_LINES) {
         return refuse(format!(
             "a chart has at most {MAX_PANELS} panels of {MAX_LINES} lines: ask for fewer metrics or labels"
@@ -70,7 +71,7 @@ fn draw_panel(area: &DrawingArea<SVGBackend<'_>, Shift>, title: &str, lines: &Li
         (Some(first), Ok(x)) => {
             date(first + x * step).replace("T00:00:00Z", "").replace(":00Z", "").replace('T', " ")
         }
-        (None, Ok(x)) => lines.keys().nth(x as usize).cloned().unwrap_or_default(),
+        (None, _) => String::new(),
     };
     let ys = || all().flat_map(|it| [it.low, it.estimate, it.high]).flatten();
     let (low, high) = (ys().fold(f64::INFINITY, f64::min), ys().fold(f64::NEG_INFINITY, f64::max));
@@ -81,33 +82,38 @@ fn draw_panel(area: &DrawingArea<SVGBackend<'_>, Shift>, title: &str, lines: &Li
         .margin(12)
         .x_label_area_size(28)
         .y_label_area_size(64)
-        .build_cartesian_2d(-side..last + side, low - margin..high + margin)?;
-    let ticks = if first.is_some() { 7 } else { MAX_LINES + 3 };
-    chart.configure_mesh().light_line_style(TRANSPARENT).x_labels(ticks).x_label_formatter(&tick).draw()?;
+        .build_cartesian_2d(
+            -side - i64::from(lines.len() > 1) * (last / 3)..last + side,
+            low - margin..high + margin,
+        )?;
+    let scale = if all().all(|it| it.statistic == Statistic::Share) { 100.0 } else { 1.0 };
+    let height = |y: &f64| ((y * scale * 1e9).round() / 1e9).to_string();
+    chart
+        .configure_mesh()
+        .light_line_style(TRANSPARENT)
+        .x_labels(7)
+        .y_label_formatter(&height)
+        .x_label_formatter(&tick)
+        .draw()?;
     for (place, (name, line)) in lines.iter().enumerate() {
         let colour = Palette99::pick(place).to_rgba();
-        let points = || line.iter().filter_map(|&it| Some((x(place, it), it.estimate?, it)));
-        let bar = |(x, y, it): (i64, f64, &Figure)| {
-            ErrorBar::new_vertical(
-                x,
-                it.low.unwrap_or(low - margin),
-                y,
-                it.high.unwrap_or(high + margin),
-                colour.filled(),
-                5,
-            )
+        let ends = |it: &Figure| {
+            [it.low.unwrap_or(low - margin), it.high.unwrap_or(high + margin)].map(|y| (x(place, it), y))
         };
-        chart.draw_series(points().map(bar))?;
-        chart.draw_series(
-            points().filter(|it| it.2.incomplete).map(|(x, y, _)| Cross::new((x, y), 7, BLACK)),
-        )?;
-        let drawn =
-            chart.draw_series(LineSeries::new(points().map(|(x, y, _)| (x, y)), colour.stroke_width(2)))?;
+        let point = |it: &Figure| Some((x(place, it), it.estimate?));
+        // A line joins only neighbouring periods that both have an estimate.
+        let pairs = line.windows(2).filter_map(|pair| Some([point(pair[0])?, point(pair[1])?]));
+        let pairs = pairs.filter(|[from, to]| to.0 == from.0 + 1);
+        chart.draw_series(pairs.map(|pair| PathElement::new(pair, colour.stroke_width(2))))?;
+        chart.draw_series(line.iter().filter_map(|it| Some(Circle::new(point(it)?, 3, colour.filled()))))?;
+        let doubtful = line.iter().filter(|it| it.incomplete || it.missing_slices > 0);
+        chart.draw_series(doubtful.map(|it| Cross::new(point(it).unwrap_or(ends(it)[0]), 7, BLACK)))?;
+        let drawn = chart.draw_series(line.iter().map(|it| PathElement::new(ends(it), colour)))?;
         drawn
             .label(name)
             .legend(move |(x, y)| PathElement::new([(x, y), (x + 16, y)], colour.stroke_width(2)));
     }
-    if first.is_some() && lines.len() > 1 {
+    if lines.len() > 1 {
         chart
             .configure_series_labels()
             .position(SeriesLabelPosition::UpperLeft)

@@ -29,6 +29,12 @@ pub(crate) struct Coverage {
     batches: RangeMap<u64, Extent>,
     /// From the first place that a batch or a skip names to the last.
     known: Option<Range<u64>>,
+    /// From the first second of a batch to the last.
+    time: Option<Range<u64>>,
+    /// The times that batches cover beyond the period, or the span, in which they count.
+    pub spills: Vec<Range<u64>>,
+    /// Whether a batch counts in the answer.
+    pub is_counted: bool,
 }
 
 impl Coverage {
@@ -37,13 +43,14 @@ impl Coverage {
             return if *earlier == batch { Novelty::Repeated } else { Novelty::Conflicting };
         }
         self.expect(batch.place.clone());
+        widen(&mut self.time, batch.time.clone());
         self.batches.insert(batch.place.clone(), batch);
         Novelty::New
     }
 
     /// Notes a place that should have a batch.
     pub(crate) fn expect(&mut self, place: Range<u64>) {
-        self.known = Some(self.known.take().map_or(place.clone(), |known| hull(known, place)));
+        widen(&mut self.known, place);
     }
 
     /// The times of the places that have no batch. Those of a numbered batch lie among its neighbours'.
@@ -59,12 +66,19 @@ impl Coverage {
 
     /// Whether the slice's batches reach over `time`. Numbered ones end at no common edge, so for them an overlap is enough.
     pub(crate) fn reaches(&self, time: &Range<u64>, is_numbered: bool) -> bool {
-        let ends = self.batches.first_range_value().zip(self.batches.last_range_value());
-        ends.is_some_and(|((_, first), (_, last))| match is_numbered {
-            true => overlap(&(first.time.start..last.time.end), time),
-            false => first.time.start <= time.start && time.end <= last.time.end,
+        self.time.as_ref().is_some_and(|own| match is_numbered {
+            true => overlap(own, time),
+            false => {
+                own.start <= time.start
+                    && time.end <= own.end
+                    && !self.spills.iter().any(|it| overlap(it, time))
+            }
         })
     }
+}
+
+fn widen(range: &mut Option<Range<u64>>, by: Range<u64>) {
+    *range = Some(range.take().map_or(by.clone(), |range| hull(range, by)));
 }
 
 pub(crate) fn hull(one: Range<u64>, other: Range<u64>) -> Range<u64> {

@@ -2,8 +2,9 @@
 
 use client::metric::{DEVIATIONS, DEVIATIONS_OF_EMPTY};
 
-/// Halving an interval this often leaves nothing of it that an `f64` could show.
-const HALVINGS: u32 = 60;
+/// The most that the logit of the share may rise across a bucket, for a line across it to mean something. A bucket from 27% to
+/// 73% of the reports has this rise. With more, the values are about as close together as the edges, and may be anywhere between.
+const MAX_RISE: f64 = 2.0;
 
 /// A value with its 95% interval. What is unknown, or has no bound, is `None`.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -34,7 +35,7 @@ impl Estimate {
 
     /// The same as a share of `baseline`, so that 0.1 is a rise of 10%. Only positive values have one.
     pub(crate) fn change_from(self, baseline: Self) -> Self {
-        let is_positive = |it: Self| it.value > Some(0.0) && it.low >= Some(0.0);
+        let is_positive = |it: Self| it.high != Some(0.0) && it.value != Some(0.0) && it.low >= Some(0.0);
         if !(is_positive(self) && is_positive(baseline)) {
             return Self::default();
         }
@@ -42,9 +43,13 @@ impl Estimate {
     }
 }
 
-/// Newcombe's interval for a difference: each side joins the two margins that face it, as independent deviations.
+/// Newcombe's interval for a difference: each side joins the two margins that face it, as independent deviations. Without both
+/// values there are no margins, so it takes the intervals' furthest ends.
 fn difference([low, value, high]: [f64; 3], [base_low, base, base_high]: [f64; 3]) -> [f64; 3] {
     let difference = value - base;
+    if difference.is_nan() {
+        return [low - base_high, difference, high - base_low];
+    }
     [
         difference - (value - low).hypot(base_high - base),
         difference,
@@ -78,26 +83,24 @@ impl Ratio {
         if self.most.is_infinite() {
             return Some([0.0, value, self.most]);
         }
-        let furthest = |end: f64| {
-            let (mut inside, mut outside) = (value, end);
-            if self.allows(end) {
-                return end;
-            }
-            for _ in 0..HALVINGS {
-                let middle = inside.midpoint(outside);
-                *(if self.allows(middle) { &mut inside } else { &mut outside }) = middle;
-            }
-            inside
-        };
-        Some([furthest(0.0), value, furthest(self.most)])
+        // Half a report on each side, since totals move in whole ones.
+        let (least, greatest) = (self.total - self.most / 2.0, self.total + self.most / 2.0);
+        let low = if least > 0.0 { self.means_for(least)[0] } else { 0.0 };
+        let high = if greatest < self.most * self.count { self.means_for(greatest)[1] } else { self.most };
+        Some([low.min(value).max(0.0), value, high.max(value).min(self.most)])
     }
 
-    fn allows(&self, mean: f64) -> bool {
-        // Only the sum is known, so this is the most that such numbers can vary. For a rate it is exact.
-        let chance = self.count * mean * (self.most - mean);
-        let noise = self.total_variance - 2.0 * mean * self.covariance + mean * mean * self.count_variance;
-        // Half a report, since totals move in whole ones.
-        (self.total - mean * self.count).abs() - self.most / 2.0 <= DEVIATIONS * (chance + noise).sqrt()
+    /// The two means `m` at which `total - m * count` is [`DEVIATIONS`] from 0. They are NaN if there are none.
+    ///
+    /// Chance gives that the variance `count * m * (most - m)`, which is exact for a rate, and the most that a mean's numbers can have.
+    /// Noise adds `total_variance - 2 * m * covariance + m * m * count_variance`.
+    fn means_for(&self, total: f64) -> [f64; 2] {
+        let (Self { count, most, total_variance, count_variance, covariance, .. }, z2) =
+            (*self, DEVIATIONS.powi(2));
+        let square = count * count + z2 * (count - count_variance);
+        let middle = (total * count + z2 * (count * most / 2.0 - covariance)) / square;
+        let reach = (middle * middle - (total * total - z2 * total_variance) / square).sqrt();
+        [middle - reach, middle + reach]
     }
 }
 
@@ -139,27 +142,30 @@ impl<'a> Distribution<'a> {
     /// Where in `bucket` the `shares` pass `share`: by the line between its edges, and by each neighbour's line, continued into it.
     ///
     /// The lines are of the logit of the share against the logarithm of the value, where most timings are nearly straight. A smooth
-    /// curve lies between the three. Where a line cannot be drawn, the bucket's ends stand in. The outer buckets have no first line.
+    /// curve lies between the three. Where a line cannot be drawn, the bucket's ends stand in. The first line is NaN if the buckets
+    /// are too coarse for it.
     fn passings(&self, shares: &[f64], bucket: usize, share: f64) -> [f64; 3] {
         let [low, high] = self.ends(bucket);
-        if bucket == 0 || bucket == self.edges.len() {
-            return [f64::NAN, low, high];
-        }
         let is_positive = self.edges[bucket.saturating_sub(2)] > 0.0;
         let logit = |share: f64| (share / (1.0 - share)).ln();
+        let rise = |shares: &[f64], bucket: usize| {
+            let rise = logit(*shares.get(bucket)?) - logit(shares[bucket.checked_sub(1)?]);
+            (rise.is_finite() && rise > 0.0).then_some(rise)
+        };
+        if rise(&self.shares[1], bucket).is_none_or(|rise| rise > MAX_RISE) {
+            return [f64::NAN, low, high];
+        }
         let by_line_of = |bucket: usize| {
-            let below = bucket.checked_sub(1)?;
-            let (from, to) = (self.edges[below], *self.edges.get(bucket)?);
-            let rise = logit(shares[bucket]) - logit(shares[below]);
+            // A bound can have a line where the reports show none.
+            let rise = rise(&self.shares[1], bucket).and(rise(shares, bucket))?;
+            let (below, from, to) = (bucket - 1, self.edges[bucket - 1], self.edges[bucket]);
             let along = (logit(share) - logit(shares[below])) / rise;
             let value = if is_positive { from * (to / from).powf(along) } else { from + (to - from) * along };
-            (rise.is_finite() && rise > 0.0 && !value.is_nan()).then(|| value.clamp(low, high))
+            (!value.is_nan()).then(|| value.clamp(low, high))
         };
-        let evenly =
-            low + (high - low) * (share - shares[bucket - 1]) / (shares[bucket] - shares[bucket - 1]);
         match (by_line_of(bucket), by_line_of(bucket - 1), by_line_of(bucket + 1)) {
             (Some(own), Some(below), Some(above)) => [own, below, above],
-            (own, ..) => [own.unwrap_or(evenly), low, high],
+            (own, ..) => [own.unwrap_or(f64::NAN), low, high],
         }
     }
 }

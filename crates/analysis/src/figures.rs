@@ -69,7 +69,7 @@ pub struct Figure {
     pub reports: i128,
     /// Whether a batch is marked as incomplete, was skipped, or is missing between two others. It holds for the baseline too.
     pub incomplete: bool,
-    /// How many slices have no batch for some of the time.
+    /// How many slices have no batch of their own for some of the time, with those of the baseline.
     pub missing_slices: u64,
     /// What the estimate is of.
     pub statistic: Statistic,
@@ -161,7 +161,7 @@ pub(crate) fn figures(
                 batches: basis.batches,
                 reports: sample.count,
                 incomplete: basis.incomplete || baseline.is_some_and(|(_, basis)| basis.incomplete),
-                missing_slices: basis.missing_slices,
+                missing_slices: basis.missing_slices + baseline.map_or(0, |(_, basis)| basis.missing_slices),
                 statistic,
                 label,
                 total,

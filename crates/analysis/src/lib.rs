@@ -170,13 +170,19 @@ pub fn analyze(tasks: &[PublicFile], saved: &[PathBuf], question: &Question) -> 
     saved.iter().try_for_each(|path| reader.read(path))?;
     let (sums, mut notes) = reader.finish();
     if sums.is_empty() {
-        return refuse(
-            ["no saved batch has that task, time and labels".to_owned()]
-                .into_iter()
-                .chain(notes)
-                .collect::<Vec<_>>()
-                .join("; "),
+        let (from, to) = (
+            question.start.map(|it| format!(" from {}", date(it))),
+            question.end.map(|it| format!(" before {}", date(it))),
         );
+        notes.insert(
+            0,
+            format!(
+                "no saved batch of that task and those labels begins{}{}",
+                from.unwrap_or_default(),
+                to.unwrap_or_default()
+            ),
+        );
+        return refuse(notes.join("; "));
     }
     let figures = figures::figures(tasks, &sums, question, &mut notes)?;
     Ok(Answer { figures, notes })

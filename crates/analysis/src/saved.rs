@@ -119,7 +119,7 @@ pub(crate) struct Reader<'a> {
     sums: Sums,
     /// The names of the batches that share a name with one of the tasks, and belong to none.
     strangers: BTreeSet<String>,
-    marked: u64,
+    is_marked: bool,
     unmarked: u64,
 }
 
@@ -141,7 +141,7 @@ impl<'a> Reader<'a> {
         }
         let shapes = tasks.iter().map(shape).collect::<Result<_, _>>()?;
         let (hasher, sums, strangers) = Default::default();
-        Ok(Self { tasks, question, slices, shapes, hasher, sums, strangers, marked: 0, unmarked: 0 })
+        Ok(Self { tasks, question, slices, shapes, hasher, sums, strangers, is_marked: false, unmarked: 0 })
     }
 
     /// Reads a file, or a folder's `*.jsonl`.
@@ -202,9 +202,9 @@ impl<'a> Reader<'a> {
             return refuse("a total is larger than the task allows");
         }
         let digest = self.hasher.hash_one((count, &line.totals));
-        match coverage.add(Extent { place, time: time.clone(), digest }) {
-            Novelty::New => {}
-            Novelty::Repeated => return Ok(()),
+        let is_new = match coverage.add(Extent { place, time: time.clone(), digest }) {
+            Novelty::New => true,
+            Novelty::Repeated => false,
             Novelty::Conflicting => {
                 return refuse(format!(
                     "another batch of {:?} overlaps this one, which begins {}",
@@ -212,19 +212,38 @@ impl<'a> Reader<'a> {
                     date(time.start)
                 ));
             }
-        }
+        };
         let time = line.reports_start.unwrap_or(time.start)..line.reports_end.unwrap_or(time.end);
-        if !self.question.span().contains(&time.start) {
+        let span = self.question.span();
+        let counts_until = match span.contains(&time.start) {
+            true => self.question.period(self.question.period_of(time.start)).end,
+            false => span.start,
+        };
+        coverage.spills.extend(
+            (is_new && time.start < counts_until && counts_until < time.end)
+                .then_some(counts_until..time.end),
+        );
+        if !span.contains(&time.start) {
             return Ok(());
         }
-        self.marked += u64::from(line.incomplete == Some(true));
-        self.unmarked += u64::from(line.incomplete.is_none());
+        coverage.is_counted = true;
+        self.is_marked |= line.incomplete == Some(true);
+        self.unmarked += u64::from(is_new && line.incomplete.is_none());
         let place =
             Place { task: name.name, labels: labels.clone(), period: self.question.period_of(time.start) };
-        let basis = Basis { batches: 1, time, incomplete: line.incomplete == Some(true), missing_slices: 0 };
+        let basis = Basis {
+            batches: is_new.into(),
+            time,
+            incomplete: line.incomplete == Some(true),
+            missing_slices: 0,
+        };
         let empty = || Sum { batch: empty_batch(*length), basis: Basis { batches: 0, ..basis.clone() } };
         let sum = self.sums.entry((place, *file)).or_insert_with(empty);
+        // A mark may have come since the batch was first saved.
         sum.basis.add(&basis);
+        if !is_new {
+            return Ok(());
+        }
         sum.batch.count =
             sum.batch.count.checked_add(count).map_or_else(|| refuse("the count is too large"), Ok)?;
         sum.batch.totals.iter_mut().zip(line.totals).for_each(|(sum, total)| *sum += total);
@@ -234,6 +253,10 @@ impl<'a> Reader<'a> {
     /// The sums, marked with what they lack, and the same in words.
     pub(crate) fn finish(mut self) -> (Sums, Vec<String>) {
         let (question, mut holes, mut missing) = (self.question, BTreeSet::new(), BTreeSet::new());
+        let mut spills = 0;
+        let first_added = Vec::from_iter(
+            self.tasks.iter().map(|file| file.slices().filter_map(|it| it.traits().added_at).min()),
+        );
         let versions = Vec::from_iter(self.tasks.iter().map(|file| file.name().version));
         for (name, KnownSlice { file, slice, labels, coverage }) in &self.slices {
             let Some(labels) = labels else { continue };
@@ -242,7 +265,11 @@ impl<'a> Reader<'a> {
             own.retain(|hole| overlap(hole, &question.span()));
             holes.extend(own.iter().map(|hole| (hole.start, name.to_string())));
             let mut counted_in = None;
-            let added_at = slice.traits().added_at.map_or(0, |time| time.0);
+            spills += coverage.spills.len();
+            missing.extend((!coverage.is_counted).then(|| name.to_string()));
+            // A slice that came with its task is due from the first report on, even one that is dated before the task.
+            let added_at =
+                slice.traits().added_at.filter(|&at| Some(at) > first_added[*file]).map_or(0, |time| time.0);
             let place = |period| Place { task: name.name.clone(), labels: labels.clone(), period };
             for ((place, its_file), Sum { basis, .. }) in
                 self.sums.range_mut((place(None), 0)..=(place(Some(u64::MAX)), usize::MAX))
@@ -260,14 +287,15 @@ impl<'a> Reader<'a> {
                 }
             }
         }
-        let Self { marked, unmarked, strangers, .. } = self;
+        let Self { is_marked, unmarked, strangers, .. } = self;
         let notes = [
-            (marked > 0).then(|| format!("INCOMPLETE: an operator has marked {marked} of the batches, since reports may be missing")),
+            is_marked.then(|| "INCOMPLETE: an operator has marked a batch, since reports may be missing".into()),
+            (spills > 0).then(|| format!("{spills} of the batches cross an edge of the span or of a period, and count whole where they begin")),
             holes.first().map(|(start, name)| {
                 let (count, start) = (holes.len(), date(*start));
                 format!("INCOMPLETE: batches were skipped or are not among the files (gaps: {count}; the first is of {name:?}, from {start})")
             }),
-            (!missing.is_empty()).then(|| format!("these slices have no batch for some of the time: {}", list(missing))),
+            (!missing.is_empty()).then(|| format!("these slices or versions have no batch of their own for some of the time: {}", list(missing))),
             (!strangers.is_empty()).then(|| format!("left out, since no given file has their version, slice or ID: batches of {}", list(strangers))),
             (unmarked > 0).then(|| format!("{unmarked} of the batches were saved by release 0.7.0 or earlier, which marked none as incomplete")),
         ];

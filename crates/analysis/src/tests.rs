@@ -145,6 +145,8 @@ fn the_intervals_of_quantiles_and_of_their_changes_hold_the_truth() {
         ("lognormal", Population::of(|rng| lognormal.sample(rng))),
         ("exponential", Population::of(|rng| Exp::new(0.001).unwrap().sample(rng))),
         ("gamma", Population::of(|rng| Gamma::new(4.0, 200.0).unwrap().sample(rng))),
+        ("tight normal", Population::of(|rng| Normal::new(540.0, 45.0).unwrap().sample(rng))),
+        ("tight lognormal", Population::of(|rng| LogNormal::new(6.27, 0.2).unwrap().sample(rng))),
         ("normal", Population::of(|rng| Normal::new(900.0, 200.0).unwrap().sample(rng))),
         (
             "two humps",
@@ -173,7 +175,7 @@ fn the_intervals_of_quantiles_and_of_their_changes_hold_the_truth() {
                     |it: &&Figure| it.statistic == Statistic::Quantile(percent) && it.labels["arm"] == "b";
                 let (figures, truth) =
                     (Vec::from_iter(figures.iter().filter(is_wanted)), treatment.quantile(percent.into()));
-                assert_covers(&what, &figures, |it| it.estimate.is_some() && holds(it.low, truth, it.high));
+                assert_covers(&what, &figures, |it| it.low.is_some() && holds(it.low, truth, it.high));
                 assert_covers(&format!("{what}, buckets"), &figures, |it| {
                     holds(it.bucket_low, truth, it.bucket_high)
                 });
@@ -182,6 +184,45 @@ fn the_intervals_of_quantiles_and_of_their_changes_hold_the_truth() {
                 });
             }
         }
+    }
+}
+
+#[test]
+fn values_that_crowd_into_a_few_buckets_have_bounds_but_no_estimate() {
+    let task = task(
+        "load",
+        json!({ "buckets": [320, 400, 500, 630, 800, 1000], "by": { "arm": ["a", "b"] } }),
+        None,
+    );
+    let totals = [[0, 0, 5000, 5000, 0, 0, 0], [0, 0, 5000, 5000, 1, 0, 0]].concat();
+    let answer =
+        ask(&[&task], &[line(&task, 0..1, 20_001, &totals)], &against("arm", "a", quantile(95.0))).unwrap();
+    let [_, it] = &answer.figures[..] else { panic!("{answer:?}") };
+    assert_eq!((it.estimate, it.low, it.high), (None, Some(500.0), Some(630.0)));
+    assert_eq!((it.change, it.difference_low, it.difference_high), (None, Some(-130.0), Some(130.0)));
+}
+
+#[test]
+fn a_slice_whose_reports_count_in_an_earlier_period_or_nowhere_is_missing_also_from_a_comparison() {
+    let slices = ["a,country=DE", "a,country=IS", "b,country=DE", "c,country=DE"];
+    let slices = slices.map(|labels| task(&format!("crashed::arm={labels}"), json!({ "rate": true }), None));
+    let lines = [(0, 0..1), (0, 1..2), (1, 0..2), (2, 0..1), (2, 1..2)]
+        .map(|(slice, span)| line(&slices[slice], span, 10, &[1]));
+    let ask = |question| ask(&slices.each_ref(), &lines, &against("arm", "a", question)).unwrap();
+    let missing = |answer: &Answer| Vec::from_iter(answer.figures.iter().map(|it| it.missing_slices));
+    assert_eq!(missing(&ask(Question::default())), [0, 0]);
+    let answer = ask(Question { start: Some(HOUR), ..Question::default() });
+    assert_eq!(missing(&answer), [1, 1]);
+    assert!(answer.notes[0].contains("cross an edge") && answer.notes[1].contains("arm=c"), "{answer:?}");
+}
+
+#[test]
+fn a_mark_holds_whichever_copy_of_a_batch_has_it() {
+    let sound = line(&rate(), 0..1, 10, &[1]);
+    let marked = sound.replace(r#""incomplete":false"#, r#""incomplete":true"#);
+    for lines in [[sound.clone(), marked.clone()], [marked, sound]] {
+        let figures = ask(&[&rate()], &lines, &Question::default()).unwrap().figures;
+        assert_eq!((figures[0].reports, figures[0].batches, figures[0].incomplete), (10, 1, true));
     }
 }
 
