@@ -88,7 +88,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [The links between nodes](links.md)
 - [Only a live poll seals a batch](live-polls.md)
 - [Seeing lost reports](lost-reports.md)
-- [Filling many selected batches at once](many-batches-at-once.md)
+- [Filling many selected batches at once was built, and taken out](many-batches-at-once.md)
 - [Many tasks, costly tasks and long vectors](many-tasks.md)
 - [A mark that is ahead of its disk](marks-ahead-of-disks.md)
 - [The mark, wrong clocks and forgotten releases](marks-and-wrong-clocks.md)
@@ -510,7 +510,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [One passing refusal by the Helper reached collectors as final](bug-one-refusal-is-final.md)
 - [One address of the Helper's that answered 4xx stopped the counting](bug-one-refusing-helper-address.md)
 - [One restore raised `cluster_restored` again after `task recover`](bug-one-restore-raises-two-alarms.md)
-- [One voter's slow disk slows a `batch_size` task](bug-one-slow-disk-throttles-a-sized-task.md)
+- [One voter's slow disk slows a `batch_size` task (open)](bug-one-slow-disk-throttles-a-sized-task.md)
 - [One stalled stream cut its neighbours](bug-one-stalled-stream-cuts-its-neighbours.md)
 - [One slow snapshot held up every other](bug-one-thread-verifies-all-snapshots.md)
 - [A retry beside a running orphan still counted twice](bug-orphan-goes-unseen.md)

@@ -17,7 +17,7 @@ every lane must know them.
 
 ## Looked at again for 0.8.0
 
-[Collected selected batches now leave memory](many-batches-at-once.md). The gaps stay, and a model weighed three ways by reading.
+An archive of collected selected batches [was built, and taken out with another change](many-batches-at-once.md). For the gaps, a model weighed three ways by reading.
 
 | Option | Why not yet |
 |---|---|

@@ -1,4 +1,4 @@
-# One voter's slow disk slows a `batch_size` task
+# One voter's slow disk slows a `batch_size` task (open)
 
 Found by a model tester, before 0.7.0. It is new since 0.6.0. No total was wrong.
 
@@ -12,7 +12,7 @@ lets a job out waits for every voter that keeps up, and such a task takes those 
 gain. On a busy machine 29 of 40 batches then filled in 46 s, against 21, and 26 with the slow disk at the Helper. Each is one run. The case
 still failed, so that was reverted.
 
-**Why it stayed open in 0.7.0.** The others were weighed by reading.
+**Why it is open.** The others were weighed by reading.
 
 | Option | Verdict |
 |---|---|
@@ -22,6 +22,4 @@ still failed, so that was reverted.
 
 While batches fill one after another and the slow disk must hold each job before it leaves, that disk bounds their rate.
 
-**Fix.** From format 8 on, [many batches fill at once](many-batches-at-once.md) if the Helper runs splitsum.
-
-**Test.** `tests/cases/batches/one-slow-disk-throttles-a-sized-task`.
+**Test.** `tests/cases/batches/one-slow-disk-throttles-a-sized-task`, which is expected to fail.

@@ -1,4 +1,9 @@
-# Filling many selected batches at once
+# Filling many selected batches at once was built, and taken out
+
+**Taken out** again, with the archive of collected batches that came in the same commit (3825b586). An outage or a restore of the Helper could
+leave as many batches short as were open, where one at a time leaves one. If no later reports come, theirs expire. The simulator had found that,
+and its audit had been loosened to excuse it. What it bought was a burst: a lasting rate was still bound as the last section says. It needs
+a way to mend the holes first. The rest of this entry describes what was built.
 
 **Problem.** A task with `batch_size = 100` counted about 200 reports a second, however idle the nodes were. [One batch filled at a
 time](selected-batches.md), and each took a job's whole round of commits. Control also kept every batch's ID for good, and looked

@@ -3,7 +3,7 @@
 use crate::{
     Commands, Request, Several, Switch,
     aggregates::{Close, CloseInPart},
-    control::{NumberBatch, TakePlaces, TakeSiftedPlaces, TakeTimelyPlaces},
+    control::{NumberBatch, TakePlaces, TakeTimelyPlaces},
     lane::{
         CreateJob, CutJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SiftJob,
         SplitJob, SplitJobUnlessRevised, Store, WaiveProof, WriteOff, v1,
@@ -82,7 +82,6 @@ pub fn concerns_partner(command: &[u8]) -> bool {
         CommitWithSizes::is,
         TakePlaces::is,
         TakeTimelyPlaces::is,
-        TakeSiftedPlaces::is,
         NumberBatch::is,
     ]
     .iter()

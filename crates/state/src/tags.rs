@@ -155,7 +155,6 @@ pub(crate) enum Tag {
     ImportKey = 153,
     ChangePolicy = 155,
     CountSelectedSums = 156,
-    TakeSiftedPlaces = 157,
     CountExpired = 158,
     KeepMembers = 160,
     ReturnOrder = 161,

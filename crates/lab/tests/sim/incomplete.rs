@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::{
     harness::*,
-    recovering::{go_on, lengths, recover, until_control_has_heard},
+    recovering::{go_on, lengths, recover},
     restoring::{BUCKET_SECS, assert_lost, counted, long_buckets, next_bucket},
     selected::{count, obstacle_of, of_five},
 };
@@ -231,7 +231,6 @@ fn a_selected_batch_whose_id_the_helper_has_forgotten_is_lost() {
         let forgotten = counted(sim, task, sim.leader.time(), 5).await;
         recover(&sim.helper, &before).await;
         sim.history.forget_jobs(&forgotten);
-        until_control_has_heard(&sim.helper, &before).await;
         go_on(&sim.helper, task, false).await;
         assert_eq!(obstacle_of(sim, task, 2).await, Some(Obstacle::Lost { first: None }));
         assert!(!sim.leader.has_alarm(AlarmKind::BatchRefused));

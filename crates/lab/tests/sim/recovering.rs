@@ -6,7 +6,7 @@ use aggregator::AlarmKind;
 use dap::{BatchId, Draft, JobId, Obstacle, Reason, selected::key_of};
 use state::{
     GroupId, GroupKind,
-    control::{AcceptRestore, NoteRecoveries, ReadPlaces},
+    control::{AcceptRestore, NoteRecoveries},
     lane::{CreateJob, WaiveProof},
 };
 use tokio::time::sleep;
@@ -28,18 +28,6 @@ pub async fn recover(cluster: &Arc<Cluster>, kept: &[(GroupId, usize)]) {
     kept.iter().for_each(|&(id, kept)| cluster.group(id, |group| group.recover(&cluster.env, kept)));
     cluster.heal();
     until("the recovered cluster is ready", async || cluster.is_ready()).await;
-}
-
-/// A group whose recovery control learns of only after the operator has chosen stops the task again. So does control's own.
-pub async fn until_control_has_heard(cluster: &Cluster, kept: &[(GroupId, usize)]) {
-    until("control has heard of each group", async || {
-        let (notes, metadata) = (cluster.committed::<NoteRecoveries>(), cluster.metadata());
-        kept.iter().all(|(group, _)| match *group {
-            GroupId::CONTROL => metadata.era() > 0 && !metadata.is_era_undated(),
-            _ => notes.iter().any(|(note, _)| note.counts.contains_key(group)),
-        })
-    })
-    .await;
 }
 
 /// Does what `task recover` does.
@@ -132,13 +120,15 @@ async fn goes_on_after_a_job_is_reopened(sim: &Sim, task: &Arc<TaskInfo>, expire
     let while_open = lengths(&sim.leader, GroupKind::Lane);
     sim.wire.heal();
     sim.drain(task).await;
-    // A job that still held its places would be sent as before, and its batch would lack nothing.
-    let held = || sim.leader.group(GroupId::CONTROL, |group| group.ask(&ReadPlaces(task.key))).held;
-    until("the places are returned", async || held().is_empty()).await;
 
     sim.history.forget_jobs(&reports);
     recover(&sim.leader, &while_open).await;
-    until_control_has_heard(&sim.leader, &while_open).await;
+    // A lane that tells control only after the operator has chosen stops the task again.
+    until("control has heard of each lane", async || {
+        let notes = sim.leader.committed::<NoteRecoveries>();
+        while_open.iter().all(|(lane, _)| notes.iter().any(|(note, _)| note.counts.contains_key(lane)))
+    })
+    .await;
     go_on(&sim.leader, task, expires).await;
     if expires {
         sim.skip(secs(DAY_SECS + 1200)).await;

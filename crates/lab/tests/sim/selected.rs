@@ -405,30 +405,6 @@ fn a_batch_that_the_helper_calls_collected_is_given_up_and_takes_no_later_report
 }
 
 #[test]
-fn a_busy_task_fills_many_batches_at_once_and_junk_leaves_only_the_last_unfilled() {
-    each_draft_with(of_five, async |sim, task| {
-        count(sim, task, 2).await;
-        let (time, mut reports) = (sim.leader.time(), Vec::new());
-        for _ in 0..33 {
-            reports.extend(sim.reports(task, time, 3));
-            reports.push(sim.forged(task, time, Forgery::BrokenProof));
-        }
-        sim.wire.script(|_| Act::Delay(secs(2)));
-        sim.deliver(&reports).await;
-        // One batch after another would take 40 s, and longer with junk in them.
-        sleep(secs(15)).await;
-        assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 101);
-        for number in 1..=20 {
-            assert_eq!(sim.ask_for_batch(task, number).await.unwrap().count, 5);
-        }
-        // The next batch takes the collected ones out of memory.
-        count(sim, task, 5).await;
-        assert_eq!(sim.ask_for_batch(task, 7).await.unwrap().count, 5);
-        sim.finish().await;
-    });
-}
-
-#[test]
 fn a_job_in_doubt_keeps_its_places_and_later_reports_wait_for_it() {
     each_draft_with(of_five, async |sim, task| {
         count(sim, task, 3).await;

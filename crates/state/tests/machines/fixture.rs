@@ -136,17 +136,3 @@ pub fn finish(aggregation: &BatchAggregation, body: &'static [u8]) -> Finish {
         ShareRequest { query: BATCH, batch: BATCH, count: aggregation.count, checksum: aggregation.checksum };
     Finish { task: TASK, result: Finished { request, body: body.into() } }
 }
-
-/// A control of format 8, with a second task that has this `batch_size`.
-pub fn control_with_sized_task(role: Role, batch_size: u64) -> (Control, TaskKey) {
-    let mut control = control(role, 1);
-    raise(&mut control, Format::V8);
-    let metadata = metadata(&control);
-    let record = &metadata.tasks[&TASK];
-    let mut settings =
-        TaskSettings { helper: metadata.partners[&record.partner].link.clone(), ..record.settings.clone() };
-    (settings.task.id, settings.task.name) = (TaskId([1; 32]), "sized".into());
-    settings.task.options.batch_size = Some(batch_size);
-    let task = control.run(&PutTask { settings, software: Software::Splitsum, how: Put::Add }).unwrap();
-    (control, task)
-}

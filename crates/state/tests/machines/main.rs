@@ -15,7 +15,6 @@ mod open_sums;
 mod pings;
 mod race;
 mod restoring;
-mod selected;
 mod start;
 mod succession;
 mod tokens;

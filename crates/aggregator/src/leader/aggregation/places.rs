@@ -4,9 +4,6 @@
 //! counts a send only of an open job, and control takes places back only from a closed one. So a driver that has been overtaken
 //! sends the same request as its successor, or none.
 //!
-//! A batch waits for the jobs of the one before, unless those have been [sifted](super::sieve). So a job that [finds its task
-//! busy](is_crowded) is sifted first, and then [cut into batches](cut_into_batches), which all go at once.
-//!
 //! A job could crash before it had returned its places. So whoever needs places or a full batch [settles](settle) them. So does
 //! each lane's leader, [in the background](settle_after_jobs), since places that stay held end their batch when they expire.
 
@@ -16,23 +13,22 @@ use std::{
     time::Duration,
 };
 
-use dap::{BatchId, BatchNumber, Bucket, JobId, Time};
-use futures::future::{join_all, try_join_all};
+use dap::{BatchId, Bucket, JobId, Time};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use state::{
-    BucketState, Capability, GroupId, Request, Several, TaskKey,
+    BucketState, GroupId, TaskKey,
     control::{
         MayHaveExpired, Occupancy, Places, ReadNumberDue, ReadPlaces, ReturnPlaces, TakePlaces,
-        TakeSiftedPlaces, TakeTimelyPlaces, TaskSettings,
+        TakeTimelyPlaces, TaskSettings,
     },
-    lane::{CutJob, Job, ReadTally, Stretch, Tally},
+    lane::{CutJob, ReadTally, Tally},
 };
 use tokio::time::{Instant, sleep};
 
 use super::{
     attempt::{Attempt, Failure, JobContext},
     prepare::LoadedJob,
-    sieve,
 };
 use crate::{
     backups::surely_passed,
@@ -48,8 +44,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 pub(super) const REST: Duration = Duration::from_secs(1);
 /// How often the places of jobs that have ended are settled, if nobody has needed them.
 const SETTLE_EVERY: Duration = Duration::from_secs(1);
-/// The most jobs that one entry cuts a job into. The last is cut again.
-const MOST_PIECES: u64 = 64;
 
 /// What a node's jobs know of each task's places.
 #[derive(Default)]
@@ -124,70 +118,11 @@ pub(super) fn is_ahead(core: &Core, task: &KnownTask, bucket: Bucket) -> Result<
     Ok(bucket > task.dap().bucket_of(passed.plus(TaskSettings::MAX_LEAD_SECS)))
 }
 
-/// Whether the Helper should take every valid report of the `job`. Sifting does not judge their dates.
-fn has_safe_dates(core: &Core, task: &KnownTask, job: &Job) -> bool {
-    let is_safe = |stretch: &Stretch| {
-        let [start, end] = [stretch.buckets.start, stretch.buckets.end].map(|edge| task.dap().start_of(edge));
-        core.now().is_some_and(|now| now <= start.plus(task.settings.max_report_age_secs).max(end))
-            && !task.precedes_start(stretch.buckets.start)
-            && task.ends_at.is_none_or(|last| end <= last)
-    };
-    job.stretches.iter().all(is_safe)
-}
-
-/// Whether the `job` would wait for other jobs' batches, or keep them waiting, unless it were sifted.
-///
-/// Its reports may come from a job that has closed. That one's places are settled here, so that they are the first to be given again.
-pub(super) async fn is_crowded(
-    attempt: &Attempt,
-    task: &KnownTask,
-    job: &Job,
-) -> Result<bool, TransientError> {
-    let Attempt { ref core, ref context, id, .. } = *attempt;
-    if !core.can(Capability::Format8) || !task.partner.is_splitsum() || !has_safe_dates(core, task, job) {
-        return Ok(false);
-    }
-    let mut places = context.places.read(core, task.key).await?;
-    if settle(core, task.key, &places).await? {
-        places = context.places.read(core, task.key).await?;
-    }
-    let are_several_filling = places.held.values().any(|it| it.batch != places.batch);
-    Ok(!places.held.contains_key(&id) && (job.count() > places.free || are_several_filling))
-}
-
-/// Cuts a sifted job into jobs of at most a batch, of which it stays the first. Returns whether it is still open. One that has been
-/// sent is no larger than that already.
-pub(super) async fn cut_into_batches(
-    attempt: &Attempt,
-    task: &KnownTask,
-    loaded: &mut LoadedJob,
-) -> Result<bool, TransientError> {
-    let Attempt { ref core, ref context, lane, mut id, .. } = *attempt;
-    let (keep, mut cuts) = (task.dap().options.batch_size.unwrap_or(u64::MAX), Vec::new());
-    // Each cut is of what the last has left, and the lane replies with what it has kept.
-    for _ in 1..loaded.job.count().div_ceil(keep).min(MOST_PIECES) {
-        let rest = JobId(core.env.platform.random());
-        cuts.push(core.encode(&CutJob { id, keep, rest })?.into());
-        context.sieve.note_cut(task.key, id, rest);
-        id = rest;
-    }
-    if cuts.is_empty() {
-        return Ok(true);
-    }
-    let replies = core.propose(lane, &Several(cuts)).await?;
-    let first = CutJob::decode_reply(&replies[0]).map_err(TransientError::local)?;
-    Ok(first.map(|job| loaded.job = job).is_some())
-}
-
 /// Returns once the job has places, or some are free.
 pub(super) async fn wait(attempt: &Attempt) -> Result<(), Failure> {
     let Attempt { ref core, ref context, task, id, .. } = *attempt;
     let has_room = |places: &Occupancy| places.free > 0 || places.held.contains_key(&id);
     let mut places = context.places.read(core, task).await?;
-    // A job's many pieces would each settle all that it has settled before it was sifted.
-    if has_room(&places) && sieve::is_sifted(attempt) {
-        return Ok(());
-    }
     let waiter = context.places.enter(task).filter(|_| !places.held.contains_key(&id));
     let (waits, began) = (waiter.is_some(), Instant::now());
     while waits && began.elapsed() < PATIENCE {
@@ -207,12 +142,7 @@ pub(super) async fn wait(attempt: &Attempt) -> Result<(), Failure> {
 }
 
 /// The job's places, to which it is cut. It is `None` if the job is no longer open.
-pub(super) async fn take(
-    attempt: &Attempt,
-    known: &KnownTask,
-    loaded: &mut LoadedJob,
-) -> Result<Option<Places>, Failure> {
-    let is_sure = sieve::is_sifted(attempt) && has_safe_dates(&attempt.core, known, &loaded.job);
+pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Option<Places>, Failure> {
     let Attempt { ref core, ref context, task, lane, id, .. } = *attempt;
     let random = || core.env.platform.random();
     let buckets = Vec::from_iter(loaded.reports.buckets());
@@ -220,7 +150,7 @@ pub(super) async fn take(
     let new_batch = BatchId([random(), random()].as_flattened().try_into().expect("each half has 16 bytes"));
     let now = core.clock.not_seen_to_step_forward().ok_or(TransientError::Starting)?;
     let command = TakePlaces { task, job: id, lane, count: loaded.job.count(), first, new_batch, now };
-    let Some(mut places) = ask(attempt, command, is_sure).await? else {
+    let Some(mut places) = ask(attempt, command).await? else {
         if core.cache().is_some_and(|it| it.metadata.has_gone_back()) {
             let due = core.read(GroupId::CONTROL, &ReadNumberDue(task)).await?;
             context.places.delays.lock().insert(task, Delay::NumberDue(due));
@@ -238,7 +168,7 @@ pub(super) async fn take(
     let latest = loaded.job.members().map(|at| buckets[at as usize]).fold(first, Ord::max);
     if latest > places.first {
         let command = TakePlaces { count: places.count, first: latest, ..command };
-        places = ask(attempt, command, is_sure).await?.ok_or(Failure::NoPlace)?;
+        places = ask(attempt, command).await?.ok_or(Failure::NoPlace)?;
     }
     // An expiry ends a batch only if it finds the job's places held. After an earlier one, the lane would drop the job at any
     // moment, and its places would be given again, though the Helper had filled them.
@@ -249,14 +179,9 @@ pub(super) async fn take(
     Ok(Some(places))
 }
 
-async fn ask(attempt: &Attempt, take: TakePlaces, is_sure: bool) -> Result<Option<Places>, Failure> {
-    let Attempt { core, context, .. } = attempt;
+async fn ask(Attempt { core, context, .. }: &Attempt, take: TakePlaces) -> Result<Option<Places>, Failure> {
     let (proven, shown) = surely_passed(core).zip(core.now()).ok_or(TransientError::Starting)?;
-    let timely = TakeTimelyPlaces { take, proven, shown };
-    let reply = match is_sure {
-        true => core.propose_idempotent(GroupId::CONTROL, &TakeSiftedPlaces(timely)).await?,
-        false => core.propose_idempotent(GroupId::CONTROL, &timely).await?,
-    };
+    let reply = core.propose_idempotent(GroupId::CONTROL, &TakeTimelyPlaces { take, proven, shown }).await?;
     reply.map_err(|MayHaveExpired| {
         context.places.delays.lock().insert(take.task, Delay::Expiry);
         Failure::NoPlace
@@ -292,19 +217,15 @@ pub(crate) async fn settle_after_jobs(context: Arc<JobContext>, lane: GroupId) {
 /// Has control take back those of `places` whose jobs have closed. Returns whether there were any. A lane that does not answer
 /// keeps its own.
 pub(crate) async fn settle(core: &Core, task: TaskKey, places: &Occupancy) -> Result<bool, TransientError> {
-    let mut by_batch = BTreeMap::<BatchNumber, BTreeMap<GroupId, Vec<JobId>>>::new();
-    for (&job, held) in &places.held {
-        by_batch.entry(held.batch).or_default().entry(held.lane).or_default().push(job);
+    let mut by_lane = BTreeMap::<GroupId, Vec<JobId>>::new();
+    places.held.iter().for_each(|(&job, held)| by_lane.entry(held.lane).or_default().push(job));
+    let batch = places.batch;
+    let read =
+        async |(lane, jobs)| Some((lane, core.read(lane, &ReadTally { task, batch, jobs }).await.ok()?));
+    let answers = join_all(by_lane.into_iter().map(read)).await.into_iter().flatten();
+    let tallies = Vec::from_iter(answers.filter(|(_, Tally { closed, .. })| !closed.is_empty()));
+    if tallies.is_empty() {
+        return Ok(false);
     }
-    let settle_batch = async |(batch, by_lane): (_, BTreeMap<_, _>)| {
-        let read =
-            async |(lane, jobs)| Some((lane, core.read(lane, &ReadTally { task, batch, jobs }).await.ok()?));
-        let answers = join_all(by_lane.into_iter().map(read)).await.into_iter().flatten();
-        let tallies = Vec::from_iter(answers.filter(|(_, Tally { closed, .. })| !closed.is_empty()));
-        if tallies.is_empty() {
-            return Ok(false);
-        }
-        core.propose_idempotent(GroupId::CONTROL, &ReturnPlaces { task, batch, tallies }).await.map(|()| true)
-    };
-    Ok(try_join_all(Vec::from_iter(by_batch.into_iter().map(settle_batch))).await?.contains(&true))
+    core.propose_idempotent(GroupId::CONTROL, &ReturnPlaces { task, batch, tallies }).await.map(|()| true)
 }

@@ -4,8 +4,6 @@
 //! jobs keep meeting junk, each unsent job is *sifted* first: its reports are verified but not counted, and the invalid ones are
 //! rejected. Only a splitsum Helper [takes part](Inquiry::Sift). With others, the Leader finds only what it cannot decrypt itself.
 //!
-//! A busy task's jobs are sifted too, since the next batch need not wait for a job that is known to fill its places.
-//!
 //! No invalid report can ever count, so sifting changes no sum. If it fails, the job goes the usual way.
 
 use std::{
@@ -16,7 +14,7 @@ use std::{
 use dap::{JobId, Reason};
 use parking_lot::Mutex;
 use state::{
-    Capability, TaskKey,
+    TaskKey,
     lane::{FinishJob, SiftJob},
     shard::Decided,
 };
@@ -39,7 +37,7 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 /// The most sifted jobs that are remembered of a task. Only those that end on another node or expire pile up.
 const MOST_SIFTED: usize = 16_384;
 
-/// What this node's jobs have seen of junk, in each task that has had any or is being sifted.
+/// What this node's jobs have seen of junk, in each task that has had any.
 #[derive(Default)]
 pub(super) struct Sieve(Mutex<BTreeMap<TaskKey, Junk>>);
 
@@ -57,7 +55,7 @@ impl Sieve {
         junk.sifted.remove(&outcome.id);
         if outcome.rejected().count() as u64 > outcome.aggregated() {
             junk.jobs_in_a_row = junk.jobs_in_a_row.saturating_add(1);
-        } else if junk.sifted.is_empty() && junk.rests_until <= Some(Instant::now()) {
+        } else if junk.sifted.is_empty() {
             tasks.remove(&task);
         } else {
             junk.jobs_in_a_row = 0;
@@ -82,21 +80,13 @@ impl Sieve {
 }
 
 /// Whether the attempt's job is to be sifted, if it is unsent. Reports that a repair may yet save are not.
-pub(super) fn is_due(attempt: &Attempt, task: &KnownTask, is_crowded: bool) -> bool {
+pub(super) fn is_due(attempt: &Attempt, task: &KnownTask) -> bool {
     let is_due = |junk: &Junk| {
-        (is_crowded || junk.jobs_in_a_row >= JUNK_JOBS)
+        junk.jobs_in_a_row >= JUNK_JOBS
             && junk.rests_until <= Some(Instant::now())
             && !junk.sifted.contains(&attempt.id)
     };
-    attempt.context.sieve.0.lock().get(&task.key).map_or(is_crowded, is_due)
-        && !task.standing.is_open_to_repair()
-}
-
-/// Whether the Helper has found all of the job's reports valid, and control can be told so.
-pub(super) fn is_sifted(Attempt { core, context, task, id, .. }: &Attempt) -> bool {
-    context.sieve.0.lock().get(task).is_some_and(|junk| junk.sifted.contains(id))
-        && core.can(Capability::Format8)
-        && core.cache().is_some_and(|it| it.task_by_key(*task).is_some_and(|task| task.partner.is_splitsum()))
+    attempt.context.sieve.0.lock().get(&task.key).is_some_and(is_due) && !task.standing.is_open_to_repair()
 }
 
 /// Rejects the job's invalid reports. Returns whether it had any, in which case the others go on in a new job.

@@ -10,7 +10,7 @@ use dap::{
     selected::{Query, Selector, key_of},
 };
 use http::{Method, Response};
-use state::control::{TakePlaces, TakeSiftedPlaces, TakeTimelyPlaces};
+use state::control::{TakePlaces, TakeTimelyPlaces};
 
 use super::{
     COLLECTOR_TOKEN, Sim, TaskInfo,
@@ -133,16 +133,14 @@ impl Sim {
     pub(super) fn batches_that_may_have_ended(&self, record: &Record, task: &TaskInfo) -> Vec<BatchId> {
         let plain = self.leader.committed::<TakePlaces>().into_iter().map(|(_, places)| places);
         let timely = self.leader.committed::<TakeTimelyPlaces>().into_iter().map(|(_, it)| it.ok().flatten());
-        let sifted = self.leader.committed::<TakeSiftedPlaces>().into_iter().map(|(_, it)| it.ok().flatten());
-        let placed = plain.chain(timely).chain(sifted).flatten().map(|places| (places.id, places.first));
+        let placed = plain.chain(timely).flatten().map(|places| (places.id, places.first));
         let of_task = record.fates.values().filter(|fate| fate.report.task.key == task.key);
         let sent = of_task.filter_map(|fate| Some((fate.batch()?, fate.report.bucket())));
         let ended = placed.chain(sent).filter(|&(_, bucket)| self.may_have_expired(task, bucket));
         ended.map(|(id, _)| id).filter(|id| !record.keys.values().flatten().any(|it| it.0 == *id)).collect()
     }
 
-    /// With nothing pending, demands that each valid report is in a result, but for fewer than fill a batch. Only a
-    /// batch in which the Helper has rejected a report after it had found that valid may be short too.
+    /// With nothing pending, demands that each valid report is in a result, but for fewer than fill a batch.
     pub(super) async fn collect_every_batch(&self, task: &TaskInfo) {
         let asked = Vec::from_iter(
             self.history.record.lock().keys.keys().filter(|it| it.0 == task.key).map(|it| it.1),
@@ -168,8 +166,6 @@ impl Sim {
                 "no progress: places are held, though nothing is pending: {outcome:?}"
             );
         }
-        let sifted = self.leader.committed::<TakeSiftedPlaces>().into_iter();
-        let sifted = Vec::from_iter(sifted.filter_map(|(_, places)| Some(places.ok()??.id)));
         let (record, mut unfilled) = (self.history.record.lock(), 0);
         for (id, fates) in record.batches(task) {
             let valid = Some(fates.iter().filter(|fate| fate.is_accepted()).count() as u64);
@@ -177,8 +173,7 @@ impl Sim {
             let has_result = record.keys.values().flatten().any(|(other, _)| *other == id);
             if !has_result && !fates.iter().any(|fate| self.may_have_expired(task, fate.report.bucket())) {
                 if valid < task.dap.options.batch_size {
-                    let is_let_down = |fate: &&Fate| fate.report.forgery.is_none() && !fate.is_accepted();
-                    unfilled += u32::from(!sifted.contains(&id) || !fates.iter().any(is_let_down));
+                    unfilled += 1;
                 } else {
                     assert!(deleted_unseen > 0, "P1: a full batch is given to no collector");
                     deleted_unseen -= 1;

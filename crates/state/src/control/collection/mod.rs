@@ -8,16 +8,10 @@ mod overlap;
 mod requests;
 mod results;
 mod second_copies;
-mod selected_past;
 pub(super) mod selection;
 mod sweep;
 
-pub(crate) use self::{
-    ages::Ages,
-    batches::Batches,
-    requests::Holds,
-    selection::{Selected, Selection},
-};
+pub(crate) use self::{ages::Ages, batches::Batches, requests::Holds, selection::Selection};
 pub use self::{
     ages::KeepResults,
     batches::{
@@ -32,7 +26,7 @@ pub use self::{
     selection::{
         AbandonBatch, AssignBatch, FindBatch, FindSuccessor, ListEndedBatches, MayHaveExpired, NumberBatch,
         Occupancy, Places, ReadNumberDue, ReadPlaces, ReadSelector, ReturnPlaces, TakePlaces,
-        TakeSiftedPlaces, TakeTimelyPlaces,
+        TakeTimelyPlaces,
     },
 };
 

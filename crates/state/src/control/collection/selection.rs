@@ -1,12 +1,10 @@
 //! Batches that the Leader selects.
 //!
-//! Before a job is first sent, it takes a *place* in a batch for each of its reports. Once its lane has closed it, the places of its
-//! valid reports are used up, and the others are free again. Free places are given out oldest first.
+//! A Leader fills one batch of a task at a time. Before a job is first sent, it takes a *place* in that batch for each of its
+//! reports. Once its lane has closed it, the places of its valid reports are used up, and the others are free again.
 //!
 //! Invariants:
 //! - A batch's valid reports and the places that are held in it never add up to more than `batch_size`.
-//! - A batch begins only once every place in the earlier ones is used up, or held for a report that the Helper has [found
-//!   valid](TakeSiftedPlaces). So junk cannot spread valid reports over several batches, of which none fills.
 //! - A job keeps its places until its lane has closed it, so every send of it names one batch.
 //! - A batch is given to one collector's key at most, and only once it is full. A key keeps its batch.
 //! - A Leader's number names one batch for good. None is ever [ahead of the clock](last_number_at), so a Leader that may have
@@ -49,14 +47,12 @@ requests! {
 
 requests! {
     since V8;
-    Command TakeSiftedPlaces => Result<Option<Places>, MayHaveExpired>;
     Query ListEndedBatches => BTreeSet<BatchNumber>;
 }
 
 handlers! {
     take_places,
     take_timely_places,
-    take_sifted_places,
     return_places,
     abandon_batch,
     assign_batch,
@@ -76,7 +72,7 @@ const HELPER_SLACK: u64 = 2;
 /// The oldest bucket of a batch that has no report yet.
 const UNDATED: Bucket = Bucket(u64::MAX);
 
-/// Gives an open job places in the oldest batch that has any free, unless it has some. The reply is `None` if none is free, or if a
+/// Gives an open job places in the batch that is filling, unless it has some. The reply is `None` if none is free, or if a
 /// new batch's number is not due.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TakePlaces {
@@ -108,10 +104,6 @@ pub struct TakeTimelyPlaces {
     pub shown: Time,
 }
 
-/// Like [`TakeTimelyPlaces`], for a job whose reports the Helper has found valid. The next batch need not wait for it.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct TakeSiftedPlaces(pub TakeTimelyPlaces);
-
 /// The batch that is filling has expired if the clocks are right, which is not yet known.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct MayHaveExpired;
@@ -137,13 +129,13 @@ pub struct Places {
 pub struct ReturnPlaces {
     /// The jobs' task.
     pub task: TaskKey,
-    /// The batch that their places are in.
+    /// The [batch](Occupancy::batch) that was filling when the jobs were listed.
     pub batch: BatchNumber,
     /// What their lanes have said of it since.
     pub tallies: Vec<(GroupId, Tally)>,
 }
 
-/// Gives up a batch that is filling, because the Helper says that it has released one with its ID.
+/// Gives up the batch that is filling, because the Helper says that it has released one with its ID.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AbandonBatch(pub TaskKey, pub BatchNumber);
 
@@ -169,7 +161,7 @@ pub struct ReadPlaces(pub TaskKey);
 /// A task's places.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Occupancy {
-    /// The oldest batch that has free places, or else that the next one waits for, or else zero.
+    /// The batch that is filling, or zero.
     pub batch: BatchNumber,
     /// Those that jobs hold.
     pub held: BTreeMap<JobId, Places>,
@@ -200,24 +192,26 @@ pub struct ListEndedBatches(pub TaskKey);
 /// One task's batches.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Selection {
-    /// All but those that have [gone to the archive](super::selected_past). The latest is always here.
-    pub batches: BTreeMap<BatchNumber, Selected>,
-    /// The batches that are not full, with the latest count that each lane has given. That may include reports whose places are
-    /// still held. There is at most one before format 8.
-    pub filling: BTreeMap<BatchNumber, BTreeMap<GroupId, u64>>,
-    pub held: BTreeMap<JobId, Places>,
+    batches: BTreeMap<BatchNumber, Selected>,
+    filling: Option<Filling>,
+    held: BTreeMap<JobId, Places>,
     /// No new batch gets this number or a lower one.
-    pub skipped: BatchNumber,
-    /// Those of the jobs that hold [places for valid reports](TakeSiftedPlaces).
-    pub sifted: BTreeSet<JobId>,
+    skipped: BatchNumber,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Selected {
-    pub(super) id: BatchId,
+struct Selected {
+    id: BatchId,
     /// The batch ends with this bucket. It is `None` if the batch was abandoned.
     oldest: Option<Bucket>,
-    pub(super) key: Option<Vec<u8>>,
+    key: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Filling {
+    batch: BatchNumber,
+    /// The latest count that each lane has given. It may include reports whose places are still held.
+    aggregated: BTreeMap<GroupId, u64>,
 }
 
 impl Selected {
@@ -231,40 +225,28 @@ impl Selected {
 }
 
 impl Selection {
-    fn is_filling(&self, batch: BatchNumber, record: &TaskRecord) -> bool {
-        self.filling.contains_key(&batch) && !self.batches[&batch].has_ended(record)
+    fn filling(&self, record: &TaskRecord) -> Option<&Filling> {
+        self.filling.as_ref().filter(|it| !self.batches[&it.batch].has_ended(record))
     }
 
-    /// The [batch](Occupancy::batch) that a new job would join or wait for, and its free places.
-    fn foremost(&self, record: &TaskRecord) -> Option<(BatchNumber, u64)> {
-        let filling = self.filling.iter().filter(|&(&batch, _)| self.is_filling(batch, record));
-        let mut taken =
-            BTreeMap::from_iter(filling.map(|(&batch, by_lane)| (batch, by_lane.values().sum::<u64>())));
-        for places in self.held.values() {
-            taken.entry(places.batch).and_modify(|taken| *taken += places.count);
-        }
-        let size = record.settings.task.options.batch_size.unwrap_or(0);
-        let with_room =
-            taken.iter().find(|&(_, &taken)| taken < size).map(|(&batch, taken)| (batch, size - taken));
-        let unsifted = self.held.iter().filter(|(job, _)| !self.sifted.contains(job)).map(|(_, it)| it.batch);
-        with_room.or_else(|| Some((unsifted.filter(|batch| taken.contains_key(batch)).min()?, 0)))
-    }
-
-    /// Follows a restore or a deletion, which leaves no job. The lost cluster may have gone on filling its batches.
+    /// Follows a restore or a deletion, which leaves no job. The lost cluster may have gone on filling its batch.
     pub(in crate::control) fn forget_jobs(&mut self) {
         self.held.clear();
-        self.sifted.clear();
-        Vec::from_iter(self.filling.keys().copied()).into_iter().for_each(|batch| self.abandon(batch));
+        self.abandon();
     }
 
-    fn abandon(&mut self, batch: BatchNumber) {
-        if self.filling.remove(&batch).is_some() {
+    fn abandon(&mut self) {
+        if let Some(Filling { batch, .. }) = self.filling.take() {
             self.batches.entry(batch).and_modify(|it| it.oldest = None);
         }
     }
 
     fn last_number(&self) -> u32 {
         self.batches.keys().next_back().map_or(0, |number| number.0).max(self.skipped.0)
+    }
+
+    fn with_id(&self, id: BatchId) -> Option<(&BatchNumber, &Selected)> {
+        self.batches.iter().rfind(|(_, batch)| batch.id == id)
     }
 }
 
@@ -354,19 +336,25 @@ impl Founded {
     ) -> Option<BatchNumber> {
         let Query::Next(key) = query else { return None };
         let (Selection { batches, skipped, .. }, number) = self.selections.get(&task).zip(number_of(&key))?;
-        let held = batches.range(number..).next().map(|(&next, _)| next);
-        let past = (number <= *skipped).then(|| self.past_batches(task, number).next()).flatten();
-        let next = held.into_iter().chain(past.map(|it| it.0)).min().filter(|next| next <= skipped);
+        let next = batches.range(number..).next().map(|(&next, _)| next).filter(|next| next <= skipped);
         Some(next.unwrap_or(BatchNumber(skipped.0 + 1))).filter(|&next| next > number)
     }
 
     pub(in crate::control) fn occupancy(&self, ReadPlaces(task): ReadPlaces) -> Occupancy {
         let Some(record) = self.metadata.tasks.get(&task) else { return Occupancy::default() };
-        let selection = self.selections.get(&task);
-        let (batch, free) = selection.and_then(|it| it.foremost(record)).unwrap_or_else(|| {
-            (BatchNumber(0), self.next_number(task).and(record.settings.task.options.batch_size).unwrap_or(0))
-        });
-        Occupancy { batch, held: selection.map(|it| it.held.clone()).unwrap_or_default(), free }
+        let (size, selection) =
+            (record.settings.task.options.batch_size.unwrap_or(0), self.selections.get(&task));
+        let held = selection.map(|it| it.held.clone()).unwrap_or_default();
+        let Some(&Filling { batch, ref aggregated }) = selection.and_then(|it| it.filling(record)) else {
+            return Occupancy {
+                batch: BatchNumber(0),
+                held,
+                free: self.next_number(task).map_or(0, |_| size),
+            };
+        };
+        let in_batch = held.values().filter(|it| it.batch == batch).map(|it| &it.count);
+        let free = size.saturating_sub(in_batch.chain(aggregated.values()).sum());
+        Occupancy { batch, held, free }
     }
 
     fn take_places(&mut self, command: TakePlaces) -> Option<Places> {
@@ -391,9 +379,7 @@ impl Founded {
                 return None;
             }
             batch = self.begin_batch(task, new_batch, UNDATED)?;
-            let Selection { filling, batches, .. } = self.selections.get_mut(&task)?;
-            filling.retain(|earlier, _| !batches[earlier].has_ended(&self.metadata.tasks[&task]));
-            filling.insert(batch, BTreeMap::new());
+            self.selections.get_mut(&task)?.filling = Some(Filling { batch, aggregated: BTreeMap::new() });
         }
         let selection = self.selections.get_mut(&task)?;
 
@@ -409,53 +395,28 @@ impl Founded {
     ) -> Result<Option<Places>, MayHaveExpired> {
         if let Some((selection, record)) =
             self.selections.get_mut(&take.task).zip(self.metadata.tasks.get(&take.task))
+            && let Some(number) = selection.filling(record).map(|it| it.batch)
+            && let Some(batch) = selection.batches.get_mut(&number)
+            && let Some(oldest) = batch.oldest.filter(|&oldest| oldest != UNDATED)
         {
-            let mut may_have_expired = false;
-            for number in selection.filling.keys() {
-                let batch = selection.batches.get_mut(number).filter(|it| !it.has_ended(record));
-                let Some((Some(oldest), batch)) = batch.map(|it| (it.oldest.filter(|&at| at != UNDATED), it))
-                else {
-                    continue;
-                };
-                let end = record.settings.expires_at(oldest);
-                if end <= proven {
-                    batch.oldest = record.closed.expired_before().0.checked_sub(1).map(Bucket);
-                } else {
-                    may_have_expired |= end <= shown;
-                }
-            }
-            if may_have_expired && !selection.held.contains_key(&take.job) {
+            let end = record.settings.expires_at(oldest);
+            if end <= proven {
+                batch.oldest = record.closed.expired_before().0.checked_sub(1).map(Bucket);
+            } else if end <= shown && !selection.held.contains_key(&take.job) {
                 return Err(MayHaveExpired);
             }
         }
         Ok(self.take_places(take))
     }
 
-    fn take_sifted_places(
-        &mut self,
-        TakeSiftedPlaces(timely): TakeSiftedPlaces,
-    ) -> Result<Option<Places>, MayHaveExpired> {
-        let TakePlaces { task, job, .. } = timely.take;
-        let places = self.take_timely_places(timely)?;
-        if let Some(selection) = places.and(self.selections.get_mut(&task)) {
-            selection.sifted.insert(job);
-        }
-        Ok(places)
-    }
-
     /// It is `None` if there may be no new batch, or if the `id` is in use, as when a command is applied for a second time.
     fn begin_batch(&mut self, task: TaskKey, id: BatchId, oldest: Bucket) -> Option<BatchNumber> {
         let number = self.next_number(task)?;
-        self.selections.entry(task).or_default();
-        if self.batch_named(task, &Query::Again(id)).is_some() {
-            return None;
-        }
-        self.selections
-            .get_mut(&task)?
-            .batches
-            .insert(number, Selected { id, oldest: Some(oldest), key: None });
-        self.archive_collected_batches(task);
-        Some(number)
+        let selection = self.selections.entry(task).or_default();
+        selection.with_id(id).is_none().then(|| {
+            selection.batches.insert(number, Selected { id, oldest: Some(oldest), key: None });
+            number
+        })
     }
 
     fn return_places(&mut self, ReturnPlaces { task, batch, tallies }: ReturnPlaces) {
@@ -464,15 +425,16 @@ impl Founded {
             return;
         };
         // A batch that has ended is never measured again.
-        let measures_ended = !self.metadata.format.has(Capability::RedatedPlaces);
-        let others = selection.filling.keys().copied().filter(|&other| other != batch);
-        let unmeasured =
-            BTreeSet::from_iter(others.filter(|&it| measures_ended || selection.is_filling(it, record)));
-        let Selection { filling, held, batches, sifted, .. } = selection;
+        let current = match self.metadata.format.has(Capability::RedatedPlaces) {
+            true => selection.filling(record),
+            false => selection.filling.as_ref(),
+        };
+        let unmeasured = current.map(|it| it.batch).filter(|&current| current != batch);
+        let Selection { filling, held, batches, .. } = selection;
         for (lane, Tally { closed, aggregated, oldest }) in tallies {
-            held.retain(|job, places| !closed.contains(job) || unmeasured.contains(&places.batch));
-            if let Some(by_lane) = filling.get_mut(&batch) {
-                let known = by_lane.entry(lane).or_default();
+            held.retain(|job, places| !closed.contains(job) || Some(places.batch) == unmeasured);
+            if let Some(filling) = filling.as_mut().filter(|it| it.batch == batch) {
+                let known = filling.aggregated.entry(lane).or_default();
                 *known = aggregated.max(*known);
                 oldest
                     .into_iter()
@@ -480,12 +442,15 @@ impl Founded {
                     .for_each(|(oldest, batch)| batch.include(oldest));
             }
         }
-        sifted.retain(|job| held.contains_key(job));
-        filling.retain(|_, by_lane| Some(by_lane.values().sum()) < record.settings.task.options.batch_size);
+        filling.take_if(|it| Some(it.aggregated.values().sum()) >= record.settings.task.options.batch_size);
     }
 
     fn abandon_batch(&mut self, AbandonBatch(task, batch): AbandonBatch) {
-        self.selections.entry(task).and_modify(|it| it.abandon(batch));
+        if let Some(selection) = self.selections.get_mut(&task)
+            && selection.filling.as_ref().is_some_and(|it| it.batch == batch)
+        {
+            selection.abandon();
+        }
     }
 
     /// Ends the selected batch that has these buckets, if one has, so that it no longer counts as uncollected.
@@ -500,51 +465,54 @@ impl Founded {
     }
 
     /// A key that [has a number](number_in) gets the batch with that number, so that collectors and the ledger agree. It gets the
-    /// oldest full one that is left if another key has that one, or if no job is filling it while later ones are full.
+    /// oldest that is left if another key has that one.
     pub(in crate::control) fn find_batch(&self, FindBatch(task, query): FindBatch) -> Option<BatchNumber> {
         let (selection, record) = self.selections.get(&task).zip(self.metadata.tasks.get(&task))?;
-        if let Some((number, batch)) = self.batch_named(task, &query) {
-            return (batch.key.is_some() || self.metadata.identity.role == Role::Helper).then_some(number);
-        }
-        let Query::Next(key) = query else { return None };
-        if let Some(number) = number_of(&key)
-            && self.selected(task, number)?.key.is_none()
-        {
-            if !selection.is_filling(number, record) {
-                return Some(number);
-            } else if !selection.held.is_empty() || selection.last_number() == number.0 {
-                return None;
+        let key = match query {
+            Query::Next(key) => key,
+            Query::Again(id) => {
+                let (&number, batch) = selection.with_id(id)?;
+                return (batch.key.is_some() || self.metadata.identity.role == Role::Helper)
+                    .then_some(number);
             }
+        };
+        if let Some((&number, _)) = selection.batches.iter().rfind(|(_, it)| it.key.as_ref() == Some(&key)) {
+            return Some(number);
         }
-        let left = selection.batches.iter().filter(|(_, it)| it.key.is_none() && !it.has_ended(record));
-        left.map(|(&number, _)| number).find(|&number| !selection.is_filling(number, record))
+        let is_filling = |number| selection.filling(record).is_some_and(|it| it.batch == number);
+        if let Some(number) = number_of(&key)
+            && selection.batches.get(&number)?.key.is_none()
+        {
+            return (!is_filling(number)).then_some(number);
+        }
+        let mut left = selection.batches.iter().filter(|(_, it)| it.key.is_none() && !it.has_ended(record));
+        left.next().map(|(&number, _)| number).filter(|&number| !is_filling(number))
     }
 
     fn assign_batch(&mut self, AssignBatch(task, query): AssignBatch) -> Option<BatchNumber> {
         let number = self.find_batch(FindBatch(task, query.clone()))?;
         if let Query::Next(key) = query {
-            self.selections.get_mut(&task)?.batches.entry(number).and_modify(|it| it.key = Some(key));
+            self.selections.get_mut(&task)?.batches.get_mut(&number)?.key = Some(key);
         }
         Some(number)
     }
 
     pub(in crate::control) fn selector(&self, ReadSelector(task, number): ReadSelector) -> Option<Selector> {
-        let Selected { id, key, .. } = self.selected(task, number)?;
-        Some(Selector { id, key: key? })
+        let Selected { id, key, .. } = self.selections.get(&task)?.batches.get(&number)?;
+        Some(Selector { id: *id, key: key.clone()? })
     }
 
     /// How many selected batches have a result, and their oldest report in `dated`.
     pub(super) fn count_selected_results(&self, task: TaskKey, dated: Interval) -> u64 {
         let Some(selection) = self.selections.get(&task) else { return 0 };
-        let held = selection.batches.iter().map(|(&number, it)| (number, it.oldest));
-        let all = self.past_batches(task, BatchNumber(0)).map(|(number, it)| (number, it.oldest)).chain(held);
-        let within = all.filter(|(_, oldest)| oldest.is_some_and(|oldest| dated.contains(oldest)));
+        let within =
+            selection.batches.iter().filter(|(_, it)| it.oldest.is_some_and(|oldest| dated.contains(oldest)));
         within.filter(|(number, _)| self.release(task, number.interval()).is_some()).count() as u64
     }
 
     /// Why `interval` can get no result, if it is a selected batch that has ended.
     pub(super) fn end_of_selected(&self, task: TaskKey, interval: Interval) -> Option<BatchError> {
-        let batch = self.selected(task, interval.start.batch()?)?;
+        let batch = self.selections.get(&task)?.batches.get(&interval.start.batch()?)?;
         let record = self.metadata.tasks.get(&task).filter(|record| batch.has_ended(record))?;
         let is_lost = batch.oldest.is_none_or(|oldest| record.has_lost(oldest, self.metadata.identity.role));
         Some(if is_lost { BatchError::Forgotten } else { BatchError::Expired })
@@ -567,10 +535,8 @@ impl Founded {
         else {
             return;
         };
-        let edge = record.closed.expired_before();
-        for places in
-            selection.held.values().filter(|it| selection.filling.contains_key(&it.batch) && it.first < edge)
-        {
+        let (filling, edge) = (selection.filling.as_ref().map(|it| it.batch), record.closed.expired_before());
+        for places in selection.held.values().filter(|it| Some(it.batch) == filling && it.first < edge) {
             selection.batches.entry(places.batch).and_modify(|it| it.include(places.first));
         }
         let pending = self.batches.pending_of(task);

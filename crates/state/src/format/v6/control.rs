@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use dap::{BatchNumber, JobId, Time};
+use dap::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupId, NodeId, TaskKey,
+    NodeId, TaskKey,
     archive::Archive,
     control::{
-        Ages, Audit, Batches, Bearer, ClusterMetadata, Demands, Founded, Holds, LatestCalls, Places,
-        ResultKey, Selected, Selection, Timelines, TokenHash, Try,
+        Ages, Audit, Batches, Bearer, ClusterMetadata, Demands, Founded, Holds, LatestCalls, ResultKey,
+        Selection, Timelines, TokenHash, Try,
     },
 };
 
@@ -34,7 +34,7 @@ pub struct ControlV6 {
     latest_calls: LatestCalls,
     audit: Audit,
     timelines: Timelines,
-    selections: BTreeMap<TaskKey, SelectionV6>,
+    selections: BTreeMap<TaskKey, Selection>,
     restoring: Vec<bytes::Bytes>,
     index: u64,
 }
@@ -59,7 +59,7 @@ impl From<Founded> for ControlV6 {
             latest_calls: live.latest_calls,
             audit: live.audit,
             timelines: live.timelines,
-            selections: live.selections.into_iter().map(|(task, it)| (task, it.into())).collect(),
+            selections: live.selections,
             restoring: live.restoring,
             index: live.index,
         }
@@ -85,29 +85,9 @@ impl From<ControlV6> for Founded {
             latest_calls: stored.latest_calls,
             audit: stored.audit,
             timelines: stored.timelines,
-            selections: stored.selections.into_iter().map(|(task, it)| (task, it.into())).collect(),
+            selections: stored.selections,
             restoring: stored.restoring,
             ..Self::new(stored.metadata, stored.index)
         }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct SelectionV6 {
-    batches: BTreeMap<BatchNumber, Selected>,
-    filling: Option<(BatchNumber, BTreeMap<GroupId, u64>)>,
-    held: BTreeMap<JobId, Places>,
-    skipped: BatchNumber,
-}
-
-impl From<Selection> for SelectionV6 {
-    fn from(Selection { batches, mut filling, held, skipped, sifted: _ }: Selection) -> Self {
-        Self { batches, filling: filling.pop_first(), held, skipped }
-    }
-}
-
-impl From<SelectionV6> for Selection {
-    fn from(SelectionV6 { batches, filling, held, skipped }: SelectionV6) -> Self {
-        Self { batches, filling: filling.into_iter().collect(), held, skipped, sifted: BTreeSet::new() }
     }
 }
