@@ -128,7 +128,7 @@ fn every_reply_and_checkpoint_is_the_releases() {
 
 #[test]
 fn every_reply_and_checkpoint_of_the_latest_format_is_as_recorded() {
-    replay_all(&[(FORMAT_8, 169)]);
+    replay_all(&[(FORMAT_8, 188)]);
 }
 
 fn replay_all(transcripts: &[(&'static [u8], usize)]) {
