@@ -175,9 +175,9 @@ impl Volume {
         }
     }
 
-    /// The path to the first row from `first` on.
+    /// The path to the first row from `first` on. A read that is repeated, as after a failure, goes to the file again.
     fn path_to(&self, first: Key) -> io::Result<Vec<Bytes>> {
-        let bookmark = self.bookmark.lock().take().filter(|(at, _)| *at <= first);
+        let bookmark = self.bookmark.lock().take().filter(|(at, _)| *at < first);
         let mut path =
             bookmark.map_or_else(|| self.block(self.label.root).map(|root| vec![root]), |it| Ok(it.1))?;
         self.seek(&mut path, first)?;
