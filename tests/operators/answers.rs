@@ -19,7 +19,11 @@ fn task(name: &str, draft: u8, keys: &str) -> String {
 async fn values_come_back_with_their_labels_and_one_that_does_not_fit_sends_nothing() {
     let tasks = [
         task("load", 18, "buckets = [0.5, 100]\nunit = 'ms'\nby = { arm = ['a', '=b, \"c\"'] }"),
-        task("size", 9, "mean = { max = 1000 }\nby = { arm = ['a', 'b'] }"),
+        task(
+            "size",
+            9,
+            "mean = { max = 1000 }\nby = { arm = ['a', 'b'] }\nvdaf = { type = 'sumvec', length = 4, max = 1023 }",
+        ),
     ];
     let clusters = Clusters::up_with(serving(&tasks.concat())).await;
     let (dir, at) = (clusters.dir(), format!("--dir . --at {}", clusters.time.0));
