@@ -104,6 +104,7 @@ Every total here was exact, but for the overloaded browsers'. That was 754 above
 connection 40 MB/s at 70 ms, and `ss` showed the node's buffer full. The target needs 37 MB/s on each. After a silent cut the fleets' retries
 push it over, and then about 40 entries a second are also offered to a second lane. The nodes sent twice the bytes that they stored.
 Several connections for each peer would need no setting. The next bound is probably the 4 MB of unanswered appends.
+[Both were lifted](long-links.md) after these runs.
 
 **Overload.** From the first second of saturation, some report of the 800 slices waits while later ones pass it. The oldest reached 200 s,
 although a node had only 1 to 2 GB pending. The log is freed from its start, so it grew to 20 GB in 70 s, and uploads got 503 for full

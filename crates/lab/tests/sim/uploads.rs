@@ -8,7 +8,7 @@ use aggregator::AlarmKind;
 use dap::{Draft, TaskId};
 use futures::future::join_all;
 use state::{NodeId, aggregates::Close, control::ReadMetadata, lane::Store};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::harness::*;
 
@@ -134,6 +134,27 @@ fn second_offers_end_while_every_lane_is_as_slow() {
             offers = sim.leader.sent::<Store>() - before;
         }
         assert_eq!(offers, 1);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn an_entry_in_a_queue_that_keeps_moving_gets_no_second_offer() {
+    each_draft(async |sim, task| {
+        // Entries come every 20 ms, and the lane takes one every 50 ms. So the last waits for 0.6 s.
+        let (start, before) = (Instant::now(), sim.leader.sent::<Store>());
+        let upload = async |nth: u32| {
+            sleep(nth * Duration::from_millis(20)).await;
+            let slow = sim.leader.hold_next::<Store>(Leg::Reply);
+            let release = async move {
+                sleep_until(start + (nth + 1) * Duration::from_millis(50)).await;
+                drop(slow);
+            };
+            let reports = sim.reports(task, sim.leader.time(), 1);
+            assert_eq!(tokio::join!(sim.upload(NodeId(1), &reports), release).0, [Upload::Stored]);
+        };
+        join_all((0..20).map(upload)).await;
+        assert_eq!(sim.leader.sent::<Store>() - before, 20);
         sim.finish().await;
     });
 }

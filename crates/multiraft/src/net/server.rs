@@ -2,19 +2,21 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::Net;
-use super::frame::{self, KEEPALIVE, Packet};
+use super::frame::{self, JOIN, KEEPALIVE, NAME, Packet};
 use super::stream::Stream;
 use super::tls::Credential;
+use crate::api::NodeId;
 use crate::ticks::Wake;
 
 /// No connection is accepted while this many handshakes are under way.
@@ -31,7 +33,7 @@ const RECEIVING_TICKS: u32 = 30;
 /// only those of vanished nodes last.
 const ABANDONED_TICKS: u32 = 3000;
 
-/// Answers a node's request. Each future is first polled in the order in which the requests arrived.
+/// Answers a node's request. Each future is first polled in the order in which its link sent the requests.
 pub(crate) type Handler = Arc<dyn Fn(Credential, Packet) -> BoxFuture<'static, Packet> + Send + Sync>;
 
 /// One incoming connection.
@@ -43,6 +45,10 @@ pub(crate) struct Inbound {
     /// Whether a reply has been queued since the last tick.
     replied: AtomicBool,
     idle_ticks: AtomicU32,
+    /// The caller, and its name for the link that this connection began.
+    name: OnceLock<(NodeId, Bytes)>,
+    /// The number of the last request that has been handed on, from this connection or one that has joined it.
+    last_call: watch::Sender<u64>,
 }
 
 /// Opens the socket on which other nodes call this one.
@@ -99,38 +105,76 @@ async fn serve(
         receiving_ticks: AtomicU32::new(0),
         replied: AtomicBool::new(false),
         idle_ticks: AtomicU32::new(0),
+        name: OnceLock::new(),
+        last_call: watch::Sender::new(0),
     });
     net.inbound.lock().push(inbound.clone());
     let (mut reader, mut writer) = tokio::io::split(stream);
     // Polling the writer second lets it send, without another wake-up, the replies that were ready at once.
-    tokio::try_join!(biased; inbound.receive(peer, &mut reader, handler), frame::write_all(&mut writer, &mut frames))?;
+    tokio::try_join!(biased; inbound.receive(&net, peer, &mut reader, handler), frame::write_all(&mut writer, &mut frames))?;
     Ok(())
 }
 
 impl Inbound {
     async fn receive(
         self: &Arc<Self>,
+        net: &Net,
         peer: Credential,
         reader: &mut tokio::io::ReadHalf<Stream>,
         handler: Handler,
     ) -> io::Result<()> {
+        // The first connection of the link that this one serves.
+        let mut first = self.clone();
         loop {
             let (call, request) =
-                frame::read(reader, || self.receiving_ticks.store(RECEIVING_TICKS, Relaxed)).await?;
-            let slot = self.replies.clone().reserve_owned().await.map_err(io::Error::other)?;
-            self.receiving_ticks.store(0, Relaxed);
+                frame::read(reader, || first.receiving_ticks.store(RECEIVING_TICKS, Relaxed)).await?;
             self.idle_ticks.store(0, Relaxed);
-            let answer = handler(peer, request);
-            let this = self.clone();
-            let mut reply = Box::pin(async move {
-                slot.send((call, answer.await));
-                this.replied.store(true, Relaxed);
-            });
-            // The first poll hands an append to its group, which keeps a leader's appends in order.
-            if futures::poll!(tokio::task::unconstrained(&mut reply)).is_pending() {
-                tokio::spawn(reply);
+            match call {
+                NAME => _ = self.name.set((peer.node, request.message)),
+                JOIN => {
+                    let name = (peer.node, request.message);
+                    let named = net.inbound.lock().iter().find(|it| it.name.get() == Some(&name)).cloned();
+                    first = named.ok_or_else(|| io::Error::other("the link to be joined has ended"))?;
+                    self.replies.send((JOIN, Packet::default())).await.map_err(io::Error::other)?;
+                }
+                _ => {
+                    first.hand_on(call, || handler(peer, request)).await?;
+                    continue;
+                }
             }
+            self.receiving_ticks.store(0, Relaxed);
         }
+    }
+
+    /// Begins to `answer` a request, once those before it have been begun. If one of them is lost, this connection's
+    /// keepalives end, and so the caller closes it.
+    async fn hand_on(
+        self: &Arc<Self>,
+        call: u64,
+        answer: impl FnOnce() -> BoxFuture<'static, Packet>,
+    ) -> io::Result<()> {
+        let is_due = |last: &u64| *last >= call.saturating_sub(1);
+        if !is_due(&self.last_call.borrow()) {
+            let turn = async { _ = self.last_call.subscribe().wait_for(is_due).await };
+            self.closed.run_until_cancelled(turn).await.ok_or(io::ErrorKind::ConnectionAborted)?;
+        }
+        if *self.last_call.borrow() >= call {
+            return Err(io::Error::other("a request's number has been used"));
+        }
+        let slot = self.replies.clone().reserve_owned().await.map_err(io::Error::other)?;
+        self.receiving_ticks.store(0, Relaxed);
+        self.idle_ticks.store(0, Relaxed);
+        let (answer, this) = (answer(), self.clone());
+        let mut reply = Box::pin(async move {
+            slot.send((call, answer.await));
+            this.replied.store(true, Relaxed);
+        });
+        // The first poll hands an append to its group, which keeps a leader's appends in order.
+        if futures::poll!(tokio::task::unconstrained(&mut reply)).is_pending() {
+            tokio::spawn(reply);
+        }
+        self.last_call.send_replace(call);
+        Ok(())
     }
 
     /// Sends a keepalive to a caller who is waiting, and closes the connection if it is abandoned. Returns whether no

@@ -65,6 +65,29 @@ fn a_group_commits_although_all_its_links_take_over_three_ticks() {
     assert!(with_links_of(3.5).commits_within(60, 1, "far"), "nothing commits");
 }
 
+/// Entries that commit within one round trip were all unanswered at once.
+#[test]
+fn a_long_link_carries_more_in_a_round_trip_than_a_short_one_may_hold() {
+    let tick = std::time::Duration::from_millis(250);
+    let rig = Rig::grown(3, Timing { tick, ..Timing::default() });
+    let delay = tick.mul_f64(1.6);
+    rig.delay(delay);
+    for _ in 0..24 {
+        let host = rig.host(1).clone();
+        rig.runtime_of(1).spawn(async move {
+            loop {
+                let entry = Entry { head: "far".into(), body: vec![0; 1 << 20].into() };
+                _ = host.propose(GROUP, entry, TIMEOUT).await;
+            }
+        });
+    }
+    until("12 MB commit within one round trip", || {
+        let (began, before) = (std::time::Instant::now(), rig.status(1).unwrap().applied);
+        std::thread::sleep(tick);
+        rig.status(1).unwrap().applied >= before + 12 && began.elapsed() < delay
+    });
+}
+
 /// Raft's lease lapses before it can be renewed.
 #[test]
 fn a_group_whose_links_all_take_over_five_ticks_acknowledges_nothing_and_loses_nothing() {
