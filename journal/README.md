@@ -87,6 +87,7 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 - [Limited tokens, the audit log and the list of releases](limited-tokens-and-records.md)
 - [The links between nodes](links.md)
 - [Only a live poll seals a batch](live-polls.md)
+- [Long links](long-links.md)
 - [Seeing lost reports](lost-reports.md)
 - [Filling many selected batches at once was built, and taken out](many-batches-at-once.md)
 - [Many tasks, costly tasks and long vectors](many-tasks.md)

@@ -39,8 +39,10 @@ A batch keeps its driver, with all the rare cases that this handles, but has no 
 - **A watcher counts twice in a glance.** Counts only grow, so the looks between those decided nothing. It counts later intervals
   only if they have ended.
 - **Collectors take turns at the lanes,** by their keys. In an earlier build with one queue, a lone collector waited 4.4 to 12.5 s.
-- **`--each` asks ahead,** 32 more buckets for each result that it has printed, up to 256. Asking for all at once would close a month
-  for a command whose output is broken.
+- **`--each` asked ahead, and that was taken out** (c33bce79). It asked for 32 more buckets with each printed result, up to 256, each on its own
+  connection. A model tester found that a stopped run left them closed and unprinted, and that `keep_results` then deleted them: 10 of 10 totals
+  were lost. It also ran out of files, and starved a narrow link. So `--each` is as slow as it was, and its figure below is of that build. The next
+  design must save each request before it is made, as a follower does, and share a connection.
 
 These were measured together. Only the prototypes above show what single parts gain.
 

@@ -7,10 +7,9 @@ use std::{
     time::Duration,
 };
 
-use admin::api::{Ledger, ListRequests};
+use admin::api::ListRequests;
 use dap::Role;
 use rustix::process::{Pid, Signal, kill_process};
-use state::BucketState;
 use tokio::{
     io::AsyncReadExt,
     process::{Child, Command},
@@ -218,38 +217,4 @@ async fn a_follower_s_record_has_each_batch_once_whatever_becomes_of_it_and_its_
     let _follower = clusters.following().stdout(Stdio::null()).spawn().unwrap();
     eventually("the second batch is recorded", async || clusters.recorded_counts().contains(&2)).await;
     assert_eq!(clusters.recorded_counts(), [1, 2]);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn each_asks_ahead_in_step_with_its_results_and_takes_those_requests_back() {
-    let clusters = Clusters::start(&serving(&TASK.replace("2000", "40"))).await;
-    let (task, first) = clusters.task("t");
-    let at = |number: u64| task.start_of(dap::Bucket(first.0 + number)).0;
-    let upload = async |number| {
-        succeeds(clusters.dir(), &format!("upload --dir . t {number} --at {}", at(number))).await
-    };
-    for number in (0..36).filter(|number| ![1, 5].contains(number)) {
-        upload(number).await;
-    }
-    let each = format!("--each --json --timeout 1h --from {} --to {}", at(0), at(36));
-    let admin = clusters.local.leader.admin().unwrap();
-    let collected = async || {
-        let rows = admin.call(&Ledger { task: "t".into() }).await.unwrap();
-        rows.iter().filter(|row| row.state == BucketState::Collected).count()
-    };
-
-    // It waits at the second bucket, and its one result lets it ask for 32, of which two are empty.
-    let child = clusters.collecting(&each).spawn().unwrap();
-    eventually("later buckets are collected", async || collected().await >= 31).await;
-    terminate(child).await;
-    assert_eq!((collected().await, clusters.requests().await), (31, 0));
-
-    upload(1).await;
-    upload(5).await;
-    let lines = succeeds(clusters.dir(), &format!("collect --dir . t {each}")).await;
-    let counted = |line: &str| {
-        let batch: serde_json::Value = line.parse().unwrap();
-        batch["totals"].as_array().unwrap().iter().position(|total| total == 1).unwrap()
-    };
-    assert_eq!(Vec::from_iter(lines.lines().map(counted)), Vec::from_iter(0..36));
 }
