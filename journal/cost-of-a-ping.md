@@ -1,18 +1,49 @@
 # The cost of a ping, and of its slices
 
-**All figures are from a machine of 32 cores with a load of 90 to 290.** They are CPU times of `splitsum bench` on 3 + 3 nodes, and single
-runs unless several are given. Every total was exact. None has been confirmed on a quiet machine, where `tools/pings/bench.sh` makes the
-first table. The fleet often lacked the CPU for 800 slices, and then sent 1,200 to 1,700 pings a second in place of 3,000.
+Figures are CPU times of `splitsum bench` on 3 + 3 nodes, at both operators. Every total was exact.
 
-## Against separate reports
+## On a quiet machine
 
-0.7.0 took 4,000 separate reports a second, and this release 800 pings, for 8 s each. Both rates are low, which raises both costs.
+Three runs of each release, in turn, on 32 cores. Up to three loads ran side by side, each on 8 or 12 cores of its own. The build lacked the
+fix for starving sweeps, below. `tools/pings/bench.sh` makes like figures.
+
+0.7.0 took 20,000 separate reports a second, or 9,250 from browsers. This release took 3,000 pings, or 2,700.
+
+| For one install's day | 50 reports | One ping | Worst ratio | Target |
+|---|--:|--:|--:|--:|
+| CPU from browsers, µs | 12,105, 12,935, 12,035 | 659, 636, 641 | 0.054 | 0.1 |
+| CPU over HTTP/2, µs | 4,960, 5,610, 5,165 | 471, 489, 472 | 0.095 | 0.25 |
+
+**Slices miss their aim of 1.3 times one task's cost:** they took 1.43, 1.36 and 1.38 times. They ran for 50 s, and the one task for 15 s.
+The last two rows ran later, beside other loads, so they compare only with each other.
+
+| 800 uneven slices | µs a ping | Oldest pending, s |
+|---|--:|--:|
+| As built | 671, 666, 653 | 30, 23, 24 |
+| Busy by bytes, and a wait of 4 s, as before | 722, 740, 720 | 9, 8, 9 |
+| Busy by rate, and a wait of 4 s | 624, 698, 681 | 8, 13, 8 |
+| As built, but a span is read four times and not six | 600, 654, 645 | 22, 24, 22 |
+
+**Single uploads miss their aim of 1.3 times the cost in bulk,** most of all just above the 32 KB that are gathered.
+
+| Entries of a histogram | Singly, µs | In bulk | Ratios |
+|--:|--:|--:|--:|
+| 1,000, in 0.7.0 | 566, 668, 624 | 356, 376, 361 | 1.59, 1.78, 1.73 |
+| 1,000 | 524, 499, 523 | 373, 382, 366 | 1.41, 1.31, 1.43 |
+| 2,500 | 1,773, 1,736, 1,797 | 828, 894, 883 | 2.14, 1.94, 2.04 |
+| 10,000 | 4,700, 5,175, 5,144 | 3,630, 4,135, 3,838 | 1.29, 1.25, 1.34 |
+| 100,000 | 40,083, 38,625, 43,125 | 38,333, 38,667, 43,958 | 1.05, 1.00, 0.98 |
+
+**All other figures are from a machine of 32 cores with a load of 90 to 290,** and are single runs unless several are given. They flatter
+the ratios. The fleet often lacked the CPU for 800 slices there, and then sent 1,200 to 1,700 pings a second in place of 3,000.
+
+## Bytes
+
+0.7.0 took 4,000 separate reports a second, and this release 800 pings, for 8 s each.
 
 | For one install's day | 50 reports | One ping | Ratio | Target |
 |---|--:|--:|--:|--:|
 | Uploaded, B | 60,480 | 18,624 | | 19,000 B |
-| CPU from browsers, µs | 16,984 | 839 | 0.05 | 0.1 |
-| CPU over HTTP/2, µs | 9,313 | 628 | 0.07 | 0.25 |
 | Between the operators, B | 44,874 | 2,641 | 0.06 | 0.1 |
 
 ## Long uploads
