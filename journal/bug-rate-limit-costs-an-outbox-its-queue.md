@@ -40,7 +40,8 @@ lone first value and a limit that begins in mid-flush, for any length of absence
 | Rounds of 1, 1, 2, 4 and so on | That passes `burst-limit-costs-an-outbox-its-queue`, but meets a limit on requests sooner. If each request is refused by chance, each value is at stake as often as before. |
 | Sending the probe to the upload's path | It saves only the first value, and takes one of the device's allowed requests. |
 
-**Cost.** One round trip for each request with new reports, or a second at a server that ignores the header. A node does not gather such a request
-with others. `fetch` forbids the header, and a relay's request is one sealed body. A proxy that says 100 and then 429 costs what it did.
+**Cost.** One round trip for each request with new reports, or a second at a server that ignores the header. A node says 100 at once if the head is that
+of a small upload to a task that it knows, and gathers the body as usual. Leaving every such request to a handler cost it about 100 µs a report,
+against 43. Saying 100 to every small one would put the body ahead of the node's own refusals. `fetch` forbids the header, and a relay's request is one sealed body. A proxy that says 100 and then 429 costs what it did.
 
 **Test.** `nginx-limit-costs-an-outbox-nothing`, with real nginx.

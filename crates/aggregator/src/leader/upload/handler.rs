@@ -318,7 +318,13 @@ impl Uploads {
         if is_short { try_keys() } else { Box::pin(self.core.compute(try_keys)).await }
     }
 
-    /// Checks an upload that needs no [credit](Self::await_credit), if all of its reports pass. It refuses nothing, so
+    /// Whether a body of this length can hold a report, and needs no [credit](Self::await_credit).
+    #[inline]
+    pub fn is_small(task: &KnownTask, bytes: usize) -> bool {
+        (1..=max_report_bytes(task)).contains(&bytes)
+    }
+
+    /// Checks a [small](Self::is_small) upload, if all of its reports pass. It refuses nothing, so
     /// `cache` may be stale: on `None`, [`Self::upload`] decides. The caller must then [try its keys](CheckedUpload::try_keys).
     #[inline]
     pub fn check_quickly(
@@ -327,7 +333,7 @@ impl Uploads {
         bounds: TimeBounds,
         body: &[u8],
     ) -> Option<CheckedUpload> {
-        if body.is_empty() || body.len() > max_report_bytes(task) {
+        if !Self::is_small(task, body.len()) {
             return None;
         }
         let reports = dap::upload::reports(task.dap(), body).ok()?;

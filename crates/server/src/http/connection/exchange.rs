@@ -93,8 +93,13 @@ impl Exchange {
         let awaits_continue =
             expect.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"));
         let is_small = declared.is_none_or(|len| len <= BATCHED_BYTES as u64);
-        let is_gathered =
-            declared == Some(0) || (is_small && !awaits_continue && may_be_upload(head.uri.path()));
+        // A refusal that comes before the body costs an outbox nothing, so a handler judges any head that may get one.
+        let is_welcome = || {
+            let upload = UploadHead::of(&head.method, head.uri.path(), &head.headers);
+            upload.zip(declared).is_some_and(|(upload, len)| service.would_take(&upload, len as usize))
+        };
+        let is_gathered = declared == Some(0)
+            || (is_small && may_be_upload(head.uri.path()) && (!awaits_continue || is_welcome()));
         let (pipe, body) = pipe(declared);
         let mut exchange = Box::new(Self {
             stream,
@@ -171,9 +176,11 @@ impl Exchange {
         }
     }
 
-    /// Whether to send `100 Continue` now, which is when the handler has first asked for the body.
+    /// Whether to send `100 Continue` now: at once for a gathered body, and else when the handler has first asked for it.
     pub(super) fn take_continue(&mut self) -> bool {
-        let is_due = self.awaits_continue && !self.is_answered && self.pipe.lock().has_been_asked;
+        let is_due = self.awaits_continue
+            && !self.is_answered
+            && (self.gathered.is_some() || self.pipe.lock().has_been_asked);
         self.awaits_continue &= !is_due;
         is_due
     }

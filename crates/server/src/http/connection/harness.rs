@@ -39,6 +39,10 @@ pub(super) struct Node {
 }
 
 impl Service for Node {
+    fn would_take(&self, head: &UploadHead<'_>, _: usize) -> bool {
+        head.path == "/reports"
+    }
+
     fn take_upload(&mut self, stream: StreamKey, head: &UploadHead<'_>, body: &[u8]) -> bool {
         self.taken.extend((head.path == "/reports").then(|| (stream, body.to_vec())));
         head.path == "/reports"

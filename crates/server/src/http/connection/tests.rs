@@ -163,6 +163,49 @@ fn an_http2_client_that_waits_to_be_told_to_continue_is_told() {
     assert_eq!((peer.heads[&1].len(), peer.has_succeeded(1)), (2, true));
 }
 
+/// The head of an upload whose client waits to be told to continue.
+fn asking_first(path: &str, len: usize) -> String {
+    format!("PUT {path} HTTP/1.1\r\ncontent-type: a\r\nexpect: 100-continue\r\ncontent-length: {len}\r\n\r\n")
+}
+
+#[test]
+fn a_small_upload_that_asks_first_is_told_at_once_and_joins_the_batch() {
+    let mut rig = Rig::new();
+    rig.send(asking_first("/reports", 6).as_bytes());
+    rig.send(&[]);
+    assert_eq!(statuses(&rig), [100]);
+    rig.send(b"report");
+    rig.run_handlers(|_| false);
+    assert_eq!((statuses(&rig), &rig.node.stored), (vec![100, 200], &vec![b"report".to_vec()]));
+
+    let mut peer = Peer::new();
+    peer.send(&post(1, "/reports", b"\x0f\x14\x0c100-continue\x0f\x0d\x016"));
+    assert_eq!((peer.heads[&1].len(), peer.has_succeeded(1)), (1, false));
+    peer.send(&frame(DATA, END_STREAM, 1, b"report"));
+    peer.run_handlers("");
+    assert_eq!((peer.heads[&1].len(), peer.has_succeeded(1)), (2, true));
+}
+
+#[test]
+fn an_upload_that_the_batch_would_not_take_is_told_to_continue_only_by_its_handler() {
+    for head in [asking_first("/unknown/reports", 6), asking_first("/reports", MB)] {
+        let mut rig = Rig::new();
+        rig.send(head.as_bytes());
+        assert_eq!((statuses(&rig), rig.node.handlers.len()), (vec![], 1), "{head}");
+        rig.run_handlers(|_| true);
+        assert_eq!(statuses(&rig), [100], "{head}");
+    }
+}
+
+#[test]
+fn uploads_that_are_told_to_continue_and_never_do_stay_within_the_memory_and_are_let_go() {
+    let mut peer = Peer::new();
+    let asks = |stream| post(stream, "/reports", b"\x0f\x14\x0c100-continue\x0f\x0d\x0532000");
+    peer.send(&Vec::from_iter((1..2000).step_by(2).flat_map(asks)));
+    assert!(peer.heads.len() == 1000 && peer.rig.holding.bytes < 3 * MB, "{}", peer.rig.holding.bytes);
+    peer.rig.fall_silent();
+}
+
 #[test]
 fn a_reply_for_a_cancelled_request_reaches_no_later_one() {
     let mut peer = Peer::new();

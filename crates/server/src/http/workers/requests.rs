@@ -51,6 +51,10 @@ pub(super) struct Intake<'a> {
 }
 
 impl Service for Intake<'_> {
+    fn would_take(&self, head: &UploadHead<'_>, len: usize) -> bool {
+        self.requests.uploads.would_take(head, len)
+    }
+
     fn take_upload(&mut self, stream: StreamKey, head: &UploadHead<'_>, body: &[u8]) -> bool {
         let is_taken = self.requests.uploads.take((self.key, stream), head, body);
         if is_taken {
