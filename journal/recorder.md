@@ -30,3 +30,14 @@ never send. A tick now sends first.
 ## Headers
 
 An app's header goes only with uploads. With a relay it goes on the outer request. Inside, a maker's token would tell the Leader who sends.
+
+The kept file of an earlier period may name another Leader, which at first got today's headers. It now gets none. A store for each Leader
+would also do, but an operator's new URL would then undo every opt-out.
+
+## Damage, and who hears of a loss
+
+Two copies side by side shared a sector, and a state that could not be read was taken for a new install's: on, with no loss. The copies
+now lie in different blocks, and an unreadable state is off, and a loss. Silencing an install is the lesser harm.
+
+Every process of a folder was told of each loss. Storing "told" first would let a kill hide one, and a lease needs a clock. So the process
+that meets a loss tells it, and so does one that starts before that is stored.

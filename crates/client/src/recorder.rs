@@ -14,6 +14,7 @@ mod tests;
 use std::{
     pin::pin,
     sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
 };
 
 use dap::{Meaning, PingMetric, ReportId, Shape, Time};
@@ -32,7 +33,11 @@ use crate::{
     Client, Error, PublicFile,
     metric::{Value, ValueError},
     outbox::{Flush, Queue, Store, flush},
+    runtime::sleep,
 };
+
+/// How often an upload looks whether another process has turned the recorder off.
+const SWITCH_CHECK: Duration = Duration::from_secs(1);
 
 /// How a tick has ended. In each case the values are saved.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +51,7 @@ pub enum Tick {
     /// The Leader has accepted a ping.
     Sent,
     /// A ping has been refused for good, and its period is dropped. It is not sent anew, since an earlier try may have
-    /// counted. After a kill, or in another process, this may be told again, in place of another outcome.
+    /// counted. A process that starts before this one's next save tells it again, so that no kill hides it.
     Lost {
         /// Why, for a person to read.
         cause: String,
@@ -88,6 +93,7 @@ pub struct Core {
 /// What the app's public file and labels say.
 struct Ping {
     store_name: String,
+    leader_url: String,
     metrics: Vec<PingMetric>,
     bucket_secs: u64,
     /// There is none if the labels choose no slice.
@@ -112,7 +118,8 @@ impl Core {
             own = Some(Target { task: task.id, file: slice.to_json(), bucket_secs, metrics: metrics.len() });
         }
         let store_name = format!("ping-{:08x}", crc32fast::hash(file.name().name.as_bytes()));
-        Ok(Self::of(Ping { store_name, metrics: metrics.clone(), bucket_secs, own }.into()))
+        let leader_url = task.leader_url.clone();
+        Ok(Self::of(Ping { store_name, leader_url, metrics: metrics.clone(), bucket_secs, own }.into()))
     }
 
     fn of(ping: Arc<Ping>) -> Self {
@@ -183,10 +190,15 @@ impl Core {
             ping.outcome.get_or_init(|| outcome.map_err(|error| error.to_string()));
             Ok(())
         };
-        let flushed = match connect(own.unwrap_or(target).file.as_bytes()) {
+        // The app's headers are for its present Leader alone.
+        let client = connect(own.unwrap_or(target).file.as_bytes()).map(|client| {
+            if client.task().leader_url == self.ping.leader_url { client } else { client.without_headers() }
+        });
+        let flushed = match client {
             Ok(client) => tokio::select! {
                 biased;
                 () = turned_off => return Ok(Tick::Disabled),
+                switched = switched(store, state.switches) => return switched.map(|()| Tick::Disabled),
                 flushed = flush(&client, &ping, settled) => flushed?,
             },
             Err(cause) => Flush::Paused { until: crate::now(), cause: Some(cause) },
@@ -200,8 +212,9 @@ impl Core {
             };
             store.change(|queue| State::change(queue, pass_over)).await?;
         }
-        let queue = store.load().await?;
+        let (losses, queue) = (state.losses, store.load().await?);
         let state = State::of(&queue);
+        self.memory().is_bystander &= state.losses == losses;
         let tick = match (flushed, ping.outcome.get()) {
             (_, Some(Ok(()))) => Tick::Sent,
             (Flush::Paused { until, cause }, None) => Tick::Paused { until, cause },
@@ -225,7 +238,11 @@ impl Core {
     /// A loss that the app has not heard of takes the place of `tick`. Only the next save stores that it has, so no kill
     /// keeps one silent.
     fn or_loss(&self, tick: Tick, state: &State) -> Tick {
-        let told = std::mem::replace(&mut self.memory().losses_told, state.losses);
+        let mut memory = self.memory();
+        if std::mem::replace(&mut memory.is_bystander, true) {
+            return tick;
+        }
+        let told = std::mem::replace(&mut memory.losses_told, state.losses);
         let is_new = state.losses > state.losses_told && state.losses != told;
         if is_new { Tick::Lost { cause: state.last_loss.clone() } } else { tick }
     }
@@ -250,8 +267,10 @@ impl Core {
         let is_needed = advanced != state || self.memory().differs_from(&state);
         is_needed.then_some(move |queue: &mut Queue| {
             let written = State::change(queue, |state, queue| {
-                let written = locked(&memory).write(state, queue, ping.own.as_ref());
+                let (mut memory, losses) = (locked(&memory), state.losses);
+                let written = memory.write(state, queue, ping.own.as_ref());
                 state.advance(queue, ping.own.as_ref(), ping.bucket_secs, now);
+                memory.is_bystander &= state.losses == losses;
                 written
             });
             (written, queue.clone())
@@ -260,6 +279,16 @@ impl Core {
 
     fn memory(&self) -> MutexGuard<'_, Memory> {
         locked(&self.memory)
+    }
+}
+
+/// Returns once any process has turned the recorder off, which has had this many `switches`.
+async fn switched<S: Store>(store: &S, switches: u64) -> Result<(), S::Error> {
+    loop {
+        sleep(SWITCH_CHECK).await;
+        if State::of(&store.load().await?).switches > switches {
+            return Ok(());
+        }
     }
 }
 

@@ -181,6 +181,11 @@ impl Client {
         Ok(self)
     }
 
+    pub(crate) fn without_headers(mut self) -> Self {
+        self.headers.clear();
+        self
+    }
+
     /// Does [`Self::with_header`] for each name and value.
     pub fn with_headers(
         self,

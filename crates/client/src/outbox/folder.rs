@@ -81,7 +81,11 @@ impl Folder {
     pub(crate) fn read(&self) -> io::Result<Queue> {
         match fs::read(self.0.join("queue")) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Queue::default()),
-            read => Ok(Queue::decode(&read?)),
+            read => {
+                let mut queue = Queue::decode(&read?);
+                queue.was_stored = true;
+                Ok(queue)
+            }
         }
     }
 

@@ -17,6 +17,8 @@ const FIRST_PAUSE_SECS: u64 = 30;
 const MAX_PAUSE_SECS: u64 = 3600;
 /// How far ahead of the device's own clock a date is still waited for. Later ones would fill the outbox.
 const MAX_WAIT_SECS: u64 = 86_400;
+/// What a disk loses together. No block of this size holds parts of both copies of an attachment.
+const BLOCK_BYTES: usize = 4096;
 
 /// One measurement that has no outcome yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,6 +136,8 @@ pub struct Queue {
     pub(crate) items: Vec<Item>,
     /// What a recorder changes together with the items. It is stored twice, so that damage to one copy costs nothing.
     pub(crate) attachment: Option<String>,
+    /// Whether it was read from something, however damaged.
+    pub(crate) was_stored: bool,
     /// No item is given a date before this. It is not stored.
     pub(crate) earliest_date: Time,
     /// The lines that fail their checksum. They are not stored again.
@@ -152,6 +156,7 @@ impl Queue {
             items: sound.into_iter().map(|line| line.item).collect(),
             damaged: damaged.into_iter().map(|line| line.item.id).collect(),
             attachment: objects(bytes, r#"{"attachment":"#).find_map(StoredAttachment::sound),
+            was_stored: !bytes.is_empty(),
             earliest_date: Time::default(),
             pause: objects(bytes, r#"{"failures":"#).next(),
             mark: objects(bytes, r#"{"round":"#).next().map(|StoredMark { round }| round),
@@ -161,8 +166,14 @@ impl Queue {
     /// The bytes to store.
     pub fn encode(&self) -> Vec<u8> {
         let head = self.pause.iter().map(line).chain(self.mark.map(|round| line(&StoredMark { round })));
-        let attached = self.attachment.iter().map(|text| line(&StoredAttachment::of(text)).repeat(2));
-        Vec::from_iter(head.chain(attached).chain(self.items.iter().map(Item::line))).concat()
+        let mut bytes = Vec::from_iter(head.flatten());
+        if let Some(copy) = self.attachment.as_ref().map(|text| line(&StoredAttachment::of(text))) {
+            bytes.extend(&copy);
+            bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), b' ');
+            bytes.extend(copy);
+        }
+        bytes.extend(self.items.iter().flat_map(Item::line));
+        bytes
     }
 
     /// The measurements that have no outcome.

@@ -24,6 +24,8 @@ pub(super) struct Memory {
     /// How often `set_enabled` has been called.
     requests: u64,
     pub losses_told: u64,
+    /// Whether the stored losses are another process's to tell. This one tells those that it meets, and any that it finds at its start.
+    pub is_bystander: bool,
 }
 
 /// What a change has written. It tells [`Memory::confirm`] what is now safe.
@@ -62,6 +64,7 @@ impl Memory {
     /// what is read without may be older than what it has seen.
     pub(super) fn differs_from(&self, state: &State) -> bool {
         !self.values.is_empty()
+            || state.is_new
             || self.switches != Some(state.switches)
             || self.in_doubt.is_some()
             || self.wanted.is_some()
@@ -70,6 +73,14 @@ impl Memory {
 
     /// Moves everything into `state`. It runs under the store's lock, so no two saves have the same values.
     pub(super) fn write(&mut self, state: &mut State, queue: &mut Queue, own: Option<&Target>) -> Written {
+        // The count only grows, unless the store has been removed.
+        if let Some(seen) = self.switches.filter(|&seen| seen > state.switches && !seen.is_multiple_of(2)) {
+            state.set_enabled(queue, false);
+            state.switches = seen;
+        }
+        if state.is_new {
+            (self.losses_told, self.is_bystander) = (0, false);
+        }
         self.see(state);
         if self.must_erase {
             state.set_enabled(queue, false);

@@ -58,6 +58,9 @@ pub(super) struct State {
     pub losses: u64,
     pub last_loss: String,
     pub losses_told: u64,
+    /// The store has no readable state, so all counts start again.
+    #[serde(skip)]
+    pub is_new: bool,
 }
 
 /// What is to be done next.
@@ -68,7 +71,16 @@ pub(super) enum Next<'a> {
 
 impl State {
     pub(super) fn of(queue: &Queue) -> Self {
-        queue.attachment.as_ref().and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
+        match queue.attachment.as_ref().and_then(|text| serde_json::from_str(text).ok()) {
+            Some(state) => state,
+            // The user may have opted out.
+            None if queue.was_stored => {
+                let last_loss =
+                    "the stored state is damaged, so the recorder is off until it is turned on".into();
+                Self { switches: 1, losses: 1, last_loss, is_new: true, ..Self::default() }
+            }
+            None => Self { is_new: true, ..Self::default() },
+        }
     }
 
     /// Changes a queue and its state together.
@@ -121,7 +133,7 @@ impl State {
         let id = self.queued_id();
         let had_ping = id.is_some() || !queue.items.is_empty();
         queue.items.retain(|item| Some(item.id) == id);
-        if had_ping && queue.items.is_empty() {
+        if had_ping && queue.items.is_empty() && self.is_enabled() {
             self.settle(None, Err("the stored ping is damaged".into()));
         }
         if !self.is_enabled() || self.queued.is_some() {
@@ -129,7 +141,8 @@ impl State {
         }
         let next_bucket = bucket_start(now, bucket_secs).plus(bucket_secs);
         // A later time was drawn by a clock that was ahead.
-        let limit = next_bucket.max(self.free_from.plus(bucket_secs)).plus(bucket_secs);
+        let longest = self.open.iter().map(|it| it.target.bucket_secs).fold(bucket_secs, u64::max);
+        let limit = next_bucket.max(self.free_from.plus(longest)).plus(longest);
         let due = self
             .due
             .filter(|&due| due < limit)
@@ -141,8 +154,13 @@ impl State {
         // An install with nothing to report says so, since counters are averaged over all.
         own.into_iter().for_each(|own| _ = self.period_of(own));
         self.open.retain(|it| !it.values.is_empty() || own.is_some_and(|own| own.task == it.target.task));
-        if self.open.is_empty() {
+        let Some(secs) = self.open.first().map(|it| it.target.bucket_secs.max(1)) else {
             self.due = Some(next_bucket);
+            return;
+        };
+        // The time was drawn for buckets of another length. All installs would send at the start of this task's next.
+        if now < self.first_free_bucket(secs) {
+            self.due = Some(self.draw_time(secs));
             return;
         }
         let (id, period) = (ReportId(random::bytes()), self.open.remove(0));
@@ -179,9 +197,13 @@ impl State {
         let bucket_secs = self.queued.take().map(|(_, period)| period.target.bucket_secs.max(1));
         self.due = date.zip(bucket_secs).map(|(date, secs)| {
             self.free_from = self.free_from.max(date.plus(secs));
-            // A time that never changed would tell the Leader which pings are one install's.
-            self.first_free_bucket(secs).plus(random::number() % secs)
+            self.draw_time(secs)
         });
+    }
+
+    /// A time in the first free bucket. One that never changed would tell the Leader which pings are one install's.
+    fn draw_time(&self, bucket_secs: u64) -> Time {
+        self.first_free_bucket(bucket_secs).plus(random::number() % bucket_secs)
     }
 
     fn first_free_bucket(&self, bucket_secs: u64) -> Time {

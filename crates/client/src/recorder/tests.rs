@@ -11,14 +11,18 @@ const START: Time = Time(20_000 * DAY + 5);
 
 /// An app whose task has this number, with a counter up to 100 and a histogram.
 fn app(task: u8) -> Core {
+    app_with_buckets(task, DAY)
+}
+
+fn app_with_buckets(task: u8, bucket_secs: u64) -> Core {
     let counter = Meaning { mean: Some(Mean { max: 100 }), ..Meaning::default() };
     let histogram = Meaning { labels: vec!["a".into(), "b".into()], ..Meaning::default() };
     let metrics = [("count", counter), ("kind", histogram)]
         .map(|(name, meaning)| PingMetric { name: name.into(), meaning });
-    let own = Target { task: TaskId([task; 32]), file: r#"{"id":"x"}"#.into(), bucket_secs: DAY, metrics: 2 };
-    Core::of(
-        Ping { store_name: String::new(), metrics: metrics.into(), bucket_secs: DAY, own: Some(own) }.into(),
-    )
+    let own =
+        Some(Target { task: TaskId([task; 32]), file: r#"{"id":"x"}"#.into(), bucket_secs, metrics: 2 });
+    let (store_name, leader_url) = Default::default();
+    Core::of(Ping { store_name, leader_url, metrics: metrics.into(), bucket_secs, own }.into())
 }
 
 fn add(core: &Core, amount: u32) {
@@ -63,10 +67,11 @@ impl Disk {
     fn tick(&mut self, core: &Core, now: Time) -> Option<(u8, u64)> {
         self.save(core, now);
         let (queue, state) = (self.queue(), self.state());
-        let task = core.next(&queue, &state, now).ok()?.1.task.0[0];
+        let target = core.next(&queue, &state, now).ok()?.1;
+        let (task, secs) = (target.task.0[0], target.bucket_secs);
         self.change(|state, queue| {
             queue.items.clear();
-            state.settle(Some(Time(now.0 / DAY * DAY)), Ok(()));
+            state.settle(Some(Time(now.0 / secs * secs)), Ok(()));
         });
         let Measurement::Ping(readings) = &queue.items[0].measurement else { panic!() };
         Some((task, if let Reading::Counts(counts) = &readings[0] { counts[0] } else { 0 }))
@@ -242,4 +247,43 @@ fn a_flipped_bit_changes_no_value_and_loses_no_ping_in_silence() {
         let first = (disk.state().losses == 0).then_some((1, 5));
         assert_eq!(sent, [first, Some((1, 6))], "{byte}");
     }
+}
+
+#[test]
+fn a_zeroed_block_costs_no_open_period_and_no_opt_out() {
+    for is_enabled in [true, false] {
+        let (core, mut sound) = (app(1), Disk::default());
+        add(&core, 50);
+        core.set_enabled(is_enabled);
+        sound.save(&core, START);
+        for block in 0..sound.0.len().div_ceil(4096) {
+            let mut disk = Disk(sound.0.clone());
+            disk.0.chunks_mut(4096).nth(block).unwrap().fill(0);
+            assert_eq!(disk.tick(&app(1), end_of(1)), is_enabled.then_some((1, 50)));
+            assert_eq!((disk.state().losses, disk.state().is_enabled()), (0, is_enabled));
+        }
+    }
+}
+
+#[test]
+fn a_running_app_stays_off_when_its_store_is_removed() {
+    let (core, mut disk) = (app(1), Disk::default());
+    core.set_enabled(false);
+    disk.save(&core, START);
+    disk.0.clear();
+    assert_eq!([0, 1, 2].map(|day| disk.tick(&core, end_of(day))), [None; 3]);
+    assert!(!core.is_enabled() && !disk.state().is_enabled());
+}
+
+#[test]
+fn after_a_change_to_longer_buckets_installs_still_send_at_random_times() {
+    const HOUR: u64 = 3600;
+    let first_hour = |_| {
+        let (old, new, mut disk) = (app_with_buckets(1, HOUR), app(2), Disk::default());
+        disk.save(&old, START);
+        disk.tick(&old, START.plus(2 * HOUR)).unwrap();
+        (3..=48).find(|hour| disk.tick(&new, START.plus(hour * HOUR)).is_some()).unwrap()
+    };
+    let hours = HashSet::<u64>::from_iter((0..30).map(first_hour));
+    assert!(hours.len() > 4 && hours.iter().all(|&hour| hour >= 24), "{hours:?}");
 }

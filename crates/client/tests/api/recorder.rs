@@ -1,6 +1,6 @@
 use std::{
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -38,8 +38,12 @@ async fn next_event(recorder: &Recorder) -> Tick {
     }
 }
 
+fn queue_in(folder: &Path) -> PathBuf {
+    fs::read_dir(folder).unwrap().next().unwrap().unwrap().path().join("queue")
+}
+
 fn end_pause(folder: &Path) {
-    let path = fs::read_dir(folder).unwrap().next().unwrap().unwrap().path().join("queue");
+    let path = queue_in(folder);
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"failures\"", "\"\"")).unwrap();
 }
 
@@ -74,22 +78,76 @@ async fn a_ping_that_is_cut_off_and_then_finds_its_bucket_collected_is_reported_
 
 #[tokio::test]
 async fn turning_it_off_ends_an_upload_that_is_being_retried() {
-    let has_begun = Arc::new(AtomicBool::new(false));
-    let flag = has_begun.clone();
-    let server = StandIn::start(move |_, _| {
-        flag.store(true, SeqCst);
-        reply(503, "")
+    for is_the_sender in [true, false] {
+        let has_begun = Arc::new(AtomicBool::new(false));
+        let flag = has_begun.clone();
+        let server = StandIn::start(move |_, _| {
+            flag.store(true, SeqCst);
+            reply(503, "")
+        })
+        .await;
+        let folder = tempfile::tempdir().unwrap();
+        let recorder = Arc::new(open(folder.path(), &server, Duration::from_secs(100)));
+        let sender = recorder.clone();
+        let tick = tokio::spawn(async move { next_event(&sender).await });
+        while !has_begun.load(SeqCst) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        assert_eq!(recorder.tick().await.unwrap(), Tick::Busy);
+        let other = open(folder.path(), &server, Duration::ZERO);
+        if is_the_sender { recorder.as_ref() } else { &other }.set_enabled(false).unwrap();
+        // Half of its patience.
+        let tick = tokio::time::timeout(Duration::from_secs(50), tick).await;
+        assert_eq!(tick.unwrap().unwrap(), Tick::Disabled);
+        assert!(!open(folder.path(), &server, Duration::ZERO).is_enabled());
+    }
+}
+
+#[tokio::test]
+async fn a_header_goes_to_no_leader_but_that_of_the_file_it_came_with() {
+    let (first, second) =
+        (StandIn::start(|_, _| reply(200, "")).await, StandIn::start(|_, _| reply(200, "")).await);
+    let folder = tempfile::tempdir().unwrap();
+    assert_eq!(open(folder.path(), &first, Duration::ZERO).set("crashed", true), None);
+    let other = task(&second);
+    let other = serde_json::to_vec(&Task { id: other.salted_id([2; 5]), ..other }).unwrap();
+    let connect = |file: &[u8]| Client::from_json(file, http(), http())?.with_header("x-app", "secret");
+    let recorder = Recorder::open(folder.path(), &other, &[], connect).unwrap();
+    assert_eq!([next_event(&recorder).await, next_event(&recorder).await], [Tick::Sent, Tick::Sent]);
+    let has_header =
+        |server: &StandIn| server.seen.lock().unwrap().requests[0].headers().contains_key("x-app");
+    assert_eq!([&first, &second].map(has_header), [false, true]);
+}
+
+#[tokio::test]
+async fn a_state_that_cannot_be_read_is_told_as_a_loss_and_opts_nobody_in() {
+    let server = StandIn::start(|_, _| reply(200, "")).await;
+    for remains in [&[][..], &[0; 512]] {
+        let folder = tempfile::tempdir().unwrap();
+        open(folder.path(), &server, Duration::ZERO).set_enabled(false).unwrap();
+        fs::write(queue_in(folder.path()), remains).unwrap();
+        let recorder = open(folder.path(), &server, Duration::ZERO);
+        assert!(!recorder.is_enabled());
+        assert!(matches!(next_event(&recorder).await, Tick::Lost { cause } if cause.contains("damaged")));
+        assert_eq!(next_event(&recorder).await, Tick::Disabled);
+        recorder.set_enabled(true).unwrap();
+        assert_eq!(next_event(&recorder).await, Tick::Sent);
+    }
+}
+
+#[tokio::test]
+async fn a_loss_is_told_to_one_of_the_apps_that_share_a_folder() {
+    let server = StandIn::start(|earlier, request| {
+        let refused = [(dap::ReportId(request.body()[..16].try_into().unwrap()), Reason::InvalidMessage)];
+        reply(
+            200,
+            dap::upload::encode_failures(Draft::V18.rules(), refused.into_iter().filter(|_| earlier == 0)),
+        )
     })
     .await;
     let folder = tempfile::tempdir().unwrap();
-    let recorder = Arc::new(open(folder.path(), &server, Duration::from_secs(100)));
-    let sender = recorder.clone();
-    let tick = tokio::spawn(async move { next_event(&sender).await });
-    while !has_begun.load(SeqCst) {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
-    assert_eq!(recorder.tick().await.unwrap(), Tick::Busy);
-    recorder.set_enabled(false).unwrap();
-    assert_eq!(tick.await.unwrap(), Tick::Disabled);
-    assert!(!open(folder.path(), &server, Duration::ZERO).is_enabled());
+    let [sender, other] = [(); 2].map(|()| open(folder.path(), &server, Duration::ZERO));
+    assert!(matches!(other.tick().await.unwrap(), Tick::Waiting { .. }));
+    assert!(matches!(next_event(&sender).await, Tick::Lost { .. }));
+    assert_eq!(next_event(&other).await, Tick::Sent);
 }
