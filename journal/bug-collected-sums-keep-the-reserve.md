@@ -17,3 +17,6 @@ The first of those is this bug's. A state of over 16 MB was saved again only aft
 **Cost.** Within 384 MB of the reserve, a large state that changes is written each 30 s.
 
 **Test.** `tests/cases/disks/collected-sums-keep-the-reserve`. An upload was taken 13 s after the collection.
+
+Since [long sums cool](cold-sums.md), the case uses many short ones, and checks that each lane's state is large. With the long ones it no longer
+reached the bug, and failed in CI for not reaching the reserve.
