@@ -20,3 +20,4 @@ The first of those is this bug's. A state of over 16 MB was saved again only aft
 
 Since [long sums cool](cold-sums.md), the case uses many short ones, and checks that each lane's state is large. With the long ones it no longer
 reached the bug, and failed in CI for not reaching the reserve.
+The new form passed three runs, and failed on a build without the fix.

@@ -50,3 +50,17 @@ Both builds gave the same usage. The two changes to it were not timed apart.
 **What stands in the way.** A launch still has two hashes a task in series, at 0.18 ms each with IFMA's 16 lanes. That is 36 s for 100,000
 tasks on one thread a node. A processor with only AVX2 was not measured. Usage still asks each of 16 shards about every task, though
 most hold nothing of it.
+
+## Against 0.7.0
+
+Three alternating runs with 10,000 tasks, on 8 cores of a quiet AMD EPYC without IFMA. The figures cover every change between the two builds.
+
+| | 0.7.0 | 83744ab2 |
+|---|---|---|
+| The launch, s | 38.6, 39.4, 39.9 | 13.4, 14.4, 13.6 |
+| The nodes' CPU for it, s | 40, 40, 41 | 11, 12, 12 |
+| **The largest node after it, MB** | 122, 119, 120 | **138, 142, 143** |
+| `partner usage` at the Leader, s | 5.15, 5.23, 5.19 | 0.56, 0.56, 0.57 |
+
+Usage takes about 0.1 s a call in both builds, mostly waiting, so its gain is probably the larger page alone. Ten times the tasks would then miss both
+targets, at about 140 s and 5 s. By reading, `bench.py rounds` cannot parse what `fleet --collect --json` prints. It has never been run.

@@ -84,3 +84,17 @@ A million tasks and 1,000 nodes have not been run.
 
 In the rounds of 20,000, half of the results came only in the last second. That looked like a timeout of 20 s. But the benchmark's
 polls take turns, so no result is fetched until every batch has been asked for, and the median says little.
+
+## Against 0.7.0
+
+Three alternating runs of `bench --round --mode http2 --cores 8 --many-tasks 10000`, with 3 + 3 nodes on 8 cores of a quiet AMD EPYC without
+IFMA. The new build's fleet and collectors drove both, and every total was exact. The figures cover every change between the two builds.
+
+| | 0.7.0 | 83744ab2 |
+|---|---|---|
+| The round, s | 9.9, 10.6, 13.3 | 5.5, 5.2, 5.6 |
+| CPU a batch, ms | 3.23, 3.40, 4.22 | 1.17, 1.24, 1.42 |
+| A lone collector's wait, s | 4.5, 4.5, 5.2 | 2.3, 2.5, 2.2 |
+| **Uploads' p99 meanwhile, ms.** Before the round both had about 53. | 108, 136, 123 | **330, 297, 245** |
+
+So the round takes half the time, and holds uploads up more while it lasts. 100,000 tasks were not paired.
