@@ -53,10 +53,37 @@ A second connection needs 1 MB in flight, which at 1 ms is 1 GB/s between two no
 other link ever gets one, however large the cluster. A node of three copies has 30 more outgoing connections at the very most, and as
 many incoming. That is by construction: 1,000 nodes were not run.
 
+CPU a report in one region was not compared with and without the change. Each request costs a few more counters and one more uncontended lock.
+
+## On many machines
+
+**The question.** Do 15 nodes now keep 20,000 pings a second through a region's loss, and what do the other nodes' uploads wait when one is
+killed, paused or wiped at 80% of capacity? One shared machine has neither the links nor the quiet for that.
+
+[They keep it](where-the-time-goes.md#the-table-again-after-the-days-speed-work), at 210 to 300 ms an entry, with exact totals. The two nodes that were
+looked at had five connections for entries to their last partners.
+
+## Why nothing is summed at first
+
+It is several waits in a row, and no fault. These times are from a trace of the run on one machine.
+
+| Wait | Across regions |
+|---|---|
+| The fleet starts | 3 to 6 s, which the first table counted |
+| The first job's way to the Helper: company for its reports, a round of claims, and a test job | About 5 s |
+| The Helper's answer | 1.3 to 2.8 s. Its own claims and commit cross regions too. |
+| The Helper's window begins at 512 KB, and doubles with each such cycle | It was 1.2, 3, 5.7 and 11 MB at steps of about 3 s. |
+
+The guess was that the window was all of it. But with the window held wide open, the first sums came only about 3 s sooner, and the rate was
+no better 10 s in. So it was left as it is, since it protects narrow links. With 1,600 slices on 15 nodes, summing reached the uploads' rate after 20 to 25 s.
+
 ## What stands in the way
+
+**Summing falls behind while a region is lost:** 11,000 to 16,000 pings a second of 20,000. Nothing is lost, but results are late. A job holds its
+reports in memory for its whole cycle, so 192 MB and a cycle of 5 s allow about 2,000 pings a second on a node. On two nodes 70 ms apart, offered
+4,000 a second, the default summed 3,400 and `jobs_memory_mb = 768` summed 4,000. That is one run of each, and the second had an upload's
+p50 at 1,150 ms against 240, for a reason that was not found. The remedy is a shorter cycle, or jobs that give up the Leader's shares
+once they have been verified.
 
 A link that loses packets holds too little in each connection to be given another. Snapshots still take one connection, so a replica
 is rebuilt at 40 MB/s at 70 ms.
-
-**The question for many machines.** Do 15 nodes now keep 20,000 pings a second through a region's loss, and what do the other nodes'
-uploads wait when one is killed, paused or wiped at 80% of capacity? One shared machine has neither the links nor the quiet for that.

@@ -116,6 +116,55 @@ and almost all from two of six fleets, whose tunnels were using a whole core. It
 
 Not run: an hour at the peak, a backlog of 100 million, two billion remembered IDs, and faults at 80% of capacity.
 
+## The table again, after the day's speed work
+
+A model repeated four of the runs, once each, on fresh machines of the same sizes, with 12 fleets throughout. The build had the day's
+speed work and [long links](long-links.md), but no remedy for overload. **The hosts stole 11 to 23% of the Leaders' time, and half of several
+machines'.** So CPU times are not comparable to better than that, and tails belong to those machines.
+
+| | Before | After |
+|---|---|---|
+| **20,000 pings a second for 60 s:** CPU a report, Leader / Helper | 690 / 180 µs | 390 / 88 µs |
+| The last is summed after | 65.5 s | 68 s, with about three times as many waiting meanwhile |
+| Collecting 800 slices | 6.5 s | 5.8 s |
+| An upload's p50, the worst fleet's p99, and the median node's | 19, 420 and 43 ms | 37, 200 and 81 ms |
+| **As many pings as it takes:** stored a second | 70,000 | 83,000 |
+| Summed a second meanwhile | About as many | **44,000.** The rest drain afterwards at up to 93,000. |
+| CPU a report | 440 / 96 µs | 290 / 63 µs |
+| **A drain** under 60,000 a second | 76 million in 78 s | 64 million in 56 s. The fleets stored no more in the time. |
+| Its rate | 0.4 million for 20 s, then 2.2, then one lane | 1.3 to 1.6 million from the 10th second to the 50th |
+| **A region cut off for 50 s:** stored a second | Falls to 7,000 | **20,000,** once the fleets have given up on the lost nodes after 10 s |
+| An entry takes | 1,800 ms | 210 to 300 ms |
+| Entries are back to normal after the heal | Not within 55 s | In about 27 s |
+| Summed a second meanwhile | What was stored | **11,000 to 16,000.** The backlog reached 670,000, and did not fall until the load ended. |
+| Collecting across regions | 13 s | 16 s |
+| **28,000 pings a second on 3 + 3 nodes for 5 minutes:** stored a second | 11,600, and 2,200 in the worst 20 s | 11,100, and 1,260 |
+| The oldest report, and the disks | 200 s, and full | 350 s, and full after 80 s |
+| A collection meanwhile | 12 s | **706 of 800 batches in 60 s,** when it was stopped |
+
+Every total of the 15 nodes was exact. That of the overload was not checked, since its fleets were still retrying when the time ran out.
+
+**Overload is no better,** and summing now falls behind the uploads at about 45,000 a second on 15 nodes, with the Helper's cores 9% busy.
+Why was not measured. In the lost region, one pair of nodes took only 1,300 a second each, with waits of 11 s: one of the two had half its
+time stolen. The other eight nodes' p99 was 1 to 3 s, over a run that includes the failover.
+
+### Faults under load
+
+The aim is that at 80% of capacity, the other nodes' p99 stays under 250 ms. **It was missed, and these machines could not have shown it.**
+Clients spread evenly, so the slowest machine sets the capacity. At 64,000 and at 38,000 pings a second, machines that had lost half their time
+were saturated with no fault at all. Each cell has the median of the other nodes' p99s, and how many of them were under 250 ms.
+
+| Pings a second | No fault | One killed | One paused | One wiped | A zone killed |
+|---|---|---|---|---|---|
+| 20,000, for 26 s | 93 ms, 12 of 15 | 73 ms, 10 of 14 | 114 ms, 12 of 14 | 137 ms, 9 of 14 | 320 ms, 5 of 10 |
+| 38,000, for 36 s | 672 ms, 6 of 15 | 263 ms, 6 of 14 | 135 ms, 11 of 14 | 199 ms, 8 of 14 | 5,500 ms, 0 of 10 |
+
+A node was away for 8 or 12 s, or 2 s if it was wiped. One node's fault does not stand out from the runs without one. A zone's does, and the cause is
+plain in each node's figures: with two voters left, every commit waits for the slower. Nodes 5 and 9, with under 10% stolen, went from 15 ms
+to 340 and 510 ms an entry, while nodes 0 and 4, taken to be their last partners, had half their time stolen. Most others stayed under 100 ms.
+A remedy would move a part of such a node's uploads to another triple. The detour moves all or none, and since [long links](long-links.md) it
+does not begin while a queue moves. Nothing was changed for this.
+
 ## Repeating it
 
 The scripts are in `tools/phases`, and need only Python. Each explains itself.
