@@ -14,9 +14,7 @@ requests! {
     Command DateTasksBack => ();
 }
 
-handlers! {
-    date_tasks_back,
-}
+handlers! { commands: date_tasks_back; }
 
 /// Notes that the tasks which the cluster has were there at this cluster time, whatever their records say.
 #[derive(Debug, Serialize, Deserialize)]

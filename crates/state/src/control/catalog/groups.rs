@@ -13,9 +13,7 @@ requests! {
     Command PutTaskIn => Result<TaskKey, Declined>;
 }
 
-handlers! {
-    put_task_in,
-}
+handlers! { commands: put_task_in; }
 
 /// A [`PutTask`] that may also give the task to a group. A task that is new there must be within the group's limits.
 #[derive(Debug, Serialize, Deserialize)]

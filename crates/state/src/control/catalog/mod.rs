@@ -21,6 +21,8 @@ mod takeover;
 mod task_table;
 mod tasks;
 
+use std::collections::{BTreeMap, BTreeSet};
+
 pub(crate) use self::succession::Succession;
 pub use self::{
     added::DateTasksBack,
@@ -52,23 +54,23 @@ pub use self::{
     task_table::{TaskIndexes, Tasks},
     tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
 };
+use crate::{TaskKey, control::TokenHash};
 
-pub(super) const HANDLERS: &[super::Handler] = &[
-    added::HANDLER,
-    agreements::HANDLER,
-    deletion::HANDLER,
-    groups::HANDLER,
-    handshake::HANDLER,
-    helper_keys::HANDLER,
-    own_reports::HANDLER,
-    ownership::HANDLER,
-    launches::HANDLER,
-    partners::HANDLER,
-    policy::HANDLER,
-    put::HANDLER,
-    standing::HANDLER,
-    start::HANDLER,
-    succession::HANDLER,
-    takeover::HANDLER,
-    tasks::HANDLER,
-];
+handlers! {
+    added, agreements, deletion, groups, handshake, helper_keys, own_reports, ownership, launches, partners,
+    policy, put, standing, start, succession, takeover, tasks
+}
+
+part! {
+    /// What only control knows of tasks and partners.
+    Catalog {
+        /// The era and the index of each task's last [`PauseTask`], from format 5 on.
+        last_pause_orders: BTreeMap<TaskKey, u64>,
+        /// The valid reports with which this Leader has tested its tasks' Helpers.
+        own_reports: BTreeMap<TaskKey, OwnReport>,
+        /// The public keys that each Helper has advertised, where a test needs them.
+        helper_configs: BTreeMap<PartnerKey, Vec<HelperConfig>>,
+        /// Each collector's token that a rotation has replaced.
+        replaced_tokens: BTreeSet<TokenHash>,
+    }
+}

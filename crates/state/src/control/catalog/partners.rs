@@ -28,11 +28,7 @@ requests! {
     Command DeclareSoftware => Result<(), Declined>;
 }
 
-handlers! {
-    set_helper_link,
-    note_helper_vouches,
-    declare_software,
-}
+handlers! { commands: set_helper_link, note_helper_vouches, declare_software; }
 
 /// A partner, as this cluster numbers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -29,11 +29,7 @@ requests! {
     Command ChangeLaunchPolicy => ();
 }
 
-handlers! {
-    change_launch_policy,
-    change_policy,
-    demand_noise,
-}
+handlers! { commands: change_launch_policy, change_policy, demand_noise; }
 
 /// The limits on a new task's parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -206,7 +202,7 @@ impl Founded {
         self.change_metadata().policy.max_epsilon = max_epsilon;
     }
 
-    pub(super) fn change_policy(&mut self, change: ChangePolicy) -> Result<(), Declined> {
+    fn change_policy(&mut self, change: ChangePolicy) -> Result<(), Declined> {
         let old = self.metadata.policy;
         let new = Policy {
             min_batch_size: change.min_batch_size.or(old.min_batch_size),

@@ -15,9 +15,7 @@ requests! {
     Command PutTask => Result<TaskKey, Declined>;
 }
 
-handlers! {
-    put_task,
-}
+handlers! { commands: put_task; }
 
 /// Adds a task and its partner, or changes the task that has this ID.
 #[derive(Debug, Serialize, Deserialize)]

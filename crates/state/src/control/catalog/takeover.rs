@@ -25,11 +25,7 @@ requests! {
     Command TakeOverLate => ();
 }
 
-handlers! {
-    note_successor,
-    take_over_by_token,
-    take_over_late,
-}
+handlers! { commands: note_successor, take_over_by_token, take_over_late; }
 
 /// How a successor stood when the Helper gave it its start.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,9 +16,7 @@ requests! {
     Command ChangeGrants => Result<(), Declined>;
 }
 
-handlers! {
-    change_grants,
-}
+handlers! { commands: change_grants; }
 
 /// What a limited token may do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -39,10 +39,7 @@ requests! {
     Command SkipNumbers => ();
 }
 
-handlers! {
-    skip_numbers_in_use,
-    begin_era,
-}
+handlers! { commands: skip_numbers_in_use, begin_era; }
 
 /// Says how often control has been recovered. Nothing changes unless that is more often than it knew.
 #[derive(Debug, Serialize, Deserialize)]
@@ -196,7 +193,7 @@ impl Founded {
             self.change_metadata().placement.skip_serials_below(first_number(era).into());
             if self.metadata.format.has(Capability::EarlyEpochs) {
                 let lanes = self.metadata.placement.lanes().count();
-                self.timelines.own.begin_era(era, lanes, &mut self.early_epochs);
+                self.history.timelines.own.begin_era(era, lanes, &mut self.history.early_epochs);
             }
         }
     }

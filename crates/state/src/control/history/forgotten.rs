@@ -15,9 +15,7 @@ requests! {
     Command HearOfPast => ();
 }
 
-handlers! {
-    hear_of_past,
-}
+handlers! { commands: hear_of_past; }
 
 /// A span of cluster time that holds every moment at which control may have added a task that it has since forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +81,7 @@ impl Founded {
     fn hear_of_past(&mut self, heard: HearOfPast) {
         self.change_handshake(heard.task, |it| it.restores.past = it.restores.past.after(&heard));
         if let Some(lost) = heard.forgotten_by_helper {
-            self.batches.dissolve_where(heard.task, |interval| lost.contains(interval.start));
+            self.collection.dissolve_where(heard.task, |interval| lost.contains(interval.start));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! What control does when `recover` has been used, so that no report is released twice.
 //!
 //! A lane or a shard may have forgotten a report's ID, or that its job was finished. A closed bucket keeps most reports out of a second
-//! batch, but nothing else does so if the Leader [selects](crate::control::collection::selection) the batches. The difference between two of those
+//! batch, but nothing else does so if the Leader [selects](crate::control::TakePlaces) the batches. The difference between two of those
 //! could then be a measurement. Only the operator can know that nothing was forgotten, so such tasks stop until it
 //! [chooses](crate::control::AcceptRestore) between that risk and refusing every timestamp that may have counted.
 //!
@@ -27,11 +27,7 @@ requests! {
     Command RecallReleases => ();
 }
 
-handlers! {
-    recall_releases,
-    note_recoveries,
-    hear_of_loss,
-}
+handlers! { commands: recall_releases, note_recoveries, hear_of_loss; }
 
 /// Stops every task whose batches the Leader selects, if a group has been recovered more often than control knew.
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,7 +68,7 @@ impl ClusterMetadata {
 
 impl Founded {
     fn note_recoveries(&mut self, NoteRecoveries { mut counts, now }: NoteRecoveries) {
-        let known = &mut self.timelines.recoveries;
+        let known = &mut self.history.timelines.recoveries;
         counts.retain(|group, count| *count > known.get(group).copied().unwrap_or(0));
         if counts.is_empty() {
             return;
@@ -112,7 +108,7 @@ impl Founded {
             let may_have_been_released = request.count >= dap.min_batch_size
                 && (dap.is_leader_selected() || request.batch.start <= last);
             if may_have_been_released && !closed.any_collected(request.batch) {
-                self.store_result(task, request, None);
+                self.collection.store_result(task, request, None);
                 self.change_task(task).closed.collect(request.batch);
             }
         }

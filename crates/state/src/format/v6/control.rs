@@ -1,6 +1,9 @@
 //! Control, as version 6 stores it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow::Owned,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use dap::Time;
 use serde::{Deserialize, Serialize};
@@ -12,6 +15,7 @@ use crate::{
         Ages, Audit, Batches, Bearer, ClusterMetadata, Demands, Founded, Holds, LatestCalls, ResultKey,
         Selection, Timelines, TokenHash, Try,
     },
+    format::Stored,
 };
 
 /// The metadata names its own layout.
@@ -39,55 +43,59 @@ pub struct ControlV6 {
     index: u64,
 }
 
-impl From<Founded> for ControlV6 {
-    fn from(live: Founded) -> Self {
+impl From<&Founded> for ControlV6 {
+    fn from(state: &Founded) -> Self {
+        let live = state.stored();
         Self {
-            metadata: live.metadata,
-            batches: live.batches,
-            archive: live.archive,
-            ages: live.ages,
-            second_copies: live.second_copies,
-            invitations: live.invitations,
-            invitations_dated: live.invitations_dated,
-            rotated_at: live.rotated_at,
-            retried: live.retried,
-            last_pause_orders: live.last_pause_orders,
-            key_holders: live.key_holders,
-            holds: live.holds,
-            sweeps_from: live.sweeps_from,
-            demands: live.demands,
-            latest_calls: live.latest_calls,
-            audit: live.audit,
-            timelines: live.timelines,
-            selections: live.selections,
-            restoring: live.restoring,
+            metadata: state.metadata.clone(),
+            batches: live.batches.into_owned(),
+            archive: live.archive.into_owned(),
+            ages: live.ages.into_owned(),
+            second_copies: live.second_copies.into_owned(),
+            invitations: live.invitations.into_owned(),
+            invitations_dated: live.invitations_dated.into_owned(),
+            rotated_at: live.rotated_at.into_owned(),
+            retried: live.retried.into_owned(),
+            last_pause_orders: live.last_pause_orders.into_owned(),
+            key_holders: live.key_holders.into_owned(),
+            holds: live.holds.into_owned(),
+            sweeps_from: live.sweeps_from.into_owned(),
+            demands: live.demands.into_owned(),
+            latest_calls: live.latest_calls.into_owned(),
+            audit: live.audit.into_owned(),
+            timelines: live.timelines.into_owned(),
+            selections: live.selections.into_owned(),
+            restoring: live.restoring.into_owned(),
             index: live.index,
         }
     }
 }
 
-impl From<ControlV6> for Founded {
-    fn from(stored: ControlV6) -> Self {
-        Self {
-            batches: stored.batches,
-            archive: stored.archive,
-            ages: stored.ages,
-            second_copies: stored.second_copies,
-            invitations: stored.invitations,
-            invitations_dated: stored.invitations_dated,
-            rotated_at: stored.rotated_at,
-            retried: stored.retried,
-            last_pause_orders: stored.last_pause_orders,
-            key_holders: stored.key_holders,
-            holds: stored.holds,
-            sweeps_from: stored.sweeps_from,
-            demands: stored.demands,
-            latest_calls: stored.latest_calls,
-            audit: stored.audit,
-            timelines: stored.timelines,
-            selections: stored.selections,
-            restoring: stored.restoring,
-            ..Self::new(stored.metadata, stored.index)
-        }
+impl ControlV6 {
+    /// The state that has this, and what a `later` version adds.
+    pub(in crate::format) fn with(self, later: Stored<'_>) -> Founded {
+        let stored = Stored {
+            batches: Owned(self.batches),
+            archive: Owned(self.archive),
+            ages: Owned(self.ages),
+            second_copies: Owned(self.second_copies),
+            invitations: Owned(self.invitations),
+            invitations_dated: Owned(self.invitations_dated),
+            rotated_at: Owned(self.rotated_at),
+            retried: Owned(self.retried),
+            last_pause_orders: Owned(self.last_pause_orders),
+            key_holders: Owned(self.key_holders),
+            holds: Owned(self.holds),
+            sweeps_from: Owned(self.sweeps_from),
+            demands: Owned(self.demands),
+            latest_calls: Owned(self.latest_calls),
+            audit: Owned(self.audit),
+            timelines: Owned(self.timelines),
+            selections: Owned(self.selections),
+            restoring: Owned(self.restoring),
+            index: self.index,
+            ..later
+        };
+        Founded::new(self.metadata, stored)
     }
 }

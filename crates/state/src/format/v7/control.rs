@@ -1,8 +1,8 @@
 //! Control, as version 7 stores it.
 
 use std::{
+    borrow::Cow::Owned,
     collections::{BTreeMap, BTreeSet},
-    mem::take,
 };
 
 use dap::Time;
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     TaskKey,
     control::{EarlyEpochs, ExposedCopy, Founded, HelperConfig, OwnReport, PartnerKey, TokenHash},
+    format::Stored,
     format::v6::control::ControlV6,
 };
 
@@ -27,32 +28,33 @@ pub struct ControlV7 {
     generations: BTreeMap<TaskKey, BTreeMap<[u8; 8], Time>>,
 }
 
-impl From<Founded> for ControlV7 {
-    fn from(mut live: Founded) -> Self {
+impl From<&Founded> for ControlV7 {
+    fn from(state: &Founded) -> Self {
+        let live = state.stored();
         Self {
-            own_reports: take(&mut live.own_reports),
-            helper_configs: take(&mut live.helper_configs),
-            replaced_tokens: take(&mut live.replaced_tokens),
-            backups_outdated_at: live.backups_outdated_at,
-            early_epochs: take(&mut live.early_epochs),
-            exposed_copies: take(&mut live.exposed_copies),
-            generations: take(&mut live.generations),
-            earlier: Some(live.into()),
+            own_reports: live.own_reports.into_owned(),
+            helper_configs: live.helper_configs.into_owned(),
+            replaced_tokens: live.replaced_tokens.into_owned(),
+            backups_outdated_at: live.backups_outdated_at.into_owned(),
+            early_epochs: live.early_epochs.into_owned(),
+            exposed_copies: live.exposed_copies.into_owned(),
+            generations: live.generations.into_owned(),
+            earlier: Some(state.into()),
         }
     }
 }
 
 impl From<ControlV7> for Option<Founded> {
     fn from(stored: ControlV7) -> Self {
-        Some(Founded {
-            own_reports: stored.own_reports,
-            helper_configs: stored.helper_configs,
-            replaced_tokens: stored.replaced_tokens,
-            backups_outdated_at: stored.backups_outdated_at,
-            early_epochs: stored.early_epochs,
-            exposed_copies: stored.exposed_copies,
-            generations: stored.generations,
-            ..stored.earlier?.into()
-        })
+        Some(stored.earlier?.with(Stored {
+            own_reports: Owned(stored.own_reports),
+            helper_configs: Owned(stored.helper_configs),
+            replaced_tokens: Owned(stored.replaced_tokens),
+            backups_outdated_at: Owned(stored.backups_outdated_at),
+            early_epochs: Owned(stored.early_epochs),
+            exposed_copies: Owned(stored.exposed_copies),
+            generations: Owned(stored.generations),
+            ..Stored::default()
+        }))
     }
 }
