@@ -108,7 +108,7 @@ async fn draw_keys(
     has_x_wing: bool,
     lost: Vec<u8>,
 ) -> Result<(RotateKeyAvoiding, Option<Secret>), TransientError> {
-    super::era::check(core).await?;
+    crate::era::check(core).await?;
     let draw = || Secret::new([(); 2].map(|()| core.env.platform.random()).as_flattened());
     let now = core.now().ok_or(TransientError::Starting)?;
     let rotation = RotateKeyAvoiding { rotation: RotateKey { after, secret: draw(), now }, lost };

@@ -60,7 +60,7 @@ impl Core {
         if admits(&cache) {
             return Ok(cache);
         } else if self.is_out_of_touch() {
-            drop(Box::pin(self.refresher.last.lock()).await);
+            drop(Box::pin(self.refreshes.hold()).await);
         }
         self.cache_with(admits).await
     }

@@ -6,15 +6,20 @@
 //!
 //! A node that cannot call most of those it needs asks for their clocks through its partners, as it does for the metadata.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
 use state::{GroupId, NodeId, control::ClusterMetadata, format};
 use tokio::time::Instant;
 
-use super::{CLOCK_TIMEOUT, Core};
+use super::Core;
 
+/// How long a node has to say what its clock shows. A later answer would be too old to count.
+pub(super) const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first byte of a call that asks for a third node's clock.
 pub(crate) const CALL_TAG: u8 = b't';
 /// The one byte of a call for a node's proven time.
@@ -28,6 +33,12 @@ const CANDIDATES: usize = 9;
 type Readings = (Vec<NodeId>, Vec<Option<Duration>>);
 
 impl Core {
+    /// A node's wall clock, as the time since the epoch.
+    pub(super) async fn wall_clock(&self, node: NodeId) -> Option<Duration> {
+        let time = self.env.groups.clock_of(node, CLOCK_TIMEOUT).await?;
+        Some(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+    }
+
     /// Reads the clocks that count. `None` if this process was paused meanwhile, so that the readings are old.
     pub(super) async fn ask_witnesses(&self, metadata: &ClusterMetadata) -> Option<Readings> {
         let (placed, readings) = self.ask_clocks(metadata.placement.nodes(GroupId::CONTROL)).await?;

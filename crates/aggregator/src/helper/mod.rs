@@ -33,8 +33,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use dap::{Problem, Time};
-use state::control::BatchError;
-use state::control::{LeaderId, PartnerKey, TokenHash};
+use state::control::{BatchError, LeaderId, PartnerKey, TokenHash};
 use tokio::sync::Mutex;
 
 use self::aggregate_share::release_share;
@@ -47,6 +46,7 @@ use crate::{
     },
     error::{RequestError, TransientError},
     readiness::{Readiness, ShardProbes},
+    restores,
     wire::{
         generations::Generations,
         test_job::Description,
@@ -116,7 +116,7 @@ impl Helper {
         token: Option<TokenHash>,
     ) -> Result<(), TransientError> {
         let cache = self.core.cache_with(|cache| cache.is_ready).await?;
-        let awaits_move = crate::wire::generations::awaited_successor(&self.core, &task.handshake).is_some();
+        let awaits_move = restores::awaited_successor(&self.core, &task.handshake).is_some();
         let sender = task.handshake.successor.and_then(|_| {
             let owners = cache.metadata.owners(task.key);
             owners.id(owners.sender(leader, token)?)

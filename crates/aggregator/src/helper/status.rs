@@ -14,9 +14,8 @@ use super::ownership;
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::{RequestError, TransientError},
-    restores::Hearing,
+    restores::{self, Hearing},
     wire::{
-        generations,
         status::{Remark, Status, StatusAsk},
         test_job::{self, Description, Harm},
     },
@@ -173,7 +172,7 @@ pub(super) async fn heed(
     }
     let Consequences { freezes, ends_at, generation } =
         Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
-    let generation = match generations::awaited_successor(core, &record.handshake) {
+    let generation = match restores::awaited_successor(core, &record.handshake) {
         Some(successor) if successor != ask.leader && !ask.is_new => {
             ask.generation.filter(|&heard| record.handshake.restores.is_news(heard)).map(Some)
         }
@@ -181,7 +180,7 @@ pub(super) async fn heed(
         Some(_) if !ask.is_new => None,
         _ => generation,
     };
-    generation.flatten().map(|heard| generations::check_date(core, heard.since)).transpose()?;
+    generation.flatten().map(|heard| restores::check_date(core, heard.since)).transpose()?;
 
     let _turn = core.partners_in_control.take(record.owner()).await;
     let freezes = freezes && record.standing.is_open_to_repair();
@@ -202,7 +201,7 @@ pub(super) async fn heed(
             .await?;
     }
     if let Some(restored) = ask.generation.filter(|&it| cache.metadata.awaits_outgoing_restore(task, it)) {
-        generations::check_date(core, restored.since)?;
+        restores::check_date(core, restored.since)?;
         core.propose_idempotent(GroupId::CONTROL, &HearOutgoingRestore(task, restored)).await?;
     }
     // A Leader that has forgotten nothing takes no upload before its first confirmation.

@@ -31,7 +31,6 @@ use super::{
     prepare::LoadedJob,
 };
 use crate::{
-    backups::surely_passed,
     core::{Core, metadata::KnownTask},
     error::TransientError,
 };
@@ -114,7 +113,7 @@ impl Drop for Waiter<'_> {
 /// the others in it could expire meanwhile. The Helper's word is no help, since its clocks may be ahead too.
 pub(super) fn is_ahead(core: &Core, task: &KnownTask, bucket: Bucket) -> Result<bool, TransientError> {
     let before_step_back = core.clock.not_stepped_back().filter(|&time| Some(time) > core.now());
-    let passed = surely_passed(core).max(before_step_back).ok_or(TransientError::Starting)?;
+    let passed = core.surely_passed().max(before_step_back).ok_or(TransientError::Starting)?;
     Ok(bucket > task.dap().bucket_of(passed.plus(TaskSettings::MAX_LEAD_SECS)))
 }
 
@@ -180,7 +179,7 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
 }
 
 async fn ask(Attempt { core, context, .. }: &Attempt, take: TakePlaces) -> Result<Option<Places>, Failure> {
-    let (proven, shown) = surely_passed(core).zip(core.now()).ok_or(TransientError::Starting)?;
+    let (proven, shown) = core.surely_passed().zip(core.now()).ok_or(TransientError::Starting)?;
     let reply = core.propose_idempotent(GroupId::CONTROL, &TakeTimelyPlaces { take, proven, shown }).await?;
     reply.map_err(|MayHaveExpired| {
         context.places.delays.lock().insert(take.task, Delay::Expiry);

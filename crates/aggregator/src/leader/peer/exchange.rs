@@ -21,7 +21,6 @@ use crate::{
     error::TransientError,
     restores::{self, Hearing},
     wire::{
-        generations,
         status::{Remark, Status, StatusAsk},
         test_job::{self, Description},
         vouching::Inquiry,
@@ -120,7 +119,7 @@ impl Prober<'_> {
             core.propose_idempotent(GroupId::CONTROL, &note).await?;
         }
         if finding.status.is_none() {
-            crate::incomplete::hear_time(core, self.task.partner_key, finding.helper_time).await?;
+            restores::hear_time(core, self.task.partner_key, finding.helper_time).await?;
         }
         record(self.client, task, self.task.into(), finding).await
     }
@@ -346,7 +345,7 @@ pub(super) async fn record(
     if let Some(Status { generation, lost_before, .. }) = finding.status
         && let Some(heard) = generation.filter(|&heard| handshake.restores.is_news(heard))
     {
-        generations::check_date(core, heard.since)?;
+        restores::check_date(core, heard.since)?;
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before }).await?;
     } else if let Some(edge) = finding.status.and_then(|status| end_of_loss(core, status, held))
         && core.task(task).await?.closed.end_of_expired(dap::Bucket(edge.0.saturating_sub(1))).is_none()
