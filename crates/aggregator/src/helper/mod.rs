@@ -28,6 +28,7 @@ mod rollbacks;
 mod selected;
 mod status;
 mod taskprov;
+mod visit;
 
 use std::sync::Arc;
 
@@ -127,7 +128,7 @@ impl Helper {
                 && !named.leader.is_some_and(|it| cache.metadata.awaits_outgoing_restore(task.key, it))
         };
         if !cache.metadata.is_restore_undated()
-            && status::record_of(&cache, task.key).map(|it| (it.handshake.restores, it.closed.resets()))?
+            && visit::record_of(&cache, task.key).map(|it| (it.handshake.restores, it.closed.resets()))?
                 == (task.handshake.restores, task.closed.resets())
             && named.is_none_or(fits)
         {
@@ -184,7 +185,7 @@ impl Helper {
                 // A Leader of 0.5.0 sends none.
                 None => {
                     let cache = self.core.refresh().await?;
-                    status::record_of(&cache, task.key)?;
+                    visit::record_of(&cache, task.key)?;
                     let term = crate::wire::test_job::term_of(&cache.metadata, task.key, token);
                     seal(settings, name, &Description::of(&cache.metadata, task.key, term))
                 }

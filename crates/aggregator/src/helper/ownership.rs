@@ -10,7 +10,7 @@ use state::{
     control::{ClaimTask, HandOverWait, HearOfDeparture, HearOfEnd, Ownership, Phase, TaskSettings},
 };
 
-use super::status::{Visit, is_same_task, record_of};
+use super::visit::{Visit, is_same_task, record_of};
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::TransientError,

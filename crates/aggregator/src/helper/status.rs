@@ -5,45 +5,23 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         AgreeToEnd, ClusterMetadata, DeclareSoftware, EndTask, FixTask, Generation, Handshake,
-        HearGeneration, HearOfPast, HearOutgoingRestore, Software, TaskRecord, TaskSettings, Testimony,
-        TokenHash,
+        HearGeneration, HearOfPast, HearOutgoingRestore, Software, Testimony, TokenHash,
     },
 };
 
-use super::ownership;
+use super::{
+    ownership,
+    visit::{JUST_REPAIRED, Visit, is_same_task, record_of},
+};
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::{RequestError, TransientError},
     restores::{self, Hearing},
     wire::{
         status::{Remark, Status, StatusAsk},
-        test_job::{self, Description, Harm},
+        test_job::Description,
     },
 };
-
-/// What one Leader has said of one task, with the metadata by which it is judged.
-#[derive(Clone, Copy)]
-pub(super) struct Visit<'a> {
-    pub core: &'a Core,
-    pub cache: &'a MetadataCache,
-    pub task: TaskKey,
-    pub record: &'a TaskRecord,
-    /// The token that the Leader has shown, unless that was an agreement's.
-    pub token: Option<TokenHash>,
-    pub ask: &'a StatusAsk,
-}
-
-impl<'a> Visit<'a> {
-    pub(super) fn of(
-        core: &'a Core,
-        cache: &'a MetadataCache,
-        task: TaskKey,
-        token: Option<TokenHash>,
-        ask: &'a StatusAsk,
-    ) -> Result<Self, TransientError> {
-        Ok(Self { core, cache, task, record: record_of(cache, task)?, token, ask })
-    }
-}
 
 /// What the Helper makes of the Leader's word.
 #[derive(Debug, PartialEq)]
@@ -111,10 +89,6 @@ pub(super) async fn answer(
     Ok((description, status, testimony))
 }
 
-pub(super) fn is_same_task(settings: &TaskSettings, ask: &StatusAsk) -> bool {
-    test_job::compare_description(settings, &ask.parameters).is_some_and(|it| it.harm() == Harm::None)
-}
-
 /// What the Helper says of a task, to the Leader that asks.
 pub(super) fn describe(
     core: &Core,
@@ -150,12 +124,6 @@ pub(super) fn describe(
     };
     (description, status)
 }
-
-pub(super) fn record_of(cache: &MetadataCache, task: TaskKey) -> Result<&TaskRecord, TransientError> {
-    cache.metadata.tasks.get(&task).ok_or(JUST_REPAIRED)
-}
-
-const JUST_REPAIRED: TransientError = TransientError::Busy("the task has just been repaired");
 
 /// Tells control the [`Consequences`], and returns whether they change the answer.
 pub(super) async fn heed(

@@ -36,11 +36,7 @@ use crate::{batching::rounds::Rounds, core::Core, limits::throttle::Throttles};
 
 pub use self::{
     aggregation::lane_client::{LaneClient, Replica},
-    collection::{
-        helper_share::NoShare,
-        jobs::{CollectionJobs, CollectionState},
-        refetch::refetch,
-    },
+    collection::{helper_share::NoShare, jobs::CollectionJobs, progress::CollectionState, refetch::refetch},
     peer::{
         client::{Call, CallResult, HelperClient, PeerError, Purpose, addresses_of},
         finding::{Agreement, Difference, Finding},

@@ -155,8 +155,8 @@ impl TimeQuestion {
             let (client, task, timeout) = (client.clone(), task.clone(), TIMEOUT * (1 << self.doublings));
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let prober = Prober { client: &client, task: &task, now, timeout, is_patient: true };
-                let (called, _) = client.at_any_address(&task, |base| prober.examine(base)).await;
-                Some((called.outcome.ok()?.helper_time?, Instant::now()))
+                let outcome = client.ask_anywhere(&task, |base| prober.examine(base)).await;
+                Some((outcome.ok()?.helper_time?, Instant::now()))
             }))
         });
         let answer = timeout(TIMEOUT, test).await.ok()?;

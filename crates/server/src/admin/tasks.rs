@@ -400,9 +400,8 @@ impl Session<'_> {
                 timeout: HELPER_PATIENCE,
                 is_patient: false,
             };
-            let learn = async {
-                prober.record(&prober.examine(&addresses_of(task)[0]).await.outcome.ok()?).await.ok()
-            };
+            let learn =
+                async { prober.record(&prober.examine(&addresses_of(task)[0]).await.ok()?).await.ok() };
             _ = tokio::time::timeout(HELPER_PATIENCE, learn).await;
             self.node.refresh().await?;
         }

@@ -13,8 +13,9 @@ use state::{
 };
 
 use super::{
-    attempt::{Attempt, Failure},
+    attempt::Attempt,
     dates::Hold,
+    failure::Failure,
     held::{awaited_start, latest_bucket},
     trial::REPORTS_A_TURN,
 };

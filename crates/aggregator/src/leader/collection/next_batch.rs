@@ -15,7 +15,7 @@ use transport::Stage;
 
 use super::{
     census::{Censuses, last_report_of},
-    jobs::CollectionState,
+    progress::CollectionState,
 };
 use crate::{
     core::{Core, metadata::KnownTask},

@@ -18,6 +18,10 @@ const ASK_BLIND_EVERY: Duration = Duration::from_secs(3);
 const TEST_OTHERS_EVERY: Duration = Duration::from_secs(60);
 /// After a failure, the next try comes after this part of the time for which they have lasted.
 const BACK_OFF_DIVISOR: u32 = 30;
+/// How often a splitsum Helper's keys are polled.
+pub(crate) const POLL_EVERY: Duration = Duration::from_secs(1);
+/// How long each request to a quick Helper may take.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// Failures raise an alarm once they have lasted this long.
 pub(super) const ALARM_AFTER: Duration = Duration::from_secs(10);
 

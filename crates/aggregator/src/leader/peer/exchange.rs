@@ -12,7 +12,7 @@ use state::{
 };
 
 use super::{
-    client::{CallResult, HelperClient, PeerError, link_of},
+    client::{HelperClient, PeerError, link_of},
     finding::{Agreement, Finding},
     prober::Prober,
 };
@@ -47,11 +47,7 @@ impl News {
 impl Prober<'_> {
     /// Makes the exchange at any of a splitsum Helper's addresses.
     pub(super) async fn exchange(self, news: News) -> Result<Finding, PeerError> {
-        let call = async |base| {
-            let outcome = self.exchange_at(base, news).await;
-            CallResult { outcome, may_have_acted: false, connection_failed: false }
-        };
-        self.client.at_any_address(self.task, call).await.0.outcome
+        self.client.ask_anywhere(self.task, |base| self.exchange_at(base, news)).await
     }
 
     pub(super) async fn exchange_at(self, base: &str, news: News) -> Result<Finding, PeerError> {
@@ -386,4 +382,10 @@ pub(super) async fn record(
         _ = super::releases::tell(client, task, forgot_at).await;
     }
     Ok(())
+}
+
+/// A time by which every lane had heard that these tasks have ended.
+pub(super) async fn closing_time(core: &Core, tasks: &[TaskKey]) -> Result<Time, TransientError> {
+    core.close_lanes(tasks).await?;
+    Ok(core.time_bounds()?.latest)
 }

@@ -24,7 +24,8 @@ use crate::{
     error::TransientError,
     leader::{
         aggregation::{
-            attempt::{Attempt, Failure},
+            attempt::Attempt,
+            failure::Failure,
             keyless,
             prepare::{LoadedJob, PreparedJob, Unprepared, Verdicts, read_verdicts},
             retry::RetryPolicy,
