@@ -10,6 +10,7 @@ use state::{
 };
 
 use super::{
+    course::OwnSend,
     dates::DateTests,
     failure::Failure,
     junk::Sieve,
@@ -95,6 +96,11 @@ impl Attempt {
     /// The job as the lane has it now, unless it is no longer open.
     pub(super) async fn open_job(&self) -> Result<Option<Job>, TransientError> {
         self.context.lanes.open_job(Replica::Current, self.lane, self.id).await
+    }
+
+    /// Whether the job is open, and no send of it is in doubt.
+    pub(super) async fn is_unsent(&self) -> Result<bool, TransientError> {
+        Ok(self.open_job().await?.is_some_and(|job| job.sends_in_doubt == 0))
     }
 
     /// Records the job's outcome in the lane. It is counted first, since this node may never hear of the commit. So the
@@ -188,6 +194,11 @@ impl Attempt {
     /// Applied twice it would take another's, so it is proposed once, and never after an unknown outcome.
     pub(super) async fn note_refusal(&self, may_have_acted: bool) -> Result<(), TransientError> {
         self.core.propose(self.lane, &NoteRefusal { id: self.id, may_have_acted }).await
+    }
+
+    /// Takes this attempt's send out of the job's count, if it is in it. The send must not have been made.
+    pub(super) async fn take_back(&self, own_send: OwnSend) -> Result<(), TransientError> {
+        if own_send == OwnSend::Counted { self.note_refusal(false).await } else { Ok(()) }
     }
 
     /// Replaces the job with two halves. Returns them if the lane agreed, which for a job in doubt takes

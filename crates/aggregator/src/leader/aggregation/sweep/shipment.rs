@@ -25,6 +25,7 @@ use crate::{
     leader::{
         aggregation::{
             attempt::Attempt,
+            course::OwnSend,
             failure::Failure,
             keyless,
             prepare::{LoadedJob, PreparedJob, Unprepared, Verdicts, read_verdicts},
@@ -168,7 +169,7 @@ impl Shipment {
         };
         attempt.check_resets(task).await?;
         let loaded = match open {
-            None => attempt.create(task, stretches, reports, heads, true, true).await?,
+            None => attempt.create(task, stretches, reports, heads, OwnSend::Counted).await?,
             Some(open) => {
                 let cache = attempt.cache_for(&heads).await?;
                 let is_open = context.lanes.propose(*lane, &Resend(attempt.id)).await?;
