@@ -10,7 +10,7 @@ use state::{
 };
 
 use crate::{
-    core::{Core, alarms::AlarmKind, metadata::KnownTask},
+    core::{Core, alarms::AlarmKind, clock::Proven, metadata::KnownTask},
     error::TransientError,
     restores::{NAMES_SHOWN, names_of},
 };
@@ -33,7 +33,8 @@ pub async fn read_results(
 /// Fails while a batch has a report whose bucket may be over five minutes ahead. A clock that is ahead can let in reports of
 /// any later day, and a restore might leave their bucket open, so that they could be released again.
 pub(crate) fn check_dates(core: &Core, task: &KnownTask, sums: &Sums) -> Result<(), TransientError> {
-    let latest = core.surely_passed().ok_or(TransientError::Starting)?.plus(TaskSettings::MAX_LEAD_SECS);
+    let latest =
+        core.surely_passed().ok_or(TransientError::Starting)?.time().plus(TaskSettings::MAX_LEAD_SECS);
     if sums.span.is_none_or(|span| span.dated().end <= task.dap().bucket_of(latest).next()) {
         Ok(())
     } else if core.clock.is_stepping() {
@@ -87,7 +88,7 @@ pub(crate) async fn watch(core: Arc<Core>) {
         let platform = &core.env.platform;
         // Each note loses up to a second.
         let is_news = |time: &Time| platform.kept_time().is_none_or(|kept| kept.0.abs_diff(time.0) > 2);
-        core.surely_passed().filter(is_news).inspect(|&time| platform.keep_time(time));
+        core.surely_passed().map(Proven::time).filter(is_news).inspect(|&time| platform.keep_time(time));
         if let Some(cache) = core.cache().filter(|cache| judged != Some(cache.metadata.version)) {
             judge_tokens(&core, &cache.metadata);
             judged = Some(cache.metadata.version);

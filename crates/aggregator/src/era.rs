@@ -10,7 +10,10 @@ use state::{
     control::{ClusterMetadata, DateEra},
 };
 
-use crate::{core::Core, error::TransientError};
+use crate::{
+    core::{Core, clock::Proven},
+    error::TransientError,
+};
 
 /// How long control's replicas have to say how often it has been recovered.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -44,16 +47,16 @@ pub(crate) async fn date(core: &Core, metadata: &ClusterMetadata) -> Result<(), 
 pub(crate) fn may_be_far_ahead(core: &Core, metadata: &ClusterMetadata) -> bool {
     match metadata.losses.restored.filter(|it| it.at.is_none()) {
         Some(it) => is_far_beyond(core, Some(it.backed_up_at.max(it.lost_at.unwrap_or_default()))),
-        None => metadata.is_era_undated() && is_far_beyond(core, core.surely_passed()),
+        None => metadata.is_era_undated() && is_far_beyond(core, core.surely_passed().map(Proven::time)),
     }
 }
 
 /// The date for the recovery of a lane or a shard. It waits as [an era's](may_be_far_ahead) does.
 pub(crate) fn date_of_recovery(core: &Core) -> Result<Time, TransientError> {
-    if is_far_beyond(core, core.surely_passed()) {
+    if is_far_beyond(core, core.surely_passed().map(Proven::time)) {
         return Err(TransientError::Busy("the clocks may be ahead"));
     }
-    Ok(core.time_bounds()?.trusted)
+    Ok(core.time_bounds()?.trusted.0)
 }
 
 fn is_far_beyond(core: &Core, known: Option<Time>) -> bool {

@@ -18,7 +18,7 @@ use state::{
     control::{
         AgreeOnTime, BeginEpoch, EarlyEpochs, Handshake, HearPartnersTime, HearTestimony, LeaderId,
         NoteRecoveries, PartnerKey, PartnersTime, ReadPartnersTime, ReadTimeline, Recollection, Table,
-        TaskRecord, TaskSettings, Testimony, Timeline,
+        TaskRecord, Testimony, Timeline,
     },
 };
 
@@ -96,7 +96,7 @@ impl Hearing {
                 if may_show_loss {
                     era::check(core).await?;
                 }
-                let hear = HearTestimony { partner, testimony, now: core.time_bounds()?.trusted };
+                let hear = HearTestimony { partner, testimony, now: core.time_bounds()?.trusted.0 };
                 core.propose_idempotent(GroupId::CONTROL, &hear).await?;
             }
             if may_show_loss {
@@ -151,8 +151,7 @@ fn later_of_both(partners: Option<Time>, own: Option<Time>) -> Option<(Time, boo
 /// Leader's, so its restore must still reset them.
 pub(crate) fn awaited_successor(core: &Core, handshake: &Handshake) -> Option<LeaderId> {
     let successor = handshake.successor.filter(|_| core.can(Capability::LossesByTask))?;
-    (core.time_bounds().ok()?.latest.plus(TaskSettings::MAX_LEAD_SECS) < successor.from)
-        .then_some(successor.id)
+    core.time_bounds().ok()?.latest.is_far_before(successor.from).then_some(successor.id)
 }
 
 /// Fails while a partner's restore is dated in the future, by however little. To hear of it would close the buckets until then for

@@ -138,7 +138,7 @@ async fn skip(
     task: Option<TaskKey>,
     group: Option<GroupId>,
 ) -> Result<(), TransientError> {
-    let in_use = SkipNumbers { task, group, now: core.time_bounds()?.trusted };
+    let in_use = SkipNumbers { task, group, now: core.time_bounds()?.trusted.0 };
     if metadata.may_reuse(in_use) {
         core.propose_idempotent(GroupId::CONTROL, &in_use).await?;
         core.refresh().await?;

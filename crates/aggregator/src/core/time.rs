@@ -1,16 +1,18 @@
 //! Reads the voters' clocks, and gives the kinds of [cluster time](super::clock) that need more than the readings.
 
+use std::{collections::BTreeMap, time::Duration};
+
+use dap::Time;
+use state::control::TaskSettings;
+use tokio::time::sleep_until;
+
 use super::{
     Core,
     alarms::AlarmKind,
-    clock::{TimeBounds, disagreement},
+    clock::{Proven, TimeBounds, disagreement},
     witnesses::CLOCK_TIMEOUT,
 };
 use crate::error::TransientError;
-use dap::Time;
-use state::control::TaskSettings;
-use std::{collections::BTreeMap, time::Duration};
-use tokio::time::sleep_until;
 
 /// However many timestamps call for it, the voters' clocks are read no more often than this.
 const CATCH_UP_GAP: Duration = Duration::from_millis(100);
@@ -35,19 +37,14 @@ impl Core {
     }
 
     /// A time that has surely passed. A restore leaves the bucket of the loss open, so a Helper must release none that ends later.
-    ///
-    /// A node that starts cannot tell a long stop from clocks that are ahead, so its proven time counts on from the watermark. But it
-    /// can also count on from what it had proven before its restart, and from the date of a restore.
-    pub(crate) fn surely_passed(&self) -> Option<Time> {
-        let since_restore = self.cache()?.metadata.restored_at().and_then(|at| self.clock.counted_from(at));
-        let kept = self.env.platform.kept_time().min(self.now());
-        Some(self.clock.proven()?).max(since_restore).max(kept)
+    pub(crate) fn surely_passed(&self) -> Option<Proven> {
+        self.clock.proven_with(self.cache()?.metadata.restored_at(), self.env.platform.kept_time())
     }
 
     /// Cluster time, unless the clocks disagree or have just stepped.
     pub(crate) async fn steady_time(&self) -> Option<Time> {
         let (now, bounds) = (self.undisputed_time().await.ok()??, self.time_bounds().ok()?);
-        ((bounds.now.0 - bounds.earliest.0).max(self.stepped_back_secs()) <= MAX_STEP_SECS).then_some(now)
+        ((bounds.doubted_step_secs()).max(self.stepped_back_secs()) <= MAX_STEP_SECS).then_some(now)
     }
 
     /// How far the clocks have stepped back, while that is in doubt.

@@ -28,7 +28,7 @@ use super::{
     prepare::LoadedJob,
 };
 use crate::{
-    core::{Core, metadata::KnownTask},
+    core::{Core, clock::Proven, metadata::KnownTask},
     error::TransientError,
 };
 
@@ -45,7 +45,8 @@ const SETTLE_EVERY: Duration = Duration::from_secs(1);
 /// the others in it could expire meanwhile. The Helper's word is no help, since its clocks may be ahead too.
 pub(super) fn is_ahead(core: &Core, task: &KnownTask, bucket: Bucket) -> Result<bool, TransientError> {
     let before_step_back = core.clock.not_stepped_back().filter(|&time| Some(time) > core.now());
-    let passed = core.surely_passed().max(before_step_back).ok_or(TransientError::Starting)?;
+    let passed =
+        core.surely_passed().map(Proven::time).max(before_step_back).ok_or(TransientError::Starting)?;
     Ok(bucket > task.dap().bucket_of(passed.plus(TaskSettings::MAX_LEAD_SECS)))
 }
 
@@ -111,7 +112,8 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
 }
 
 async fn ask(Attempt { core, context, .. }: &Attempt, take: TakePlaces) -> Result<Option<Places>, Failure> {
-    let (proven, shown) = core.surely_passed().zip(core.now()).ok_or(TransientError::Starting)?;
+    let (proven, shown) =
+        core.surely_passed().map(Proven::time).zip(core.now()).ok_or(TransientError::Starting)?;
     let reply = core.propose_idempotent(GroupId::CONTROL, &TakeTimelyPlaces { take, proven, shown }).await?;
     reply.map_err(|MayHaveExpired| {
         context.places.delays.lock().insert(take.task, Delay::Expiry);

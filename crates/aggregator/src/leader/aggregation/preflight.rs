@@ -172,7 +172,7 @@ impl<'a> Preflight<'a> {
         let has_expired =
             |one: &Stretch| watermark >= Some(self.task.settings.remembers_until(one.buckets.start));
         // The date is untested, and a job with a report from the future would hold all of its others back.
-        let surely_due = core.time_bounds()?.earliest.plus(TaskSettings::MAX_LEAD_SECS);
+        let surely_due = core.time_bounds()?.earliest.0.plus(TaskSettings::MAX_LEAD_SECS);
         let may_be_early =
             stretches.iter().any(|one| self.task.dap().start_of(latest_bucket(one)) > surely_due);
         if !may_be_early && (stretches.iter().all(has_expired) || !is_at_reserve(core, *lane).await) {

@@ -107,7 +107,7 @@ pub(super) async fn of_short(
     // Reports that came before the task's end may be dated after it, so all later buckets are counted.
     let rest = Interval { end: Bucket(u64::MAX), ..interval };
     let is_nothing_left = async {
-        last_report_of(task).filter(|&last| core.clock.proven() >= Some(last))?;
+        last_report_of(task).filter(|&last| core.clock.has_proven(last))?;
         let census = censuses.take(task.key, &[rest]).await.ok()?;
         census.check_complete(core).await.ok()?;
         let has_result = core.refresh().await.ok()?.task_by_key(task.key)?.closed.any_collected(rest);

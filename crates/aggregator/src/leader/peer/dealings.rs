@@ -8,7 +8,7 @@ use state::Format;
 use tokio::time::Instant;
 
 use super::finding::{Agreement, Finding};
-use crate::core::alarms::AlarmKind;
+use crate::core::{alarms::AlarmKind, clock::Earliest};
 
 /// How often a splitsum Helper is asked although its digest has not changed. That shows one that has lost its majority.
 const ASK_EVERY: Duration = Duration::from_secs(10);
@@ -109,8 +109,8 @@ impl Dealings {
     }
 
     /// Whether to end the task for good, because the end that the Helper asks for has surely come.
-    pub(super) fn must_end(&self, earliest_time: Time) -> bool {
-        !self.under.has_ended && self.asked_end().is_some_and(|end| end <= earliest_time)
+    pub(super) fn must_end(&self, now: Earliest) -> bool {
+        !self.under.has_ended && self.asked_end().is_some_and(|end| now.has_passed(end))
     }
 
     /// Whether the Helper waits to hear that the task has ended here.
@@ -209,7 +209,11 @@ mod tests {
             let (span, status) =
                 (Some([None, Some(Time(100))]), Some(Status { asks_for_end, ..Status::default() }));
             dealings.note(Ok(Finding { span, status, ..Finding::of(Agreement::Decrypted) }), Instant::now());
-            [dealings.must_end(Time(99)), dealings.must_end(Time(100)), dealings.owes_answer()]
+            [
+                dealings.must_end(Earliest(Time(99))),
+                dealings.must_end(Earliest(Time(100))),
+                dealings.owes_answer(),
+            ]
         };
         assert_eq!(told(false, false), [false; 3]);
         assert_eq!(told(false, true), [false, true, false]);

@@ -17,7 +17,7 @@ use super::{
     prober::Prober,
 };
 use crate::{
-    core::{Core, metadata::KnownTask},
+    core::{Core, clock::Latest, metadata::KnownTask},
     error::TransientError,
     restores::{self, Hearing},
     wire::{
@@ -39,7 +39,7 @@ pub(super) enum News {
 
 impl News {
     /// That of a task with this `end`, which every lane had closed by `time`.
-    pub(super) fn closed_at(time: Time, end: Option<Time>) -> Self {
+    pub(super) fn closed_at(Latest(time): Latest, end: Option<Time>) -> Self {
         Self::NoReportsFrom(time.max(end.unwrap_or_default()).plus(TaskSettings::MAX_LEAD_SECS + 1))
     }
 }
@@ -230,7 +230,7 @@ fn end_of_loss(
 fn check_edge(core: &Core, settings: &TaskSettings, edge: dap::Bucket) -> Result<(), TransientError> {
     /// One wrong clock can date a loss a day ahead, and the loss reaches a day and a few minutes beyond its date.
     const FURTHEST_SECS: u64 = 2 * (86_400 + TaskSettings::MAX_LEAD_SECS);
-    let furthest = settings.task.bucket_of(core.time_bounds()?.trusted.plus(FURTHEST_SECS)).next();
+    let furthest = settings.task.bucket_of(core.time_bounds()?.trusted.0.plus(FURTHEST_SECS)).next();
     (edge <= furthest).then_some(()).ok_or(TransientError::Busy(
         "the Helper has closed buckets that are days ahead: if its clocks were wrong, restore it on right ones",
     ))
@@ -385,7 +385,7 @@ pub(super) async fn record(
 }
 
 /// A time by which every lane had heard that these tasks have ended.
-pub(super) async fn closing_time(core: &Core, tasks: &[TaskKey]) -> Result<Time, TransientError> {
+pub(super) async fn closing_time(core: &Core, tasks: &[TaskKey]) -> Result<Latest, TransientError> {
     core.close_lanes(tasks).await?;
     Ok(core.time_bounds()?.latest)
 }
