@@ -11,14 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::{TaskKey, aggregates::Counts, message::requests};
 
 requests! {
-    since V6;
-    Query ReadUsage => Vec<Counts>;
-    Query CountResults => Vec<u64>;
-}
-
-requests! {
-    since V8;
-    Query ReadSizes => Vec<Sizes>;
+    V6 Query ReadUsage => Vec<Counts>;
+    V6 Query CountResults => Vec<u64>;
+    V8 Query ReadSizes => Vec<Sizes>;
 }
 
 /// Asks a lane or a shard for the sum of each task's counts in these buckets.

@@ -53,6 +53,7 @@ mod history;
 mod table;
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     io,
 };
@@ -60,6 +61,12 @@ use std::{
 use dap::{Role, Secret, Time};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
+
+use crate::{
+    Format, GroupId, Machine, NodeId, Request, Step, TaskKey,
+    format::{Stored, StoredLayout, damaged, unsupported},
+    message::{Message, requests},
+};
 
 pub use self::{
     catalog::*,
@@ -69,20 +76,10 @@ pub use self::{
     history::*,
     table::{Changes, Checksum, Followed, Indexes, Table},
 };
-use crate::{
-    Format, GroupId, Machine, NodeId, Request, Step, TaskKey,
-    format::{Stored, StoredLayout, damaged, unsupported},
-    message::{Message, requests},
-};
-
 requests! {
-    Command Found => bool;
-    Query ReadMetadata => Option<ClusterMetadata>;
-}
-
-requests! {
-    since V2;
-    Command Raise => bool;
+    V1 Command Found => bool;
+    V1 Query ReadMetadata => Option<ClusterMetadata>;
+    V2 Command Raise => bool;
 }
 
 /// One module's requests. Each function returns the encoded reply, or `None` if the request is another module's.
@@ -348,7 +345,7 @@ impl Control {
             rotate_keys_every_secs: Some(Key::DEFAULT_ROTATION_SECS),
             ..ClusterMetadata::empty(identity, authority, Placement::new(first))
         };
-        self.0 = Some(Founded::new(metadata, Stored { index, ..Stored::default() }));
+        self.0 = Some(Founded::new(metadata, Stored { index: Cow::Owned(index), ..Stored::default() }));
         true
     }
 }
@@ -397,7 +394,7 @@ impl Founded {
     pub(crate) fn new(metadata: ClusterMetadata, mut stored: Stored<'_>) -> Self {
         Self {
             metadata,
-            index: stored.index,
+            index: *stored.index,
             cluster: Cluster::take_from(&mut stored),
             history: History::take_from(&mut stored),
             catalog: Catalog::take_from(&mut stored),
@@ -407,7 +404,7 @@ impl Founded {
 
     /// All but the metadata.
     pub(crate) fn stored(&self) -> Stored<'_> {
-        let mut stored = Stored { index: self.index, ..Stored::default() };
+        let mut stored = Stored { index: Cow::Owned(self.index), ..Stored::default() };
         self.cluster.lend_to(&mut stored);
         self.history.lend_to(&mut stored);
         self.catalog.lend_to(&mut stored);

@@ -18,6 +18,31 @@ use crate::{
     },
 };
 
+/// Declares a released layout: what comes first, and then fields in their order, with the types that they had. Each is the field
+/// of [`Stored`] that has its name.
+macro_rules! layout {
+    ($(#[$meta:meta])* $name:ident { $first:ty; $($field:ident: $type:ty,)* }) => {
+        $(#[$meta])*
+        #[derive(serde::Serialize, serde::Deserialize)]
+        pub struct $name {
+            first: $first,
+            $($field: $type,)*
+        }
+
+        impl $name {
+            fn of(first: $first, live: Stored<'_>) -> Self {
+                Self { first, $($field: live.$field.into_owned(),)* }
+            }
+
+            fn put_into(self, live: &mut Stored<'_>) -> $first {
+                $(live.$field = std::borrow::Cow::Owned(self.$field);)*
+                self.first
+            }
+        }
+    };
+}
+pub(super) use layout;
+
 /// What follows the metadata. A state lends its fields to this, so saving it takes no copy.
 #[derive(Default, Serialize, Deserialize)]
 #[expect(clippy::owned_cow, reason = "each field has the type that its part declares")]
@@ -40,7 +65,7 @@ pub(crate) struct Stored<'a> {
     pub timelines: Cow<'a, Timelines>,
     pub selections: Cow<'a, BTreeMap<TaskKey, Selection>>,
     pub restoring: Cow<'a, Vec<Bytes>>,
-    pub index: u64,
+    pub index: Cow<'a, u64>,
     pub own_reports: Cow<'a, BTreeMap<TaskKey, OwnReport>>,
     pub helper_configs: Cow<'a, BTreeMap<PartnerKey, Vec<HelperConfig>>>,
     pub replaced_tokens: Cow<'a, BTreeSet<TokenHash>>,

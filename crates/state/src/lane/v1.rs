@@ -14,9 +14,9 @@ use super::{self as current, BucketOutcome, Lane, Origin, QueueKey, QueueName, R
 use crate::{TaskKey, format::StoredLayout, message::requests, shard::Claimed};
 
 requests! {
-    Command CreateJob as CreateJobV1 => Option<Job>;
-    Command FinishJob as FinishJobV1 => bool;
-    Command Move as MoveV1 => bool;
+    V1 Command CreateJob as CreateJobV1 => Option<Job>;
+    V1 Command FinishJob as FinishJobV1 => bool;
+    V1 Command Move as MoveV1 => bool;
 }
 
 /// The one key of all these stretches' sections, if they have one, and their runs.

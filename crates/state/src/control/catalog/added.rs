@@ -10,8 +10,7 @@ use crate::control::{ClusterMetadata, Founded};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V8;
-    Command DateTasksBack => ();
+    V8 Command DateTasksBack => ();
 }
 
 handlers! { commands: date_tasks_back; }

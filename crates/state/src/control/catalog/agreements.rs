@@ -15,10 +15,9 @@ use crate::control::{
 use crate::{Capability, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    since V6;
-    Command AddPartner => Result<PartnerKey, Declined>;
-    Command ChangePartner => Result<(), Declined>;
-    Command MoveTask => Result<(), Declined>;
+    V6 Command AddPartner => Result<PartnerKey, Declined>;
+    V6 Command ChangePartner => Result<(), Declined>;
+    V6 Command MoveTask => Result<(), Declined>;
 }
 
 handlers! { commands: add_partner, change_partner, move_task; }

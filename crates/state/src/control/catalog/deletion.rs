@@ -16,8 +16,7 @@ use crate::control::{Bearer, ClusterMetadata, Founded, Indexes, PartnerKey, Tabl
 use crate::{TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    since V6;
-    Command DeleteTasks => ();
+    V6 Command DeleteTasks => ();
 }
 
 handlers! { commands: delete_tasks; }

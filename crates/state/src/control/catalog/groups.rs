@@ -9,8 +9,7 @@ use crate::control::{Declined, Founded, Partner, PartnerKey, PutTask, TaskRecord
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command PutTaskIn => Result<TaskKey, Declined>;
+    V6 Command PutTaskIn => Result<TaskKey, Declined>;
 }
 
 handlers! { commands: put_task_in; }

@@ -10,12 +10,11 @@ use crate::control::{Declined, EndTask, Founded, Phase, Successor, TaskRecord};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command ConfirmTasks => ();
-    Command NoteDifference => ();
-    Command NoteNamed => ();
-    Command AskForEnd => Result<(), Declined>;
-    Command AgreeToEnd => ();
+    V6 Command ConfirmTasks => ();
+    V6 Command NoteDifference => ();
+    V6 Command NoteNamed => ();
+    V6 Command AskForEnd => Result<(), Declined>;
+    V6 Command AgreeToEnd => ();
 }
 
 handlers! { commands: confirm_tasks, note_difference, note_named, ask_for_end, agree_to_end; }

@@ -12,19 +12,10 @@ use crate::control::{Declined, Founded, Partner};
 use crate::{Capability, Format, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    since V5;
-    Command NoteHelperKeys => bool;
-}
-
-requests! {
-    since V6;
-    Command AbandonKeys => Result<Vec<u8>, Declined>;
-}
-
-requests! {
-    since V7;
-    Command NoteHelperConfigs => ();
-    Query ReadHelperConfigs => Vec<HelperConfig>;
+    V5 Command NoteHelperKeys => bool;
+    V6 Command AbandonKeys => Result<Vec<u8>, Declined>;
+    V7 Command NoteHelperConfigs => ();
+    V7 Query ReadHelperConfigs => Vec<HelperConfig>;
 }
 
 handlers! {

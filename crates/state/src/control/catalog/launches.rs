@@ -26,9 +26,8 @@ const FREE_DELETED_A_DAY: usize = 100;
 const NEAR_END_SECS: u64 = 3600;
 
 requests! {
-    since V6;
-    Command LaunchTasks => Vec<Result<(), Declined>>;
-    Command RetireTasks => ();
+    V6 Command LaunchTasks => Vec<Result<(), Declined>>;
+    V6 Command RetireTasks => ();
 }
 
 handlers! { commands: launch_tasks, retire_tasks; }

@@ -23,36 +23,10 @@ mod tasks;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) use self::succession::Succession;
 pub use self::{
-    added::DateTasksBack,
-    agreements::{
-        AddPartner, Agreement, AgreementId, ChangePartner, Collector, Limits, MoveTask, PartnerChange,
-    },
-    deletion::{DeleteTasks, DeletedIndexes, DeletedTask, DeletedTasks, TaskLabel},
-    groups::PutTaskIn,
-    handshake::{AgreeToEnd, AskForEnd, ConfirmTasks, Handshake, NoteDifference, NoteNamed},
-    helper_keys::{
-        AbandonKeys, HelperConfig, HelperKey, KeyName, NoteHelperConfigs, NoteHelperKeys, ReadHelperConfigs,
-    },
-    launches::{Launch, LaunchTasks, RetireTasks, Room},
-    open_sums::Slices,
-    own_reports::{DoubtOwnReport, DoubtedReport, NoteOwnReport, OwnReport, ReadOwnReport},
-    ownership::{
-        ClaimTask, HandOver, HandOverWait, HearOfDeparture, HearOfEnd, NoteEarliestStart, NoteTenure, Owners,
-        Ownership, Tenure, Term,
-    },
-    partners::{DeclareSoftware, NoteHelperVouches, Partner, PartnerKey, SetHelperLink, Software},
-    policy::{ChangeLaunchPolicy, ChangePolicy, DemandNoise, LaunchPolicy, Policy},
-    put::{Put, PutTask},
-    standing::{
-        FixTask, NoteHelperEnd, NoteTest, PauseTask, PauseTaskUnlessOvertaken, Phase, Standing, WithdrawTask,
-    },
-    start::{ImportTask, Start, StartTask},
-    succession::{Departure, HearOutgoingRestore, LeaderId, NoteDeparture, ResumeTask, Successor},
-    takeover::{NoteSuccessor, TakeOverByToken, TakeOverLate},
-    task_table::{TaskIndexes, Tasks},
-    tasks::{AddTask, Advance, EndTask, EndTaskNow, HelperLink, RepairTask, TaskRecord, TaskSettings},
+    added::*, agreements::*, deletion::*, groups::*, handshake::*, helper_keys::*, launches::*, open_sums::*,
+    own_reports::*, ownership::*, partners::*, policy::*, put::*, standing::*, start::*, succession::*,
+    takeover::*, task_table::*, tasks::*,
 };
 use crate::{TaskKey, control::TokenHash};
 

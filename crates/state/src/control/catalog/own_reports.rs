@@ -11,10 +11,9 @@ use crate::control::Founded;
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V7;
-    Command NoteOwnReport => Option<OwnReport>;
-    Command DoubtOwnReport => ();
-    Query ReadOwnReport => Option<OwnReport>;
+    V7 Command NoteOwnReport => Option<OwnReport>;
+    V7 Command DoubtOwnReport => ();
+    V7 Query ReadOwnReport => Option<OwnReport>;
 }
 
 handlers! {

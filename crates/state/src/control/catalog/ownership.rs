@@ -26,13 +26,12 @@ use crate::control::{
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V8;
-    Command HandOver => Result<(), Declined>;
-    Command HearOfEnd => ();
-    Command ClaimTask => ();
-    Command NoteEarliestStart => ();
-    Command NoteTenure => ();
-    Command HearOfDeparture => ();
+    V8 Command HandOver => Result<(), Declined>;
+    V8 Command HearOfEnd => ();
+    V8 Command ClaimTask => ();
+    V8 Command NoteEarliestStart => ();
+    V8 Command NoteTenure => ();
+    V8 Command HearOfDeparture => ();
 }
 
 handlers! {

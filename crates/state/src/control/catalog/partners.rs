@@ -15,17 +15,9 @@ use crate::control::{
 use crate::{Capability, TaskKey, message::requests};
 
 requests! {
-    Command SetHelperLink => Result<(), Declined>;
-}
-
-requests! {
-    since V5;
-    Command NoteHelperVouches => ();
-}
-
-requests! {
-    since V6;
-    Command DeclareSoftware => Result<(), Declined>;
+    V1 Command SetHelperLink => Result<(), Declined>;
+    V5 Command NoteHelperVouches => ();
+    V6 Command DeclareSoftware => Result<(), Declined>;
 }
 
 handlers! { commands: set_helper_link, note_helper_vouches, declare_software; }

@@ -15,18 +15,9 @@ const DAY_SECS: u64 = 86_400;
 const HIDING_EPSILON: f64 = 1.0;
 
 requests! {
-    since V2;
-    Command ChangePolicy => Result<(), Declined>;
-}
-
-requests! {
-    since V6;
-    Command DemandNoise => ();
-}
-
-requests! {
-    since V8;
-    Command ChangeLaunchPolicy => ();
+    V2 Command ChangePolicy => Result<(), Declined>;
+    V6 Command DemandNoise => ();
+    V8 Command ChangeLaunchPolicy => ();
 }
 
 handlers! { commands: change_launch_policy, change_policy, demand_noise; }

@@ -11,8 +11,7 @@ use crate::control::{
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command PutTask => Result<TaskKey, Declined>;
+    V6 Command PutTask => Result<TaskKey, Declined>;
 }
 
 handlers! { commands: put_task; }

@@ -11,21 +11,12 @@ use crate::control::{ClusterMetadata, Declined, EndTask, EndTaskNow, Founded};
 use crate::{Capability, TaskKey, message::requests};
 
 requests! {
-    since V3;
-    Command FixTask => bool;
-    Command NoteTest => ();
-    Command PauseTask => Result<(), Declined>;
-    Command WithdrawTask => Result<(), Declined>;
-}
-
-requests! {
-    since V4;
-    Command NoteHelperEnd => ();
-}
-
-requests! {
-    since V5;
-    Command PauseTaskUnlessOvertaken => Result<Option<u64>, Declined>;
+    V3 Command FixTask => bool;
+    V3 Command NoteTest => ();
+    V3 Command PauseTask => Result<(), Declined>;
+    V3 Command WithdrawTask => Result<(), Declined>;
+    V4 Command NoteHelperEnd => ();
+    V5 Command PauseTaskUnlessOvertaken => Result<Option<u64>, Declined>;
 }
 
 handlers! {

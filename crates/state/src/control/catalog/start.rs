@@ -23,13 +23,8 @@ use crate::{Capability, TaskKey, format::AsSettingsV5, message::requests};
 const MAX_DAYS_AHEAD: u64 = 31;
 
 requests! {
-    since V3;
-    Command ImportTask => Result<(), Declined>;
-}
-
-requests! {
-    since V4;
-    Command StartTask => Result<(), Declined>;
+    V3 Command ImportTask => Result<(), Declined>;
+    V4 Command StartTask => Result<(), Declined>;
 }
 
 handlers! { commands: import_task, start_task; }

@@ -13,10 +13,9 @@ use crate::control::{ClusterMetadata, Founded, Generation, TaskRecord, TaskSetti
 use crate::{Capability, PartialResets, TaskKey, message::requests};
 
 requests! {
-    since V7;
-    Command ResumeTask => ();
-    Command NoteDeparture => ();
-    Command HearOutgoingRestore => ();
+    V7 Command ResumeTask => ();
+    V7 Command NoteDeparture => ();
+    V7 Command HearOutgoingRestore => ();
 }
 
 handlers! { commands: resume_task, note_departure, hear_outgoing_restore; }

@@ -15,14 +15,9 @@ use crate::{Capability, TaskKey, message::requests};
 const EARLIER_KEPT: usize = 8;
 
 requests! {
-    since V6;
-    Command NoteSuccessor => ();
-}
-
-requests! {
-    since V7;
-    Command TakeOverByToken => ();
-    Command TakeOverLate => ();
+    V6 Command NoteSuccessor => ();
+    V7 Command TakeOverByToken => ();
+    V7 Command TakeOverLate => ();
 }
 
 handlers! { commands: note_successor, take_over_by_token, take_over_late; }

@@ -14,19 +14,11 @@ use crate::{
 };
 
 requests! {
-    Command AddTask => Result<TaskKey, Declined>;
-    Command Advance => ();
-    Command EndTask => Result<(), Declined>;
-}
-
-requests! {
-    since V2;
-    Command RepairTask => Result<(), Declined>;
-}
-
-requests! {
-    since V5;
-    Command EndTaskNow => Result<(), Declined>;
+    V1 Command AddTask => Result<TaskKey, Declined>;
+    V1 Command Advance => ();
+    V1 Command EndTask => Result<(), Declined>;
+    V2 Command RepairTask => Result<(), Declined>;
+    V5 Command EndTaskNow => Result<(), Declined>;
 }
 
 handlers! { commands: add_task, repair_task, end_task, end_task_now, advance; }

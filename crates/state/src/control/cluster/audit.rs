@@ -19,11 +19,10 @@ const ENTRY_BYTES: usize = 200;
 const PAGE: usize = 1000;
 
 requests! {
-    since V6;
-    Command RecordCall => u64;
-    Command RecordOutcome => ();
-    Query ReadAudit => AuditPage;
-    Query ReadEarlierCollectors => BTreeMap<TaskKey, Vec<EarlierCollector>>;
+    V6 Command RecordCall => u64;
+    V6 Command RecordOutcome => ();
+    V6 Query ReadAudit => AuditPage;
+    V6 Query ReadEarlierCollectors => BTreeMap<TaskKey, Vec<EarlierCollector>>;
 }
 
 handlers! {

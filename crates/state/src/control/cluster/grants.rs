@@ -12,8 +12,7 @@ use crate::{Request, TaskKey, message::requests};
 const MAX_GRANTS: usize = 1000;
 
 requests! {
-    since V6;
-    Command ChangeGrants => Result<(), Declined>;
+    V6 Command ChangeGrants => Result<(), Declined>;
 }
 
 handlers! { commands: change_grants; }

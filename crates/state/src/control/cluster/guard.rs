@@ -17,9 +17,8 @@ use crate::control::{Control, Founded, LaunchTasks, PartnerKey, PauseTask, Token
 use crate::{Capability, Machine, Request, message::requests};
 
 requests! {
-    since V6;
-    Command Guarded => Result<Bytes, Unmet>;
-    Query ReadAdminRevision => AdminRevision;
+    V6 Command Guarded => Result<Bytes, Unmet>;
+    V6 Query ReadAdminRevision => AdminRevision;
 }
 
 handlers! { queries: admin_revision; }

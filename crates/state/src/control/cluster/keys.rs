@@ -38,30 +38,18 @@ const IN_USE_WITHIN_SECS: u64 = 30 * DAY_SECS;
 const NOTE_USE_EVERY_SECS: u64 = 3600;
 
 requests! {
-    Command RotateKey => Result<(), Declined>;
-    Command HoldKey => ();
-    Command ScheduleKeys => Result<(), Declined>;
-}
-
-requests! {
-    since V2;
-    Command NoteKeyUse => ();
-    Command CloseKey => Result<(), Declined>;
-    Command ReopenKey => Result<(), Declined>;
-    Command ImportKey => Result<(), Declined>;
-}
-
-requests! {
-    since V5;
-    Command NoteKeyUseAt => ();
-    Command RotateKeyAvoiding => Result<(), Declined>;
-}
-
-requests! {
-    since V6;
-    Command NumberFirstKey => ();
-    Command RotateKeyPair => Result<(), Declined>;
-    Command ImportXWingKey => Result<(), Declined>;
+    V1 Command RotateKey => Result<(), Declined>;
+    V1 Command HoldKey => ();
+    V1 Command ScheduleKeys => Result<(), Declined>;
+    V2 Command NoteKeyUse => ();
+    V2 Command CloseKey => Result<(), Declined>;
+    V2 Command ReopenKey => Result<(), Declined>;
+    V2 Command ImportKey => Result<(), Declined>;
+    V5 Command NoteKeyUseAt => ();
+    V5 Command RotateKeyAvoiding => Result<(), Declined>;
+    V6 Command NumberFirstKey => ();
+    V6 Command RotateKeyPair => Result<(), Declined>;
+    V6 Command ImportXWingKey => Result<(), Declined>;
 }
 
 handlers! {

@@ -16,28 +16,16 @@ pub const STILL_PLACED: &str = "groups are placed on it: drain it first";
 const STEP_BACK_SECS: u64 = 60;
 
 requests! {
-    Command Invite => ();
-    Command Join => Result<NodeId, Declined>;
-    Query IsInvited => bool;
-    Command Remove => Result<(), Declined>;
-    Command Drain => Result<(), Declined>;
-}
-
-requests! {
-    since V2;
-    Command JoinWithKey => Result<NodeId, Declined>;
-}
-
-requests! {
-    since V5;
-    Command RemoveReleased => Result<(), Declined>;
-    Command KeepMembers => ();
-}
-
-requests! {
-    since V6;
-    Command DateInvitations => ();
-    Query AreInvitationsDated => bool;
+    V1 Command Invite => ();
+    V1 Command Join => Result<NodeId, Declined>;
+    V1 Query IsInvited => bool;
+    V1 Command Remove => Result<(), Declined>;
+    V1 Command Drain => Result<(), Declined>;
+    V2 Command JoinWithKey => Result<NodeId, Declined>;
+    V5 Command RemoveReleased => Result<(), Declined>;
+    V5 Command KeepMembers => ();
+    V6 Command DateInvitations => ();
+    V6 Query AreInvitationsDated => bool;
 }
 
 handlers! {

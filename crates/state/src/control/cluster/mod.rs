@@ -14,28 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use dap::Time;
 
-pub(crate) use self::{audit::Audit, guard::LatestCalls};
 pub use self::{
-    audit::{
-        AuditEntry, AuditPage, EarlierCollector, ReadAudit, ReadEarlierCollectors, RecordCall, RecordOutcome,
-    },
-    condition::IfUnchanged,
-    grants::{ChangeGrants, Grant},
-    guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
-    keys::{
-        CloseKey, HoldKey, ImportKey, ImportXWingKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt,
-        NumberFirstKey, ReopenKey, RotateKey, RotateKeyAvoiding, RotateKeyPair, ScheduleKeys,
-    },
-    members::{
-        AreInvitationsDated, Authority, DateInvitations, Drain, Invite, IsInvited, Join, JoinWithKey,
-        KeepMembers, KeyPin, Member, Remove, RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
-    },
-    placement::{
-        Arrange, ArrangeAroundControl, Copies, Group, Placement, ReturnOrder, SetCopies, Settled, Stage,
-        TakeOrder,
-    },
-    tokens::{AsAdmin, Bearer, KeepTokens, RotateToken, RotateTokenUnlessOvertaken, SuspendTokens},
-    tries::{NoteTry, Try, UnlessRetried},
+    audit::*, condition::*, grants::*, guard::*, keys::*, members::*, placement::*, tokens::*, tries::*,
 };
 use crate::{NodeId, control::TokenHash};
 

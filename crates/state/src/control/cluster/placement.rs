@@ -27,15 +27,11 @@ use crate::{Capability, GroupId, GroupKind, NodeId, message::requests};
 const NEIGHBOURHOOD_TRIPLES: usize = 16;
 
 requests! {
-    Command Arrange => ();
-    Command TakeOrder => bool;
-    Command Settled => ();
-}
-
-requests! {
-    since V5;
-    Command ArrangeAroundControl => ();
-    Command ReturnOrder => ();
+    V1 Command Arrange => ();
+    V1 Command TakeOrder => bool;
+    V1 Command Settled => ();
+    V5 Command ArrangeAroundControl => ();
+    V5 Command ReturnOrder => ();
 }
 
 handlers! { commands: arrange_around_control, arrange, take_order, return_order, settled, set_copies; }

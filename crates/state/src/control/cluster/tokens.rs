@@ -16,19 +16,11 @@ use crate::{Capability, Format, TaskKey, message::requests};
 pub(in crate::control) const MAX_TOKENS: usize = 16;
 
 requests! {
-    Command RotateToken => Result<(), Declined>;
-    Command AsAdmin => Option<Bytes>;
-}
-
-requests! {
-    since V5;
-    Command RotateTokenUnlessOvertaken => Result<(), Declined>;
-}
-
-requests! {
-    since V8;
-    Command SuspendTokens => ();
-    Command KeepTokens => ();
+    V1 Command RotateToken => Result<(), Declined>;
+    V1 Command AsAdmin => Option<Bytes>;
+    V5 Command RotateTokenUnlessOvertaken => Result<(), Declined>;
+    V8 Command SuspendTokens => ();
+    V8 Command KeepTokens => ();
 }
 
 handlers! { commands: suspend_tokens, keep_tokens, rotate_token, rotate_token_unless_overtaken; }

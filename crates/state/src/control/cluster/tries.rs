@@ -10,9 +10,8 @@ use crate::message::requests;
 const MAX_RETRIED_CALLS: usize = 1024;
 
 requests! {
-    since V5;
-    Command NoteTry => ();
-    Command UnlessRetried => Option<Bytes>;
+    V5 Command NoteTry => ();
+    V5 Command UnlessRetried => Option<Bytes>;
 }
 
 handlers! { commands: note_try; }

@@ -16,8 +16,7 @@ use crate::{Capability, TaskKey, archive::Kind, message::requests};
 const JOB_SECS: u64 = 3600;
 
 requests! {
-    since V6;
-    Command KeepResults => Result<(), Declined>;
+    V6 Command KeepResults => Result<(), Declined>;
 }
 
 handlers! { commands: keep_results; }

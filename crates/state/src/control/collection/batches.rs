@@ -20,28 +20,20 @@ use crate::control::{ClusterMetadata, Collection, Founded};
 use crate::{Capability, Format, GroupId, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    Command CreateCollectionJob => Result<(), BatchError>;
-    Command DeleteCollectionJob => ();
-    Command Seal => bool;
-    Command Fail => ();
-    Command Finish => Result<Finished, BatchError>;
-    Query ReadProgress => Option<(Interval, Result<Progress, BatchError>)>;
-    Query ReadBatch => Result<Option<Batch>, BatchError>;
-    Query ReadPendingCollections => PendingCollections;
-}
-
-requests! {
-    since V2;
-    Command GiveUp => ();
-    Command RenewJob => ();
-    Query IsJobAging => bool;
-}
-
-requests! {
-    since V5;
-    Command AskHelper => bool;
-    Command KeepShare => ();
-    Command NoteSpoiled => ();
+    V1 Command CreateCollectionJob => Result<(), BatchError>;
+    V1 Command DeleteCollectionJob => ();
+    V1 Command Seal => bool;
+    V1 Command Fail => ();
+    V1 Command Finish => Result<Finished, BatchError>;
+    V1 Query ReadProgress => Option<(Interval, Result<Progress, BatchError>)>;
+    V1 Query ReadBatch => Result<Option<Batch>, BatchError>;
+    V1 Query ReadPendingCollections => PendingCollections;
+    V2 Command GiveUp => ();
+    V2 Command RenewJob => ();
+    V2 Query IsJobAging => bool;
+    V5 Command AskHelper => bool;
+    V5 Command KeepShare => ();
+    V5 Command NoteSpoiled => ();
 }
 
 handlers! {

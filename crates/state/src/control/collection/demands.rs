@@ -12,10 +12,9 @@ use crate::control::{Collection, Founded, Progress, ReadProgress};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command NoteDemand => ();
-    Query IsDemanded => bool;
-    Query ReadDemands => Demands;
+    V6 Command NoteDemand => ();
+    V6 Query IsDemanded => bool;
+    V6 Query ReadDemands => Demands;
 }
 
 handlers! {

@@ -15,24 +15,7 @@ use std::collections::BTreeMap;
 
 use dap::Bucket;
 
-pub(crate) use self::{ages::Ages, batches::Batches, requests::Holds, selection::Selection};
-pub use self::{
-    ages::KeepResults,
-    batches::{
-        AskHelper, Batch, BatchError, CreateCollectionJob, DeleteCollectionJob, Fail, Finish, Finished,
-        GiveUp, IsJobAging, KeepShare, NoteSpoiled, PendingCollections, Progress, ReadBatch,
-        ReadPendingCollections, ReadProgress, RenewJob, ResultKey, Seal,
-    },
-    demands::{Confirmation, Demands, IsDemanded, NoteDemand, ReadDemands},
-    requests::{CancelRequests, HoldSeal, ReadHolds, ReadRenewals},
-    results::{ListReleasesOf, ListResults, ReadFirstResult, ReadResultAges, Release, ResultBody},
-    second_copies::{FindResult, SetSecondCopy},
-    selection::{
-        AbandonBatch, AssignBatch, FindBatch, FindSuccessor, ListEndedBatches, MayHaveExpired, NumberBatch,
-        Occupancy, Places, ReadNumberDue, ReadPlaces, ReadSelector, ReturnPlaces, TakePlaces,
-        TakeTimelyPlaces,
-    },
-};
+pub use self::{ages::*, batches::*, demands::*, requests::*, results::*, second_copies::*, selection::*};
 use crate::{
     TaskKey,
     archive::{Archive, Kind},

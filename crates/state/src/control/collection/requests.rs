@@ -10,15 +10,10 @@ use crate::control::{ClusterMetadata, Collection};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V4;
-    Command HoldSeal => Time;
-    Command CancelRequests => ();
-}
-
-requests! {
-    since V5;
-    Query ReadHolds => BTreeMap<Bucket, Time>;
-    Query ReadRenewals => BTreeMap<(TaskKey, JobId), u64>;
+    V4 Command HoldSeal => Time;
+    V4 Command CancelRequests => ();
+    V5 Query ReadHolds => BTreeMap<Bucket, Time>;
+    V5 Query ReadRenewals => BTreeMap<(TaskKey, JobId), u64>;
 }
 
 handlers! {

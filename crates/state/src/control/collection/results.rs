@@ -18,19 +18,10 @@ use crate::{
 };
 
 requests! {
-    since V6;
-    Query ReadFirstResult => Option<Interval>;
-    Query ListResults => Vec<(TaskKey, Finished)>;
-}
-
-requests! {
-    since V7;
-    Query ReadResultAges => Vec<u64>;
-}
-
-requests! {
-    since V8;
-    Query ListReleasesOf => Vec<Release>;
+    V6 Query ReadFirstResult => Option<Interval>;
+    V6 Query ListResults => Vec<(TaskKey, Finished)>;
+    V7 Query ReadResultAges => Vec<u64>;
+    V8 Query ListReleasesOf => Vec<Release>;
 }
 
 handlers! {

@@ -10,9 +10,8 @@ use crate::control::{ClusterMetadata, Collection};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command SetSecondCopy => ();
-    Query FindResult => Option<Interval>;
+    V6 Command SetSecondCopy => ();
+    V6 Query FindResult => Option<Interval>;
 }
 
 handlers! {

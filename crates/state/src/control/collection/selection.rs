@@ -27,27 +27,18 @@ use crate::control::{BatchError, ClusterMetadata, Collection, TaskRecord, TaskSe
 use crate::{Capability, GroupId, TaskKey, lane::Tally, message::requests};
 
 requests! {
-    since V6;
-    Command TakePlaces => Option<Places>;
-    Command ReturnPlaces => ();
-    Command AbandonBatch => ();
-    Command AssignBatch => Option<BatchNumber>;
-    Command NumberBatch => Option<BatchNumber>;
-    Query ReadPlaces => Occupancy;
-    Query FindBatch => Option<BatchNumber>;
-    Query FindSuccessor => Option<BatchNumber>;
-    Query ReadSelector => Option<Selector>;
-}
-
-requests! {
-    since V7;
-    Command TakeTimelyPlaces => Result<Option<Places>, MayHaveExpired>;
-    Query ReadNumberDue => Time;
-}
-
-requests! {
-    since V8;
-    Query ListEndedBatches => BTreeSet<BatchNumber>;
+    V6 Command TakePlaces => Option<Places>;
+    V6 Command ReturnPlaces => ();
+    V6 Command AbandonBatch => ();
+    V6 Command AssignBatch => Option<BatchNumber>;
+    V6 Command NumberBatch => Option<BatchNumber>;
+    V6 Query ReadPlaces => Occupancy;
+    V6 Query FindBatch => Option<BatchNumber>;
+    V6 Query FindSuccessor => Option<BatchNumber>;
+    V6 Query ReadSelector => Option<Selector>;
+    V7 Command TakeTimelyPlaces => Result<Option<Places>, MayHaveExpired>;
+    V7 Query ReadNumberDue => Time;
+    V8 Query ListEndedBatches => BTreeSet<BatchNumber>;
 }
 
 handlers! {

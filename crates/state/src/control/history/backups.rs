@@ -13,11 +13,10 @@ use crate::control::{
 use crate::{Capability, TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command NoteBackup => Result<(), Declined>;
-    Command RotateKeyOnSchedule => Result<(), Declined>;
-    Query ReadSnapshot => Option<(Coverage, Bytes)>;
-    Query IsBackupOutdated => bool;
+    V6 Command NoteBackup => Result<(), Declined>;
+    V6 Command RotateKeyOnSchedule => Result<(), Declined>;
+    V6 Query ReadSnapshot => Option<(Coverage, Bytes)>;
+    V6 Query IsBackupOutdated => bool;
 }
 
 handlers! {

@@ -30,13 +30,8 @@ const REVISIONS_A_SECOND: u64 = 128;
 const KEY_ID_STEP_PER_ERA: u8 = 22;
 
 requests! {
-    since V5;
-    Command BeginEra => ();
-}
-
-requests! {
-    since V8;
-    Command SkipNumbers => ();
+    V5 Command BeginEra => ();
+    V8 Command SkipNumbers => ();
 }
 
 handlers! { commands: skip_numbers_in_use, begin_era; }

@@ -11,8 +11,7 @@ use crate::control::{Founded, TaskSettings};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command HearOfPast => ();
+    V6 Command HearOfPast => ();
 }
 
 handlers! { commands: hear_of_past; }

@@ -21,14 +21,13 @@ use crate::control::{ClusterMetadata, Founded, PartnerKey, TaskSettings};
 use crate::{Capability, GroupId, TaskKey, message::requests, ranges::Ranges};
 
 requests! {
-    since V8;
-    Command NoteRisk => ();
-    Command LoseBuckets => ();
-    Command HearPartnersTime => ();
-    Command AgreeOnTime => ();
-    Query ReadPartnersTime => Option<PartnersTime>;
-    Query IsIncomplete => Result<bool, UnknownRecovery>;
-    Query ReadLostBuckets => Vec<Interval>;
+    V8 Command NoteRisk => ();
+    V8 Command LoseBuckets => ();
+    V8 Command HearPartnersTime => ();
+    V8 Command AgreeOnTime => ();
+    V8 Query ReadPartnersTime => Option<PartnersTime>;
+    V8 Query IsIncomplete => Result<bool, UnknownRecovery>;
+    V8 Query ReadLostBuckets => Vec<Interval>;
 }
 
 handlers! {

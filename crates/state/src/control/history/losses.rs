@@ -29,10 +29,9 @@ const MOST_AHEAD_SECS: u64 = 86_400 + TaskSettings::MAX_LEAD_SECS;
 const ANY_EARLIER_LEADER: [u8; 8] = [0; 8];
 
 requests! {
-    since V6;
-    Command Restore => Result<(), Declined>;
-    Command DateEra => ();
-    Command HearGeneration => ();
+    V6 Command Restore => Result<(), Declined>;
+    V6 Command DateEra => ();
+    V6 Command HearGeneration => ();
 }
 
 handlers! { commands: restore, date_era, hear_generation; }

@@ -13,21 +13,7 @@ mod timeline;
 use std::collections::BTreeMap;
 
 pub use self::{
-    backups::{Backups, Coverage, IsBackupOutdated, NoteBackup, ReadSnapshot, RotateKeyOnSchedule},
-    era::{BeginEra, SkipNumbers, split_version},
-    forgotten::{Blank, HearOfPast, Past},
-    incomplete::{
-        AgreeOnTime, HearPartnersTime, IsIncomplete, LoseBuckets, NoteRisk, PartnersTime, ReadLostBuckets,
-        ReadPartnersTime, UnknownRecovery,
-    },
-    losses::{DateEra, Generation, HearGeneration, Loss, Losses, Restore, Restored, TaskRestores},
-    recoveries::{HearOfLoss, NoteRecoveries, RecallReleases},
-    restores::{AcceptRestore, AcceptRestoreOf, BeginEpoch, HearTestimony, ReadTimeline},
-    timeline::{EarlyEpochs, Recollection, Testimony, Timeline},
-};
-pub(crate) use self::{
-    incomplete::Incomplete,
-    restores::{ExposedCopy, Timelines},
+    backups::*, era::*, forgotten::*, incomplete::*, losses::*, recoveries::*, restores::*, timeline::*,
 };
 use crate::{TaskKey, control::PartnerKey};
 

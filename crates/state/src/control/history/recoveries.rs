@@ -17,14 +17,9 @@ use crate::control::{ClusterMetadata, Founded, Loss, Release, TaskRecord, TaskSe
 use crate::{Capability, GroupId, TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command NoteRecoveries => ();
-    Command HearOfLoss => ();
-}
-
-requests! {
-    since V8;
-    Command RecallReleases => ();
+    V6 Command NoteRecoveries => ();
+    V6 Command HearOfLoss => ();
+    V8 Command RecallReleases => ();
 }
 
 handlers! { commands: recall_releases, note_recoveries, hear_of_loss; }

@@ -12,16 +12,11 @@ use crate::control::{Founded, PartnerKey, TaskSettings};
 use crate::{Capability, GroupId, TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command BeginEpoch => ();
-    Command HearTestimony => ();
-    Command AcceptRestore => ();
-    Query ReadTimeline => (Timeline, Recollection);
-}
-
-requests! {
-    since V7;
-    Command AcceptRestoreOf => ();
+    V6 Command BeginEpoch => ();
+    V6 Command HearTestimony => ();
+    V6 Command AcceptRestore => ();
+    V6 Query ReadTimeline => (Timeline, Recollection);
+    V7 Command AcceptRestoreOf => ();
 }
 
 handlers! {

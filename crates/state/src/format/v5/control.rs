@@ -45,7 +45,7 @@ impl From<&Founded> for ControlV5 {
             last_pause_orders: live.last_pause_orders.into_owned(),
             key_holders: live.key_holders.into_owned(),
             holds: live.holds.into_owned(),
-            index: live.index,
+            index: *live.index,
         }
     }
 }
@@ -68,7 +68,7 @@ impl From<ControlV5> for Founded {
             last_pause_orders: Owned(stored.last_pause_orders),
             key_holders: Owned(stored.key_holders),
             holds: Owned(stored.holds),
-            index: stored.index,
+            index: Owned(stored.index),
             ..Stored::default()
         };
         Self::new(stored.metadata, rest)
