@@ -42,11 +42,11 @@ repeat them. It added 163 lines, tests included.
 
 ## Assertions in the log
 
-A release build aborts on these, so each was traced to its callers.
+A release build aborts on these, so each was traced to its callers, by reading.
 
 | Assertion | Why it holds on an old disk, in a fork and after `recover` |
 |---|---|
 | Terms and indexes rise along a log | Raft and a borrowing replica both cut the log before they append. |
 | Entries are applied in order | It counts only from the log's opening, so a checkpoint that is behind does not matter. |
-| No applied entry is cut off | A leader or lender that contradicts a known commit halts the group first. A leader that `recover` has forced is exempt from that check, and must never address the old replica. That part was not proved. |
+| No applied entry is cut off | A leader or lender that contradicts a known commit halts the group first. A leader that `recover` has forced is exempt from that check. But it begins as the only voter, and each learner that it adds is a new, empty replica with its own ID. |
 | No term gets a second vote (new) | openraft saves only a vote that is greater than the one it started from. A recovery's own vote is for nobody. |
