@@ -44,7 +44,7 @@ impl Core {
     /// Cluster time, unless the clocks disagree or have just stepped.
     pub(crate) async fn steady_time(&self) -> Option<Time> {
         let (now, bounds) = (self.undisputed_time().await.ok()??, self.time_bounds().ok()?);
-        ((bounds.doubted_step_secs()).max(self.stepped_back_secs()) <= MAX_STEP_SECS).then_some(now)
+        (bounds.doubted_step_secs().max(self.stepped_back_secs()) <= MAX_STEP_SECS).then_some(now)
     }
 
     /// How far the clocks have stepped back, while that is in doubt.
