@@ -484,6 +484,20 @@ fn sums_cool_only_from_format_8_on_and_then_with_the_earlier_ones() {
     shard.assert_totals();
 }
 
+/// A control of format 8, with a second task that has this `batch_size`.
+fn control_with_sized_task(role: Role, batch_size: u64) -> (Control, state::TaskKey) {
+    let mut control = control(role, 1);
+    raise(&mut control, Format::V8);
+    let metadata = metadata(&control);
+    let record = &metadata.tasks[&TASK];
+    let mut settings =
+        TaskSettings { helper: metadata.partners[&record.partner].link.clone(), ..record.settings.clone() };
+    (settings.task.id, settings.task.name) = (dap::TaskId([1; 32]), "sized".into());
+    settings.task.options.batch_size = Some(batch_size);
+    let task = control.run(&PutTask { settings, software: Software::Splitsum, how: Put::Add }).unwrap();
+    (control, task)
+}
+
 fn pass_minutes(pair: &mut Pair, minutes: u64, step_secs: u64) {
     let from = pair.ask(&ReadMetadata { known: 0 }).unwrap().watermark.unwrap();
     (1..=minutes).for_each(|minute| pair.run(&Advance { now: from.plus(minute * step_secs) }));
@@ -566,4 +580,27 @@ fn controls_state_does_not_grow_with_the_gaps_between_a_tasks_batches() {
     let mut pair = Pair::control(Format::V6);
     (0..2000).for_each(|number| _ = pair.run(&result(2 * number, 1)).unwrap());
     assert!(pair.checkpoint().unwrap().state.len() < 10_000, "each gap stays in memory");
+}
+
+#[test]
+fn controls_state_does_not_grow_with_selected_batches_and_each_is_still_found_by_its_id() {
+    let (plain, task) = control_with_sized_task(Role::Helper, 1);
+    let state = state::save(&plain);
+    let mut pair = Pair::new(GroupKind::Control, Box::new(plain), Some(state));
+    let id_of = |number: u32| dap::BatchId([number.to_le_bytes(); 8].as_flattened().try_into().unwrap());
+    let number_batch = |number| NumberBatch { task, id: id_of(number), oldest: BUCKET };
+    for number in 1..=3000 {
+        let mut finish = Finish { task, ..result(0, 1) };
+        finish.result.request.batch = pair.run(&number_batch(number)).unwrap().interval();
+        pair.run(&finish).unwrap();
+    }
+    assert!(pair.checkpoint().unwrap().state.len() < 10_000, "each batch stays in memory");
+    pair.restart().unwrap();
+    let backup: Control = state::load(&pair.ask(&ReadSnapshot { now: NOW }).unwrap().1).unwrap();
+    for number in [1, 1500, 2999, 3000] {
+        let find = FindBatch(task, dap::selected::Query::Again(id_of(number)));
+        let found = [pair.ask(&find), backup.ask(&find), pair.run(&number_batch(number))];
+        assert_eq!(found, [Some(dap::BatchNumber(number)); 3]);
+    }
+    assert_eq!(pair.ask(&CountResults(vec![(task, Interval::of(BUCKET))])), [3000]);
 }

@@ -8,6 +8,7 @@ mod overlap;
 mod requests;
 mod results;
 mod second_copies;
+mod selected_past;
 pub(super) mod selection;
 mod sweep;
 

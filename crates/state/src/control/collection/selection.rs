@@ -192,24 +192,25 @@ pub struct ListEndedBatches(pub TaskKey);
 /// One task's batches.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Selection {
-    batches: BTreeMap<BatchNumber, Selected>,
-    filling: Option<Filling>,
+    /// All but those that have [gone to the archive](super::selected_past). The latest is always here.
+    pub(super) batches: BTreeMap<BatchNumber, Selected>,
+    pub(super) filling: Option<Filling>,
     held: BTreeMap<JobId, Places>,
     /// No new batch gets this number or a lower one.
     skipped: BatchNumber,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Selected {
-    id: BatchId,
+pub(super) struct Selected {
+    pub id: BatchId,
     /// The batch ends with this bucket. It is `None` if the batch was abandoned.
     oldest: Option<Bucket>,
-    key: Option<Vec<u8>>,
+    pub key: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Filling {
-    batch: BatchNumber,
+pub(super) struct Filling {
+    pub batch: BatchNumber,
     /// The latest count that each lane has given. It may include reports whose places are still held.
     aggregated: BTreeMap<GroupId, u64>,
 }
@@ -243,10 +244,6 @@ impl Selection {
 
     fn last_number(&self) -> u32 {
         self.batches.keys().next_back().map_or(0, |number| number.0).max(self.skipped.0)
-    }
-
-    fn with_id(&self, id: BatchId) -> Option<(&BatchNumber, &Selected)> {
-        self.batches.iter().rfind(|(_, batch)| batch.id == id)
     }
 }
 
@@ -336,7 +333,9 @@ impl Founded {
     ) -> Option<BatchNumber> {
         let Query::Next(key) = query else { return None };
         let (Selection { batches, skipped, .. }, number) = self.selections.get(&task).zip(number_of(&key))?;
-        let next = batches.range(number..).next().map(|(&next, _)| next).filter(|next| next <= skipped);
+        let held = batches.range(number..).next().map(|(&next, _)| next);
+        let past = (number <= *skipped).then(|| self.past_batches(task, number).next()).flatten();
+        let next = held.into_iter().chain(past.map(|it| it.0)).min().filter(|next| next <= skipped);
         Some(next.unwrap_or(BatchNumber(skipped.0 + 1))).filter(|&next| next > number)
     }
 
@@ -412,11 +411,13 @@ impl Founded {
     /// It is `None` if there may be no new batch, or if the `id` is in use, as when a command is applied for a second time.
     fn begin_batch(&mut self, task: TaskKey, id: BatchId, oldest: Bucket) -> Option<BatchNumber> {
         let number = self.next_number(task)?;
-        let selection = self.selections.entry(task).or_default();
-        selection.with_id(id).is_none().then(|| {
-            selection.batches.insert(number, Selected { id, oldest: Some(oldest), key: None });
-            number
-        })
+        if self.batch_named(task, &Query::Again(id)).is_some() {
+            return None;
+        }
+        let batch = Selected { id, oldest: Some(oldest), key: None };
+        self.selections.entry(task).or_default().batches.insert(number, batch);
+        self.archive_collected_batches(task);
+        Some(number)
     }
 
     fn return_places(&mut self, ReturnPlaces { task, batch, tallies }: ReturnPlaces) {
@@ -468,20 +469,13 @@ impl Founded {
     /// oldest that is left if another key has that one.
     pub(in crate::control) fn find_batch(&self, FindBatch(task, query): FindBatch) -> Option<BatchNumber> {
         let (selection, record) = self.selections.get(&task).zip(self.metadata.tasks.get(&task))?;
-        let key = match query {
-            Query::Next(key) => key,
-            Query::Again(id) => {
-                let (&number, batch) = selection.with_id(id)?;
-                return (batch.key.is_some() || self.metadata.identity.role == Role::Helper)
-                    .then_some(number);
-            }
-        };
-        if let Some((&number, _)) = selection.batches.iter().rfind(|(_, it)| it.key.as_ref() == Some(&key)) {
-            return Some(number);
+        if let Some((number, batch)) = self.batch_named(task, &query) {
+            return (batch.key.is_some() || self.metadata.identity.role == Role::Helper).then_some(number);
         }
+        let Query::Next(key) = query else { return None };
         let is_filling = |number| selection.filling(record).is_some_and(|it| it.batch == number);
         if let Some(number) = number_of(&key)
-            && selection.batches.get(&number)?.key.is_none()
+            && self.selected(task, number)?.key.is_none()
         {
             return (!is_filling(number)).then_some(number);
         }
@@ -492,27 +486,28 @@ impl Founded {
     fn assign_batch(&mut self, AssignBatch(task, query): AssignBatch) -> Option<BatchNumber> {
         let number = self.find_batch(FindBatch(task, query.clone()))?;
         if let Query::Next(key) = query {
-            self.selections.get_mut(&task)?.batches.get_mut(&number)?.key = Some(key);
+            self.selections.get_mut(&task)?.batches.entry(number).and_modify(|it| it.key = Some(key));
         }
         Some(number)
     }
 
     pub(in crate::control) fn selector(&self, ReadSelector(task, number): ReadSelector) -> Option<Selector> {
-        let Selected { id, key, .. } = self.selections.get(&task)?.batches.get(&number)?;
-        Some(Selector { id: *id, key: key.clone()? })
+        let Selected { id, key, .. } = self.selected(task, number)?;
+        Some(Selector { id, key: key? })
     }
 
     /// How many selected batches have a result, and their oldest report in `dated`.
     pub(super) fn count_selected_results(&self, task: TaskKey, dated: Interval) -> u64 {
         let Some(selection) = self.selections.get(&task) else { return 0 };
-        let within =
-            selection.batches.iter().filter(|(_, it)| it.oldest.is_some_and(|oldest| dated.contains(oldest)));
+        let held = selection.batches.iter().map(|(&number, it)| (number, it.oldest));
+        let all = self.past_batches(task, BatchNumber(0)).map(|(number, it)| (number, it.oldest)).chain(held);
+        let within = all.filter(|(_, oldest)| oldest.is_some_and(|oldest| dated.contains(oldest)));
         within.filter(|(number, _)| self.release(task, number.interval()).is_some()).count() as u64
     }
 
     /// Why `interval` can get no result, if it is a selected batch that has ended.
     pub(super) fn end_of_selected(&self, task: TaskKey, interval: Interval) -> Option<BatchError> {
-        let batch = self.selections.get(&task)?.batches.get(&interval.start.batch()?)?;
+        let batch = self.selected(task, interval.start.batch()?)?;
         let record = self.metadata.tasks.get(&task).filter(|record| batch.has_ended(record))?;
         let is_lost = batch.oldest.is_none_or(|oldest| record.has_lost(oldest, self.metadata.identity.role));
         Some(if is_lost { BatchError::Forgotten } else { BatchError::Expired })

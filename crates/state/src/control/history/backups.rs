@@ -148,7 +148,7 @@ impl Founded {
             last_partner: self.metadata.partners.last_key_used(),
             key_ids: self.metadata.keys.iter().map(|key| key.id).collect(),
         };
-        let mut copy = self.clone();
+        let mut copy = self.with_past_batches();
         copy.archive.loose.clear();
         copy.metadata.backups.latest = Some(coverage.clone());
         (coverage, crate::save(&Control(Some(copy))).into())
