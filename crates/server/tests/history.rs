@@ -575,11 +575,50 @@ fn among_many_tasks_each_keeps_only_its_share_of_the_jobs_that_were_answered_hou
 }
 
 #[test]
-#[should_panic = "each gap stays in memory"]
 fn controls_state_does_not_grow_with_the_gaps_between_a_tasks_batches() {
-    let mut pair = Pair::control(Format::V6);
+    let mut pair = Pair::control(Format::V8);
     (0..2000).for_each(|number| _ = pair.run(&result(2 * number, 1)).unwrap());
     assert!(pair.checkpoint().unwrap().state.len() < 10_000, "each gap stays in memory");
+}
+
+#[test]
+fn months_of_irregular_gaps_leave_a_tasks_record_no_larger_and_every_old_batch_keeps_its_result() {
+    let (mut pair, mut shard) = (Pair::control(Format::V8), shard());
+    shard.apply(Switch.encode_for(Format::V8)).unwrap();
+    let has_result = |number: u64| (number * number / 7).count_ones() % 2 == 0;
+    let (mut sizes, numbers) = (Vec::new(), 0..1800);
+    for number in numbers.clone() {
+        if has_result(number) {
+            commit(&mut shard, batch(number).start);
+            pair.run(&result(number, 1)).unwrap();
+        }
+        pass_minutes(&mut pair, 12, 600);
+        let closed = pair.ask(&ReadMetadata { known: 0 }).unwrap().tasks[&TASK].closed.clone();
+        shard.run(&Close { tasks: vec![(TASK, closed.clone())], watermark: None });
+        sizes.push(state::format::append(&closed, Vec::new()).len());
+    }
+    assert!(sizes.iter().all(|&bytes| bytes < 350), "a record has grown to {:?}", sizes.iter().max());
+    assert!(shard.checkpoint().unwrap().state.len() < 1000, "a shard keeps what control has forgotten");
+    let counted = shard.ask(&ReadUsage(vec![(TASK, ALL)]))[0].aggregated;
+    assert_eq!(counted, numbers.clone().filter(|&it| has_result(it)).count() as u64);
+
+    pair.checkpoint().unwrap();
+    pair.restart().unwrap();
+    let mut restored = unstarted(Role::Helper);
+    raise(&mut restored, Format::V8);
+    restored.run(&Restore::Piece(pair.ask(&ReadSnapshot { now: NOW }).unwrap().1)).unwrap();
+    restored.run(&Restore::Adopt { lost_at: None }).unwrap();
+    restored.run(&Restore::Results(pair.ask(&ListResults { after: None, with_bodies: true }))).unwrap();
+    for number in 0..1700 {
+        let whole = ReadBatch { task: TASK, interval: batch(number) };
+        let half = ReadBatch { interval: Interval::of(batch(number).start), ..whole };
+        let expected = match has_result(number) {
+            true => [Ok(Some(Batch::Finished(result(number, 1).result))), Err(BatchError::Overlap)],
+            false => [Err(BatchError::Expired), Err(BatchError::Expired)],
+        };
+        assert_eq!([pair.ask(&whole), pair.ask(&half)], expected);
+        assert_eq!([restored.ask(&whole), restored.ask(&half)], expected);
+    }
 }
 
 #[test]

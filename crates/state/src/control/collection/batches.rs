@@ -66,6 +66,10 @@ pub struct NoteSpoiled {
     pub buckets: Vec<Bucket>,
 }
 
+/// How long a task's [`Closed`] names a collected bucket after that would have expired. A lane or a shard that had not heard of
+/// the result by then would count its reports as expired.
+const REMEMBERED_SECS: u64 = 30 * 86_400;
+
 /// How many spoiled buckets are kept for a task. Clients can add to them, and every node holds a copy.
 const MOST_SPOILED: usize = 1024;
 
@@ -544,6 +548,11 @@ impl Founded {
         self.store_result(task, result.request, Some(result.body.clone()));
         self.batches.dismiss(task, interval, JobState::Answered);
         self.closed(task).collect(interval);
+        if self.metadata.format.has(Capability::Format8) {
+            let long_ago = self.metadata.watermark.unwrap_or_default().minus(REMEMBERED_SECS);
+            let edge = self.metadata.tasks[&task].settings.expired_before(long_ago);
+            self.closed(task).pack(edge);
+        }
         if self.metadata.format.has(Capability::LooseEdges) {
             self.batches.dissolve_where(task, |other| other.overlaps(&interval));
         }

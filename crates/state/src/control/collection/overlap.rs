@@ -49,15 +49,16 @@ impl Founded {
 
     /// Whether some bucket of `interval`, which is no batch, belongs to one that has or may get a result.
     pub(super) fn is_taken(&self, task: TaskKey, closed: &Closed, interval: Interval) -> bool {
-        if !closed.any_sealed(interval) || !self.metadata.format.has(Capability::LooseEdges) {
+        if self.has_released(task, interval) {
+            return true;
+        } else if !closed.any_sealed(interval) || !self.metadata.format.has(Capability::LooseEdges) {
             return closed.any_sealed(interval);
         }
         let key = |start| (task, Interval { start, end: Bucket(0) });
         let mut earlier = self.batches.batches.range(key(Bucket(0))..key(interval.end));
-        closed.any_collected(interval)
-            || earlier.any(|((_, other), batch)| {
-                other.overlaps(&interval) && !matches!(batch, Batch::Sealed { failure: Some(_), .. })
-            })
+        earlier.any(|((_, other), batch)| {
+            other.overlaps(&interval) && !matches!(batch, Batch::Sealed { failure: Some(_), .. })
+        })
     }
 
     /// Expires the task's buckets before `edge`, as far as they may be. The caller tells the nodes.

@@ -8,7 +8,7 @@ use dap::{Bucket, Interval, collect::ShareRequest};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use crate::control::{BatchError, Control, Finished, Founded, ResultKey};
+use crate::control::{BatchError, Control, Finished, Founded, ResultKey, TaskRecord};
 use crate::{
     TaskKey,
     archive::{Archive, Key, Kind},
@@ -143,11 +143,20 @@ impl Founded {
     /// The release of exactly this interval.
     pub(in crate::control) fn release(&self, task: TaskKey, interval: Interval) -> Option<ShareRequest> {
         // Most requests are about a batch that is still open, and must not wait for the disk.
-        if self.metadata.tasks.get(&task).is_some_and(|record| !record.closed.any_collected(interval)) {
+        if self.metadata.tasks.get(&task).is_some_and(|record| !record.closed.may_be_collected(interval)) {
             return None;
         }
         let Release(request) = Archive::decode(&self.archive.find(task, Kind::Release, interval.end.0)?);
         (request.batch == interval).then_some(request)
+    }
+
+    /// Whether any bucket of `interval` belongs to a batch that has a result, however old.
+    pub(in crate::control) fn has_released(&self, task: TaskKey, interval: Interval) -> bool {
+        self.metadata.tasks.get(&task).is_some_and(|TaskRecord { closed, .. }| {
+            closed.any_collected(interval)
+                || closed.may_be_collected(interval)
+                    && self.first_result(ReadFirstResult { task, interval }).is_some()
+        })
     }
 
     /// The result of exactly this interval, as collectors get it.

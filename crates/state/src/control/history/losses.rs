@@ -308,7 +308,7 @@ impl Founded {
     fn restore_result(&mut self, task: TaskKey, result: Finished) {
         let interval = result.request.batch;
         let is_known = self.metadata.deleted.contains_key(&task)
-            || self.metadata.tasks.get(&task).is_some_and(|record| record.closed.any_collected(interval));
+            || self.metadata.tasks.get(&task).is_some_and(|record| record.closed.may_be_collected(interval));
         // A backup has an empty body for a result that was deleted.
         let has_body = !result.body.is_empty();
         if is_known && self.release(task, interval).is_none() {

@@ -106,12 +106,11 @@ impl Founded {
         let Some(forgot_at) = self.metadata.forgot_releases_at(task) else { return };
         let rolled_back = self.last_bucket_rolled_back(task).unwrap_or(Bucket(0));
         for Release(request) in releases {
-            let TaskRecord { settings: TaskSettings { task: dap, .. }, closed, .. } =
-                &self.metadata.tasks[&task];
+            let TaskRecord { settings: TaskSettings { task: dap, .. }, .. } = &self.metadata.tasks[&task];
             let last = dap.bucket_of(forgot_at.plus(TaskSettings::MAX_LEAD_SECS)).max(rolled_back);
             let may_have_been_released = request.count >= dap.min_batch_size
                 && (dap.is_leader_selected() || request.batch.start <= last);
-            if may_have_been_released && !closed.any_collected(request.batch) {
+            if may_have_been_released && !self.has_released(task, request.batch) {
                 self.store_result(task, request, None);
                 self.change_task(task).closed.collect(request.batch);
             }
