@@ -95,13 +95,14 @@ impl Founded {
     /// Most collectors never delete a job. So a task keeps old ones only as far as its share of one pool goes.
     pub(super) fn evict_old_jobs(&mut self, task: TaskKey) {
         let share = MAX_JOBS / self.metadata.tasks.len();
-        let Some(jobs) = self.batches.jobs.get_mut(&task).filter(|jobs| jobs.answered() > share) else {
+        let Some(jobs) = self.batches.jobs.get_mut(&task).filter(|jobs| jobs.read().answered() > share)
+        else {
             return;
         };
-        let now = (self.ages.secs, jobs.next_answer());
+        let now = (self.ages.secs, jobs.read().next_answer());
         let mark = self.ages.jobs.entry(task).or_insert(now);
         if now.0 > mark.0 + JOB_SECS {
-            jobs.evict_answered_before(std::mem::replace(mark, now).1, share);
+            jobs.change(|jobs| jobs.evict_answered_before(std::mem::replace(mark, now).1, share));
         }
     }
 }

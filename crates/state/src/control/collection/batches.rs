@@ -15,7 +15,7 @@ use dap::{Bucket, Interval, JobId, Time, collect::ShareRequest};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use super::collection_jobs::{CollectionJobs, Job, JobState, MAX_JOBS};
+use super::collection_jobs::{CollectionJobs, Job, JobState, MAX_JOBS, TaskJobs};
 use crate::control::Founded;
 use crate::{Capability, Closed, Format, GroupId, TaskKey, format::StoredLayout, message::requests};
 
@@ -292,20 +292,24 @@ pub enum BatchError {
 pub(crate) struct Batches {
     /// Those that have no [result](super::results) yet.
     pub batches: BTreeMap<(TaskKey, Interval), Batch>,
-    pub jobs: BTreeMap<TaskKey, CollectionJobs>,
+    pub jobs: BTreeMap<TaskKey, TaskJobs>,
     pub pending: PendingCollections,
 }
 
 impl Batches {
     /// Each job's interval, which is all that version 1 stores of it.
     pub(crate) fn job_intervals(&self) -> BTreeMap<TaskKey, BTreeMap<JobId, Interval>> {
-        self.jobs.iter().map(|(&task, jobs)| (task, jobs.intervals())).collect()
+        self.jobs.iter().map(|(&task, jobs)| (task, jobs.read().intervals())).collect()
     }
 
     /// Replaces the jobs with those that version 1 stored.
     pub(crate) fn set_job_intervals(&mut self, intervals: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>) {
         let table = |(task, jobs)| {
-            (task, CollectionJobs::from_intervals(jobs, |interval| self.pending.contains(&(task, interval))))
+            (
+                task,
+                CollectionJobs::from_intervals(jobs, |interval| self.pending.contains(&(task, interval)))
+                    .into(),
+            )
         };
         self.jobs = intervals.into_iter().map(table).collect();
     }
@@ -323,20 +327,23 @@ impl Batches {
                 && !self.batches.contains_key(&(task, interval))
                 && !released.contains(&interval)
         };
-        self.jobs.entry(task).or_default().remove_intervals(is_gone);
+        self.jobs.entry(task).or_default().change(|jobs| jobs.remove_intervals(is_gone));
     }
 
     /// Deletes the jobs that wait for an interval, unless it is sealed.
     pub(super) fn cancel(&mut self, task: TaskKey, interval: Interval) {
         if !self.batches.contains_key(&(task, interval)) && self.pending.remove(&(task, interval)) {
-            self.jobs.entry(task).or_default().remove_intervals(|other| other == interval);
+            self.jobs
+                .entry(task)
+                .or_default()
+                .change(|jobs| jobs.remove_intervals(|other| other == interval));
         }
     }
 
     /// Removes an interval from the pending collections, and moves the jobs that wait for it to `state`.
     fn dismiss(&mut self, task: TaskKey, interval: Interval, state: JobState) {
         self.pending.remove(&(task, interval));
-        self.jobs.get_mut(&task).into_iter().for_each(|jobs| jobs.answer(interval, state));
+        self.jobs.get_mut(&task).into_iter().for_each(|it| it.change(|jobs| jobs.answer(interval, state)));
     }
 
     pub(in crate::control) fn dismiss_where(
@@ -359,7 +366,7 @@ impl Batches {
     fn note_removed(&mut self, task: TaskKey, job: Option<Job>) {
         if let Some(Job { interval, .. }) = job
             && !self.batches.contains_key(&(task, interval))
-            && !self.jobs[&task].awaits(interval)
+            && !self.jobs[&task].read().awaits(interval)
         {
             self.pending.remove(&(task, interval));
         }
@@ -429,7 +436,7 @@ impl Founded {
         let jobs = self.batches.jobs.entry(task).or_default();
         match jobs.get(job) {
             Some(first) if first.interval != interval => return Err(BatchError::OtherInterval),
-            None if self.metadata.format == Format::V1 && jobs.len() >= MAX_JOBS => {
+            None if self.metadata.format == Format::V1 && jobs.read().len() >= MAX_JOBS => {
                 return Err(BatchError::TooManyRequests);
             }
             _ => {}
@@ -443,25 +450,25 @@ impl Founded {
                 JobState::Waiting
             }
         };
-        let evicted = jobs.insert(job, interval, state);
+        let evicted = jobs.change(|jobs| jobs.insert(job, interval, state));
         self.batches.note_removed(task, evicted);
         Ok(())
     }
 
     pub(super) fn delete_collection_job(&mut self, DeleteCollectionJob { task, job }: DeleteCollectionJob) {
-        let deleted = self.batches.jobs.get_mut(&task).and_then(|jobs| jobs.remove(job));
+        let deleted = self.batches.jobs.get_mut(&task).and_then(|it| it.change(|jobs| jobs.remove(job)));
         self.batches.note_removed(task, deleted);
     }
 
     pub(in crate::control) fn is_job_aging(&self, IsJobAging { task, job }: IsJobAging) -> bool {
-        self.batches.jobs.get(&task).is_some_and(|jobs| jobs.is_aging(job))
+        self.batches.jobs.get(&task).is_some_and(|jobs| jobs.read().is_aging(job))
     }
 
     pub(super) fn renew_job(&mut self, RenewJob { task, job: id }: RenewJob) {
         if let Some(jobs) = self.batches.jobs.get_mut(&task)
             && let Some(job) = jobs.get(id)
         {
-            jobs.insert(id, job.interval, job.state);
+            jobs.change(|jobs| jobs.insert(id, job.interval, job.state));
         }
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use dap::{Bucket, Interval, JobId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::collection_jobs::CollectionJobs;
+use super::collection_jobs::TaskJobs;
 use crate::control::Founded;
 use crate::{TaskKey, message::requests};
 
@@ -80,7 +80,7 @@ impl Founded {
         ReadRenewals(ids): ReadRenewals,
     ) -> BTreeMap<(TaskKey, JobId), u64> {
         let of_task = |(&task, jobs)| {
-            CollectionJobs::waiting_among(jobs, ids.clone()).map(move |(job, renewal)| ((task, job), renewal))
+            TaskJobs::waiting_among(jobs, ids.clone()).map(move |(job, renewal)| ((task, job), renewal))
         };
         self.batches.jobs.iter().flat_map(of_task).collect()
     }
