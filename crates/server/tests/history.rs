@@ -621,12 +621,15 @@ fn months_of_irregular_gaps_leave_a_tasks_record_no_larger_and_every_old_batch_k
     }
 }
 
+fn id_of(number: u32) -> dap::BatchId {
+    dap::BatchId([number.to_le_bytes(); 8].as_flattened().try_into().unwrap())
+}
+
 #[test]
 fn controls_state_does_not_grow_with_selected_batches_and_each_is_still_found_by_its_id() {
     let (plain, task) = control_with_sized_task(Role::Helper, 1);
     let state = state::save(&plain);
     let mut pair = Pair::new(GroupKind::Control, Box::new(plain), Some(state));
-    let id_of = |number: u32| dap::BatchId([number.to_le_bytes(); 8].as_flattened().try_into().unwrap());
     let number_batch = |number| NumberBatch { task, id: id_of(number), oldest: BUCKET };
     for number in 1..=3000 {
         let mut finish = Finish { task, ..result(0, 1) };
@@ -642,4 +645,21 @@ fn controls_state_does_not_grow_with_selected_batches_and_each_is_still_found_by
         assert_eq!(found, [Some(dap::BatchNumber(number)); 3]);
     }
     assert_eq!(pair.ask(&CountResults(vec![(task, Interval::of(BUCKET))])), [3000]);
+}
+
+#[test]
+fn selected_batches_that_have_expired_leave_controls_state_and_are_still_known_to_have_ended() {
+    let (plain, task) = control_with_sized_task(Role::Helper, 1);
+    let state = state::save(&plain);
+    let mut pair = Pair::new(GroupKind::Control, Box::new(plain), Some(state));
+    let number_batch = |number| NumberBatch { task, id: id_of(number), oldest: BUCKET };
+    (1..=900).for_each(|number| _ = pair.run(&number_batch(number)).unwrap());
+    pass_minutes(&mut pair, 160, 600);
+    pair.run(&NumberBatch { oldest: Bucket(BUCKET.0 + 26), ..number_batch(901) }).unwrap();
+    assert!(pair.checkpoint().unwrap().state.len() < 10_000, "each batch stays in memory");
+    pair.restart().unwrap();
+    assert!(pair.ask(&ListEndedBatches(task)).into_iter().eq((1..=900).map(dap::BatchNumber)));
+    let mut finish = Finish { task, ..result(0, 1) };
+    finish.result.request.batch = pair.run(&number_batch(7)).unwrap().interval();
+    assert_eq!(pair.run(&finish), Err(BatchError::Expired));
 }

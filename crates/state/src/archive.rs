@@ -33,7 +33,7 @@ pub enum Kind {
     Sizes,
     /// In a lane or a shard, a part of an open bucket's [cold sum](crate::cold).
     Sum,
-    /// In control, a batch that the Leader has selected, once it has been collected.
+    /// In control, a batch that the Leader has selected, once it has been collected or has ended.
     Selected,
     /// In control, nothing. Its place is the hash of such a batch's ID or key, and its stamp that batch's number.
     SelectedName,

@@ -1,4 +1,4 @@
-//! The [selected batches](super::selection) that have been collected, which control keeps in its [archive](crate::archive) from
+//! The [selected batches](super::selection) that have been collected or have ended, which control keeps in its [archive](crate::archive) from
 //! format 8 on. So neither its memory nor the work for a new batch grows with them.
 //!
 //! Each is a row under its number, and an empty one under the hash of each of its names: its ID, and its collector's key.
@@ -57,16 +57,29 @@ impl Founded {
         rows.map(|(number, batch)| (BatchNumber(number as u32), batch))
     }
 
+    /// All of a task's batches, in no order.
+    pub(super) fn all_batches(&self, task: TaskKey) -> impl Iterator<Item = (BatchNumber, Selected)> {
+        // Most tasks have none, and must not wait for the disk.
+        self.selections.get(&task).into_iter().flat_map(move |selection| {
+            let held = selection.batches.iter().map(|(&number, batch)| (number, batch.clone()));
+            self.past_batches(task, BatchNumber(0)).chain(held)
+        })
+    }
+
     /// Moves the batches there that will not change again, but for the latest.
-    pub(super) fn archive_collected_batches(&mut self, task: TaskKey) -> Option<()> {
-        let closed =
-            &self.metadata.tasks.get(&task).filter(|_| self.metadata.format.has(Capability::Format8))?.closed;
+    pub(super) fn archive_final_batches(&mut self, task: TaskKey) -> Option<()> {
+        let record =
+            self.metadata.tasks.get(&task).filter(|_| self.metadata.format.has(Capability::Format8))?;
         let Selection { batches, filling, .. } = self.selections.get_mut(&task)?;
         let (&latest, _) = batches.last_key_value()?;
         let is_final = |number: &BatchNumber, batch: &mut Selected| {
-            (batch.key.is_some() || self.metadata.identity.role == Role::Helper)
-                && closed.any_collected(number.interval())
-                && filling.as_ref().is_none_or(|it| it.batch != *number)
+            let is_named = batch.key.is_some() || self.metadata.identity.role == Role::Helper;
+            // Only the key with its own number can still get a batch that has ended, and that needs no record.
+            let is_over = match record.closed.any_collected(number.interval()) {
+                true => is_named,
+                false => batch.has_ended(record),
+            };
+            is_over && filling.as_ref().is_none_or(|it| it.batch != *number)
         };
         for (number, batch) in batches.extract_if(..latest, is_final).take(MOVED_AT_ONCE) {
             self.archive.put(Key { task, kind: Kind::Selected, at: number.0.into(), stamp: 0 }, &batch);

@@ -220,7 +220,7 @@ impl Selected {
         self.oldest = self.oldest.min(Some(bucket));
     }
 
-    fn has_ended(&self, record: &TaskRecord) -> bool {
+    pub(super) fn has_ended(&self, record: &TaskRecord) -> bool {
         self.oldest < Some(record.closed.expired_before())
     }
 }
@@ -416,7 +416,7 @@ impl Founded {
         }
         let batch = Selected { id, oldest: Some(oldest), key: None };
         self.selections.entry(task).or_default().batches.insert(number, batch);
-        self.archive_collected_batches(task);
+        self.archive_final_batches(task);
         Some(number)
     }
 
@@ -498,10 +498,8 @@ impl Founded {
 
     /// How many selected batches have a result, and their oldest report in `dated`.
     pub(super) fn count_selected_results(&self, task: TaskKey, dated: Interval) -> u64 {
-        let Some(selection) = self.selections.get(&task) else { return 0 };
-        let held = selection.batches.iter().map(|(&number, it)| (number, it.oldest));
-        let all = self.past_batches(task, BatchNumber(0)).map(|(number, it)| (number, it.oldest)).chain(held);
-        let within = all.filter(|(_, oldest)| oldest.is_some_and(|oldest| dated.contains(oldest)));
+        let within =
+            self.all_batches(task).filter(|(_, it)| it.oldest.is_some_and(|oldest| dated.contains(oldest)));
         within.filter(|(number, _)| self.release(task, number.interval()).is_some()).count() as u64
     }
 
@@ -517,11 +515,9 @@ impl Founded {
         &self,
         ListEndedBatches(task): ListEndedBatches,
     ) -> BTreeSet<BatchNumber> {
-        let Some((selection, record)) = self.selections.get(&task).zip(self.metadata.tasks.get(&task)) else {
-            return BTreeSet::new();
-        };
-        let ended = selection.batches.iter().filter(|(_, batch)| batch.has_ended(record));
-        ended.map(|(&number, _)| number).filter(|it| !record.closed.any_collected(it.interval())).collect()
+        let Some(record) = self.metadata.tasks.get(&task) else { return BTreeSet::new() };
+        let ended = self.all_batches(task).filter(|(_, batch)| batch.has_ended(record));
+        ended.map(|(number, _)| number).filter(|it| !record.closed.any_collected(it.interval())).collect()
     }
 
     /// Stops the collection of the task's selected batches that have ended.
