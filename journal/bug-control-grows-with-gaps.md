@@ -1,30 +1,72 @@
-# Open: control's memory grows with gaps and selected batches
+# Control's memory grew with gaps and selected batches
 
-A known issue of release 0.6.0, listed by a model.
+A known issue of release 0.6.0, listed by a model. It is fixed from format 8 on, but for the last section.
 
-**How it showed.** 2,000 batches with a gap after each take control's state past 10 KB. Each selected batch's ID stays
-too.
+**How it showed.** 2,000 batches with a gap after each took control's state past 10 KB. Each selected batch's ID stayed too, and
+every new batch looked through all of them.
 
-**Cause.** A task's `Closed` keeps a sealed and a collected range for each gap, for good.
+**Cause.** A task's `Closed` kept a sealed and a collected range for each gap, for good. Every group holds a copy, so a gap cost a
+node 32 bytes about twenty times. 10,000 hourly tasks that are short every other hour would have taken 7 GB after 90 days.
 
-**Fix.** None was built. A model read through two. Joining old ranges would call expired buckets collected, and lanes
-and shards settle their ledgers by that. Dropping them would call collected buckets expired, and `results.rs`,
-`overlap.rs` and `losses.rs` all take "not collected" as proof that nothing was released. Each would have to ask the
-archive first, as would the nodes that judge by their cache. Neither helps the test, whose gaps are still open, so that
-every lane must know them.
+## Gaps
 
-**Test.** `controls_state_does_not_grow_with_the_gaps_between_a_tasks_batches`, expected to fail.
+The limit is one bit for each bucket that has not expired, since any of those may be open, and every lane must know which. Only
+the chosen options were built. The figures are calculated, for one such task on one node.
 
-## Looked at again for 0.8.0
+| Option | After 90 days | After ten years | |
+|---|--:|--:|---|
+| As it was | 690 KB | 28 MB | |
+| Drop the ranges before the expiry, alone | 690 KB | 690 KB | Open gaps are the greater part. |
+| Ranges as differences | 86 KB | 3.5 MB | A lookup, which each upload makes, becomes a scan. |
+| Share equal ranges among a node's groups | 35 KB | 1.4 MB | It saves nothing in checkpoints or messages. |
+| Send groups only changes, and let them forget | | | A group that has missed one must be sent all. Control would still grow. |
+| A bit for each bucket, alone | 6 KB | 220 KB | |
+| **Bits, and forgetting a month after the expiry** | 6 KB | 8 KB | Chosen. |
 
-An archive of collected selected batches [was built, and taken out with another change](many-batches-at-once.md). For the gaps, a model weighed three ways by reading.
+A set is a list or bits, whichever is smaller, so a task with up to four ranges is stored as before. Bits begin with a pair that no
+list can hold, so no frozen layout needed a copy. The sealed and the collected set share their bits while they are equal.
 
-| Option | Why not yet |
-|---|---|
-| Drop the ranges before the expiry | Buckets expire after 90 days by default, so an hourly task keeps up to 1,080 gaps anyway. About twelve callers would have to ask the archive, among them those that keep a batch from being released twice. |
-| Pack ranges as differences, at about 2 bytes each and not 16 | A lookup becomes a scan, so a ledger or a restore would take the square of the gaps. It would pass the test, whose gaps are regular, and still grow. |
-| Share equal ranges among a node's groups | It would save about 19 of 20 copies, but nothing in checkpoints or messages, and adds a hash table to every seal. |
+**Forgetting drops ranges, and never joins them.** A forgotten batch then looks expired, which refuses all that collected does. So a
+caller that overlooks the archive can name a wrong cause, but cannot release twice. Earlier readings had feared the opposite, and that
+had kept this open. Control's results and overlaps, restores, recalled releases, the ledger and a follower's obstacles now ask the
+archive about buckets before the first that is remembered. The last range always stays, since a hand-over needs its end.
 
-The cause is that every group holds, and is sent, each task's whole `Closed`. A gap costs a node 32 bytes in each of about 20 groups,
-so 10,000 hourly tasks that are short every other hour would take 7 GB after 90 days. A group needs the ranges only of buckets that can
-still get a report or hold one of its sums. Sending it changes, and not the whole set, would let it forget the rest.
+- **Why a month.** A lane that first hears of a bucket when it is already forgotten counts its reports as expired. It would have to
+  be without a leader for that month, and no result depends on it.
+- **A recalled release can be older than forgotten ones.** To note its range would have made those look remembered, so it is only archived.
+
+## Selected batches
+
+When a batch begins, those that are collected or have ended go to the archive, with a row under the hash of each ID and key.
+3,000 collected or 900 expired ones leave control's state under 10 KB.
+
+## Collection jobs
+
+A task's jobs had five trees, whose first nodes alone come to about 3 KB, and collectors leave a job for each batch. Up to 16 are now
+a list, from which a table is made for each change. The stored layout is the same.
+
+`tools/tasks/bench.py rounds --rate 30000 --seconds 10` has 100,000 tasks under uneven load, on 3 + 3 nodes. These are resident MB,
+over three alternating runs of each build on a quiet EPYC of 32 cores. Each run was cut off after 200 s, in its fourth or fifth round.
+No task had enough gaps for bits, and none had a `batch_size`, so **the difference is the list's alone**.
+
+| | Launched | Round 1 | Round 3 |
+|---|--:|--:|--:|
+| The Leader's largest node, before | 666 to 711 | 1,334 to 1,363 | 1,577 to 1,647 |
+| After | 667 to 671 | 1,278 to 1,306 | 1,477 to 1,568 |
+| Its other two, before | 630 to 633 | 1,045 to 1,087 | 1,228 to 1,314 |
+| After | 628 to 639 | 998 to 1,010 | 1,119 to 1,294 |
+| The Helper's three, with either | 563 to 579 | 808 to 852 | 916 to 1,041 |
+
+## What still grows
+
+**A node of 100,000 tasks is neither under 1 GB nor flat.** The wrong guess was that control's history made it so. The Helper's control has
+no jobs, and its nodes still gain about 60 MB a round. No heap was profiled. By the code, the likely cause is the accounts of buckets that are
+too short to collect, which are most of them under uneven load. Each stays in its lane or shard until it expires, and only long sums
+go cold. Moving whole accounts would need an expiry and a reset that do not read the disk, and so new stored state. The rest is the cost of a task: 6 KB
+unused, and about 150 bytes more in each of 19 groups once it has a batch.
+
+- Each run of selected batches that end without a result leaves a gap between those that are collected. Their buckets have no date,
+  so those gaps stay.
+- A backup's snapshot holds every selected batch, at about 60 bytes each, and is made in memory.
+
+Ten million batches were not run. The tests have 2,000 gaps, and 150 days of irregular ones.

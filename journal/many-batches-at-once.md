@@ -1,9 +1,9 @@
 # Filling many selected batches at once was built, and taken out
 
-**Taken out** again, with the archive of collected batches that came in the same commit (3825b586). An outage or a restore of the Helper could
+**Taken out** again (3825b586), but for its [archive of collected batches](bug-control-grows-with-gaps.md). An outage or a restore of the Helper could
 leave as many batches short as were open, where one at a time leaves one. If no later reports come, theirs expire. The simulator had found that,
-and its audit had been loosened to excuse it. What it bought was a burst: a lasting rate was still bound as the last section says. It needs
-a way to mend the holes first. The rest of this entry describes what was built.
+and its audit had been loosened to excuse it. What it bought was a burst: a lasting rate was still bound as the last section says. [Another
+design](consecutive-batches.md) leaves no holes, and is not built. The rest of this entry describes what was.
 
 **Problem.** A task with `batch_size = 100` counted about 200 reports a second, however idle the nodes were. [One batch filled at a
 time](selected-batches.md), and each took a job's whole round of commits. Control also kept every batch's ID for good, and looked
@@ -37,12 +37,6 @@ nothing changes.
   audit now excuses just those batches. A collector that asks for one while no job is under way gets the next full one.
 - Two stories of recovery had relied on timing: that every shard had told control before the operator went on, and that the next job
   had returned the last one's places. Each now waits for that.
-
-## Memory
-
-A collected batch goes to the archive when the next begins, with a row under the hash of its ID and of its key. 3,000 batches leave
-control's state under 10 KB. A backup still holds them all. Batches that expire uncollected stay in memory, since a collector's key
-can still be given to one.
 
 ## Figures
 
