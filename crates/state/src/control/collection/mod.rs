@@ -8,6 +8,7 @@ mod overlap;
 mod requests;
 mod results;
 mod second_copies;
+mod selected_past;
 mod selection;
 mod sweep;
 
@@ -51,11 +52,6 @@ impl Collection {
         self.ages.jobs.remove(&task);
         self.archive.delete_before(task, Kind::Body, u64::MAX);
         self.second_copies.retain(|&(of, _), _| of != task);
-    }
-
-    /// A backup's snapshot lacks them.
-    pub(super) fn drop_results(&mut self) {
-        self.archive.loose.clear();
     }
 
     pub(super) fn note_restore(&mut self) {

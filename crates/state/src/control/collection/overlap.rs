@@ -61,15 +61,16 @@ impl Collection {
         closed: &Closed,
         interval: Interval,
     ) -> bool {
-        if !closed.any_sealed(interval) || !metadata.format.has(Capability::LooseEdges) {
+        if self.has_released(metadata, task, interval) {
+            return true;
+        } else if !closed.any_sealed(interval) || !metadata.format.has(Capability::LooseEdges) {
             return closed.any_sealed(interval);
         }
         let key = |start| (task, Interval { start, end: Bucket(0) });
         let mut earlier = self.batches.batches.range(key(Bucket(0))..key(interval.end));
-        closed.any_collected(interval)
-            || earlier.any(|((_, other), batch)| {
-                other.overlaps(&interval) && !matches!(batch, Batch::Sealed { failure: Some(_), .. })
-            })
+        earlier.any(|((_, other), batch)| {
+            other.overlaps(&interval) && !matches!(batch, Batch::Sealed { failure: Some(_), .. })
+        })
     }
 
     /// Frees the buckets of the batches that died in an earlier format. That did not record which of the others the

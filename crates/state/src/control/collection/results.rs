@@ -8,7 +8,9 @@ use dap::{Bucket, Interval, collect::ShareRequest};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use crate::control::{BatchError, ClusterMetadata, Collection, Control, Finished, Founded, ResultKey};
+use crate::control::{
+    BatchError, ClusterMetadata, Collection, Control, Finished, Founded, ResultKey, TaskRecord,
+};
 use crate::{
     TaskKey,
     archive::{Archive, Key, Kind},
@@ -176,11 +178,25 @@ impl Collection {
         interval: Interval,
     ) -> Option<ShareRequest> {
         // Most requests are about a batch that is still open, and must not wait for the disk.
-        if metadata.tasks.get(&task).is_some_and(|record| !record.closed.any_collected(interval)) {
+        if metadata.tasks.get(&task).is_some_and(|record| !record.closed.may_be_collected(interval)) {
             return None;
         }
         let Release(request) = Archive::decode(&self.archive.find(task, Kind::Release, interval.end.0)?);
         (request.batch == interval).then_some(request)
+    }
+
+    /// Whether any bucket of `interval` belongs to a batch that has a result, however old.
+    pub(in crate::control) fn has_released(
+        &self,
+        metadata: &ClusterMetadata,
+        task: TaskKey,
+        interval: Interval,
+    ) -> bool {
+        metadata.tasks.get(&task).is_some_and(|TaskRecord { closed, .. }| {
+            closed.any_collected(interval)
+                || closed.may_be_collected(interval)
+                    && self.first_result(ReadFirstResult { task, interval }).is_some()
+        })
     }
 
     /// The result of exactly this interval, as collectors get it.
@@ -252,7 +268,7 @@ impl Founded {
         self.collection.ages.secs = age.min(now);
         let interval = result.request.batch;
         let is_known = self.metadata.deleted.contains_key(&task)
-            || self.metadata.tasks.get(&task).is_some_and(|record| record.closed.any_collected(interval));
+            || self.metadata.tasks.get(&task).is_some_and(|record| record.closed.may_be_collected(interval));
         // A backup has an empty body for a result that was deleted.
         let has_body = !result.body.is_empty();
         if is_known && self.collection.release(&self.metadata, task, interval).is_none() {

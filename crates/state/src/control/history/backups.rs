@@ -148,7 +148,7 @@ impl Founded {
             key_ids: self.metadata.keys.iter().map(|key| key.id).collect(),
         };
         let mut copy = self.clone();
-        copy.collection.drop_results();
+        copy.collection.prepare_backup();
         copy.metadata.backups.latest = Some(coverage.clone());
         Some((coverage, crate::save(&Control(Some(copy))).into()))
     }
