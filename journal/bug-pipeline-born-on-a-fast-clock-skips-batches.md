@@ -51,6 +51,11 @@ second in a debug build (`pipeline-trusts-a-wrong-added-at --stopped`). For its 
 clocks that have jumped 30 days ahead, where the later time would lose batches. Nor can the follower join many buckets at once: a request
 that reaches its minimum is closed, so it would merge hours that each had a total of their own.
 
+**That delay was then removed,** when a new slice with buckets of a minute met it too: a week of empty ones, about 18 minutes. The Leader can
+see how far a short interval would stay short, so it says so, for ends 2, 4, and up to 4,096 buckets later. The follower jumps there, within its
+lag, and takes the last step singly. So it gets the batches that it got before. Doubling blindly would merge them, and starting at the ledger's
+first bucket would pass buckets that can still take reports. The answer tells a collector nothing that asking for those intervals would not.
+
 **An empty folder.** "The very first run" was judged by there being no position. So a pipeline that was deployed before its first task
 took `--last` from the moment at which that file came: 3 of 7 reports. It is now the first scan that ends.
 

@@ -15,7 +15,13 @@ const MAX_RETRY_AFTER_SECS: u64 = 60;
 
 /// The reply to a poll that found the job in `state`.
 pub(super) fn answer(task: &KnownTask, state: CollectionState, asked_with: &HeaderMap) -> Reply {
-    match state {
+    let short_until = match state {
+        CollectionState::Waiting { short_until, .. } | CollectionState::TooSmall(_, short_until) => {
+            short_until
+        }
+        _ => None,
+    };
+    let mut reply = match state {
         CollectionState::Finished(body) => {
             let mut reply = message(StatusCode::OK, task.dap().draft, Media::Collection, body.message);
             if body.is_incomplete {
@@ -23,8 +29,8 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState, asked_with: &Head
             }
             reply
         }
-        CollectionState::Waiting { stage, poll_in_secs } => not_yet(task, stage, poll_in_secs),
-        CollectionState::TooSmall(obstacle) => refusal(
+        CollectionState::Waiting { stage, poll_in_secs, .. } => not_yet(task, stage, poll_in_secs),
+        CollectionState::TooSmall(obstacle, _) => refusal(
             task,
             BatchError::TooSmall,
             ", and can take no more: ask for a wider interval",
@@ -48,7 +54,11 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState, asked_with: &Head
         CollectionState::OverlapsForNow => {
             refusal(task, BatchError::Overlap, ", which has no result so far", Stage::Closed, None)
         }
+    };
+    if let Some(time) = short_until {
+        reply.headers_mut().insert(Stage::SHORT_UNTIL_HEADER, time.0.into());
     }
+    reply
 }
 
 fn not_yet(task: &KnownTask, stage: Stage, poll_in_secs: u64) -> Reply {
