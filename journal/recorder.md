@@ -16,7 +16,7 @@ weakens the minimum and epsilon. An upgrade stranded the old version's queue, si
 | A fork | It starts with empty memory, found without a lock. | A mutex around the process's ID, which another thread may hold during the fork. |
 | The time of sending | New for each ping. | One phase for each install, which would link its pings. Sending at the app's first start of a day: it gives part-time apps a ping on each day of use, and is worth trying. |
 | A clock | Only a date that has left, and so was cleared by the Leader, bounds later ones. The due time is drawn again if it is too far ahead. | Bounding by the time of queueing: one start in 2099 would silence the install for good. |
-| An earlier task that is gone | Its undated ping goes to the back of the line, and is given up after failing in 30 buckets. | Waiting: the outbox never gives up on an unknown task, so the new version would never send. |
+| An earlier task that is gone | Its ping goes to the back of the line, at once or, if it has left, after 3 buckets and with its ID and date. It is given up after failing in 30 buckets. | Waiting: the outbox never gives up on an unknown task, so the new version would never send. |
 
 ## A ping that is cut off
 

@@ -287,3 +287,25 @@ fn after_a_change_to_longer_buckets_installs_still_send_at_random_times() {
     let hours = HashSet::<u64>::from_iter((0..30).map(first_hour));
     assert!(hours.len() > 4 && hours.iter().all(|&hour| hour >= 24), "{hours:?}");
 }
+
+#[test]
+fn an_earlier_tasks_ping_that_has_left_soon_gives_way_and_keeps_its_id_date_and_values() {
+    let (old, new, mut disk) = (app(1), app(2), Disk::default());
+    disk.save(&old, START);
+    add(&old, 3);
+    disk.save(&old, end_of(1));
+    disk.change(|_, queue| queue.items[0].time = Some(end_of(0).plus(1)));
+    let left = disk.queue().items;
+    for day in 1..=5 {
+        disk.save(&new, end_of(day));
+        assert_eq!(disk.queue().items, left, "{day}");
+        disk.change(|state, queue| state.pass_over(queue, new.ping.own.as_ref(), "gone", end_of(day)));
+        if day < 3 {
+            assert_eq!(disk.queue().items, left, "{day}");
+        } else {
+            assert_eq!(disk.tick(&new, end_of(day)), Some((2, 0)), "{day}");
+        }
+    }
+    add(&old, 4);
+    assert_eq!([6, 7].map(|day| disk.tick(&old, end_of(day))), [Some((1, 3)), Some((1, 4))]);
+}
