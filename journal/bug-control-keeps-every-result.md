@@ -34,7 +34,7 @@ once more, and its node's other reads may wait, as they did for the large state.
 used to be overwritten unseen. A read of a pack that hangs stops control and the node's shards until the node steps aside, which took 100 s. Each state is walked twice to be saved.
 
 **Tests.** `packs` in `server`, the cases `control-growth` and `packed-results-survive`, and
-`compaction::a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body`.
+`compaction::a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body_or_the_disk_is_short`.
 
 **Tried once, on real processes.** Every result came again unchanged after a full disk, power cuts of all three nodes just as a pack was made, an old copy of one disk, a rotation of the key, `recover` and
 an upgrade from 0.4.0. The drills `ci`, `disks` and `churn` passed on a build that packs at every checkpoint. The largest run collected 610 MB of results twice, all exact, while nodes were

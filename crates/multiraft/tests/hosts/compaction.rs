@@ -132,7 +132,7 @@ fn a_backlog_is_restarted_read_back_and_copied_to_a_new_replica() {
 }
 
 #[test]
-fn a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body() {
+fn a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body_or_the_disk_is_short() {
     let mut rig = Rig::new(1, eager());
     rig.start(1);
     rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
@@ -149,6 +149,9 @@ fn a_large_state_is_not_saved_again_for_a_little_log_unless_that_holds_a_body() 
     std::thread::sleep(25 * eager().checkpoint_interval);
     assert!(!rig.group_dir(1).join("checkpoints").join(index.to_string()).exists());
     save();
+    let index = rig.propose(1, "little");
+    rig.host(1).keep_reserve(1 << 60, |_, _| None);
+    rig.await_checkpoint(1, index);
 }
 
 #[test]
