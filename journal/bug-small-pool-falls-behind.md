@@ -46,3 +46,6 @@ Only the cap would mend both.
 
 **Tests.** `a_pool_that_barely_suffices_keeps_up_with_random_arrivals` and `a_pool_whose_turns_are_uneven_keeps_up`. The open cases are
 `a_pool_whose_turns_are_uneven_keeps_up_beside_a_large_one` and `a_sender_with_few_streams_and_uneven_turns_keeps_up`, which are expected to fail.
+
+**The model hid that price at first.** It told the cadence of every connection that a sender may open. Counted as a node counts them, a proxy that
+reuses its newest gets 240 entries a second where 30 were asserted, so those arms of three tests are now expected failures.
