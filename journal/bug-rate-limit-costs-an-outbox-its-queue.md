@@ -41,7 +41,7 @@ lone first value and a limit that begins in mid-flush, for any length of absence
 | Sending the probe to the upload's path | It saves only the first value, and takes one of the device's allowed requests. |
 
 **Cost.** One round trip for each request with new reports, or a second at a server that ignores the header. A node says 100 at once if the head is that
-of a small upload to a task that it knows, and gathers the body as usual. Leaving every such request to a handler cost it about 100 µs a report,
+of a small upload to a task that it knows and its memory is not short, and gathers the body as usual. Leaving every such request to a handler cost it about 100 µs a report,
 against 43. Saying 100 to every small one would put the body ahead of the node's own refusals. `fetch` forbids the header, and a relay's request is one sealed body. A proxy that says 100 and then 429 costs what it did.
 
 **Test.** `nginx-limit-costs-an-outbox-nothing`, with real nginx.
