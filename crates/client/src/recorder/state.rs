@@ -56,6 +56,8 @@ pub(super) struct Save(u64, u64);
 pub(super) struct State {
     /// How often it has been turned off or on. It starts on.
     pub switches: u64,
+    /// Whether the app has ever said which it is to be.
+    pub is_chosen: bool,
     /// The open periods, in the order in which they will be sent.
     open: Vec<Period>,
     /// The period that is in the queue.
@@ -108,6 +110,7 @@ impl State {
 
     /// Turning it off erases all values. The last bucket is kept, or turning it on again could send a second ping in that.
     pub(super) fn set_enabled(&mut self, queue: &mut Queue, is_enabled: bool) {
+        self.is_chosen = true;
         self.switches = self.switches.wrapping_add((is_enabled != self.is_enabled()).into());
         if !is_enabled {
             self.unqueue(queue.items.first().and_then(|item| item.time));

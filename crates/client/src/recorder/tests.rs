@@ -276,6 +276,22 @@ fn a_running_app_stays_off_when_its_store_is_removed() {
 }
 
 #[test]
+fn a_removed_stores_opt_out_holds_against_a_new_process_but_not_against_a_later_opt_in() {
+    for opts_in in [false, true] {
+        let (running, new, mut disk) = (app(1), app(1), Disk::default());
+        running.set_enabled(false);
+        disk.save(&running, START);
+        disk.0.clear();
+        if opts_in {
+            new.set_enabled(true);
+        }
+        add(&new, 5);
+        disk.save(&new, START);
+        assert_eq!(disk.tick(&running, end_of(1)), opts_in.then_some((1, 5)));
+    }
+}
+
+#[test]
 fn after_a_change_to_longer_buckets_installs_still_send_at_random_times() {
     const HOUR: u64 = 3600;
     let first_hour = |_| {
