@@ -427,6 +427,22 @@ impl ColdShard {
 const MB: u64 = 1 << 20;
 
 #[test]
+fn a_shard_needs_a_checkpoint_before_its_cooled_sums_pass_64_mb() {
+    let mut shard = ColdShard::new(Format::V8);
+    for _ in 0..2 {
+        let needs_one = |&number: &u64| {
+            shard.add([number % 40]);
+            shard.pair.machine.needs_checkpoint()
+        };
+        let megabytes = (0..64).find(needs_one).expect("nothing holds the entries up");
+        assert!(megabytes > 32, "entries wait after only {megabytes} MB");
+        shard.pair.machine.checkpoint()(tempdir().unwrap().path()).unwrap();
+        assert!(!shard.pair.machine.needs_checkpoint());
+    }
+    shard.assert_totals();
+}
+
+#[test]
 fn long_sums_leave_memory_and_late_reports_neither_change_them_nor_pile_up_on_disk() {
     let (mut shard, mut unsaved) = (ColdShard::new(Format::V8), ColdShard::new(Format::V8));
     for round in 0..8 {

@@ -131,6 +131,22 @@ fn everything_survives_a_restart_of_every_node() {
 }
 
 #[test]
+fn a_replica_applies_nothing_more_until_the_checkpoint_that_its_machine_needs_is_written() {
+    let rig = Rig::grown(3, timing());
+    let stalled = rig.group_dir(3).join("stalled");
+    let ends_with = |node, head: &str| rig.read_stale(node).is_some_and(|heads| heads.ends_with(head));
+    std::fs::write(&stalled, "").unwrap();
+    rig.propose(1, "bloat");
+    until("it is bloated", || ends_with(3, "bloat"));
+    (0..20).for_each(|_| _ = rig.propose(1, "more"));
+    until("the other follower goes on", || ends_with(2, "more"));
+    let has_waited = ends_with(3, "bloat");
+    std::fs::remove_file(stalled).unwrap();
+    assert!(has_waited);
+    until("it catches up", || ends_with(3, "more"));
+}
+
+#[test]
 fn a_node_that_shuts_down_hands_over_first() {
     let mut rig = Rig::grown(3, timing());
     let term = rig.status(1).unwrap().term;
