@@ -105,6 +105,45 @@ fn megabytes_of_one_task_go_in_bundles_while_they_are_few_reports() {
     });
 }
 
+/// Drains a backlog of 24 tasks' long reports, which share every entry and fill a span. `check` gets how
+/// often their bytes were read.
+fn readings_of_a_long_span(damages_parts: bool, check: impl FnOnce(f64)) {
+    let mut setup = Setup::new([]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (64, 6);
+    scenario(setup, async |sim| {
+        const WIDE: Vdaf = Vdaf::Histogram { length: 1000, chunk_length: 32 };
+        let tasks =
+            sim.launch_among(&[TaskSpec { vdaf: &WIDE, ..TaskSpec::new(Draft::V18) }; 24], TASKS).await;
+        let (time, node, lanes) = (sim.past(&tasks[0]).0, sim.leader.ids()[0], sim.leader.lanes());
+        *sim.wire.link_fails.lock() = Some("refused");
+        sleep(secs(5)).await;
+        let mut stored = 0;
+        for _ in 0..25 {
+            let uploads = Vec::from_iter(tasks.iter().map(|task| sim.reports(task, time, 1)));
+            stored += uploads.iter().flatten().map(|report| report.bytes.len()).sum::<usize>();
+            join_all(uploads.iter().map(|reports| sim.upload(node, reports))).await;
+        }
+        sleep(secs(5)).await;
+        for &lane in &lanes {
+            sim.leader.group(lane, |group| (group.bytes_read, group.damages_parts) = (0, damages_parts));
+        }
+        *sim.wire.link_fails.lock() = None;
+        assert_counts(sim, &tasks, 25).await;
+        let read: usize = lanes.iter().map(|&lane| sim.leader.group(lane, |group| group.bytes_read)).sum();
+        check(read as f64 / stored as f64);
+    });
+}
+
+#[test]
+fn a_span_of_long_reports_is_read_less_than_twice_however_many_readings_it_takes() {
+    readings_of_a_long_span(false, |readings| assert!((1.0..2.0).contains(&readings), "{readings}"));
+}
+
+#[test]
+fn a_section_that_is_damaged_when_it_is_read_alone_is_read_again_with_its_entry() {
+    readings_of_a_long_span(true, |readings| assert!(readings > 2.0, "{readings}"));
+}
+
 #[test]
 fn busy_tasks_that_could_fill_the_memory_for_jobs_do_not_starve_the_quiet_ones() {
     let mut setup = Setup::new([]);

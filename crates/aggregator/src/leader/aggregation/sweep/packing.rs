@@ -9,7 +9,7 @@ use state::{
     lane::{Job, SpanPage, Stretch},
 };
 
-use super::timing::wait_factor;
+use super::{reading::Note, timing::wait_factor};
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
     leader::aggregation::{delivery::GATED_ENCODING, held::latest_bucket, job_size::LONG_REPORT_BYTES},
@@ -34,6 +34,8 @@ pub(super) struct Parcel {
     pub stretches: Vec<Stretch>,
     /// The job, if an earlier shipment has made it.
     pub open: Option<Box<(JobId, Job)>>,
+    /// What earlier readings have seen of its sections.
+    pub notes: Vec<Note>,
 }
 
 /// What one shipment takes to one partner.
@@ -86,8 +88,14 @@ impl Loads {
             task: job.task,
             stretches: job.stretches.clone(),
             open: Some((id, job).into()),
+            notes: Vec::new(),
         });
-        let new = runs.into_iter().map(|(task, stretches)| Parcel { task, stretches, open: None });
+        let new = runs.into_iter().map(|(task, stretches)| Parcel {
+            task,
+            stretches,
+            open: None,
+            notes: Vec::new(),
+        });
         let parcels = open.chain(new).filter(|parcel| !parcel.stretches.is_empty());
         parcels.filter_map(|parcel| self.add(cache, parcel).err()).collect()
     }
@@ -130,7 +138,7 @@ impl Parcel {
         let (mut jobs, mut room) = (Vec::new(), 0);
         for stretch in self.stretches {
             if room == 0 {
-                jobs.push(Self { task: self.task, stretches: Vec::new(), open: None });
+                jobs.push(Self { task: self.task, stretches: Vec::new(), open: None, notes: Vec::new() });
                 room = FULL_BYTES;
             }
             room = room.saturating_sub(weight_of(&stretch));

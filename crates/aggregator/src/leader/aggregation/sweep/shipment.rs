@@ -139,7 +139,7 @@ impl Shipment {
     async fn open(
         &self,
         cache: &MetadataCache,
-        Parcel { task: key, stretches, open }: Parcel,
+        Parcel { task: key, stretches, open, .. }: Parcel,
         reports: Option<Reports>,
     ) -> Result<Option<(Attempt, Unprepared)>, TransientError> {
         let Sweeper { context, lane, .. } = &*self.sweeper;
