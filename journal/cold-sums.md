@@ -28,10 +28,25 @@ volume rewritten eight times as often as it is superseded. With half it is twice
 **The limit** is now 1 GB of long sums for a task in each group. Each bucket's counts still take about 256 bytes of memory, so 125,000
 buckets remain the most. That gives 800 hourly slices 155 hours, and not quite a week.
 
+## When checkpoints lag
+
+Sums that have cooled stay in memory until the next checkpoint, which the group asks for at once. At first nothing slowed jobs meanwhile.
+
+| Option | Why, or why not |
+|---|---|
+| The group's leader refuses jobs | It knows nothing of its followers' memory, and a Leader's jobs are what empties a full disk. |
+| Add up a bucket's rows in memory | That bounds them only by the limit on open sums, which is 1 GB for each task. |
+| After three coolings, a replica writes a checkpoint before it applies more | Chosen. It holds on every replica, and a slow follower delays nobody. A slow leader delays its group's uploads too. |
+
+So a replica holds at most about 48 MB of cooled sums, and as much again in a checkpoint that is being written.
+
+A disk that has no room for the checkpoint does not hold entries up, since they may be what frees it. One that has room for the checkpoint, but
+not for a volume, keeps the sums in memory. Each sum also takes space in the log or in the checkpoint, and a volume is put off only while less than
+twice the sums is free. So they can about triple before the disk is full. That is by reasoning: the tests cover only a checkpoint that lags.
+
 ## What remains
 
-Sums that have cooled stay in memory until the next checkpoint, which the group asks for at once. Nothing slows jobs if checkpoints
-fall behind, or if the disk has no room for a volume. A collected bucket's sum stays in its encrypted volume until an eighth of that is dead.
+A collected bucket's sum stays in its encrypted volume until an eighth of that is dead.
 
 ## Figures
 

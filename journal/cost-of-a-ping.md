@@ -91,4 +91,23 @@ The wrong guess was that a job costs 500 µs besides its reports. By the differe
 | Reading whole entries again, for each 64 MB of a sweep's jobs | 25 | Sections that can be read and checked alone. At high rates a span is read six times. |
 | Copying reports out of their entries | 17 | |
 
+## Groups that mix slices
+
+Tasks of one draft and type differ only in their verify keys, and in the context that begins each hash. Each SIMD lane now has its own of both, so
+all such jobs of a bundle are verified as one list. Waiting for fuller jobs was the other way, and had reached its end.
+
+These are CPU times of one thread on a busy machine, for both operators' verification of 112 pings or nearly so, with their key exchanges. They are three runs in turn.
+
+| Pings in a job | Each job in its own groups, µs a ping | Mixed |
+|--:|--:|--:|
+| 1 | 351, 335, 315 | 52, 50, 50 |
+| 3 | 125, 115, 120 | 52, 50, 51 |
+| 7 | 61, 61, 59 | 54, 49, 51 |
+| 9 | 82, 77, 82 | 57, 50, 62 |
+| 112 | 50, 51, 51 | 57, 53, 61 |
+
+The last row runs the same code twice, and so shows the noise. A cluster's cost with this change, and with [reading parts](reading-parts.md), has not been measured.
+
+## What remains
+
 A still longer wait would gain little. A sweep holds at most 20,000 pings, or about 25 for each job, and a longer one would be read more often.
