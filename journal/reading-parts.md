@@ -47,6 +47,8 @@ The drain's last lane made 190,000 reports a second on idle machines. In the sim
 | 8 | 6,938 | 0.59 |
 
 The rate follows the memory, of which one task may hold three quarters. At the default of 192 MB, that life gives 210,000 reports of 1.3 KB a second.
-So **a lane is bound by its memory for jobs, divided by the waits in a job's life.** By the constants, those are 50 ms each for the driver's look,
-`CreateJob` and `FinishJob`, and 125 ms or more for each operator's round of claims. Nothing was changed. A lane whose memory is full gains nothing by
-waiting for company, so it could skip its own waits. What that costs the shards in entries needs a real cluster.
+So **a lane is probably bound by its memory for jobs, divided by a job's life.** The simulator's links and commits have delays of their own, so the close
+match with the cluster may be luck. One run with twice the `jobs_memory_mb` would tell.
+
+The wrong guess was that the 50 ms for which jobs' steps gather make up most of that life. With 25 ms a lane was only 16% faster, and with 10 ms 27%.
+The other 0.4 s were not divided between the rounds of claims and those delays. So nothing was changed.
