@@ -281,3 +281,38 @@ fn an_entry_that_many_tasks_share_is_read_once() {
         assert_eq!(sim.leader.group(lane, |group| group.reads.values().copied().max()), Some(1));
     });
 }
+
+#[test]
+#[ignore]
+fn lane_drain_rate() {
+    let mb: u32 = std::env::var("MB").unwrap().parse().unwrap();
+    let mut setup = Setup::new([TaskSpec::new(Draft::V18)]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (256, mb);
+    scenario(setup, async |sim| {
+        let task = sim.task(0);
+        let pause = async |is_paused| {
+            sim.leader.order(&state::control::PauseTask { task: task.key, is_paused }).await.unwrap()
+        };
+        let time = sim.past(&task).0;
+        upload_to_one_lane(sim, &sim.reports(&task, time, 10)).await;
+        sim.drain(&task).await;
+        pause(true).await;
+        sleep(secs(3)).await;
+        for _ in 0..600 {
+            upload_to_one_lane(sim, &sim.reports(&task, time, 50)).await;
+        }
+        sleep(secs(5)).await;
+        pause(false).await;
+        let done = || sim.leader.nodes().iter().map(|it| it.reports_aggregated()).sum::<u64>();
+        let mut at = Vec::new();
+        for mark in [10_000, 28_000] {
+            while done() < mark {
+                sleep(secs(1) / 100).await;
+            }
+            at.push((Instant::now(), done()));
+        }
+        let rate = (at[1].1 - at[0].1) as f64 / (at[1].0 - at[0].0).as_secs_f64();
+        println!("RATE mb={mb} {rate:.0}/s len={}", sim.reports(&task, time, 1)[0].bytes.len());
+        std::process::exit(0);
+    });
+}

@@ -130,6 +130,7 @@ fn readings_of_a_long_span(damages_parts: bool, check: impl FnOnce(f64)) {
         *sim.wire.link_fails.lock() = None;
         assert_counts(sim, &tasks, 25).await;
         let read: usize = lanes.iter().map(|&lane| sim.leader.group(lane, |group| group.bytes_read)).sum();
+        println!("READINGS {}", read as f64 / stored as f64);
         check(read as f64 / stored as f64);
     });
 }
