@@ -283,3 +283,33 @@ fn aggregations_add_up_across_jobs_and_storage() {
         );
     }
 }
+
+#[test]
+#[ignore]
+fn cost_of_small_jobs() {
+    let pair = Pair::new(Draft::V18, Vdaf::Count);
+    let [leader, helper] = &pair.keys;
+    let vdaf = crate::pair::fifty_metrics(crate::pair::counter);
+    let cpu = || std::fs::read_to_string("/proc/thread-self/schedstat").unwrap().split(' ').next().unwrap().parse::<f64>().unwrap();
+    for size in [1usize, 3, 7, 9, 112] {
+        let tasks = Vec::from_iter((0..112 / size).map(|id| dap::Task { id: dap::TaskId([id as u8; 32]), ..task(Draft::V18, vdaf.clone()) }));
+        let verifiers = Vec::from_iter(tasks.iter().map(|task| Verifier::new(task, &Secret::new(vec![task.id.0[0]; 32])).unwrap()));
+        let sent = Vec::from_iter(tasks.iter().map(|task| {
+            let sharder = pair.sharder.for_task(task).unwrap();
+            Vec::from_iter((0..size).map(|id| sharder.any_valid_report(ReportId([id as u8; 16]), TIME)))
+        }));
+        let reports = Vec::from_iter(tasks.iter().zip(&sent).map(|(task, all)| Vec::from_iter(all.iter().map(|it| dap::Report::decode_all(task, it).unwrap().remove(0)))));
+        let shares = Vec::from_iter(reports.iter().map(|all| Vec::from_iter(all.iter().map(|it| it.share(Role::Leader)))));
+        let work = Vec::from_iter(verifiers.iter().zip(shares.iter().map(|it| &it[..])));
+        let led = Verifier::lead_many(leader, &work);
+        let inits = Vec::from_iter(reports.iter().zip(&led).map(|(all, led)| Vec::from_iter(all.iter().enumerate().map(|(n, it)| Init { share: it.share(Role::Helper), message: led.message(n).unwrap() }))));
+        let jobs = Vec::from_iter(verifiers.iter().zip(inits.iter().map(|it| &it[..])));
+        let began = cpu();
+        for _ in 0..50 {
+            std::hint::black_box(Verifier::lead_many(leader, &work));
+            assert!(Verifier::help_many(helper, &jobs).iter().all(|it| (0..size).all(|n| it.verdict(n).is_ok())));
+        }
+        print!("{size}:{:.0} ", (cpu() - began) / 1e3 / (50 * size * tasks.len()) as f64);
+    }
+    println!("US");
+}
