@@ -61,6 +61,7 @@ pub(crate) fn may_bundle(task: &KnownTask) -> bool {
 /// Whether a task with so many reports in one span is busy. What a job costs besides its reports grows with their length, so it is
 /// their rate that counts.
 fn is_busy(count: u64, bytes: u64) -> bool {
+    if std::env::var_os("OLD_BUSY").is_some() { return weight(count, bytes) > BUSY_BYTES; }
     let report_bytes = bytes / count.max(1);
     count > BUSY_REPORTS * wait_factor(report_bytes)
         || report_bytes >= LONG_REPORT_BYTES && bytes > BUSY_BYTES
@@ -68,6 +69,7 @@ fn is_busy(count: u64, bytes: u64) -> bool {
 
 /// Whether a job of this size shows that its task is still busy.
 pub(crate) fn is_worth_own_job(count: u64, bytes: u64) -> bool {
+    if std::env::var_os("OLD_BUSY").is_some() { return bytes >= 64 << 10; }
     count >= OWN_JOB_REPORTS || bytes >= LONG_REPORT_BYTES * count.max(2)
 }
 

@@ -19,7 +19,7 @@ const MOST_WAITS: u64 = 4;
 
 /// How many times as long as short ones reports of this length wait.
 pub(super) fn wait_factor(report_bytes: u64) -> u64 {
-    (report_bytes / BYTES_PER_WAIT).clamp(1, MOST_WAITS)
+    (report_bytes / BYTES_PER_WAIT).clamp(1, if std::env::var_os("OLD_WAIT").is_some() { 1 } else { MOST_WAITS })
 }
 
 /// Whether the cluster has enough tasks for sweeps.
