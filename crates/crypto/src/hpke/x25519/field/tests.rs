@@ -12,7 +12,7 @@ fn modulus() -> BigInt {
     (BigInt::from(1u8) << 255) - 19u8
 }
 
-fn reduced(value: BigInt) -> BigInt {
+pub(crate) fn reduced(value: BigInt) -> BigInt {
     (value % modulus() + modulus()) % modulus()
 }
 
@@ -93,7 +93,9 @@ fn compare<L: Lanes>(rng: &mut StdRng) {
         check("+", (c + d).0, factor, &cv + &dv);
         check("-", (c - d).0, factor, &cv - &dv);
         check("factor", c.factor().0, factor, cv.clone());
-        check("small", a.mul_small_add((1 << 17) - 1, c).0, factor, &av * ((1u32 << 17) - 1) + &cv);
+        if uses_doubles::<L>() {
+            check("small", a.mul_small_add((1 << 17) - 1, c).0, factor, &av * ((1u32 << 17) - 1) + &cv);
+        }
         check("words", Factor::from_words(a.to_words()).0, factor, av.clone());
         let words = a.to_words().map(|word| word.to_array()[lane].to_le_bytes());
         assert_eq!(BigInt::from_bytes_le(num_bigint::Sign::Plus, words.as_flattened()), av);
