@@ -186,6 +186,34 @@ impl<L: Lanes, const K: usize> Element<L, K> {
     }
 }
 
+/// A weight that many elements are multiplied by. It is kept divided by each power of a limb's base, so that a product takes
+/// one step of the reduction and not `K`.
+#[derive(Clone, Copy)]
+pub(super) struct Multiplier<L, const K: usize>([Element<L, K>; K]);
+
+impl<L: Lanes, const K: usize> Multiplier<L, K> {
+    /// `weight` is below `2p`.
+    #[inline(always)]
+    pub(super) fn new(weight: Element<L, K>) -> Self {
+        let mut quotients = [weight; K];
+        for i in (1..K).rev() {
+            let mut sum = Products::new();
+            sum.columns[..K].copy_from_slice(&quotients[i].0);
+            quotients[i - 1] = sum.reduce_by::<1>();
+        }
+        Self(quotients)
+    }
+
+    /// [`Element::times`] the weight, for an `element` below `4p`. The result is below `4p` too.
+    #[inline(always)]
+    pub(super) fn times(&self, element: Element<L, K>) -> Element<L, K> {
+        let mut sum = Products::<L, K>::new();
+        sum.add_limb_products(element, 0, |i| self.0[i]);
+        sum.remove_offsets(const { Products::<L, K>::offsets(K, 0, 0) });
+        sum.reduce_by::<1>()
+    }
+}
+
 /// An unreduced sum of products.
 #[derive(Clone, Copy)]
 pub(super) struct Products<L, const K: usize> {
@@ -204,19 +232,18 @@ impl<L: Lanes, const K: usize> Products<L, K> {
     /// A product adds less than `5 · 2^52` to a column, so 64 bits hold this many and a reduction.
     const TERMS_PER_CARRY: u64 = 512;
     /// What the bits of doubles add to each column for one term, besides the term itself.
-    const OFFSETS: [u64; 6] = Self::offsets(0);
-    /// The same for a reduction, which skips Field128's lowest limb.
-    const REDUCTION_OFFSETS: [u64; 6] = Self::offsets(K - 2);
+    const OFFSETS: [u64; 6] = Self::offsets(K, 1, 0);
 
-    /// The offsets of the products of every limb with each limb from `first` on.
+    /// The offsets of the products of so many `limbs`, each `stride` columns above the last, with each limb from `first` on.
     ///
     /// A low half is signed, and is kept with 2^51 added. So its high half is taken as one less.
-    const fn offsets(first: usize) -> [u64; 6] {
+    const fn offsets(limbs: usize, stride: usize, first: usize) -> [u64; 6] {
         let mut offsets = [0u64; 6];
         unroll!(i in K => { unroll!(j in K => {
-            if Self::USES_DOUBLES && j >= first {
-                offsets[i + j] = offsets[i + j].wrapping_add(TWO_52.to_bits());
-                offsets[i + j + 1] = offsets[i + j + 1].wrapping_add(TWO_103.to_bits() + 1);
+            if Self::USES_DOUBLES && i < limbs && j >= first {
+                let column = i * stride + j;
+                offsets[column] = offsets[column].wrapping_add(TWO_52.to_bits());
+                offsets[column + 1] = offsets[column + 1].wrapping_add(TWO_103.to_bits() + 1);
             }
         }) });
         offsets
@@ -229,39 +256,54 @@ impl<L: Lanes, const K: usize> Products<L, K> {
 
     #[inline(always)]
     pub(super) fn add(&mut self, a: Element<L, K>, b: Element<L, K>) {
-        self.add_each(
-            &[b],
-            #[inline(always)]
-            |_| a,
-        );
+        self.expect(1);
+        self.add_expected(a, b);
     }
 
-    /// Adds each of a few weights times the element that has its number.
+    /// Makes room for a few terms. Just so many calls of [`Self::add_expected`] must follow.
     #[inline(always)]
-    pub(super) fn add_each(&mut self, weights: &[Element<L, K>], element: impl Fn(usize) -> Element<L, K>) {
-        let count = weights.len() as u64;
+    pub(super) fn expect(&mut self, count: usize) {
+        let count = count as u64;
         assert!(count <= Self::TERMS_PER_CARRY, "the columns have room for all the terms");
         if self.terms + count > Self::TERMS_PER_CARRY {
             self.remove_offsets([0; 6]);
             carry(&mut self.columns[..2 * K]);
         }
         self.terms += count;
-        for (number, weight) in weights.iter().enumerate() {
-            let mut element = element(number);
-            unroll!(j in K => { element.0[j] = Self::factor(element.0[j]) });
-            unroll!(i in K => {
-                let weight = Self::factor(weight.0[i]);
-                unroll!(j in K => { self.add_limb_product(i + j, weight, element.0[j]) });
-            });
-        }
+    }
+
+    #[inline(always)]
+    pub(super) fn add_expected(&mut self, a: Element<L, K>, b: Element<L, K>) {
+        self.add_limb_products(a, 1, |_| b);
+    }
+
+    /// Adds each limb of `a` times the element that has its number, each `stride` columns above the last.
+    #[inline(always)]
+    fn add_limb_products(&mut self, a: Element<L, K>, stride: usize, b: impl Fn(usize) -> Element<L, K>) {
+        unroll!(i in K => { unroll!(j in K => {
+            let (column, a, b) = (i * stride + j, Self::factor(a.0[i]), Self::factor(b(i).0[j]));
+            if !Self::USES_DOUBLES && K == 2 && i + j == 2 {
+                // A term is under `2^26 p²`, so the product of Field64's top limbs has no high half.
+                self.columns[column] = self.columns[column].mul_add_low(a, b);
+            } else {
+                self.add_limb_product(column, a, b);
+            }
+        }) });
     }
 
     /// The sum divided by `R`, below `2p`.
     #[inline(always)]
-    pub(super) fn reduce(mut self) -> Element<L, K> {
+    pub(super) fn reduce(self) -> Element<L, K> {
+        self.reduce_by::<K>()
+    }
+
+    /// The sum divided by a limb's base, `STEPS` times. That is at most `p` above the quotient of the integers.
+    #[inline(always)]
+    fn reduce_by<const STEPS: usize>(mut self) -> Element<L, K> {
         let (modulus, mask) = (Element::<L, K>::MODULUS, L::splat(Element::<L, K>::MASK));
-        self.remove_offsets(Self::REDUCTION_OFFSETS);
-        unroll!(i in K => {
+        // A step skips Field128's lowest limb.
+        self.remove_offsets(const { Self::offsets(STEPS, 1, K - 2) });
+        unroll!(i in STEPS => {
             // The multiple of `p` that clears this column's low bits.
             let mut multiple = L::zero() - self.columns[i];
             if K == 3 {
@@ -269,7 +311,10 @@ impl<L: Lanes, const K: usize> Products<L, K> {
                 self.columns[i] = self.columns[i] + mask;
             } else {
                 // Field64's modulus is 1 - 2^32 in its low bits, and the inverse of that is 1 + 2^32.
-                multiple = multiple + (multiple << 32);
+                multiple = match Self::USES_DOUBLES {
+                    true => multiple + (multiple << 32),
+                    false => L::zero().mul_add_low(self.columns[i], L::splat(u64::wrapping_neg(1 + (1 << 32)))),
+                };
             }
             // The integer multipliers ignore the high bits themselves.
             let multiple = if Self::USES_DOUBLES { Self::factor(multiple & mask) } else { multiple };
@@ -281,7 +326,7 @@ impl<L: Lanes, const K: usize> Products<L, K> {
             self.columns[i + 1] = self.columns[i + 1] + (self.columns[i] >> width(L::KIND));
         });
         let mut out = Element::zero();
-        out.0.copy_from_slice(&self.columns[K..2 * K]);
+        out.0.copy_from_slice(&self.columns[STEPS..][..K]);
         out.carried()
     }
 
