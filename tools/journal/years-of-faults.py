@@ -2,7 +2,7 @@
 """Plays years of random faults against one group, and prints its minutes of outage a year for each `excuse_after_secs`.
 
 It models who waits for whom, and not the code. Every setting meets the same faults. There is no spare and no operator, and
-elections and catching up take no time. The rates are guesses. See journal/excusing-a-silent-voter.md.
+elections and catching up take no time. The rates are guesses. See journal/decisions/excusing-a-silent-voter.md.
 
 Usage: years-of-faults.py [YEARS] [SEED]
 """

@@ -1,18 +1,0 @@
-# A page could not check its clock against a Leader that answers no probe
-
-**Found by** a model tester, before 0.7.0.
-
-**How it showed.** At a Leader of 0.6.0, a page whose clock was two hours slow lost one value with each flush.
-
-**Cause.** A browser hides `Date` from another origin unless the server exposes it, which 0.6.0 does not.
-
-**First verdict: no fix.** The package cannot change what that server exposes, and waiting for a `Date` would stop every page at such a Leader.
-That overlooked a second server: a page can always read the `Date` of its own site, which it trusts with its code anyway.
-
-**Fix.** If the Leader shows no `Date`, a flush sends `HEAD` for the page's own path. The reply only counts as a lower bound of the time, since a
-service worker may answer with an old one, and a right clock must not wait for that. It is the slow clock that loses values. A fast one dates one
-value too late, which is kept until the Leader takes it, and the rest wait.
-
-**What remains.** A page whose site gives no `Date`, as an extension's, or cannot be reached, is as before.
-
-**Test.** `tests/cases/packages/page-on-a-slow-clock-at-an-older-leader`, also with a right clock.

@@ -1,46 +1,0 @@
-# Open: a restore costs a `batch_size` task its uncollected batches, and a day
-
-**Found by** a model, from the limits of release 0.6.0.
-
-**How it shows.** After a restore with a true `--lost-at`, uploads are refused for a day and five minutes.
-
-**Cause.** A restored cluster has no report IDs. So it must refuse every timestamp that may be in a released batch, or a lying partner
-could have that batch counted again without one report. While its clocks are wrong, a cluster accepts reports that are dated ahead.
-
-## Tried and taken back: five minutes
-
-The idea was to bound what is released, rather than what is accepted. Let `L` be the time by which the lost cluster had stopped.
-
-1. Neither role lets a selected batch go while its newest bucket is over five minutes ahead of proven time.
-2. Proven time has surely passed, so it is at most `L`.
-3. So a restore need close only the buckets up to five minutes after `L`.
-
-The day stayed for older backups, for a day after the upgrade, for tasks that are collected early, and for `--drop-reports`.
-
-**Step 2 is wrong.** Clocks that are all ahead for ten minutes are believed, and proven time falls again when they are corrected. A model
-that tested the change set the clocks three hours ahead for 15 minutes, released a batch, and corrected them. It then made a backup, and
-restored that with a `--lost-at` that was true by every clock. Three hours later it sent 99 of the reports again with one other. The results
-were [0, 99, 0, 1] and [1, 99, 0, 0], which shows two measurements. Release 0.7.0 counted none of the 99.
-
-The wrong guess was that every other task has the same weakness. But a backup keeps an ordinary task's collected buckets closed, and
-has nothing of a selected batch's dates.
-
-| Way to keep the five minutes | Why it was not taken |
-|---|---|
-| Control keeps each task's newest released bucket, or the highest time that it has believed. | A backup from before the fast clocks has neither, and is the same as one of a cluster whose clocks were always right. |
-| Ask the partner what was released. | The partner is the one who may lie. |
-| The operator vouches that the clocks were never ahead. | Nobody can check that after the cluster is gone, and a wrong word is a leak. |
-
-So the day is back. It covers a wrong time zone, which is the usual way for all clocks to be wrong alike. It does not cover clocks that
-were believed while they were over a day ahead, if that time has not yet come when the cluster is lost.
-
-**What stays of the attempt.** Step 1, since it keeps a short step of the clocks by more than a day from releasing anything. Its cost is
-that new batches can wait for ten minutes, after all of a Leader's machines have been down for over five. A task that is in a backup also
-gets no coarser buckets from a repair, since the restore would go by the backup's.
-
-## The uncollected batches
-
-The backup is the same whether or not the lost cluster released one, and a second release could show a measurement.
-
-**Tests.** `tests/cases/restore/restore-costs-a-sized-task` is expected to fail. `tests/cases/clocks/sized-batch-of-corrected-clocks-releases-twice` and
-the simulator's `reopening` hold the day in place, with a backup from after the fast clocks and one from before.

@@ -1,45 +1,0 @@
-# Cold sums
-
-**Problem.** Every open bucket kept its whole sum in memory, in each lane and each shard. Anybody can upload to any open bucket, so a
-task was refused beyond 32 MB of them. A week of 800 daily slices of the reference ping is 42 MB, and a week of hours of a histogram of
-100,000 is 270 MB. A Helper's node holds that once for each of 16 shards.
-
-## Options
-
-They were judged by their design. Only the last was built.
-
-| Option | Why, or why not |
-|---|---|
-| A command reads the cold sum back, and adds to it | A lane's commands run on the async thread, and uploads would wait for the disk. |
-| Each cooling leaves a row, and a query adds them all | Late reports would fill the disk without a bound. |
-| The same, and merges of volumes add up the rows that meet | Large volumes are never merged, so rows of one bucket need not meet. It would take a second policy for merging. |
-| A driver reads the rows, and commits their total | Every sum would cross the log again. |
-| Each row names the one before, and the checkpoint that writes it to a file adds them up | Chosen. No command reads a file, older rows are plainly dead, and the archive's own rewriting frees them. |
-
-**Which sums cool.** A queue by last use would cost every job a step. All long sums cool together, as a memtable is flushed, once
-16 MB have been begun. A busy bucket thus costs one more row in each 16 MB. Sums of up to 1 KB stay, since cooling would save little and
-send the collections of 100,000 small tasks to the disk.
-
-**Replicas** write files at different times. A digest therefore hashes each sum's total under its last row's key.
-
-**Superseded rows** count a quarter as much as deleted ones. With the archive's rule of an eighth, even late traffic would have each
-volume rewritten eight times as often as it is superseded. With half it is twice, and the disk holds up to twice the sums.
-
-**The limit** is now 1 GB of long sums for a task in each group. Each bucket's counts still take about 256 bytes of memory, so 125,000
-buckets remain the most. That gives 800 hourly slices 155 hours, and not quite a week.
-
-## What remains
-
-Sums that have cooled stay in memory until the next checkpoint, which the group asks for at once. Nothing slows jobs if checkpoints
-fall behind, or if the disk has no room for a volume. A collected bucket's sum stays in its encrypted volume until an eighth of that is dead.
-
-## Figures
-
-Single runs of `splitsum bench --late 1` on a very busy machine, with reports spread over six days. Every total was exact.
-
-| Load | Largest node | CPU a report |
-|---|--:|--:|
-| 800 even daily slices of the ping, 916 a second for 70 s, with 3 shards | 562 MB | 602 µs |
-| A histogram of 100,000 in hourly buckets, 12 a second for a minute, with 16 shards | 1,179 MB | 104 ms |
-
-With 16 shards the ping was not run. By arithmetic, 13 more add at most 32 MB each.
