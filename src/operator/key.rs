@@ -24,7 +24,7 @@ pub(crate) enum Command {
     Rotate {
         /// Whether this and later rotations advertise a post-quantum X-Wing key ahead of the X25519 one
         // It is off by default, since it triples a small report's bytes. Turn it on if measurements must stay secret for
-        // many years, or for clients that have no other suite (`journal/x-wing.md`).
+        // many years, or for clients that have no other suite (`journal/decisions/x-wing.md`).
         #[arg(long, alias = "xwing", value_name = "on|off", hide_possible_values = true)]
         #[arg(value_parser = BoolishValueParser::new(), num_args = 0..=1, default_missing_value = "on")]
         x_wing: Option<bool>,

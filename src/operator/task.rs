@@ -535,7 +535,7 @@ pub(crate) struct PolicyArgs {
     /// The most slices that public_by may make of one version of a task. 0 allows none, and "any" lifts the limit
     #[arg(long, value_name = "N", value_parser = parse_max_slices)]
     max_slices: Option<u32>,
-    /// Hold launched tasks only to release 0.7.0's limits on open sums and groups, while a Leader brings them back after a restore
+    /// Hold new tasks only to release 0.7.0's limits on open sums and groups, while a Leader brings them back after a restore
     #[arg(long, value_name = "BOOL")]
     older_tasks: Option<bool>,
 }

@@ -187,7 +187,11 @@ async fn a_full_leader_keeps_its_free_space_under_load_until_the_helper_lets_it_
     site.none_is_ready(Role::Leader).await;
     site.stays_flat("the Helper away", &flood, false).await;
 
-    let behind = Duration::from_mins(20) + hold_time();
+    let mut behind = Duration::from_mins(20) + hold_time();
+    // If that clock came near the next hour, the wide task's whole backlog would begin to drain in mid-test.
+    if client::now().minus(behind.as_secs()).0 % 3600 >= 50 * 60 {
+        behind += Duration::from_mins(10);
+    }
     for node in &site.local().helper.nodes {
         lab::faults::start_skewed(node, SPLITSUM.as_ref(), false, behind).await.unwrap();
     }

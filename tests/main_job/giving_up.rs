@@ -7,11 +7,12 @@ use std::{
     time::Duration,
 };
 
-use admin::api::ListRequests;
+use admin::api::{Ledger, ListRequests};
 use dap::Role;
 use rustix::process::{Pid, Signal, kill_process};
+use state::BucketState;
 use tokio::{
-    io::AsyncReadExt,
+    io::{AsyncBufReadExt, AsyncReadExt, BufReader},
     process::{Child, Command},
     time::timeout,
 };
@@ -217,4 +218,53 @@ async fn a_follower_s_record_has_each_batch_once_whatever_becomes_of_it_and_its_
     let _follower = clusters.following().stdout(Stdio::null()).spawn().unwrap();
     eventually("the second batch is recorded", async || clusters.recorded_counts().contains(&2)).await;
     assert_eq!(clusters.recorded_counts(), [1, 2]);
+}
+
+/// Stops `--each` at the second of 36 buckets, which is empty. Returns how many it has closed, once a second run has printed them all.
+async fn closed_by_a_stopped_each(settings: &str, expected: usize) -> usize {
+    let clusters = Clusters::start(&serving(&(TASK.replace("2000", "40") + settings))).await;
+    let (task, first) = clusters.task("t");
+    let at = |number: u64| task.start_of(dap::Bucket(first.0 + number)).0;
+    let upload = async |number| {
+        succeeds(clusters.dir(), &format!("upload --dir . t {number} --at {}", at(number))).await
+    };
+    for number in (0..36).filter(|number| ![1, 5].contains(number)) {
+        upload(number).await;
+    }
+    let each = format!("--each --json --timeout 1h --from {} --to {}", at(0), at(36));
+    let admin = clusters.local.leader.admin().unwrap();
+    let collected = async || {
+        let rows = admin.call(&Ledger { task: "t".into() }).await.unwrap();
+        rows.iter().filter(|row| row.state == BucketState::Collected).count()
+    };
+
+    let mut child = clusters.collecting(&each).spawn().unwrap();
+    let mut said = BufReader::new(child.stderr.as_mut().unwrap()).lines();
+    let waits = async { while !said.next_line().await.unwrap().unwrap().contains("minimum number") {} };
+    timeout(PATIENCE, waits).await.expect("it waits at the empty bucket");
+    eventually("what it has asked for is collected", async || collected().await >= expected).await;
+    terminate(child).await;
+    let closed = collected().await;
+    assert_eq!(clusters.requests().await, 0);
+
+    upload(1).await;
+    upload(5).await;
+    let lines = succeeds(clusters.dir(), &format!("collect --dir . t {each}")).await;
+    let counted = |line: &str| {
+        let batch: serde_json::Value = line.parse().unwrap();
+        batch["totals"].as_array().unwrap().iter().position(|total| total == 1).unwrap()
+    };
+    assert_eq!(Vec::from_iter(lines.lines().map(counted)), Vec::from_iter(0..36));
+    closed
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_each_has_closed_one_window_and_its_next_run_prints_that() {
+    // The first bucket, and a window of 32 in which two are empty.
+    assert_eq!(closed_by_a_stopped_each("", 31).await, 31);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_each_has_closed_only_what_it_printed_if_results_are_deleted_in_time() {
+    assert_eq!(closed_by_a_stopped_each("keep_results = '1d'\n", 1).await, 1);
 }

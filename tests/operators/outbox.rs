@@ -1,8 +1,8 @@
-//! A device with an outbox, which is killed again and again.
+//! A device with an outbox, which is killed.
 
-use std::{collections::HashMap, env, path::Path, process::Stdio, time::Duration};
+use std::{collections::HashMap, env, fs, path::Path, process::Stdio, time::Duration};
 
-use client::{Measurement, Outbox, outbox::Flush};
+use client::{Measurement, Outbox, Relay, outbox::Flush};
 use dap::Interval;
 use lab::local::Local;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -11,7 +11,7 @@ use tokio::{
     process::Command,
 };
 
-use crate::{Clusters, PATIENCE, serving};
+use crate::{Clusters, PATIENCE, common, eventually, serving};
 
 const TEST: &str = "outbox::a_device_that_is_killed_at_random_counts_each_confirmed_measurement_once";
 /// Makes the test play the device, in the clusters' folder. It holds the run's number.
@@ -93,4 +93,34 @@ async fn a_device_that_is_killed_at_random_counts_each_confirmed_measurement_onc
     assert_eq!(confirmed.iter().find(|&&bucket| totals[bucket] == 0), None);
     assert!(kills == 0 && !confirmed.is_empty());
     println!("{} measurements were confirmed, and {} counted", confirmed.len(), totals.iter().sum::<i128>());
+}
+
+#[tokio::test]
+async fn through_a_relay_only_the_values_that_their_collected_bucket_lacks_are_dated_again() {
+    let clusters = Clusters::up().await;
+    let (local, folder) = (&clusters.local, clusters.dir().join("outbox"));
+    let gateway = format!("{}/.well-known/ohttp-gateway", local.leader.url.trim_end_matches('/'));
+    let relay = Relay::new(common::http(local), &gateway).unwrap();
+    let outbox = Outbox::open(&folder, local.client("sums").unwrap().through(relay)).unwrap();
+    let file = folder.join(outbox.client().task().id.to_string()).join("queue");
+    let record = |count| {
+        (0..count)
+            .for_each(|_| _ = outbox.record_measurement(Measurement::Sum(1), Some(clusters.time)).unwrap());
+        fs::read_to_string(&file).unwrap()
+    };
+    let delivered = record(100);
+    assert_eq!(outbox.flush(|_, outcome| outcome.unwrap()).await.unwrap(), Flush::Done);
+    assert_eq!(clusters.collect().await, (100, 100));
+    // It is what a flush leaves that has dated 200 values, and is killed once half of them have arrived.
+    let queue = (delivered + &record(100)).replace(r#","crc":"#, r#","auto":true,"crc":"#);
+    fs::write(&file, queue).unwrap();
+
+    let (mut accepted, mut refused) = (0, 0);
+    eventually("every value has its outcome", async || {
+        let note =
+            |_, outcome: Result<(), _>| *if outcome.is_ok() { &mut accepted } else { &mut refused } += 1;
+        outbox.flush(note).await.unwrap() == Flush::Done
+    })
+    .await;
+    assert_eq!((accepted, refused), (100, 100));
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds a release with profile-guided optimisation, under the absolute folder $1, and prints its binary's path.
-# It builds once with counters, runs two local clusters for a minute, and builds again (journal/release-profile.md).
+# It builds once with counters, runs two local clusters for a minute, and builds again (journal/decisions/release-profile.md).
 # It saves a few percent of the CPU. It is not the default, since it takes two builds and a tool that Rust does not ship by default.
 # Use it for a fleet that is large enough for that to matter.
 # LLVM_PROFDATA names an llvm-profdata of the LLVM version that `rustc -vV` gives.

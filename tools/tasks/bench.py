@@ -3,7 +3,7 @@
 
 launch   the time to launch the tasks
 report   a report's CPU under uneven load over all the tasks, against the same load on the first five alone
-rounds   the largest node's memory after each round of uneven load and collection, and then `partner usage`
+rounds   each node's memory after each round of uneven load and collection, and then `partner usage`
 sized    how many reports a second one task with a batch_size counts, while a collector follows it
 
 Run it under `taskset` to give both clusters and the load a fixed number of cores.
@@ -38,7 +38,9 @@ class Clusters:
 
     def run(self, *words: object) -> Any:
         command = [self.binary, *map(str, words), "--json"]
-        return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+        output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+        # `fleet --collect` prints its round after its summary.
+        return json.JSONDecoder().raw_decode(output)[0]
 
     def up(self, *options: object) -> None:
         self.local = self.run("local", "up", "--dir", self.folder, *options)
@@ -54,10 +56,10 @@ class Clusters:
         stats = [(node / "stat").read_text().rsplit(")")[1].split() for node in self.nodes]
         return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
-    def largest_mb(self) -> float:
-        return (
-            max(int((node / "statm").read_text().split()[1]) for node in self.nodes) * os.sysconf("SC_PAGESIZE") / 1e6
-        )
+    def memory(self) -> str:
+        mb = [int((node / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") // 10**6 for node in self.nodes]
+        leaders = len(self.local["leader"]["nodes"])
+        return f"the Leader's nodes hold {sorted(mb[:leaders])} MB, and the Helper's {sorted(mb[leaders:])}"
 
 
 @contextmanager
@@ -75,7 +77,7 @@ def many_tasks(pair: Clusters, options: argparse.Namespace) -> None:
     pair.up("--many-tasks", options.tasks)
     print(
         f"launch: {options.tasks} tasks in {time.monotonic() - began:.1f} s, {pair.cpu_secs() - cpu:.0f} s of "
-        f"the nodes' CPU; largest node {pair.largest_mb():.0f} MB"
+        f"the nodes' CPU; {pair.memory()}"
     )
     # The busiest of n tasks gets about this share of an uneven load.
     share = 1 / sum(1 / rank for rank in range(1, options.tasks + 1))
@@ -103,12 +105,10 @@ def many_tasks(pair: Clusters, options: argparse.Namespace) -> None:
         first, few_us, all_us = costs
         print(f"report: {all_us:.0f} us against {few_us:.0f}, {all_us / few_us:.2f} times; {first:.0f} at first")
     if "rounds" in options.what:
-        sizes = []
         for number in range(options.rounds):
             # Every other bucket is left out, so each batch leaves a gap.
             sent += load(200 - 2 * number, reports * share, "--uneven", "--collect")
-            sizes.append(f"{pair.largest_mb():.0f}")
-        print(f"rounds: largest node {', '.join(sizes)} MB")
+            print(f"round {number + 1}, at {time.monotonic() - began:.0f} s: {pair.memory()}", flush=True)
         for operator in ("leader", "helper"):
             began = time.monotonic()
             rows = pair.admin(operator, "partner", "usage", "--from", "1d ago")

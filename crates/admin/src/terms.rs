@@ -5,7 +5,7 @@
 use anyhow::{Result, anyhow, ensure};
 use dap::Task;
 use serde::{Deserialize, Serialize};
-use state::control::{Policy, TaskSettings};
+use state::control::{LaunchPolicy, Policy, TaskSettings};
 
 /// The Helper operator's conditions for the tasks that one command adds, on top of the cluster's [`Policy`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -32,6 +32,7 @@ impl Terms {
     pub fn check<'a>(
         &self,
         policy: &Policy,
+        launch_policy: &LaunchPolicy,
         settings: &TaskSettings,
         known: impl IntoIterator<Item = &'a Task>,
     ) -> Result<()> {
@@ -41,7 +42,12 @@ impl Terms {
             return Ok(());
         }
         let policy = Policy { min_batch_size: self.floor.max(policy.min_batch_size), ..*policy };
-        policy.check(settings).map_err(|cause| anyhow!("{cause}; see `splitsum task policy`"))?;
+        let checked = if launch_policy.takes_older_tasks {
+            policy.check_whole(settings)
+        } else {
+            policy.check(settings)
+        };
+        checked.map_err(|cause| anyhow!("{cause}; see `splitsum task policy`"))?;
         ensure!(
             task.binds_parameters() || self.allow_unbound,
             "it has a random ID, so under DAP-09 nothing shows that its clients are told these parameters: ask the \

@@ -10,7 +10,7 @@ use state::{
 };
 
 use crate::{
-    core::{Core, alarms::AlarmKind, metadata::KnownTask},
+    core::{Core, alarms::AlarmKind, clock::Proven, metadata::KnownTask},
     error::TransientError,
     restores::{NAMES_SHOWN, names_of},
 };
@@ -30,20 +30,11 @@ pub async fn read_results(
     core.read(GroupId::CONTROL, &ListResults { after, with_bodies: true }).await
 }
 
-/// A time that has surely passed. A restore leaves the bucket of the loss open, so a Helper must release none that ends later.
-///
-/// A node that starts cannot tell a long stop from clocks that are ahead, so its proven time counts on from the watermark. But it
-/// can also count on from what it had proven before its restart, and from the date of a restore.
-pub(crate) fn surely_passed(core: &Core) -> Option<Time> {
-    let since_restore = core.cache()?.metadata.restored_at().and_then(|at| core.clock.counted_from(at));
-    let kept = core.env.platform.kept_time().min(core.now());
-    Some(core.clock.proven()?).max(since_restore).max(kept)
-}
-
 /// Fails while a batch has a report whose bucket may be over five minutes ahead. A clock that is ahead can let in reports of
 /// any later day, and a restore might leave their bucket open, so that they could be released again.
 pub(crate) fn check_dates(core: &Core, task: &KnownTask, sums: &Sums) -> Result<(), TransientError> {
-    let latest = surely_passed(core).ok_or(TransientError::Starting)?.plus(TaskSettings::MAX_LEAD_SECS);
+    let latest =
+        core.surely_passed().ok_or(TransientError::Starting)?.time().plus(TaskSettings::MAX_LEAD_SECS);
     if sums.span.is_none_or(|span| span.dated().end <= task.dap().bucket_of(latest).next()) {
         Ok(())
     } else if core.clock.is_stepping() {
@@ -97,7 +88,7 @@ pub(crate) async fn watch(core: Arc<Core>) {
         let platform = &core.env.platform;
         // Each note loses up to a second.
         let is_news = |time: &Time| platform.kept_time().is_none_or(|kept| kept.0.abs_diff(time.0) > 2);
-        surely_passed(&core).filter(is_news).inspect(|&time| platform.keep_time(time));
+        core.surely_passed().map(Proven::time).filter(is_news).inspect(|&time| platform.keep_time(time));
         if let Some(cache) = core.cache().filter(|cache| judged != Some(cache.metadata.version)) {
             judge_tokens(&core, &cache.metadata);
             judged = Some(cache.metadata.version);

@@ -1,32 +1,22 @@
 //! Finds whether a batch [may lack reports](state::control::IsIncomplete) that were acknowledged, in either role.
 
-use std::{
-    collections::BTreeMap,
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use dap::{Bucket, Interval, Time};
+use dap::{Bucket, Interval};
 use futures::future::{join_all, try_join_all};
 use state::{
     Capability, GroupId,
     aggregates::{Counts, Sums},
-    control::{
-        AgreeOnTime, HearPartnersTime, IsIncomplete, NoteRecoveries, PartnerKey, PartnersTime,
-        ReadPartnersTime, UnknownRecovery,
-    },
+    control::{IsIncomplete, NoteRecoveries, UnknownRecovery},
     format,
     usage::ReadUsage,
 };
-use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep_until},
-};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    background::era,
     core::{Core, metadata::KnownTask},
+    era,
     error::TransientError,
     settings::FULL_RATE_POLLERS,
 };
@@ -38,43 +28,11 @@ pub(crate) const CALL_TAG: u8 = b'R';
 const ANSWER_WITHIN: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
 /// While callers keep coming, a node asks the groups no more often than this.
 const SURVEY_GAP: Duration = Duration::from_millis(50);
-/// Two operators' times that are this close bear each other out.
-const AGREE_WITHIN_SECS: u64 = 60;
 /// The dates of a selected batch of which no report is known.
 pub(crate) const ANY_DATE: Interval = Interval { start: Bucket(0), end: Bucket(u64::MAX) };
 
 /// How often each group has been recovered, if at all.
 type Recoveries = BTreeMap<GroupId, u16>;
-
-/// Lets the batches that finish at about the same time share one survey of the groups (single flight).
-#[derive(Default)]
-pub(crate) struct Surveys {
-    /// How many have begun.
-    started: AtomicU64,
-    /// It is locked during the next.
-    last: Mutex<Option<Survey>>,
-}
-
-struct Survey {
-    number: u64,
-    began_at: Instant,
-    outcome: Result<Recoveries, TransientError>,
-}
-
-impl Surveys {
-    /// The outcome of one that began after this call did.
-    async fn take(&self, core: &Core) -> Result<Recoveries, TransientError> {
-        let too_early = self.started.load(SeqCst);
-        let mut last = self.last.lock().await;
-        match &*last {
-            Some(last) if last.number > too_early => return last.outcome.clone(),
-            Some(last) => sleep_until(last.began_at + core.spaced(SURVEY_GAP, FULL_RATE_POLLERS)).await,
-            None => {}
-        }
-        let (number, began_at) = (self.started.fetch_add(1, SeqCst) + 1, Instant::now());
-        last.insert(Survey { number, began_at, outcome: survey(core).await }).outcome.clone()
-    }
-}
 
 /// Asks control, and the groups that hold sums.
 async fn survey(core: &Core) -> Result<Recoveries, TransientError> {
@@ -130,40 +88,6 @@ pub(crate) async fn counts(core: &Core, task: &KnownTask, batch: Interval) -> Re
     Ok(total)
 }
 
-/// Tells control the `time` that a partner has just given, if that [dates a rollback](state::control::PartnersTime).
-pub(crate) async fn hear_time(
-    core: &Core,
-    partner: PartnerKey,
-    time: Option<Time>,
-) -> Result<(), TransientError> {
-    let Some(cache) = core.cache().filter(|_| core.can(Capability::Format8)) else { return Ok(()) };
-    let Some((time, is_shared)) = later_of_both(time, core.now()) else { return Ok(()) };
-    let has_shown_copy =
-        cache.metadata.partners.get(&partner).is_some_and(|it| it.showed_restore_at.is_some());
-    let is_settled = !core.clock.is_new() && !core.clock.is_stepping() && !core.clock.is_disputed();
-    let is_dated_ahead =
-        is_shared && is_settled && cache.metadata.rolled_back_at() > Some(time.plus(AGREE_WITHIN_SECS));
-    if !(cache.metadata.has_gone_back() || has_shown_copy || is_dated_ahead) {
-        return Ok(());
-    }
-    match core.read(GroupId::CONTROL, &ReadPartnersTime(partner)).await? {
-        Some(PartnersTime::Agreed(_)) => Ok(()),
-        _ if is_dated_ahead => core.propose_idempotent(GroupId::CONTROL, &AgreeOnTime(partner, time)).await,
-        Some(known) if known.is_changed_by(time) => {
-            core.propose_idempotent(GroupId::CONTROL, &HearPartnersTime(partner, time)).await
-        }
-        _ => Ok(()),
-    }
-}
-
-/// The later of the two operators' times, and whether they agree. Control keeps the earliest time that it is told, so one side's
-/// slow clock must never be enough.
-fn later_of_both(partners: Option<Time>, own: Option<Time>) -> Option<(Time, bool)> {
-    partners
-        .zip(own)
-        .map(|(partners, own)| (partners.max(own), partners.0.abs_diff(own.0) <= AGREE_WITHIN_SECS))
-}
-
 /// Whether these `sums` of `batch`, which have just been read, may lack reports. No result has the mark before format 8.
 ///
 /// It fails while a rollback awaits its operator, who may yet put the newest disks back.
@@ -187,7 +111,9 @@ pub(crate) async fn may_lack(core: &Core, task: &KnownTask, dated: Interval) -> 
     if !core.can(Capability::Format8) {
         return Ok(false);
     }
-    let query = IsIncomplete { task: task.key, dated, recoveries: core.surveys.take(core).await? };
+    let pause = |last: Instant| sleep_until(last + core.spaced(SURVEY_GAP, FULL_RATE_POLLERS));
+    let query =
+        IsIncomplete { task: task.key, dated, recoveries: core.surveys.run(pause, || survey(core)).await? };
     match core.read(GroupId::CONTROL, &query).await? {
         Ok(true) => {
             // The rollback may only just have stopped the task.
@@ -203,17 +129,5 @@ pub(crate) async fn may_lack(core: &Core, task: &KnownTask, dated: Interval) -> 
             }
             Err(TransientError::Busy("a group has just been recovered"))
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_partners_time_dates_nothing_while_this_node_has_none_of_its_own() {
-        assert_eq!(later_of_both(Some(Time(5)), None), None);
-        assert_eq!(later_of_both(Some(Time(5)), Some(Time(900))), Some((Time(900), false)));
-        assert_eq!(later_of_both(Some(Time(905)), Some(Time(900))), Some((Time(905), true)));
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use state::{
     BucketState, Capability, GroupId, TaskKey,
     aggregates::{Counts, Outcomes, ReadLedger, ReadOutcomes},
-    control::{Blank, ListEndedBatches, ReadLostBuckets, TaskRestores},
+    control::{Blank, ListEndedBatches, ListReleasesOf, ReadLostBuckets, TaskRestores},
     lane::ReadAccepted,
     refusals::ReadRefusals,
 };
@@ -108,7 +108,11 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         let listed = task.dap().bucket_of(from).0..=last.0;
         listed.rev().take(MOST_UNKNOWN_ROWS).for_each(|at| _ = buckets.entry(Bucket(at)).or_default());
     }
+    let forgotten = forgotten_batches(core, &task, buckets.keys().next().copied()).await?;
     let state_of = |bucket: Bucket, counts: &mut Counts| {
+        if forgotten.range(..=bucket).next_back().is_some_and(|(_, &end)| bucket < end) {
+            return BucketState::Collected;
+        }
         let has_ended = bucket.batch().is_some_and(|batch| ended.contains(&batch));
         if task.closed.state(bucket) != BucketState::Expired && !has_ended {
             return before.closed.state(bucket);
@@ -141,6 +145,22 @@ pub(crate) async fn read(core: &Core, task: TaskKey) -> Result<Vec<LedgerRow>, T
         }
     };
     Ok(buckets.into_iter().map(row).collect())
+}
+
+/// The start and end of the batches from the `first` bucket on that were collected too long ago for the task's record to name them.
+async fn forgotten_batches(
+    core: &Core,
+    task: &KnownTask,
+    first: Option<Bucket>,
+) -> Result<BTreeMap<Bucket, Bucket>, TransientError> {
+    let (mut batches, mut next) = (BTreeMap::new(), first.filter(|_| core.can(Capability::Format8)));
+    while let Some(from) = next.filter(|&from| from < task.closed.remembers_from()) {
+        let page = core.read(GroupId::CONTROL, &ListReleasesOf { task: task.key, from }).await?;
+        next = page.last().map(|last| last.0.batch.end);
+        let old = page.iter().map(|it| it.0.batch).filter(|it| it.start < task.closed.remembers_from());
+        batches.extend(old.map(|it| (it.start, it.end)));
+    }
+    Ok(batches)
 }
 
 /// The selected batches that will never have a result, given the counts of all their `parts`.

@@ -16,16 +16,17 @@ use state::{
     BucketState, Capability, GroupId,
     aggregates::Sums,
     control::{
-        BeginEpoch, EarlyEpochs, HearTestimony, NoteRecoveries, PartnerKey, ReadTimeline, Recollection,
-        Table, TaskRecord, Testimony, Timeline,
+        AgreeOnTime, BeginEpoch, EarlyEpochs, Handshake, HearPartnersTime, HearTestimony, LeaderId,
+        NoteRecoveries, PartnerKey, PartnersTime, ReadPartnersTime, ReadTimeline, Recollection, Table,
+        TaskRecord, Testimony, Timeline,
     },
 };
 
 use crate::{
-    background::era,
     core::{Core, alarms::AlarmKind, metadata::KnownTask},
+    era,
     error::TransientError,
-    wire::{generations, status::leader_id},
+    wire::status::leader_id,
 };
 
 /// About how many partners' beats control records each minute. With more partners, each is recorded less often.
@@ -34,6 +35,8 @@ const NOTES_PER_BEAT: usize = 100;
 pub(crate) const NAMES_SHOWN: usize = 100;
 /// How long a group's replicas have to say how often it has been recovered.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// Two operators' times that are this close bear each other out.
+const AGREE_WITHIN_SECS: u64 = 60;
 /// How often a node brings its alarms up to date.
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
 
@@ -89,11 +92,11 @@ impl Hearing {
                 let_uploads_in(0);
             }
             if after != before {
-                testimony.restored_at().map(|at| generations::check_date(core, at)).transpose()?;
+                testimony.restored_at().map(|at| check_date(core, at)).transpose()?;
                 if may_show_loss {
                     era::check(core).await?;
                 }
-                let hear = HearTestimony { partner, testimony, now: core.time_bounds()?.trusted };
+                let hear = HearTestimony { partner, testimony, now: core.time_bounds()?.trusted.0 };
                 core.propose_idempotent(GroupId::CONTROL, &hear).await?;
             }
             if may_show_loss {
@@ -102,12 +105,61 @@ impl Hearing {
         } else {
             let_uploads_in(0);
         }
-        crate::incomplete::hear_time(core, partner, time).await?;
+        hear_time(core, partner, time).await?;
         if !only_listens {
             core.heard_partners.lock().insert(partner);
         }
         Ok(())
     }
+}
+
+/// Tells control the `time` that a partner has just given, if that [dates a rollback](state::control::PartnersTime).
+pub(crate) async fn hear_time(
+    core: &Core,
+    partner: PartnerKey,
+    time: Option<Time>,
+) -> Result<(), TransientError> {
+    let Some(cache) = core.cache().filter(|_| core.can(Capability::Format8)) else { return Ok(()) };
+    let Some((time, is_shared)) = later_of_both(time, core.now()) else { return Ok(()) };
+    let has_shown_copy =
+        cache.metadata.partners.get(&partner).is_some_and(|it| it.showed_restore_at.is_some());
+    let is_settled = !core.clock.is_new() && !core.clock.is_stepping() && !core.clock.is_disputed();
+    let is_dated_ahead =
+        is_shared && is_settled && cache.metadata.rolled_back_at() > Some(time.plus(AGREE_WITHIN_SECS));
+    if !(cache.metadata.has_gone_back() || has_shown_copy || is_dated_ahead) {
+        return Ok(());
+    }
+    match core.read(GroupId::CONTROL, &ReadPartnersTime(partner)).await? {
+        Some(PartnersTime::Agreed(_)) => Ok(()),
+        _ if is_dated_ahead => core.propose_idempotent(GroupId::CONTROL, &AgreeOnTime(partner, time)).await,
+        Some(known) if known.is_changed_by(time) => {
+            core.propose_idempotent(GroupId::CONTROL, &HearPartnersTime(partner, time)).await
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The later of the two operators' times, and whether they agree. Control keeps the earliest time that it is told, so one side's
+/// slow clock must never be enough.
+fn later_of_both(partners: Option<Time>, own: Option<Time>) -> Option<(Time, bool)> {
+    partners
+        .zip(own)
+        .map(|(partners, own)| (partners.max(own), partners.0.abs_diff(own.0) <= AGREE_WITHIN_SECS))
+}
+
+/// The Leader that a Helper's task is to move to, while that can have counted nothing yet. Until then all the sums are an earlier
+/// Leader's, so its restore must still reset them.
+pub(crate) fn awaited_successor(core: &Core, handshake: &Handshake) -> Option<LeaderId> {
+    let successor = handshake.successor.filter(|_| core.can(Capability::LossesByTask))?;
+    core.time_bounds().ok()?.latest.is_far_before(successor.from).then_some(successor.id)
+}
+
+/// Fails while a partner's restore is dated in the future, by however little. To hear of it would close the buckets until then for
+/// good, and a second restore on right clocks would pass for an earlier one. Jobs wait meanwhile.
+pub(crate) fn check_date(core: &Core, restored_at: dap::Time) -> Result<(), TransientError> {
+    (restored_at <= core.time_bounds()?.now).then_some(()).ok_or(TransientError::Busy(
+        "a restore from a backup is dated in the future: if its clocks were ahead, restore that cluster again on right ones",
+    ))
 }
 
 /// Fails while the task is stopped because the cluster has been restored, or a group recovered.
@@ -212,4 +264,16 @@ pub(crate) async fn watch(core: Arc<Core>) {
 pub(crate) fn names_of<'a>(tasks: impl Iterator<Item = &'a TaskRecord>) -> Option<String> {
     let names = Vec::from_iter(tasks.take(NAMES_SHOWN).map(|it| &*it.settings.task.name));
     (!names.is_empty()).then(|| names.join(", "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_partners_time_dates_nothing_while_this_node_has_none_of_its_own() {
+        assert_eq!(later_of_both(Some(Time(5)), None), None);
+        assert_eq!(later_of_both(Some(Time(5)), Some(Time(900))), Some((Time(900), false)));
+        assert_eq!(later_of_both(Some(Time(905)), Some(Time(900))), Some((Time(905), true)));
+    }
 }

@@ -1,4 +1,4 @@
-//! The statistics. Each interval allows for the sample's chance and for the operators' noise (`journal/results-with-intervals.md`).
+//! The statistics. Each interval allows for the sample's chance and for the operators' noise (`journal/decisions/results-with-intervals.md`).
 
 use client::metric::{DEVIATIONS, DEVIATIONS_OF_EMPTY};
 

@@ -8,6 +8,8 @@ import { copyOf, type Ping } from "./value.js";
 export interface RecorderOptions extends UploadOptions {
   /** This install's labels, for a task with `public_by`. Both operators see them. */
   publicBy?: Readonly<Record<string, string>>;
+  /** Keeps this ping apart from the origin's others of its name, which otherwise count as its versions, and share its switch. */
+  folder?: string;
 }
 
 /** How a tick has ended. In each case the values are saved. */
@@ -36,18 +38,20 @@ export class Recorder {
   readonly #database: Database;
   readonly #warned = new Set<string>();
 
-  private constructor(core: RecorderCore, uploads: Uploads) {
+  private constructor(core: RecorderCore, uploads: Uploads, folder: string) {
     this.#core = core;
     this.#uploads = uploads;
-    this.#name = PREFIX + core.storeName;
+    this.#name = PREFIX + core.storeName + (folder && `/${folder}`);
     this.#database = new Database(this.#name);
   }
 
   /** Opens the recorder of a ping, given the text of its public file. This contacts neither operator. */
   static async open(task: string, options: RecorderOptions = {}): Promise<Recorder> {
-    const publicBy = composed({ ...known(options, ["publicBy", "patienceMs", "headers"]).publicBy });
+    const { folder = "", ...given } = known(options, ["publicBy", "patienceMs", "headers", "folder"]);
+    if (typeof folder !== "string") throw new RangeError("folder is not a string");
+    const publicBy = composed({ ...given.publicBy });
     const uploads = uploadsOf(options);
-    const recorder = new Recorder(new RecorderCore(await load(task, uploads), publicBy), uploads);
+    const recorder = new Recorder(new RecorderCore(await load(task, uploads), publicBy), uploads, folder);
     await recorder.#core.look(recorder.#database);
     // It is the last event that a page is sure to get. A worker has none.
     globalThis.document?.addEventListener("visibilitychange", () => {

@@ -23,7 +23,7 @@ use http::{
 use serde::{Deserialize, Serialize};
 use transport::{
     fingerprint::{ConfirmedCredential, NamedCollector},
-    incomplete,
+    incomplete, lasting,
     receipt::PROMISE_HEADER,
 };
 
@@ -82,6 +82,8 @@ struct Trust {
     was_splitsum: AtomicBool,
     /// No poll has been answered without a stage since. The task may move to other software, under the same ID and URL.
     is_splitsum: AtomicBool,
+    /// The latest result came with the [mark](lasting) of a task whose results are never deleted.
+    keeps_results: AtomicBool,
 }
 
 impl Trust {
@@ -129,10 +131,25 @@ pub struct CollectionJob {
     #[serde(skip)]
     has_overflowed: bool,
     #[serde(skip)]
-    stage: Option<Stage>,
+    pub(crate) told: Told,
     /// A request for a short batch that this one has taken over from, until it is withdrawn.
     #[serde(skip)]
     replaced: Option<Box<Self>>,
+}
+
+/// What a splitsum Leader has added to its last reply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Told {
+    stage: Option<Stage>,
+    /// See [`Stage::SHORT_UNTIL_HEADER`].
+    pub short_until: Option<dap::Time>,
+}
+
+impl Told {
+    fn of(headers: &http::HeaderMap) -> Self {
+        let secs = headers.get(Stage::SHORT_UNTIL_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        Self { stage: Stage::of(headers), short_until: secs.map(dap::Time) }
+    }
 }
 
 /// Whether the caller has had a numbered batch before.
@@ -154,7 +171,7 @@ impl CollectionJob {
             repeat: None,
             was_denied: false,
             has_overflowed: false,
-            stage: None,
+            told: Told::default(),
             replaced: None,
         }
     }
@@ -163,7 +180,7 @@ impl CollectionJob {
     /// the old request for one.
     pub(crate) fn replace(&mut self, query: Interval) {
         let old = std::mem::replace(self, Self::new(query));
-        self.replaced = (old.stage == Some(Stage::Short) && old.query != query).then(|| old.into());
+        self.replaced = (old.told.stage == Some(Stage::Short) && old.query != query).then(|| old.into());
     }
 
     /// A request for a batch of a task that has a `batch_size`. They are numbered from 1.
@@ -185,7 +202,7 @@ impl CollectionJob {
     /// What the job waits for, if the Leader said so in its reply to the last poll. With `invalidBatchSize`,
     /// [`Stage::Closed`] means that the Leader has enough reports, and it is the Helper that refuses the batch.
     pub fn stage(&self) -> Option<Stage> {
-        self.stage
+        self.told.stage
     }
 
     /// Whether a poll has failed because the batch's sum may have passed the field's modulus. It then has no total.
@@ -410,7 +427,7 @@ impl Collector {
             // One that is left only costs the Leader work, so it must not hold up this one.
             _ = self.withdraw(old).await;
         }
-        (job.stage, job.was_denied, job.replaced) = (None, false, None);
+        (job.told, job.was_denied, job.replaced) = (Told::default(), false, None);
         let mut progress = self.ask(job).await;
         // A splitsum Leader that has found the batch full closes it only for a collector that is still there.
         if matches!(progress, Ok(Progress::Waiting { retry_after: Some(Duration::ZERO), .. })) {
@@ -422,10 +439,10 @@ impl Collector {
             && (problem.is(ProblemType::InvalidBatchSize) || problem.is(ProblemType::BatchInvalid))
             && job.path.is_none()
             && problem.obstacle.is_none()
-            && job.stage != Some(Stage::Closed)
+            && job.told.stage != Some(Stage::Closed)
         {
             // Other software names no stage, but has said the same.
-            (job.stands, job.stage) = (Some(false), job.stage.or(Some(Stage::Short)));
+            (job.stands, job.told.stage) = (Some(false), job.told.stage.or(Some(Stage::Short)));
             let reason =
                 if problem.detail.is_empty() { "the Leader has no full batch" } else { &problem.detail };
             return Ok(Progress::Waiting { reason: Some(reason.into()), retry_after: None });
@@ -439,7 +456,7 @@ impl Collector {
             job.stands = Some(false);
         }
         // The other batch may give way, but a job keeps its answer until it is made again.
-        if job.stage == Some(Stage::Closed)
+        if job.told.stage == Some(Stage::Closed)
             && matches!(&progress, Err(Error::Refused(problem)) if problem.is(ProblemType::BatchOverlap))
         {
             job.path = None;
@@ -465,7 +482,7 @@ impl Collector {
             (JobNaming::ByRequester, None) => {
                 let path = self.usual_path(job);
                 self.create(Method::PUT, &path, job).await?;
-                match self.fetch(Method::POST, job.path.insert(path), &mut job.stage).await {
+                match self.fetch(Method::POST, job.path.insert(path), &mut job.told).await {
                     Err(failure) if is_withdrawn(&failure) => {
                         return Ok(job.start_again(failure.error.to_string()));
                     }
@@ -487,7 +504,7 @@ impl Collector {
                 response
             }
             (_, Some(path)) => {
-                match self.fetch(self.poll_method(), &path, &mut job.stage).await {
+                match self.fetch(self.poll_method(), &path, &mut job.told).await {
                     Err(failure) if is_withdrawn(&failure) => {
                         return Ok(job.start_again(failure.error.to_string()));
                     }
@@ -515,7 +532,7 @@ impl Collector {
                 .map_err(|fault| if is_claimed { Error::reply(fault) } else { Error::page("the result") })?;
             return self.decrypt_result(job, collection, response.headers()).map(Progress::Ready);
         }
-        self.trust.is_splitsum.fetch_and(job.stage.is_some(), Relaxed);
+        self.trust.is_splitsum.fetch_and(job.told.stage.is_some(), Relaxed);
         let reason = response.headers().get(WAITING).and_then(|text| text.to_str().ok()).map(String::from);
         Ok(Progress::Waiting { reason, retry_after: retry_after(response.headers()) })
     }
@@ -530,7 +547,10 @@ impl Collector {
             "this batch was collected before, and its job is not found: asking anew would give its number to another batch"
         };
         let forgotten = || Error::input(cause);
-        match self.fetch(self.poll_method(), &self.known_path(job).ok_or_else(forgotten)?, &mut None).await {
+        match self
+            .fetch(self.poll_method(), &self.known_path(job).ok_or_else(forgotten)?, &mut Told::default())
+            .await
+        {
             Ok(response) => self.decrypt_result(
                 job,
                 Collection::decode(&self.task, response.body()).map_err(|_| forgotten())?,
@@ -565,7 +585,7 @@ impl Collector {
         if !self.trust.is_splitsum.load(Relaxed) {
             let keys =
                 self.leader.path(&format!("hpke_config?task_id={}", TaskId(transport::random::bytes())));
-            match self.send(Request::builder(), &keys, Bytes::new(), &mut None).await {
+            match self.send(Request::builder(), &keys, Bytes::new(), &mut Told::default()).await {
                 Err(Failure { error: Error::Refused(problem), .. }) => {
                     if problem.is(ProblemType::UnrecognizedTask) && problem.detail == NO_SUCH_TASK {
                         self.trust.note_splitsum();
@@ -583,11 +603,16 @@ impl Collector {
         self.task.id.is_bound() || self.trust.was_splitsum.load(Relaxed)
     }
 
+    /// Whether the Leader has said, with the latest result, that it never deletes this task's results.
+    pub fn are_results_kept(&self) -> bool {
+        self.trust.keeps_results.load(Relaxed)
+    }
+
     /// Whether a Leader that may be of other software has finished the job. It never makes a request.
     async fn holds_only_result(&self, job: &CollectionJob) -> Result<bool, Error> {
         let path = self.known_path(job);
         let Some(path) = path.filter(|_| !self.trust.is_splitsum.load(Relaxed)) else { return Ok(false) };
-        match self.fetch(self.poll_method(), &path, &mut None).await {
+        match self.fetch(self.poll_method(), &path, &mut Told::default()).await {
             Ok(response) => Ok(Collection::decode(&self.task, response.body()).is_ok()),
             Err(Failure { error: Error::Refused(_), .. }) => Ok(false),
             Err(failure) => Err(judge(failure)),
@@ -615,7 +640,7 @@ impl Collector {
         let is_guess = job.path.is_none() && self.task.draft.rules().job_naming == JobNaming::ByServer;
         // The Leader may have made the job although its reply never came.
         let path = job.path.clone().unwrap_or_else(|| self.usual_path(job));
-        match self.fetch(Method::DELETE, &path, &mut job.stage).await {
+        match self.fetch(Method::DELETE, &path, &mut job.told).await {
             Ok(response) if response.body().is_empty() => {}
             Ok(_) => return Err(Error::page("the Leader's reply")),
             Err(failure) if failure.is(StatusCode::NOT_FOUND) && !is_guess && self.is_leader_s(&failure) => {}
@@ -693,7 +718,7 @@ impl Collector {
         let stood = job.may_stand();
         // This is set first, since the call may be dropped while the request is under way.
         job.stands = Some(true);
-        let outcome = self.send(head, path, body, &mut job.stage).await;
+        let outcome = self.send(head, path, body, &mut job.told).await;
         match &outcome {
             Ok(_) => job.is_in_doubt = false,
             Err(failure) => job.stands = Some(stood || !failure.took_no_effect()),
@@ -701,13 +726,8 @@ impl Collector {
         outcome.map_err(judge)
     }
 
-    async fn fetch(
-        &self,
-        method: Method,
-        path: &str,
-        stage: &mut Option<Stage>,
-    ) -> Result<Response<Bytes>, Failure> {
-        self.send(self.head(method), path, Bytes::new(), stage).await
+    async fn fetch(&self, method: Method, path: &str, told: &mut Told) -> Result<Response<Bytes>, Failure> {
+        self.send(self.head(method), path, Bytes::new(), told).await
     }
 
     async fn send(
@@ -715,14 +735,14 @@ impl Collector {
         head: request::Builder,
         path: &str,
         body: Bytes,
-        stage: &mut Option<Stage>,
+        told: &mut Told,
     ) -> Result<Response<Bytes>, Failure> {
         let head = if self.wants_long_polls { head } else { transport::long_poll::decline(head) };
         let Trust { is_proven, failures, .. } = &*self.trust;
         let inspect = |headers: &_| {
             is_proven.store(true, Relaxed);
-            *stage = Stage::of(headers);
-            if stage.is_some() || headers.contains_key(PROMISE_HEADER) {
+            *told = Told::of(headers);
+            if told.stage.is_some() || headers.contains_key(PROMISE_HEADER) {
                 self.trust.note_splitsum();
             }
         };
@@ -749,6 +769,7 @@ impl Collector {
         collection: Collection<'_>,
         headers: &HeaderMap,
     ) -> Result<Batch, Error> {
+        self.trust.keeps_results.store(lasting::is_marked(headers), Relaxed);
         let query = job.query;
         let Collection { batch, count, span, leader_share, helper_share } = collection;
         if count < self.task.min_batch_size {

@@ -1,7 +1,8 @@
 //! The decisions of a collector that takes each bucket as it ends. There is no I/O here, and no clock.
 //!
 //! A [`Follower`] has one request at a time, which starts where its last [`Entry`] ended.
-//! - The request's end grows by a bucket when the batch is short and that bucket has ended. It shrinks when the request
+//! - The request's end grows by a bucket when the batch is short and that bucket has ended, or at once by all those with which
+//!   the Leader says that it would still be short. It shrinks when the request
 //!   overlaps another batch, which may be the follower's own earlier request. Neither leaves a report out.
 //! - Its start moves only past a result, or past buckets that the Leader's [`Obstacle`] proves to have none. Any other refusal
 //!   may pass, or may be a proxy's, so the follower waits, and only its user can [skip](Follower::skip_to).
@@ -409,8 +410,13 @@ impl Follower {
         {
             return blocked("it expires so soon that buckets which were joined to it could be lost with it");
         }
-        self.ask_until(self.end_after(end));
-        Some(Step::Reshaped(format!("{cause}: joining it to the next bucket")))
+        let next = self.end_after(end);
+        let short_until = self.position.job.told.short_until.unwrap_or_default();
+        let furthest = self.task.bucket_of(short_until.min(now.minus(self.settings.lag.as_secs())));
+        let edge = self.settings.start_of_span(&self.task, furthest).max(next);
+        self.ask_until(edge);
+        let joined = if edge == next { "bucket".into() } else { format!("{} buckets", edge.0 - end.0) };
+        Some(Step::Reshaped(format!("{cause}: joining it to the next {joined}")))
     }
 
     /// Ends the request where the Leader has said that it must.

@@ -16,6 +16,11 @@ pub(crate) fn own_site() -> Option<(crate::http::Http, String)> {
     None
 }
 
+/// Whether a service worker may answer in place of that site.
+pub(crate) fn may_have_service_worker() -> bool {
+    false
+}
+
 /// Whether the device is known to have no network. Only a browser tells.
 pub(crate) fn is_offline() -> bool {
     false

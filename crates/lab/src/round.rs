@@ -17,13 +17,30 @@ use crate::{fleet::Summary, local::Local};
 
 /// The longest wait for a result.
 const PATIENCE: Duration = Duration::from_secs(600);
-/// How many polls are under way. Each takes a connection, and so one of the files that a process may have open.
-const POLLS_AT_ONCE: usize = 1000;
 /// How many collectors are made at once. Each checks its task's ID, which takes a millisecond.
 const MADE_AT_ONCE: usize = 32;
 
+/// How a round asks for its results.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Polls {
+    /// As separate collectors do: the Leader holds each poll, so that nearly every batch keeps a connection.
+    Held,
+    /// As one collector of many tasks does: the Leader answers each at once.
+    Brief,
+}
+
+impl Polls {
+    /// How many are under way. Each takes a connection, and so one of the files that a process may have open.
+    fn at_once(self) -> usize {
+        match self {
+            Self::Held => 4000,
+            Self::Brief => 1000,
+        }
+    }
+}
+
 /// A collector for each task that a fleet has sent to. As with `collect --all`, they share their connections.
-pub struct Collectors(HashMap<TaskId, Arc<Collector>>);
+pub struct Collectors(HashMap<TaskId, Arc<Collector>>, Polls);
 
 /// What a round found. Every total in it was exact.
 #[derive(Debug, Default, Serialize)]
@@ -44,7 +61,7 @@ pub struct Round {
 
 impl Collectors {
     /// Makes those for the tasks in a fleet's summary.
-    pub async fn of(local: &Local, sent: &Summary) -> Result<Self> {
+    pub async fn of(local: &Local, sent: &Summary, polls: Polls) -> Result<Self> {
         let entries = HashMap::<_, _>::from_iter(local.tasks.iter().map(|entry| (entry.id, entry)));
         let mut pools = BTreeMap::new();
         for path in local.tasks.iter().map(|entry| &entry.path) {
@@ -57,10 +74,11 @@ impl Collectors {
             let task = entry.task(&local.leader.url, &local.helper.url)?;
             let make =
                 move || anyhow::Ok(Collector::via(task, leader, entry.credential()?.assume_confirmed())?);
-            anyhow::Ok((id, Arc::new(tokio::task::spawn_blocking(make).await??.without_long_polls())))
+            let made = tokio::task::spawn_blocking(make).await??;
+            anyhow::Ok((id, Arc::new(if polls == Polls::Held { made } else { made.without_long_polls() })))
         };
         let ids = Vec::from_iter(sent.tasks.iter().map(|truth| truth.id));
-        Ok(Self(stream::iter(ids).map(make).buffer_unordered(MADE_AT_ONCE).try_collect().await?))
+        Ok(Self(stream::iter(ids).map(make).buffer_unordered(MADE_AT_ONCE).try_collect().await?, polls))
     }
 
     /// Collects, as one batch for each task, all the buckets that the fleet sent to. Nobody else may have sent to them.
@@ -73,7 +91,7 @@ impl Collectors {
             (whole.valid >= collector.task().min_batch_size).then(|| (collector.clone(), span, whole))
         }));
         ensure!(!due.is_empty(), "no task got enough valid reports to be collected");
-        let (began, turns) = (Instant::now(), Arc::new(Semaphore::new(POLLS_AT_ONCE)));
+        let (began, turns) = (Instant::now(), Arc::new(Semaphore::new(self.1.at_once())));
         let results = JoinSet::from_iter(due.into_iter().zip(std::iter::repeat(turns)).map(
             |((collector, span, truth), turns)| async move {
                 let name = &collector.task().name;

@@ -427,6 +427,22 @@ impl ColdShard {
 const MB: u64 = 1 << 20;
 
 #[test]
+fn a_shard_needs_a_checkpoint_before_its_cooled_sums_pass_64_mb() {
+    let mut shard = ColdShard::new(Format::V8);
+    for _ in 0..2 {
+        let needs_one = |&number: &u64| {
+            shard.add([number % 40]);
+            shard.pair.machine.needs_checkpoint()
+        };
+        let megabytes = (0..64).find(needs_one).expect("nothing holds the entries up");
+        assert!(megabytes > 32, "entries wait after only {megabytes} MB");
+        shard.pair.machine.checkpoint()(tempdir().unwrap().path()).unwrap();
+        assert!(!shard.pair.machine.needs_checkpoint());
+    }
+    shard.assert_totals();
+}
+
+#[test]
 fn long_sums_leave_memory_and_late_reports_neither_change_them_nor_pile_up_on_disk() {
     let (mut shard, mut unsaved) = (ColdShard::new(Format::V8), ColdShard::new(Format::V8));
     for round in 0..8 {
@@ -482,6 +498,20 @@ fn sums_cool_only_from_format_8_on_and_then_with_the_earlier_ones() {
     assert!((shard.pair.checkpoint().unwrap().state.len() as u64) < MB);
     shard.pair.restart().unwrap();
     shard.assert_totals();
+}
+
+/// A control of format 8, with a second task that has this `batch_size`.
+fn control_with_sized_task(role: Role, batch_size: u64) -> (Control, state::TaskKey) {
+    let mut control = control(role, 1);
+    raise(&mut control, Format::V8);
+    let metadata = metadata(&control);
+    let record = &metadata.tasks[&TASK];
+    let mut settings =
+        TaskSettings { helper: metadata.partners[&record.partner].link.clone(), ..record.settings.clone() };
+    (settings.task.id, settings.task.name) = (dap::TaskId([1; 32]), "sized".into());
+    settings.task.options.batch_size = Some(batch_size);
+    let task = control.run(&PutTask { settings, software: Software::Splitsum, how: Put::Add }).unwrap();
+    (control, task)
 }
 
 fn pass_minutes(pair: &mut Pair, minutes: u64, step_secs: u64) {
@@ -561,9 +591,95 @@ fn among_many_tasks_each_keeps_only_its_share_of_the_jobs_that_were_answered_hou
 }
 
 #[test]
-#[should_panic = "each gap stays in memory"]
 fn controls_state_does_not_grow_with_the_gaps_between_a_tasks_batches() {
-    let mut pair = Pair::control(Format::V6);
+    let mut pair = Pair::control(Format::V8);
     (0..2000).for_each(|number| _ = pair.run(&result(2 * number, 1)).unwrap());
     assert!(pair.checkpoint().unwrap().state.len() < 10_000, "each gap stays in memory");
+}
+
+#[test]
+fn months_of_irregular_gaps_leave_a_tasks_record_no_larger_and_every_old_batch_keeps_its_result() {
+    let (mut pair, mut shard) = (Pair::control(Format::V8), shard());
+    shard.apply(Switch.encode_for(Format::V8)).unwrap();
+    let has_result = |number: u64| (number * number / 7).count_ones().is_multiple_of(2);
+    let (mut sizes, numbers) = (Vec::new(), 0..1800);
+    for number in numbers.clone() {
+        if has_result(number) {
+            commit(&mut shard, batch(number).start);
+            pair.run(&result(number, 1)).unwrap();
+        }
+        pass_minutes(&mut pair, 12, 600);
+        let closed = pair.ask(&ReadMetadata { known: 0 }).unwrap().tasks[&TASK].closed.clone();
+        shard.run(&Close { tasks: vec![(TASK, closed.clone())], watermark: None });
+        sizes.push(state::format::append(&closed, Vec::new()).len());
+    }
+    assert!(sizes.iter().all(|&bytes| bytes < 350), "a record has grown to {:?}", sizes.iter().max());
+    commit(&mut shard, BUCKET);
+    let late = shard.ask(&ReadLedger { task: TASK }).remove(0).1.rejected;
+    assert_eq!(late, [(Reason::ReportDropped, 1)].into(), "a shard keeps what control has forgotten");
+    let counted = shard.ask(&ReadUsage(vec![(TASK, ALL)]))[0].aggregated;
+    assert_eq!(counted, numbers.clone().filter(|&it| has_result(it)).count() as u64);
+
+    pair.checkpoint().unwrap();
+    pair.restart().unwrap();
+    let mut restored = unstarted(Role::Helper);
+    raise(&mut restored, Format::V8);
+    restored.run(&Restore::Piece(pair.ask(&ReadSnapshot { now: NOW }).unwrap().1)).unwrap();
+    restored.run(&Restore::Adopt { lost_at: None }).unwrap();
+    restored.run(&Restore::Results(pair.ask(&ListResults { after: None, with_bodies: true }))).unwrap();
+    for number in 0..1700 {
+        let whole = ReadBatch { task: TASK, interval: batch(number) };
+        let half = ReadBatch { interval: Interval::of(batch(number).start), ..whole };
+        let expected = match has_result(number) {
+            true => [Ok(Some(Batch::Finished(result(number, 1).result))), Err(BatchError::Overlap)],
+            false => [Err(BatchError::Expired), Err(BatchError::Expired)],
+        };
+        assert_eq!([pair.ask(&whole), pair.ask(&half)], expected);
+        assert_eq!([restored.ask(&whole), restored.ask(&half)], expected);
+    }
+}
+
+fn id_of(number: u32) -> dap::BatchId {
+    dap::BatchId([number.to_le_bytes(); 8].as_flattened().try_into().unwrap())
+}
+
+#[test]
+fn controls_state_does_not_grow_with_selected_batches_and_each_is_still_found_by_its_id() {
+    let (plain, task) = control_with_sized_task(Role::Helper, 1);
+    let state = state::save(&plain);
+    let mut pair = Pair::new(GroupKind::Control, Box::new(plain), Some(state));
+    let number_batch = |number| NumberBatch { task, id: id_of(number), oldest: BUCKET };
+    for number in 1..=3000 {
+        let mut finish = Finish { task, ..result(0, 1) };
+        finish.result.request.batch = pair.run(&number_batch(number)).unwrap().interval();
+        pair.run(&finish).unwrap();
+    }
+    assert!(pair.checkpoint().unwrap().state.len() < 10_000, "each batch stays in memory");
+    pair.restart().unwrap();
+    let backup: Control = state::load(&pair.ask(&ReadSnapshot { now: NOW }).unwrap().1).unwrap();
+    for number in [1, 1500, 2999, 3000] {
+        let find = FindBatch(task, dap::selected::Query::Again(id_of(number)));
+        let found = [pair.ask(&find), backup.ask(&find), pair.run(&number_batch(number))];
+        assert_eq!(found, [Some(dap::BatchNumber(number)); 3]);
+    }
+    assert_eq!(pair.ask(&CountResults(vec![(task, Interval::of(BUCKET))])), [3000]);
+}
+
+#[test]
+fn selected_batches_that_have_expired_leave_controls_state_and_are_still_known_to_have_ended() {
+    let (plain, task) = control_with_sized_task(Role::Helper, 1);
+    let state = state::save(&plain);
+    let mut pair = Pair::new(GroupKind::Control, Box::new(plain), Some(state));
+    let number_batch = |number| NumberBatch { task, id: id_of(number), oldest: BUCKET };
+    (1..=3000).for_each(|number| _ = pair.run(&number_batch(number)).unwrap());
+    pass_minutes(&mut pair, 160, 600);
+    for number in 3001..=3003 {
+        pair.run(&NumberBatch { oldest: Bucket(BUCKET.0 + 26), ..number_batch(number) }).unwrap();
+    }
+    assert!(pair.checkpoint().unwrap().state.len() < 10_000, "each batch stays in memory");
+    pair.restart().unwrap();
+    assert!(pair.ask(&ListEndedBatches(task)).into_iter().eq((1..=3000).map(dap::BatchNumber)));
+    let mut finish = Finish { task, ..result(0, 1) };
+    finish.result.request.batch = pair.run(&number_batch(7)).unwrap().interval();
+    assert_eq!(pair.run(&finish), Err(BatchError::Expired));
 }

@@ -33,6 +33,10 @@ pub enum Kind {
     Sizes,
     /// In a lane or a shard, a part of an open bucket's [cold sum](crate::cold).
     Sum,
+    /// In control, a batch that the Leader has selected, once it has been collected or has ended.
+    Selected,
+    /// In control, nothing. Its place is the hash of such a batch's ID or key, and its stamp that batch's number.
+    SelectedName,
 }
 
 /// The name of a row. A task's rows of one kind lie together.
@@ -53,7 +57,7 @@ impl Key {
     pub const ALL: RangeInclusive<Self> = Self { task: TaskKey(0), kind: Kind::Release, at: 0, stamp: 0 }
         ..=Self { task: TaskKey(u32::MAX), kind: Kind::Release, at: 0, stamp: 0 };
 
-    fn range(task: TaskKey, kind: Kind, at: RangeInclusive<u64>) -> RangeInclusive<Self> {
+    pub(crate) fn range(task: TaskKey, kind: Kind, at: RangeInclusive<u64>) -> RangeInclusive<Self> {
         Self { task, kind, at: *at.start(), stamp: 0 }..=Self { task, kind, at: *at.end(), stamp: u64::MAX }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use dap::{Bucket, Interval};
 use serde::{Deserialize, Serialize};
 
-use crate::ranges::Ranges;
+use crate::{Capability, Format, ranges::Ranges};
 
 /// How far a time bucket has come on its way to being collected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,10 @@ const ONE_RESET: u64 = 1 << 56;
 ///
 /// A bucket only ever moves forward: from open to sealed to collected, or from either of the first two to
 /// expired.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// From format 8 on, buckets that were collected long ago are *forgotten*, and then look expired here. Only control's archive has
+/// the releases before [`Self::remembers_from`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Closed {
     /// Its top bit is [`ENDED`].
     revision: u64,
@@ -49,7 +52,7 @@ impl Closed {
         Self { revision: Self::DELETED, expired_before: Bucket(u64::MAX), ..Self::default() }
     }
 
-    /// The state of one bucket. One that was collected stays so, however old it grows.
+    /// The state of one bucket. One that was collected stays so until it is forgotten.
     pub fn state(&self, bucket: Bucket) -> BucketState {
         if self.collected.overlaps(&Interval::of(bucket).range()) {
             BucketState::Collected
@@ -71,6 +74,11 @@ impl Closed {
     /// Whether `bucket` takes reports.
     pub fn is_open(&self, bucket: Bucket) -> bool {
         self.state(bucket) == BucketState::Open
+    }
+
+    /// Whether `bucket` is collected or expired.
+    pub(crate) fn is_final(&self, bucket: Bucket) -> bool {
+        matches!(self.state(bucket), BucketState::Collected | BucketState::Expired)
     }
 
     /// Whether the task has been ended with immediate effect, so that no bucket takes uploads, whatever the time.
@@ -111,14 +119,22 @@ impl Closed {
 
     /// Whether every bucket of `interval` is sealed.
     pub fn all_sealed(&self, interval: Interval) -> bool {
-        self.sealed
-            .first_overlapping(&Interval::of(interval.start).range())
-            .is_some_and(|sealed| sealed.end >= interval.end)
+        self.sealed.first_out(interval.start) >= interval.end.max(interval.start.next())
     }
 
-    /// Whether any bucket of `interval` belongs to a batch that has a result.
+    /// Whether any bucket of `interval` belongs to a batch that has a result, and is not forgotten.
     pub fn any_collected(&self, interval: Interval) -> bool {
         self.collected.overlaps(&interval.range())
+    }
+
+    /// No bucket from this one on is forgotten. All earlier ones look expired.
+    pub fn remembers_from(&self) -> Bucket {
+        self.collected.first_in(Bucket(0)..Bucket(u64::MAX)).unwrap_or_default().min(self.expired_before)
+    }
+
+    /// Whether any bucket of `interval` is collected, or may have been and is forgotten.
+    pub fn may_be_collected(&self, interval: Interval) -> bool {
+        self.any_collected(interval) || interval.start < self.remembers_from()
     }
 
     /// The first bucket after the last that has a result.
@@ -133,10 +149,8 @@ impl Closed {
 
     /// The end of the expired buckets that follow one another from `first`, if that has expired.
     pub fn end_of_expired(&self, first: Bucket) -> Option<Bucket> {
-        (self.state(first) == BucketState::Expired).then(|| {
-            let collected = self.collected.first_overlapping(&(first..self.expired_before));
-            collected.map_or(self.expired_before, |collected| collected.start)
-        })
+        (self.state(first) == BucketState::Expired)
+            .then(|| self.collected.first_in(first..self.expired_before).unwrap_or(self.expired_before))
     }
 
     pub(crate) fn expired_before(&self) -> Bucket {
@@ -149,12 +163,29 @@ impl Closed {
     }
 
     /// Takes a later revision. That holds all that this one does, unless control has been recovered and has forgotten
-    /// some of it. No bucket opens again even then, since its sums may be gone.
-    pub(crate) fn advance_to(&mut self, mut later: Self) {
-        later.sealed.add(&self.sealed);
-        later.collected.add(&self.collected);
+    /// some of it. No bucket opens again even then, since its sums may be gone. From format 8 on, an old one may turn expired.
+    pub(crate) fn advanced_to(&self, mut later: Self, format: Format) -> Self {
         later.expired_before = later.expired_before.max(self.expired_before);
-        *self = later;
+        let edge = if format.has(Capability::Format8) { later.expired_before } else { Bucket(0) };
+        later.sealed.add(self.sealed.intervals().filter(|it| it.end > edge));
+        later.collected.add(self.collected.intervals().filter(|it| it.end > edge));
+        later.share();
+        later
+    }
+
+    /// Forgets the batches that had expired before `edge`, but for the last, and keeps many gaps as bits. It needs format 8.
+    pub(crate) fn pack(&mut self, edge: Bucket) {
+        let edge = edge.min(self.expired_before);
+        self.sealed.pack(edge);
+        self.collected.pack(edge);
+        self.share();
+    }
+
+    /// Most of the time the two sets are the same, and then one copy of their bits serves.
+    fn share(&mut self) {
+        if matches!(self.collected, Ranges::Bits(_)) && self.sealed == self.collected {
+            self.sealed = self.collected.clone();
+        }
     }
 
     pub(crate) fn seal(&mut self, interval: Interval) {
@@ -164,7 +195,10 @@ impl Closed {
 
     pub(crate) fn collect(&mut self, interval: Interval) {
         self.seal(interval);
-        self.collected.insert(interval.range());
+        // A recalled release may be older than forgotten ones, which it must not make look remembered.
+        if interval.end > self.remembers_from() {
+            self.collected.insert(interval.range());
+        }
     }
 
     pub(crate) fn expire_before(&mut self, bucket: Bucket) {
@@ -200,7 +234,7 @@ mod tests {
         held.collect(Interval::of(Bucket(1)));
         recovered.skip_revisions(100);
         recovered.seal(Interval::of(Bucket(2)));
-        held.advance_to(recovered);
+        let held = held.advanced_to(recovered, Format::V8);
         assert_eq!([1, 2].map(|at| held.state(Bucket(at))), [BucketState::Collected, BucketState::Sealed]);
     }
 

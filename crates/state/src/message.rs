@@ -61,9 +61,10 @@ pub trait Step: Command {
     }
 }
 
+/// Declares a module's requests, each with the version that introduced it, its kind and its reply.
 macro_rules! requests {
     (@tag $tag:ident $($name:ident)?) => { crate::tags::Tag::$tag as u8 };
-    (since $format:ident; $($kind:ident $name:ident $(as $tag:ident)? => $reply:ty;)*) => {$(
+    ($($format:ident $kind:ident $name:ident $(as $tag:ident)? => $reply:ty;)*) => {$(
         impl crate::Request for $name {
             const FORMAT: crate::Format = crate::Format::$format;
             const TAG: u8 = crate::message::requests!(@tag $($tag)? $name);
@@ -71,23 +72,14 @@ macro_rules! requests {
         }
         impl crate::$kind for $name {}
     )*};
-    ($($requests:tt)*) => { crate::message::requests! { since V1; $($requests)* } };
 }
 pub(crate) use requests;
 
 requests! {
-    Command Several => Vec<Bytes>;
-}
-
-requests! {
-    since V2;
-    Command Switch => ();
-}
-
-requests! {
-    since V6;
-    Command Commands => Vec<Bytes>;
-    Query Queries => Vec<Bytes>;
+    V1 Command Several => Vec<Bytes>;
+    V2 Command Switch => ();
+    V6 Command Commands => Vec<Bytes>;
+    V6 Query Queries => Vec<Bytes>;
 }
 
 /// What [`Several`] is to a lane, for control.

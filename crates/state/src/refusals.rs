@@ -14,9 +14,8 @@ use serde_with::As;
 use crate::{TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    since V2;
-    Command CountRefusals => bool;
-    Query ReadRefusals => Vec<(Bucket, RefusalReason, u64)>;
+    V2 Command CountRefusals => bool;
+    V2 Query ReadRefusals => Vec<(Bucket, RefusalReason, u64)>;
 }
 
 /// How far the watermark may move on before an update is too old to be added, and its sender can be forgotten.

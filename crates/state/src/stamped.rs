@@ -7,8 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Command, Format, Request, TaskKey, message::requests, tags::Tag};
 
 requests! {
-    since V6;
-    Query ReadResets => u8;
+    V6 Query ReadResets => u8;
 }
 
 /// Asks a lane how often it has reset a task's sums.

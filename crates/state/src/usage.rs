@@ -3,22 +3,17 @@
 //! Each client chooses its keys, so a task's reports need not have one size. A group notes the sizes that it is shown, and any
 //! other report counts as one of the [usual size](dap::Shape::report_bytes).
 
-use std::{collections::BTreeMap, iter::Sum, sync::Arc};
+use std::iter::Sum;
 
 use dap::{Bucket, Interval};
 use serde::{Deserialize, Serialize};
 
-use crate::{TaskKey, aggregates::Counts, message::requests};
+use crate::{TaskKey, aggregates::Counts, by_bucket::ByBucket, message::requests};
 
 requests! {
-    since V6;
-    Query ReadUsage => Vec<Counts>;
-    Query CountResults => Vec<u64>;
-}
-
-requests! {
-    since V8;
-    Query ReadSizes => Vec<Sizes>;
+    V6 Query ReadUsage => Vec<Counts>;
+    V6 Query CountResults => Vec<u64>;
+    V8 Query ReadSizes => Vec<Sizes>;
 }
 
 /// Asks a lane or a shard for the sum of each task's counts in these buckets.
@@ -43,11 +38,10 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    /// The bytes of `billed` of the `stored` reports, which include these. The others that are stored have `usual_bytes` each.
-    /// Those that are left out count as of the mean size.
-    pub fn bill(self, billed: u64, stored: u64, usual_bytes: u64) -> u64 {
-        let all = self.bytes + stored.saturating_sub(self.reports) * usual_bytes;
-        (u128::from(all) * u128::from(billed) / u128::from(stored.max(1))) as u64
+    /// The bytes of the `billed` reports. One that is not among these has `usual_bytes`. So has one of these that is not billed, since a
+    /// duplicate's [excess](crate::lane::CreateJobWithExcess) has been taken off.
+    pub fn bill(self, billed: u64, usual_bytes: u64) -> u64 {
+        (self.bytes + billed * usual_bytes).saturating_sub(self.reports * usual_bytes)
     }
 }
 
@@ -57,28 +51,18 @@ impl Sum for Sizes {
     }
 }
 
-/// The sizes in each bucket whose counts are not yet archived. Tasks are copied on write, as their accounts are.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct SizesByBucket(BTreeMap<TaskKey, Arc<BTreeMap<Bucket, Sizes>>>);
-
-impl SizesByBucket {
+impl ByBucket<Sizes> {
     pub(crate) fn add(&mut self, task: TaskKey, bucket: Bucket, more: Sizes) {
-        let sizes = Arc::make_mut(self.0.entry(task).or_default()).entry(bucket).or_default();
+        let sizes = self.get_or_default(task, bucket);
         *sizes = [*sizes, more].into_iter().sum();
     }
 
-    pub(crate) fn within(&self, task: TaskKey, buckets: Interval) -> impl Iterator<Item = Sizes> {
-        self.0.get(&task).into_iter().flat_map(move |it| it.range(buckets.range())).map(|(_, &sizes)| sizes)
-    }
-
-    /// Removes those of the task's buckets that are final.
-    pub(crate) fn take(&mut self, task: TaskKey, is_final: impl Fn(Bucket) -> bool) -> Vec<(Bucket, Sizes)> {
-        let Some(buckets) = self.0.get_mut(&task).map(Arc::make_mut) else { return Vec::new() };
-        let taken = Vec::from_iter(buckets.extract_if(.., |&bucket, _| is_final(bucket)));
-        if buckets.is_empty() {
-            self.0.remove(&task);
+    /// Takes bytes off a bucket whose sizes have not been archived.
+    pub(crate) fn take_off(&mut self, task: TaskKey, bucket: Bucket, bytes: i64) {
+        if self.get(task, bucket).is_some() {
+            let sizes = self.get_or_default(task, bucket);
+            sizes.bytes = sizes.bytes.saturating_sub_signed(bytes);
         }
-        taken
     }
 }
 
@@ -87,9 +71,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reports_that_were_not_measured_have_the_usual_size_and_duplicates_the_mean() {
+    fn reports_that_were_not_measured_and_duplicates_have_the_usual_size() {
         let measured = Sizes { reports: 2, bytes: 700 };
-        assert_eq!([5, 4].map(|billed| measured.bill(billed, 5, 100)), [1000, 800]);
-        assert_eq!(Sizes::default().bill(0, 0, 100), 0);
+        assert_eq!([5, 4, 1].map(|billed| measured.bill(billed, 100)), [1000, 900, 600]);
+        assert_eq!(Sizes::default().bill(0, 100), 0);
     }
 }

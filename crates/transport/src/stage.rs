@@ -23,6 +23,9 @@ impl Stage {
     /// The header that names the stage.
     pub const HEADER: &str = "splitsum-stage";
 
+    /// With [`Self::Short`], the header that gives a later end, in Unix seconds, at which the interval would still be short.
+    pub const SHORT_UNTIL_HEADER: &str = "splitsum-short-until";
+
     /// The stage's word in that header.
     pub fn name(self) -> &'static str {
         match self {

@@ -132,10 +132,8 @@ impl Input {
             .bom_override(true)
             .build(bytes);
         let lines = split_lines(BufReader::new(decoder));
-        let mut parser = measurement::Parser::new(vdaf.clone());
-        if self.values.as_ref().is_some_and(Values::has_decimal_comma) {
-            parser.spare_commas();
-        }
+        let decimal_mark = self.values.as_ref().and_then(Values::decimal_mark);
+        let mut parser = measurement::Parser::new(vdaf.clone()).with_decimal_mark(decimal_mark);
         let mut is_first = !matches!(self.supply, Supply::Arguments(_));
         let mut lines = (1..).zip(lines).peekable();
         lines.next_if(|(_, line)| is_first && line.as_ref().is_ok_and(|line| parser.take_separator(line)));

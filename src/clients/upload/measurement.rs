@@ -12,6 +12,7 @@ pub(super) struct Parser {
     vdaf: Vdaf,
     /// One for each separator that a line may have. A line has one kind, so that the decimal comma in `1,5;2` splits nothing.
     readers: Vec<(char, Reader)>,
+    decimal_mark: Option<char>,
 }
 
 fn reader(separator: u8) -> (char, Reader) {
@@ -20,12 +21,13 @@ fn reader(separator: u8) -> (char, Reader) {
 
 impl Parser {
     pub(super) fn new(vdaf: Vdaf) -> Self {
-        Self { vdaf, readers: [b';', b',', b'\t'].map(reader).into() }
+        Self { vdaf, readers: [b';', b',', b'\t'].map(reader).into(), decimal_mark: None }
     }
 
-    /// Takes no comma for a separator, unless the file says so.
-    pub(super) fn spare_commas(&mut self) {
-        self.readers.retain(|&(mark, _)| mark != ',');
+    /// Goes by the decimal mark that the user has named. It is no separator, unless the file says so.
+    pub(super) fn with_decimal_mark(mut self, decimal_mark: Option<char>) -> Self {
+        self.readers.retain(|&(mark, _)| Some(mark) != decimal_mark);
+        Self { decimal_mark, ..self }
     }
 
     /// Heeds a file's first line if it names the separator, as `sep=;` does for Excel. Returns whether it does.
@@ -91,6 +93,8 @@ impl Parser {
                 .context("its [ is not closed at its end: it may have been cut short")?,
             None => list,
         };
+        let decimal_mark = self.decimal_mark;
+        let number = |cell: &str| marked_number(cell, decimal_mark);
         let Some((separator, reader)) = self.kind(list).map(|kind| &mut self.readers[kind]) else {
             return list.split_ascii_whitespace().map(number).collect();
         };
@@ -168,6 +172,13 @@ pub(super) fn may_have_thousands_point(number: &str) -> bool {
 pub(super) fn with_point(number: &str) -> String {
     let pointed = number.replacen(',', ".", 1);
     if may_have_thousands_point(&pointed) { number.into() } else { pointed }
+}
+
+/// A [`number`], which may also be like `12,000` if that has the decimal mark that the user has named.
+pub(super) fn marked_number(cell: &str, decimal_mark: Option<char>) -> Result<u64> {
+    let parts = decimal_mark.and_then(|mark| cell.trim().split_once(mark));
+    let whole = parts.filter(|&(_, fraction)| fraction == "000").and_then(|(whole, _)| whole.parse().ok());
+    whole.map_or_else(|| number(cell), Ok)
 }
 
 /// A whole number, which may be written as `1200`, `1_200`, `1200.0` or `1.200e+03`, or a truth value.

@@ -8,7 +8,7 @@ use client::{
 };
 use dap::{Task, Vdaf};
 
-use super::measurement::{Parser, may_have_thousands_point, number, shown, with_point};
+use super::measurement::{Parser, marked_number, may_have_thousands_point, number, shown, with_point};
 
 /// The options that say how values are written.
 #[derive(Clone, Default, clap::Args)]
@@ -66,8 +66,9 @@ fn named(text: &str) -> Option<(&str, &str)> {
 }
 
 impl Values {
-    pub(super) fn has_decimal_comma(&self) -> bool {
-        self.notation.decimal_comma
+    /// The decimal mark, if the user has named it.
+    pub(super) fn decimal_mark(&self) -> Option<char> {
+        self.notation.decimal_comma.then_some(',').or(self.notation.decimal_point.then_some('.'))
     }
 
     /// The measurement on `line`, or `None` if it has only empty cells.
@@ -111,7 +112,7 @@ impl Values {
             by.push(dimension_of(metric, &by[..given], label.trim())?);
         }
         let (first, unit) = (value[0].trim(), meaning.unit.as_deref());
-        let numbers = value.iter().map(|cell| number(without_unit(cell, unit)));
+        let numbers = value.iter().map(|cell| marked_number(without_unit(cell, unit), self.decimal_mark()));
         let value = match () {
             () if is_label => Value::Label(first),
             () if meaning.rate => Value::Flag(flag(first)?),
@@ -207,13 +208,21 @@ mod tests {
     use super::*;
 
     fn parse(meaning: &serde_json::Value, by: &[&str], line: &str) -> Result<Option<Measurement>> {
+        parse_as(
+            Notation { by: by.iter().map(|&text| text.into()).collect(), ..Notation::default() },
+            meaning,
+            line,
+        )
+    }
+
+    fn parse_as(notation: Notation, meaning: &serde_json::Value, line: &str) -> Result<Option<Measurement>> {
         let vdaf = serde_json::from_value::<dap::Meaning>(meaning.clone())?.vdaf(dap::Draft::V18, |_| 2);
         let task = json!({
             "id": dap::TaskId([1; 32]), "name": "t", "draft": 18, "vdaf": vdaf, "leader_url": "https://l/",
             "helper_url": "https://h/", "time_precision_secs": 3600, "min_batch_size": 1, "meaning": meaning,
         });
-        let notation = Notation { by: by.iter().map(|&text| text.into()).collect(), ..Notation::default() };
-        notation.of(&serde_json::from_value(task)?)?.unwrap().parse(&mut Parser::new(vdaf), line)
+        let values = notation.of(&serde_json::from_value(task)?)?.unwrap();
+        values.parse(&mut Parser::new(vdaf).with_decimal_mark(values.decimal_mark()), line)
     }
 
     fn timing() -> serde_json::Value {
@@ -250,6 +259,26 @@ mod tests {
         for (by, line) in [(&["arm=b"][..], "[1, 2]"), (&[], "1,2,b")] {
             assert!(parse(&counters, by, line).unwrap() == Some(Measurement::SumVec(vec![0, 0, 0, 1, 2, 9])));
         }
+    }
+
+    #[test]
+    fn zeros_after_a_named_decimal_mark_leave_a_number_whole() {
+        let mean = json!({"mean": {"max": 20_000}});
+        for (decimal_comma, line, read) in [
+            (true, "12,000", Some(12)),
+            (true, "12,500", None),
+            (true, "12.000", None),
+            (true, "1.200,000", None),
+            (false, "12.000", Some(12)),
+            (false, "\"12,000\"", None),
+        ] {
+            let notation = Notation { decimal_comma, decimal_point: !decimal_comma, ..Notation::default() };
+            assert!(parse_as(notation, &mean, line).ok().flatten() == read.map(Measurement::Sum), "{line}");
+        }
+        let notation = Notation { decimal_comma: true, ..Notation::default() };
+        let read =
+            parse_as(notation, &json!({"mean": {"max": 20_000}, "labels": ["a", "b"]}), "12,000;3,000");
+        assert!(read.unwrap() == Some(Measurement::SumVec(vec![12, 3])));
     }
 
     #[test]

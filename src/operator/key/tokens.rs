@@ -111,7 +111,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     };
     operator.report(&json!({ "file": file, "overlap_secs": overlap.as_secs() }), |_| {
         format!(
-            "The token of {} is now in force. Older ones work for at most {}.",
+            "The token of {} is now in force. Older ones work for at most {}, unless a restore has suspended them.",
             file.display(),
             print::span(overlap.as_secs())
         )

@@ -87,7 +87,7 @@ impl Bench<'_> {
             let sent = self.fill(number as u64).await?;
             let collectors = match &mut collectors {
                 Some(made) => made,
-                none => none.insert(Collectors::of(self.local, &sent).await?),
+                none => none.insert(Collectors::of(self.local, &sent, lab::round::Polls::Brief).await?),
             };
             let calm = Fleet::start(Plan { duration: Some(CALM), ..bystander.clone() }).await?;
             let before_calm = self.nodes_usage()?;

@@ -1,50 +1,12 @@
 """Public certificates that a case issues itself, and a store of the system's authorities that it controls."""
 
-import datetime, ipaddress, socket
+import socket
+from rig.certificates import Certificate
 from rig.machines import *
 
 (WORK / "no-authorities").mkdir()
 ENVIRONMENT.update(SSL_CERT_FILE=str(STORE), SSL_CERT_DIR=str(WORK / "no-authorities"))
 HOURS = [hour(ago) for ago in range(4)]
-
-
-class Certificate:
-    """An authority, or with `hosts` a server's certificate. It is self-signed unless it has an `issuer`. `life` is in seconds from now."""
-
-    def __init__(self, name, issuer=None, hosts=(), life=(-86400, 86400 * 90), is_authority=None):
-        from cryptography import x509
-        from cryptography.hazmat.primitives import hashes, serialization as s
-        from cryptography.hazmat.primitives.asymmetric import ec
-
-        self.key, self.name = ec.generate_private_key(ec.SECP256R1()), x509.Name.from_rfc4514_string(f"CN={name}")
-        start, end = (datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=offset) for offset in life)
-        issuer = issuer or self
-        draft = x509.CertificateBuilder(
-            issuer.name,
-            self.name,
-            self.key.public_key(),
-            x509.random_serial_number(),
-            start.replace(tzinfo=None),
-            end.replace(tzinfo=None),
-        )
-        draft = draft.add_extension(
-            x509.BasicConstraints(not hosts if is_authority is None else is_authority, None), True
-        )
-        if hosts:
-            draft = draft.add_extension(
-                x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address(host)) for host in hosts]), False
-            )
-        self.pem = draft.sign(issuer.key, hashes.SHA256()).public_bytes(s.Encoding.PEM).decode()
-        self.key_pem = self.key.private_bytes(s.Encoding.PEM, s.PrivateFormat.PKCS8, s.NoEncryption()).decode()
-
-    def install(self, name, *chain):
-        """Makes this the certificate in the folder `name`, by swapping a link. Returns the options that give it to a node."""
-        folder = pathlib.Path(tempfile.mkdtemp(dir=WORK))
-        (folder / "tls.crt").write_text("".join(one.pem for one in (self, *chain)))
-        (folder / "tls.key").write_text(self.key_pem)
-        (WORK / "swap").symlink_to(folder)
-        (WORK / "swap").rename(WORK / name)
-        return ["--tls-certificate", WORK / name / "tls.crt", "--tls-key", WORK / name / "tls.key"]
 
 
 def serve(certificate):

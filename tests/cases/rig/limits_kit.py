@@ -133,28 +133,7 @@ class Volume:
 
 def load(leader, helper, name, *args, doors=None):
     """Starts `splitsum fleet` for one task."""
-    public, url = json.loads((WORK / f"{name}.task.json").read_text()), lambda node: f"https://{node.host}:8443/"
-    blank = dict(metrics_url="http://127.0.0.1:1/", pid=None, config="", data_dir="", mark_dir="", log="")
-    side = lambda cluster, nodes: dict(
-        url=url(next(iter(cluster.nodes.values()))),
-        ca=str(cluster.ca),
-        profile=str(cluster.profile),
-        nodes=[dict(name=node.name, url=url(node), **blank) for node in nodes or cluster.nodes.values()],
-    )
-    ((kind, shape),) = public["vdaf"].items()
-    one = {
-        **public,
-        "vdaf": {"type": kind, **shape},
-        "dap": public["draft"],
-        "path": urllib.parse.urlsplit(public["leader_url"]).path[1:],
-        "collector_credential": str(WORK / "collector.json"),
-        "task_file": str(WORK / f"{name}.task.json"),
-    }
-    folder = WORK / f"fleet-{name}"
-    folder.mkdir(exist_ok=True)
-    (folder / "local.json").write_text(
-        json.dumps(dict(leader=side(leader, doors), helper=side(helper, None), tasks=[one]))
-    )
+    folder = fleet_folder(leader, helper, name, doors)
     return spawn("fleet", "--dir", folder, name, "--json", *args, stdout=subprocess.PIPE)
 
 

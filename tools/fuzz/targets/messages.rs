@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use dap::{HpkeConfig, Task, collect, job, upload};
-use transport::oblivious;
+use transport::{oblivious, probe::Uncounted};
 
 static TASKS: LazyLock<Vec<Task>> = LazyLock::new(splitsum_fuzz::tasks);
 
@@ -37,4 +37,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         assert_eq!(again.expect("it was decoded once").body(), request.body());
     }
     _ = (oblivious::decode_response(bytes.to_vec().into()), oblivious::decode_keys(bytes));
+    if let Some(asked) = Uncounted::in_query(&format!("uncounted={}", String::from_utf8_lossy(bytes))) {
+        assert!(asked.ids.len() <= Uncounted::MAX_IDS);
+    }
 });

@@ -119,6 +119,13 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
     await assertCollected("recorded::os=mac", 2, [7, 9, 0, 1, 1]);
   },
 
+  async "recorders of one name in two folders each have a switch of their own"(open) {
+    const script = `const inFolder = (folder) => recorderOf("recorded", { publicBy: { os: "mac" }, folder });
+      await (await inFolder("a")).setEnabled(false);
+      return [(await inFolder("a")).isEnabled(), (await inFolder("b")).isEnabled()]`;
+    assert.deepEqual(await (await open()).run(script), [false, true]);
+  },
+
   async "what does not fit is refused with its cause, and is not stored"(open) {
     const tab = await open();
     for (const [name, call, cause] of [

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use dap::{Edge, Layout, Mean, Meaning, Part, PingMetric, Task, Vdaf};
+use dap::{Layout, Meaning, Part, PingMetric, Task, Vdaf};
 use serde::{Deserialize, de::IgnoredAny};
 use state::Capability;
 
@@ -38,25 +38,47 @@ const TASK_KEYS: [&str; 17] = [
     "dialect",
 ];
 
-/// One `[[task.metric]]`.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(remote = "Self", expecting = "a [[task.metric]] table")]
-pub(super) struct MetricTable {
-    name: String,
-    #[serde(default)]
-    buckets: Vec<Edge>,
-    #[serde(default)]
-    labels: Vec<String>,
-    mean: Option<Mean>,
-    #[serde(default)]
-    rate: bool,
-    unit: Option<String>,
-    #[serde(default)]
-    by: BTreeMap<String, Vec<String>>,
-    optional: Option<bool>,
-    noise_weight: Option<u16>,
-    #[serde(flatten)]
-    unknown: BTreeMap<String, IgnoredAny>,
+/// Declares a table that has the keys of a [`Meaning`] among its own. `#[serde(flatten)]` would hide which key is at fault.
+macro_rules! with_meaning {
+    ($(#[$meta:meta])* $vis:vis struct $name:ident { $($before:tt)* } meaning { $($after:tt)* }) => {
+        $(#[$meta])*
+        $vis struct $name {
+            $($before)*
+            #[serde(default)]
+            buckets: Vec<dap::Edge>,
+            #[serde(default)]
+            labels: Vec<String>,
+            mean: Option<dap::Mean>,
+            #[serde(default)]
+            rate: bool,
+            unit: Option<String>,
+            #[serde(default)]
+            by: BTreeMap<String, Vec<String>>,
+            $($after)*
+        }
+
+        impl $name {
+            fn meaning_with(&self, metrics: Vec<dap::PingMetric>) -> Meaning {
+                let Self { buckets, labels, mean, rate, unit, by, .. } = self.clone();
+                super::metric_tables::tidied(Meaning { buckets, labels, mean, rate, unit, by, metrics })
+            }
+        }
+    };
+}
+pub(super) use with_meaning;
+
+with_meaning! {
+    /// One `[[task.metric]]`.
+    #[derive(Clone, Debug, Deserialize)]
+    #[serde(remote = "Self", expecting = "a [[task.metric]] table")]
+    pub(super) struct MetricTable {
+        name: String,
+    } meaning {
+        optional: Option<bool>,
+        noise_weight: Option<u16>,
+        #[serde(flatten)]
+        unknown: BTreeMap<String, IgnoredAny>,
+    }
 }
 
 /// It refuses a misplaced key at once, before the task is found to lack that key.
@@ -80,9 +102,7 @@ impl<'de> Deserialize<'de> for MetricTable {
 
 impl MetricTable {
     pub(super) fn metric(&self) -> PingMetric {
-        let Self { name, buckets, labels, mean, rate, unit, by, .. } = self.clone();
-        let meaning = Meaning { buckets, labels, mean, rate, unit, by, metrics: Vec::new() };
-        PingMetric { name: task_name::composed(name.trim()), meaning: tidied(meaning) }
+        PingMetric { name: task_name::composed(self.name.trim()), meaning: self.meaning_with(Vec::new()) }
     }
 
     fn part(&self, has_noise: bool) -> Result<Part> {

@@ -525,7 +525,7 @@ pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> R
     let known = cluster.tasks.iter().filter(is_near).map(|info| &info.task);
     task_name::check_distinct(name, known.clone())
         .and_then(|()| offer.task.check_id().map_err(anyhow::Error::msg))
-        .and_then(|()| terms.check(&cluster.policy, &settings, known))
+        .and_then(|()| terms.check(&cluster.policy, &cluster.launch_policy, &settings, known))
         .with_context(|| format!("task {name:?}"))?;
     check_helper_url(&offer.task, &cluster.url)?;
     // Control would take this for a repeat, and keep the earlier ages without a word.

@@ -9,14 +9,14 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use dap::{
-    Dialect, Draft, Edge, Layout, Mean, Meaning, Opaque, Privacy, PublicBy, Secret, SliceName, Task, TaskId,
+    Dialect, Draft, Layout, Meaning, Opaque, Privacy, PublicBy, Secret, SliceName, Task, TaskId,
     TaskInterval, TaskOptions, Time, Vdaf,
 };
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use state::control::{Slices, Software, TaskSettings};
 
 use super::{
-    metric_tables::{self, MetricTable},
+    metric_tables::{self, MetricTable, with_meaning},
     task_name,
 };
 use crate::files;
@@ -31,74 +31,67 @@ struct TaskFile {
     task: Vec<TaskSpec>,
 }
 
-/// One `[[task]]` of a task file or, if that has `public_by`, one of its slices.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a [[task]] table")]
-pub struct TaskSpec {
-    /// What commands and files call the task. No two tasks of a partner may have names that look alike.
-    /// Once the file is read, it is the whole [`SliceName`].
-    pub name: String,
-    /// Which layout of the task this is. Each has tasks of its own.
-    #[serde(default = "first_version", deserialize_with = "read_version")]
-    pub(super) version: u32,
-    /// The dimensions that it is sliced by.
-    #[serde(default, deserialize_with = "read_public_by")]
-    pub(super) public_by: Arc<PublicBy>,
-    /// The parts of the name, if `version` or `public_by` has added to it.
-    #[serde(skip)]
-    parts: Option<SliceName>,
-    /// Whether an earlier slice has the same public file.
-    #[serde(skip)]
-    is_later_slice: bool,
-    /// The draft of DAP that its clients speak.
-    #[serde(deserialize_with = "read_draft")]
-    pub dap: Draft,
-    /// What is measured, and how it is added up. The keys of a [`Meaning`], which follow, imply it.
-    vdaf: Option<VdafSpec>,
-    #[serde(default)]
-    buckets: Vec<Edge>,
-    #[serde(default)]
-    labels: Vec<String>,
-    mean: Option<Mean>,
-    #[serde(default)]
-    rate: bool,
-    unit: Option<String>,
-    #[serde(default)]
-    by: BTreeMap<String, Vec<String>>,
-    /// With any of these the task is a ping.
-    #[serde(default, alias = "metrics")]
-    metric: Vec<MetricTable>,
-    /// The length of a time bucket. Reports' times are rounded to it.
-    #[serde(deserialize_with = "files::duration::deserialize_bucket")]
-    pub time_precision: Duration,
-    /// The fewest reports whose total may be collected.
-    pub min_batch_size: u64,
-    /// How old a report may be when it is uploaded. See [`Self::max_report_age_secs`].
-    #[serde(default, deserialize_with = "read_some_duration")]
-    max_report_age: Option<Duration>,
-    /// How long after its end a bucket expires, if it has not been collected.
-    #[serde(with = "files::duration", default = "secs::<{ TaskSettings::DEFAULT_EXPIRE_AFTER_SECS }>")]
-    pub expire_after: Duration,
-    /// Whether a batch may be collected before its interval has ended, and with no hold for a rush of late reports.
-    /// That gives a total at once. It is off by default, since the rest of the batch's reports are then refused.
-    /// Turn it on for demonstrations and tests, which cannot wait for an hour to end (`journal/holding-a-seal.md`).
-    #[serde(default)]
-    pub collect_early: bool,
-    /// How long after `task apply` has first seen this the task ends.
-    #[serde(default, deserialize_with = "read_some_duration")]
-    pub ends_after: Option<Duration>,
-    /// How long after its release each result is deleted.
-    #[serde(default, deserialize_with = "read_some_duration")]
-    pub keep_results: Option<Duration>,
-    privacy: Option<Privacy>,
-    task_info: Option<Opaque>,
-    task_interval: Option<IntervalTable>,
-    dialect: Option<Dialect>,
-    version_tag: Option<String>,
-    /// How many valid reports make a batch, if that is no interval of time.
-    pub batch_size: Option<u64>,
-    /// The parameters that were agreed by hand, if the other operator runs another implementation.
-    pub(super) agreed: Option<Agreed>,
+with_meaning! {
+    /// One `[[task]]` of a task file or, if that has `public_by`, one of its slices.
+    #[derive(Clone, Debug, Deserialize)]
+    #[serde(deny_unknown_fields, expecting = "a [[task]] table")]
+    pub struct TaskSpec {
+        /// What commands and files call the task. No two tasks of a partner may have names that look alike.
+        /// Once the file is read, it is the whole [`SliceName`].
+        pub name: String,
+        /// Which layout of the task this is. Each has tasks of its own.
+        #[serde(default = "first_version", deserialize_with = "read_version")]
+        pub(super) version: u32,
+        /// The dimensions that it is sliced by.
+        #[serde(default, deserialize_with = "read_public_by")]
+        pub(super) public_by: Arc<PublicBy>,
+        /// The parts of the name, if `version` or `public_by` has added to it.
+        #[serde(skip)]
+        parts: Option<SliceName>,
+        /// Whether an earlier slice has the same public file.
+        #[serde(skip)]
+        is_later_slice: bool,
+        /// The draft of DAP that its clients speak.
+        #[serde(deserialize_with = "read_draft")]
+        pub dap: Draft,
+        /// What is measured, and how it is added up. The keys of a [`Meaning`], which follow, imply it.
+        vdaf: Option<VdafSpec>,
+    } meaning {
+        /// With any of these the task is a ping.
+        #[serde(default, alias = "metrics")]
+        metric: Vec<MetricTable>,
+        /// The length of a time bucket. Reports' times are rounded to it.
+        #[serde(deserialize_with = "files::duration::deserialize_bucket")]
+        pub time_precision: Duration,
+        /// The fewest reports whose total may be collected.
+        pub min_batch_size: u64,
+        /// How old a report may be when it is uploaded. See [`Self::max_report_age_secs`].
+        #[serde(default, deserialize_with = "read_some_duration")]
+        max_report_age: Option<Duration>,
+        /// How long after its end a bucket expires, if it has not been collected.
+        #[serde(with = "files::duration", default = "secs::<{ TaskSettings::DEFAULT_EXPIRE_AFTER_SECS }>")]
+        pub expire_after: Duration,
+        /// Whether a batch may be collected before its interval has ended, and with no hold for a rush of late reports.
+        /// That gives a total at once. It is off by default, since the rest of the batch's reports are then refused.
+        /// Turn it on for demonstrations and tests, which cannot wait for an hour to end (`journal/decisions/holding-a-seal.md`).
+        #[serde(default)]
+        pub collect_early: bool,
+        /// How long after `task apply` has first seen this the task ends.
+        #[serde(default, deserialize_with = "read_some_duration")]
+        pub ends_after: Option<Duration>,
+        /// How long after its release each result is deleted.
+        #[serde(default, deserialize_with = "read_some_duration")]
+        pub keep_results: Option<Duration>,
+        privacy: Option<Privacy>,
+        task_info: Option<Opaque>,
+        task_interval: Option<IntervalTable>,
+        dialect: Option<Dialect>,
+        version_tag: Option<String>,
+        /// How many valid reports make a batch, if that is no interval of time.
+        pub batch_size: Option<u64>,
+        /// The parameters that were agreed by hand, if the other operator runs another implementation.
+        pub(super) agreed: Option<Agreed>,
+    }
 }
 
 /// A [`TaskInterval`] as task files write it.
@@ -412,15 +405,7 @@ impl TaskSpec {
     }
 
     fn meaning(&self) -> Option<Meaning> {
-        let meaning = metric_tables::tidied(Meaning {
-            buckets: self.buckets.clone(),
-            labels: self.labels.clone(),
-            mean: self.mean,
-            rate: self.rate,
-            unit: self.unit.clone(),
-            by: self.by.clone(),
-            metrics: self.metric.iter().map(MetricTable::metric).collect(),
-        });
+        let meaning = self.meaning_with(self.metric.iter().map(MetricTable::metric).collect());
         (meaning != Meaning::default()).then_some(meaning)
     }
 

@@ -30,7 +30,7 @@ impl RecentEnds {
         self.tasks.extend(metadata.tasks.differences(&self.seen));
         self.tasks.retain(|&task| end_of(task) > metadata.watermark);
         self.seen = metadata.tasks.clone();
-        let at = core.time_bounds()?.latest;
+        let at = core.time_bounds()?.latest.0;
         for &task in &self.tasks {
             if end_of(task) > Some(at) {
                 _ = core.propose(GroupId::CONTROL, &EndTask { task, at }).await?;

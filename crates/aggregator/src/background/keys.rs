@@ -69,8 +69,8 @@ pub(super) async fn rotate_on_schedule(core: Arc<Core>) {
     loop {
         core.rest(std::mem::replace(&mut wait, CHECK_SCHEDULE_EVERY)).await;
         if let Some((cache, proven)) = core.cache().zip(core.clock.proven())
-            && (cache.metadata.is_rotation_due(proven)
-                || core.time_bounds().is_ok_and(|it| cache.metadata.is_schedule_ahead_of(it.latest)))
+            && (cache.metadata.is_rotation_due(proven.time())
+                || core.time_bounds().is_ok_and(|it| cache.metadata.is_schedule_ahead_of(it.latest.0)))
         {
             let (after, has_x_wing) = (cache.metadata.newest_key().id, cache.metadata.offers_x_wing());
             let outcome = async {
@@ -108,7 +108,7 @@ async fn draw_keys(
     has_x_wing: bool,
     lost: Vec<u8>,
 ) -> Result<(RotateKeyAvoiding, Option<Secret>), TransientError> {
-    super::era::check(core).await?;
+    crate::era::check(core).await?;
     let draw = || Secret::new([(); 2].map(|()| core.env.platform.random()).as_flattened());
     let now = core.now().ok_or(TransientError::Starting)?;
     let rotation = RotateKeyAvoiding { rotation: RotateKey { after, secret: draw(), now }, lost };

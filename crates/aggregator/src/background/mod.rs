@@ -9,7 +9,6 @@
 //! | [`silences`] | control's voters | remembers for how long members have been silent |
 //! | [`follow`] | each group's leader | brings control's decisions to the group |
 //! | [`placement`] | control's leader | places groups, and replaces lost members |
-//! | [`era`] | any node | holds new numbers back after a recovery of control, and dates each era |
 //! | [`numbers`] | any node | asks which numbers are in use, before a task or a group gets one |
 //! | [`proven`] | control's voters | learns from the others, after a start, how much time has surely passed |
 //! | [`watermark`] | control's leader | moves the watermark |
@@ -17,7 +16,6 @@
 
 pub(crate) mod detector;
 mod ends;
-pub(crate) mod era;
 mod follow;
 mod format;
 pub(crate) mod keys;

@@ -9,7 +9,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, FuturesUnordered},
+};
 use state::{
     Capability, GroupId, NodeId, TaskKey,
     aggregates::ReadLastTask,
@@ -17,8 +20,11 @@ use state::{
     format,
 };
 
-use super::era;
-use crate::{core::Core, error::TransientError};
+use crate::{
+    core::{AskedForKeys, Core},
+    era,
+    error::TransientError,
+};
 
 /// The first byte of a call that asks a node for its last group.
 pub(crate) const CALL_TAG: u8 = b'n';
@@ -28,15 +34,6 @@ const OPENING: u8 = b'o';
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// How many groups or members are asked at once.
 const ASKED_AT_ONCE: usize = 64;
-
-/// How things stood when the lanes and shards last said which keys they hold.
-#[derive(Clone)]
-pub(crate) struct Asked {
-    era: u16,
-    groups: Vec<GroupId>,
-    /// Those of control's replicas, from just before.
-    openings: BTreeMap<NodeId, u64>,
-}
 
 /// Returns once control's next key for a task is in use nowhere. Call it before proposing a new task.
 pub(crate) async fn free_next_task_key(core: &Core) -> Result<(), TransientError> {
@@ -68,7 +65,7 @@ pub(crate) async fn free_next_task_key(core: &Core) -> Result<(), TransientError
     // Control may have gone back before its replicas answered.
     let cache = core.refresh_at_once().await?;
     skip(core, &cache.metadata, last_task(core, metadata, &groups).await?, None).await?;
-    *core.asked_for_keys.lock() = Some(Asked { era, groups, openings });
+    *core.asked_for_keys.lock() = Some(AskedForKeys { era, groups, openings });
     Ok(())
 }
 
@@ -141,7 +138,7 @@ async fn skip(
     task: Option<TaskKey>,
     group: Option<GroupId>,
 ) -> Result<(), TransientError> {
-    let in_use = SkipNumbers { task, group, now: core.time_bounds()?.trusted };
+    let in_use = SkipNumbers { task, group, now: core.time_bounds()?.trusted.0 };
     if metadata.may_reuse(in_use) {
         core.propose_idempotent(GroupId::CONTROL, &in_use).await?;
         core.refresh().await?;

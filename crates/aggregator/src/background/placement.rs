@@ -9,8 +9,8 @@ use state::{
 };
 use tokio::time::sleep;
 
-use super::{detector::FailureDetector, era, numbers};
-use crate::{core::Core, error::TransientError, failure_watch::FailureWatch};
+use super::{detector::FailureDetector, numbers};
+use crate::{core::Core, era, error::TransientError, failure_watch::FailureWatch};
 
 /// The time between two rounds while groups are being founded or moved.
 const BUSY_ROUND: Duration = Duration::from_secs(1);

@@ -10,7 +10,11 @@ use tokio::time::sleep;
 
 use super::ends::RecentEnds;
 use crate::{
-    core::Core, error::TransientError, failure_watch::FailureWatch, restores, settings::STARTUP_POLL,
+    core::{Core, clock::Proven},
+    error::TransientError,
+    failure_watch::FailureWatch,
+    restores,
+    settings::STARTUP_POLL,
 };
 
 /// How long a new leader of control waits before its first step. A whole period would stop the watermark for as long as
@@ -41,7 +45,7 @@ pub(super) async fn advance_watermark(core: Arc<Core>) {
         let Ok(cache) = core.refresh().await else { continue };
         // Until control has three voters, cluster time is the founder's clock alone.
         if cache.metadata.placement.serves(GroupId::CONTROL)
-            && let Some(mut now) = core.read_clocks().await.min(core.clock.proven())
+            && let Some(mut now) = core.read_clocks().await.min(core.clock.proven().map(Proven::time))
         {
             if let Some(watermark) = cache.metadata.watermark.filter(|_| wait_secs < Advance::EVERY_SECS) {
                 now = now.min(watermark.plus(wait_secs * Advance::MAX_STEP_SECS / Advance::EVERY_SECS));

@@ -14,7 +14,10 @@ use std::{collections::BTreeMap, time::Duration};
 use arc_swap::ArcSwapOption;
 use dap::Time;
 use parking_lot::Mutex;
-use state::{NodeId, control::Advance};
+use state::{
+    NodeId,
+    control::{Advance, TaskSettings},
+};
 use tokio::time::Instant;
 
 /// Clocks this close to each other count as agreeing.
@@ -32,22 +35,70 @@ const WITNESS_LASTS: Duration = Duration::from_secs(60);
 /// The most that a clock which nothing bears out can add to [`TimeBounds::trusted`].
 const MAX_OUTVOTED: Duration = Duration::from_secs(24 * 3600);
 
+/// A time that has surely passed, even if all of this operator's clocks have stepped. Only this may decide what cannot be undone,
+/// so only this module makes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Proven(Time);
+
+/// The earliest that the time may be. Nothing is called too late by any later time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Earliest(pub Time);
+
+/// The latest that the time may be. Nothing is called too early, and no loss is dated, by any earlier time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Latest(pub Time);
+
+impl Proven {
+    pub(crate) fn has_passed(self, time: Time) -> bool {
+        time <= self.0
+    }
+
+    /// For a command or a file to hold.
+    pub(crate) fn time(self) -> Time {
+        self.0
+    }
+}
+
+impl Earliest {
+    pub(crate) fn has_passed(self, time: Time) -> bool {
+        time <= self.0
+    }
+}
+
+impl Latest {
+    pub(crate) fn may_have_come(self, time: Time) -> bool {
+        time <= self.0
+    }
+
+    /// Whether a report with this `timestamp` is too early.
+    pub(crate) fn is_far_before(self, timestamp: Time) -> bool {
+        timestamp > self.0.plus(TaskSettings::MAX_LEAD_SECS)
+    }
+}
+
 /// The span in which the true time lies. It is one instant unless the clocks have stepped or disagree.
 #[derive(Clone, Copy)]
 pub struct TimeBounds {
     /// Only what is too late by this time is refused as too late.
-    pub earliest: Time,
+    pub earliest: Earliest,
     /// Cluster time, unless a Helper has lately given an earlier one. What is too late by this time is not admitted.
     pub likely: Time,
     /// Cluster time.
     pub now: Time,
     /// What is too early by this time is not admitted. No disputed clock counts towards it unless a Helper bears that out. If a
     /// `recover` lost such a report, nothing would show that its bucket had had any, and the result would lack its mark.
-    pub undisputed: Time,
+    pub undisputed: Latest,
     /// It is [`Self::latest`], unless one clock alone is days ahead.
-    pub trusted: Time,
+    pub trusted: Latest,
     /// Only what is too early by this time is refused as too early.
-    pub latest: Time,
+    pub latest: Latest,
+}
+
+impl TimeBounds {
+    /// How far the clocks have stepped forward, while that is in doubt.
+    pub fn doubted_step_secs(&self) -> u64 {
+        self.now.minus(self.earliest.0.0).0
+    }
 }
 
 /// What the other operator's clocks say.
@@ -178,6 +229,8 @@ pub(crate) struct ClusterClock {
     witness: Mutex<Witness>,
     /// The most that another of control's voters has said that it has proven.
     proven_by_others: Mutex<Option<Reading>>,
+    /// The time that another voter has [counted](Self::counted).
+    counted_by_other: Mutex<Option<Reading>>,
 }
 
 impl ClusterClock {
@@ -211,11 +264,10 @@ impl ClusterClock {
         let readings = readings.as_deref()?;
         let (earliest, now) = (readings.steady(moment), readings.last.at(moment));
         let likely = readings.witness.at(moment).map_or(now, |time| time.clamp(earliest, now));
-        let [undisputed, trusted, latest] =
-            [Duration::ZERO, MAX_OUTVOTED, Duration::MAX].map(|at_most| readings.latest(moment, at_most));
-        let [earliest, likely, now, undisputed, trusted, latest] =
-            [earliest, likely, now, undisputed, trusted, latest].map(|time| Time(time.as_secs()));
-        Some(TimeBounds { earliest, likely, now, undisputed, trusted, latest })
+        let [undisputed, trusted, latest] = [Duration::ZERO, MAX_OUTVOTED, Duration::MAX]
+            .map(|at_most| Latest(Time(readings.latest(moment, at_most).as_secs())));
+        let [earliest, likely, now] = [earliest, likely, now].map(|time| Time(time.as_secs()));
+        Some(TimeBounds { earliest: Earliest(earliest), likely, now, undisputed, trusted, latest })
     }
 
     /// Cluster time, without any step back that is still in doubt. It is for what must not be dated too early.
@@ -229,12 +281,22 @@ impl ClusterClock {
         self.time_by(|readings, moment| readings.last.at(moment) + readings.disputed.unwrap_or_default())
     }
 
-    /// The [later of two](Self::later_of_two), unless that has run over a day ahead while this node has counted the time itself.
+    /// The [later of two](Self::later_of_two), unless that is over a day ahead of the time that has been [counted](Self::counted).
     pub(crate) fn later_if_plausible(&self) -> Option<Time> {
-        self.time_by(|it, moment| {
-            let at_most = if it.has_agreed { MAX_OUTVOTED } else { Duration::MAX };
-            it.last.at(moment) + it.disputed.unwrap_or_default().min(at_most)
-        })
+        let at_most = self.counted().map(|counted| Time((counted + MAX_OUTVOTED).as_secs()));
+        self.later_of_two().map(|later| later.min(at_most.unwrap_or(later))).max(self.now())
+    }
+
+    /// The time as a running node has counted it on from an undisputed reading. There is none after a stop of the whole cluster, until
+    /// the clocks agree.
+    pub(crate) fn counted(&self) -> Option<Duration> {
+        let own = self.readings.load().as_deref().filter(|it| it.has_agreed).map(|it| it.last);
+        own.or(*self.counted_by_other.lock()).map(|reading| reading.at(Instant::now()))
+    }
+
+    /// Notes the time that another voter has just said that it has [counted](Self::counted).
+    pub(super) fn hear_count(&self, time: Duration) {
+        *self.counted_by_other.lock() = Some(Reading(time, Instant::now()));
     }
 
     /// The time that a Helper tells its Leader: cluster time, or a disputed later clock that the `leader`'s agrees with.
@@ -260,8 +322,13 @@ impl ClusterClock {
 
     /// The time that has surely passed, for what cannot be undone. It is [steady](Self::steady) time, except that a
     /// node counts on from control's watermark in its first ten minutes, or from [another's proof](Self::hear_proof).
-    pub(crate) fn proven(&self) -> Option<Time> {
-        self.time_by(|readings, moment| readings.proven(moment, *self.proven_by_others.lock()))
+    pub(crate) fn proven(&self) -> Option<Proven> {
+        self.time_by(|readings, moment| readings.proven(moment, *self.proven_by_others.lock())).map(Proven)
+    }
+
+    /// Whether `time` has passed by [proven](Self::proven) time.
+    pub(crate) fn has_proven(&self, time: Time) -> bool {
+        self.proven().is_some_and(|proven| proven.has_passed(time))
     }
 
     /// Proven time for another node, unrounded. Until there is a watermark, nothing is proven.
@@ -296,15 +363,19 @@ impl ClusterClock {
 
     /// Whether proven time trails steady time.
     pub(crate) fn proves_less_than_it_reads(&self) -> bool {
-        self.proven().map(|proven| proven.plus(SAME_WITHIN.as_secs())) < self.steady()
+        self.proven().map(|proven| proven.0.plus(SAME_WITHIN.as_secs())) < self.steady()
     }
 
-    /// [Steady](Self::steady) time, but no further beyond `time` than this node has run.
-    pub(crate) fn counted_from(&self, time: Time) -> Option<Time> {
-        self.time_by(|readings, moment| {
-            let began = readings.origin.map_or(moment, |origin| origin.1);
-            Reading(Duration::from_secs(time.0), began).at(moment).min(readings.steady(moment))
-        })
+    /// Proven time, or what a node that has just started can prove beyond that: the time that it has `kept` from before its
+    /// restart, and steady time as far beyond the date at which the cluster was `restored` as this node has run.
+    pub(super) fn proven_with(&self, restored: Option<Time>, kept: Option<Time>) -> Option<Proven> {
+        let counted_from = |Time(secs)| {
+            self.time_by(|readings, moment| {
+                let began = readings.origin.map_or(moment, |origin| origin.1);
+                Reading(Duration::from_secs(secs), began).at(moment).min(readings.steady(moment))
+            })
+        };
+        Some(self.proven()?).max(restored.and_then(counted_from).max(kept.min(self.now())).map(Proven))
     }
 
     /// Whether only two clocks gave the last reading, and disagreed. Cluster time may then be far behind.
@@ -440,7 +511,7 @@ mod tests {
     fn first_bounds(clocks: [Option<u64>; 3]) -> [u64; 2] {
         let clock = ClusterClock::default();
         clock.set(clocks.map(|secs| secs.map(Duration::from_secs)).into(), Some(Time(1_000_000)));
-        clock.bounds().map(|bounds| [bounds.earliest.0, bounds.latest.0]).unwrap()
+        clock.bounds().map(|bounds| [bounds.earliest.0.0, bounds.latest.0.0]).unwrap()
     }
 
     #[tokio::test(start_paused = true)]
@@ -460,7 +531,7 @@ mod tests {
             assert_eq!(clock.set(clocks.into(), Some(Time(1_000_000))), Some(Time(time)));
             assert!(clock.is_disputed());
             let latest = if helper == 1_000_040 { 1_086_450 } else { 2_000_000 };
-            assert_eq!(clock.bounds().unwrap().latest, Time(latest));
+            assert_eq!(clock.bounds().unwrap().latest.0, Time(latest));
         }
     }
 
@@ -473,7 +544,7 @@ mod tests {
         tokio::time::advance(STEP_DOUBTED_FOR).await;
         clock.hear_witness(Time(2_000_000));
         read(2_000_600);
-        assert_eq!(clock.proven(), Some(Time(2_000_000)));
+        assert_eq!(clock.proven(), Some(Proven(Time(2_000_000))));
     }
 
     #[tokio::test(start_paused = true)]
@@ -484,7 +555,7 @@ mod tests {
         clock.set(vec![Some(Duration::from_secs(1100)); 3], Some(Time(1000)));
         for (heard, proven) in [(900, 1000), (1050, 1050), (1020, 1050), (9000, 1100)] {
             clock.hear_proof(Duration::from_secs(heard));
-            assert_eq!(clock.proven(), Some(Time(proven)));
+            assert_eq!(clock.proven(), Some(Proven(Time(proven))));
         }
     }
 
@@ -496,7 +567,7 @@ mod tests {
         for (heard, earliest) in [(900, 1000), (1500, 1500), (9000, 2000)] {
             assert!(clock.doubts_its_start());
             clock.hear_proof(Duration::from_secs(heard));
-            assert_eq!(clock.bounds().unwrap().earliest, Time(earliest));
+            assert_eq!(clock.bounds().unwrap().earliest.0, Time(earliest));
             read();
         }
         assert!(!clock.is_stepping());
@@ -532,7 +603,7 @@ mod tests {
         for (round, error) in errors.into_iter().enumerate() {
             let truth = start + 300 * round as i64;
             clock.set(vec![Some(Duration::from_secs((truth + error) as u64)); 3], Some(Time(start as u64)));
-            proven[round] = clock.proven().unwrap().0 as i64 - truth;
+            proven[round] = clock.proven().unwrap().0.0 as i64 - truth;
             tokio::time::advance(Duration::from_secs(300)).await;
         }
         proven

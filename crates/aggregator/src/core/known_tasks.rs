@@ -11,15 +11,116 @@ use std::{
 };
 
 use crypto::Verifier;
+use dap::{Bucket, Task, Time};
 use imbl::OrdMap;
 use parking_lot::Mutex;
 use state::{
-    TaskKey,
-    control::{ClusterMetadata, TaskRecord},
+    Closed, TaskKey,
+    control::{
+        ClusterMetadata, Handshake, HelperKey, LeaderId, Partner, PartnerKey, Standing, TaskRecord,
+        TaskSettings,
+    },
 };
 
-use super::metadata::KnownTask;
 use crate::error::TransientError;
+
+/// A task, ready for use.
+#[derive(Clone)]
+pub struct KnownTask {
+    /// The short number by which the groups know the task.
+    pub key: TaskKey,
+    /// Its parameters, secrets and time limits.
+    pub settings: TaskSettings,
+    /// Its closed buckets, as of this version. Buckets never reopen, so "closed" is certain and "open" is only a
+    /// hint.
+    pub closed: Closed,
+    /// Whether its results are never deleted, since it has no `keep_results`.
+    pub has_lasting_results: bool,
+    /// When it starts, if it was imported.
+    pub starts_at: Option<Time>,
+    /// When it stops taking reports, if either operator has ended it.
+    pub ends_at: Option<Time>,
+    /// The same, but for an end at a Helper of other software, whose operator can put that off again.
+    pub(crate) lasting_end: Option<Time>,
+    /// On the Helper, the times whose buckets the sender of a job owns, unless it owns all.
+    pub(crate) owned: Option<Vec<std::ops::Range<Time>>>,
+    /// When it ends at its Helper, as far as the Leader has heard.
+    pub helper_ends_at: Option<Time>,
+    /// What the operators have told each other of it.
+    pub handshake: Handshake,
+    /// The ID by which its Helper knows this cluster, if this is its Leader.
+    pub(crate) leader_id: LeaderId,
+    /// The other operator.
+    pub partner: Arc<Partner>,
+    /// The number by which control knows that.
+    pub partner_key: PartnerKey,
+    /// The partner whose [limits and shares](state::control::TaskRecord::owner) apply.
+    pub owner: Arc<Partner>,
+    /// The number by which control knows that.
+    pub owner_key: PartnerKey,
+    /// The latest keys that its Helper has advertised.
+    pub helper_keys: Vec<HelperKey>,
+    /// Whether it is in use, in dispute, paused or withdrawn.
+    pub standing: Standing,
+    /// Decrypts and verifies its reports.
+    pub verifier: Arc<LazyVerifier>,
+}
+
+impl KnownTask {
+    fn new(metadata: &ClusterMetadata, key: TaskKey, verifier: Arc<LazyVerifier>) -> Self {
+        let record = &metadata.tasks[&key];
+        let partner = metadata.partners.shared(&record.partner).expect("each task has a partner");
+        Self {
+            key,
+            settings: record.settings.clone(),
+            closed: record.closed.clone(),
+            has_lasting_results: record.keep_results_secs.is_none(),
+            starts_at: record.starts_at,
+            ends_at: record.first_end(),
+            lasting_end: match partner.software {
+                state::control::Software::Splitsum => record.first_end(),
+                state::control::Software::Other => record.ends_at,
+            },
+            owned: None,
+            helper_ends_at: record.helper_ends_at,
+            handshake: record.handshake,
+            leader_id: crate::wire::status::leader_id(&metadata.identity),
+            partner: partner.clone(),
+            partner_key: record.partner,
+            owner: metadata.partners.shared(&record.owner()).expect("each task has an owner").clone(),
+            owner_key: record.owner(),
+            helper_keys: partner.helper_keys.clone(),
+            standing: record.standing,
+            verifier,
+        }
+    }
+
+    /// The parameters that DAP defines.
+    pub fn dap(&self) -> &Task {
+        &self.settings.task
+    }
+
+    /// Whether `bucket` begins before the task starts, here or at its Helper. Another server may have released it.
+    pub(crate) fn precedes_start(&self, bucket: Bucket) -> bool {
+        self.starts_at
+            .max(self.standing.helper_starts_at)
+            .is_some_and(|start| self.dap().start_of(bucket) < start)
+    }
+
+    /// Why the Helper rejects a report of this `time`, if its bucket is another Leader's than the job's sender.
+    pub(crate) fn disowns(&self, time: Time) -> Option<dap::Reason> {
+        let owned = self.owned.as_ref().filter(|spans| !spans.iter().any(|it| it.contains(&time)))?;
+        let is_before = owned.first().is_some_and(|it| time < it.start);
+        Some(if is_before { dap::Reason::TaskNotStarted } else { dap::Reason::TaskExpired })
+    }
+
+    /// When the Leader stops taking uploads for `bucket`, by the shorter of the two operators' ages.
+    pub(crate) fn takes_uploads_until(&self, bucket: Bucket) -> Time {
+        let own = self.settings.admits_until(bucket);
+        let helpers = self.standing.helper_max_report_age_secs;
+        helpers.map_or(own, |age| own.min(self.dap().start_of(bucket.next()).plus(age)))
+    }
+}
 
 /// A place for each task of one version of the metadata. The next version shares those that have not changed.
 #[derive(Clone, Default)]
@@ -33,25 +134,27 @@ pub(super) struct KnownTasks {
 struct Place {
     task: OnceLock<Arc<KnownTask>>,
     /// One version of a task hands it on to the next.
-    verifier: OnceLock<Arc<LazyVerifier>>,
+    derived: OnceLock<Arc<Derived>>,
     is_used: AtomicBool,
 }
 
 /// A task's [`Verifier`], whose tables are computed when it is first used.
 pub struct LazyVerifier {
     record: Arc<TaskRecord>,
+    derived: Arc<Derived>,
+}
+
+/// What follows from a task's parameters. It holds no record, which would keep an old version of that in memory.
+#[derive(Default)]
+struct Derived {
     verifier: OnceLock<Box<Verifier>>,
     fingerprint: OnceLock<[u8; 16]>,
 }
 
 impl LazyVerifier {
-    fn of(record: &Arc<TaskRecord>) -> Arc<Self> {
-        Arc::new(Self { record: record.clone(), verifier: OnceLock::new(), fingerprint: OnceLock::new() })
-    }
-
     /// See [`crate::wire::bundle::fingerprint`].
     pub(crate) fn fingerprint(&self) -> [u8; 16] {
-        *self.fingerprint.get_or_init(|| crate::wire::bundle::fingerprint(&self.record.settings))
+        *self.derived.fingerprint.get_or_init(|| crate::wire::bundle::fingerprint(&self.record.settings))
     }
 }
 
@@ -59,7 +162,7 @@ impl Deref for LazyVerifier {
     type Target = Verifier;
 
     fn deref(&self) -> &Verifier {
-        self.verifier.get_or_init(|| {
+        self.derived.verifier.get_or_init(|| {
             let settings = &self.record.settings;
             Verifier::new(&settings.task, &settings.verify_key).expect("it was checked when it came").into()
         })
@@ -98,11 +201,11 @@ impl KnownTasks {
             };
             let settings = &record.settings;
             Verifier::check(&settings.task, &settings.verify_key).map_err(TransientError::local)?;
-            let mut place = Place::default();
-            if let Some(old) = places.get(&key).and_then(|old| old.verifier.get()) {
-                let is_same = old.record.settings.has_same_parameters(settings);
-                place.verifier = if is_same { old.clone() } else { LazyVerifier::of(record) }.into();
-            }
+            let was = last.and_then(|(last, _)| last.tasks.get(&key));
+            let old =
+                places.get(&key).filter(|_| was.is_some_and(|it| it.settings.has_same_parameters(settings)));
+            let place =
+                Place { derived: old.map(|it| it.derived.clone()).unwrap_or_default(), ..Place::default() };
             places.insert(key, place.into());
         }
         Ok(Self { places, ready })
@@ -117,8 +220,8 @@ impl KnownTasks {
         Some(place.task.get_or_init(|| {
             let record = metadata.tasks.shared(&key).expect("only a task has a place");
             self.ready.lock().extend(record.partner.has_agreement().then_some(key));
-            let verifier = place.verifier.get_or_init(|| LazyVerifier::of(record));
-            KnownTask::new(metadata, key, verifier.clone()).into()
+            let derived = place.derived.get_or_init(Arc::default).clone();
+            KnownTask::new(metadata, key, LazyVerifier { record: record.clone(), derived }.into()).into()
         }))
     }
 }

@@ -2,15 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use state::{GroupKind, TaskKey, control::PartnerKey};
+use state::{GroupId, GroupKind, TaskKey, control::PartnerKey, lane::ReadBacklogBytes};
 
-use super::Core;
-use crate::limits::{disk_share::add_backlog, job_memory::Holder};
+use super::{Core, holders::Holder, metadata::MetadataCache};
 
 /// The label of every partner that has none of its own. No name has brackets.
 const OTHERS: &str = "(other)";
 
 impl Core {
+    /// Adds the bytes that wait in this node's replica of a lane to each partner's.
+    pub(crate) async fn add_backlog(
+        &self,
+        cache: &MetadataCache,
+        lane: GroupId,
+        held: &mut BTreeMap<Holder, u64>,
+    ) {
+        for (task, bytes) in self.read_stale(lane, &ReadBacklogBytes).await.unwrap_or_default() {
+            if let Some(record) = cache.metadata.tasks.get(&task) {
+                *held.entry(Holder::of(record)).or_default() += bytes;
+            }
+        }
+    }
+
     fn partner_label(&self, partner: Option<PartnerKey>) -> String {
         let name = self.cache().and_then(|cache| cache.metadata.partners.get(&partner?)?.name.clone());
         name.filter(|name| self.metrics.partner_labels.admit(name)).unwrap_or(OTHERS.into())
@@ -42,7 +55,7 @@ impl Core {
             return labelled;
         };
         for lane in self.env.groups.leading().into_iter().filter(|group| group.kind() == GroupKind::Lane) {
-            add_backlog(self, &cache, lane, &mut held).await;
+            self.add_backlog(&cache, lane, &mut held).await;
         }
         for (holder, bytes) in held {
             let partner = if let Holder::Named(partner) = holder { Some(partner) } else { None };

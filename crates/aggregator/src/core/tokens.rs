@@ -6,7 +6,7 @@ use dap::Role;
 use state::control::{Bearer, Guard, RotateToken, TokenHash};
 use tokio::time::{Instant, sleep};
 
-use super::{Core, metadata::MetadataCache};
+use super::{Core, clock::Latest, metadata::MetadataCache};
 use crate::error::TransientError;
 
 /// How often a node that has dated a rotation by a doubtful time looks whether the doubt is over.
@@ -60,7 +60,7 @@ impl Core {
         if admits(&cache) {
             return Ok(cache);
         } else if self.is_out_of_touch() {
-            drop(Box::pin(self.refresher.last.lock()).await);
+            drop(Box::pin(self.refreshes.hold()).await);
         }
         self.cache_with(admits).await
     }
@@ -93,10 +93,10 @@ impl Core {
         let Some(end) = end else { return Ok(is_known) };
         let bounds = self.time_bounds()?;
         // One clock that no other bears out must stop nothing, however far ahead it is.
-        let latest = if self.clock.is_disputed() { bounds.now } else { bounds.latest };
-        if end <= bounds.earliest {
+        let latest = if self.clock.is_disputed() { Latest(bounds.now) } else { bounds.latest };
+        if bounds.earliest.has_passed(end) {
             Ok(false)
-        } else if end <= latest {
+        } else if latest.may_have_come(end) {
             Err(TransientError::Busy("the token has been replaced, and its overlap may be over"))
         } else {
             Ok(is_known)

@@ -6,19 +6,26 @@
 //!
 //! A node that cannot call most of those it needs asks for their clocks through its partners, as it does for the metadata.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
 use state::{GroupId, NodeId, control::ClusterMetadata, format};
 use tokio::time::Instant;
 
-use super::{CLOCK_TIMEOUT, Core};
+use super::Core;
 
+/// How long a node has to say what its clock shows. A later answer would be too old to count.
+pub(super) const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The first byte of a call that asks for a third node's clock.
 pub(crate) const CALL_TAG: u8 = b't';
 /// The one byte of a call for a node's proven time.
 pub(crate) const PROOF_TAG: u8 = b'P';
+/// The one byte of a call for the time that a node has [counted](super::clock::ClusterClock::counted).
+pub(crate) const COUNT_TAG: u8 = b'C';
 /// How many clocks outvote one that is wrong.
 const WITNESSES: usize = 3;
 /// How many members are asked at most, when control's voters are too few.
@@ -28,6 +35,12 @@ const CANDIDATES: usize = 9;
 type Readings = (Vec<NodeId>, Vec<Option<Duration>>);
 
 impl Core {
+    /// A node's wall clock, as the time since the epoch.
+    pub(super) async fn wall_clock(&self, node: NodeId) -> Option<Duration> {
+        let time = self.env.groups.clock_of(node, CLOCK_TIMEOUT).await?;
+        Some(time.duration_since(UNIX_EPOCH).unwrap_or_default())
+    }
+
     /// Reads the clocks that count. `None` if this process was paused meanwhile, so that the readings are old.
     pub(super) async fn ask_witnesses(&self, metadata: &ClusterMetadata) -> Option<Readings> {
         let (placed, readings) = self.ask_clocks(metadata.placement.nodes(GroupId::CONTROL)).await?;
@@ -93,11 +106,27 @@ impl Core {
     /// Tells this node's clock what control's other voters have proven. An answer that comes late is only too small.
     pub(crate) async fn ask_for_proofs(&self, metadata: &ClusterMetadata, timeout: Duration) {
         let ask = async |voter| {
-            let answer = self.env.groups.call(voter, Bytes::from_static(&[PROOF_TAG]), timeout).await?;
-            format::decode(&answer).ok().map(|time| self.clock.hear_proof(time))
+            self.clock_call(voter, PROOF_TAG, timeout).await.map(|it| self.clock.hear_proof(it))
         };
         let voters = metadata.placement.nodes(GroupId::CONTROL);
         join_all(voters.into_iter().filter(|&voter| voter != self.id).map(ask)).await;
+    }
+
+    /// Tells this node's clock the latest time that one of `voters` has counted, if any has.
+    pub(super) async fn ask_for_count(&self, voters: impl Iterator<Item = NodeId>) {
+        let others = Vec::from_iter(voters.filter(|&voter| voter != self.id));
+        let counts =
+            join_all(others.into_iter().map(|voter| self.clock_call(voter, COUNT_TAG, CLOCK_TIMEOUT)));
+        counts.await.into_iter().flatten().max().inspect(|&time| self.clock.hear_count(time));
+    }
+
+    async fn clock_call(&self, node: NodeId, tag: u8, timeout: Duration) -> Option<Duration> {
+        format::decode(&self.env.groups.call(node, Bytes::from(vec![tag]), timeout).await?).ok()
+    }
+
+    /// Answers a node that [asks for a count](Self::ask_for_count).
+    pub(crate) fn tell_count(&self) -> Option<Bytes> {
+        Some(format::append(&self.clock.counted()?, Vec::new()).into())
     }
 
     /// Answers a node that [asks for proofs](Self::ask_for_proofs).

@@ -14,14 +14,11 @@
 
 use dap::{Bucket, Time};
 use state::{
-    Stamped,
+    GroupId, Stamped,
     shard::{Claim, Claimed, Commit, Decided, Expiry, JobKey, ReadDecided, ReadOwners},
 };
 
-use super::{
-    aggregation::home_of,
-    release::{may_release, release},
-};
+use super::release::{may_release, release};
 use crate::{
     batching::claims::ClaimBatcher,
     core::{
@@ -150,4 +147,9 @@ impl Gate<'_> {
         }
         Ok(Outcome::Cancelled { holds_ids: true })
     }
+}
+
+/// The shard that holds a job's verdicts and sums.
+pub(super) fn home_of(cache: &MetadataCache, key: JobKey) -> Result<GroupId, TransientError> {
+    Ok(cache.shards()?[cache.shard_number(key.id)])
 }

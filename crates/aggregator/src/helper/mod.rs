@@ -28,13 +28,13 @@ mod rollbacks;
 mod selected;
 mod status;
 mod taskprov;
+mod visit;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use dap::{Problem, Time};
-use state::control::BatchError;
-use state::control::{LeaderId, PartnerKey, TokenHash};
+use state::control::{BatchError, LeaderId, PartnerKey, TokenHash};
 use tokio::sync::Mutex;
 
 use self::aggregate_share::release_share;
@@ -47,6 +47,7 @@ use crate::{
     },
     error::{RequestError, TransientError},
     readiness::{Readiness, ShardProbes},
+    restores,
     wire::{
         generations::Generations,
         test_job::Description,
@@ -116,7 +117,7 @@ impl Helper {
         token: Option<TokenHash>,
     ) -> Result<(), TransientError> {
         let cache = self.core.cache_with(|cache| cache.is_ready).await?;
-        let awaits_move = crate::wire::generations::awaited_successor(&self.core, &task.handshake).is_some();
+        let awaits_move = restores::awaited_successor(&self.core, &task.handshake).is_some();
         let sender = task.handshake.successor.and_then(|_| {
             let owners = cache.metadata.owners(task.key);
             owners.id(owners.sender(leader, token)?)
@@ -127,7 +128,7 @@ impl Helper {
                 && !named.leader.is_some_and(|it| cache.metadata.awaits_outgoing_restore(task.key, it))
         };
         if !cache.metadata.is_restore_undated()
-            && status::record_of(&cache, task.key).map(|it| (it.handshake.restores, it.closed.resets()))?
+            && visit::record_of(&cache, task.key).map(|it| (it.handshake.restores, it.closed.resets()))?
                 == (task.handshake.restores, task.closed.resets())
             && named.is_none_or(fits)
         {
@@ -184,7 +185,7 @@ impl Helper {
                 // A Leader of 0.5.0 sends none.
                 None => {
                     let cache = self.core.refresh().await?;
-                    status::record_of(&cache, task.key)?;
+                    visit::record_of(&cache, task.key)?;
                     let term = crate::wire::test_job::term_of(&cache.metadata, task.key, token);
                     seal(settings, name, &Description::of(&cache.metadata, task.key, term))
                 }

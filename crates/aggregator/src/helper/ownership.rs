@@ -10,7 +10,7 @@ use state::{
     control::{ClaimTask, HandOverWait, HearOfDeparture, HearOfEnd, Ownership, Phase, TaskSettings},
 };
 
-use super::status::{Visit, is_same_task, record_of};
+use super::visit::{Visit, is_same_task, record_of};
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::TransientError,
@@ -34,7 +34,8 @@ impl Core {
         let dap = &record_of(&cache, task)?.settings.task;
         // Selected batches share no sums.
         let counted = counted(self, &cache, task).await?.pop_last().filter(|_| !dap.is_leader_selected());
-        let ahead = self.time_bounds()?.latest.plus(TaskSettings::MAX_LEAD_SECS + SPREAD_SECS + ANSWER_SECS);
+        let ahead =
+            self.time_bounds()?.latest.0.plus(TaskSettings::MAX_LEAD_SECS + SPREAD_SECS + ANSWER_SECS);
         Ok(counted.map_or(ahead, |bucket| ahead.max(dap.start_of(bucket.next()))))
     }
 }
@@ -151,7 +152,7 @@ pub(super) async fn note(visit: Visit<'_>) -> Result<bool, TransientError> {
     {
         core.propose_idempotent(GroupId::CONTROL, &HearOfDeparture { task, leader, at }).await?;
     } else if let Some(end) = answer {
-        let own = core.time_bounds()?.latest;
+        let own = core.time_bounds()?.latest.0;
         // Its clocks may be a little ahead.
         let now = ask.time.map_or(own, |its| its.clamp(own, own.plus(TaskSettings::MAX_LEAD_SECS)));
         let latest = now.plus(TaskSettings::MAX_LEAD_SECS + SPREAD_SECS);

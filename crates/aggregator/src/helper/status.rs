@@ -5,46 +5,23 @@ use state::{
     Capability, GroupId, TaskKey,
     control::{
         AgreeToEnd, ClusterMetadata, DeclareSoftware, EndTask, FixTask, Generation, Handshake,
-        HearGeneration, HearOfPast, HearOutgoingRestore, Software, TaskRecord, TaskSettings, Testimony,
-        TokenHash,
+        HearGeneration, HearOfPast, HearOutgoingRestore, Software, Testimony, TokenHash,
     },
 };
 
-use super::ownership;
+use super::{
+    ownership,
+    visit::{JUST_REPAIRED, Visit, is_same_task, record_of},
+};
 use crate::{
     core::{Core, metadata::MetadataCache},
     error::{RequestError, TransientError},
-    restores::Hearing,
+    restores::{self, Hearing},
     wire::{
-        generations,
         status::{Remark, Status, StatusAsk},
-        test_job::{self, Description, Harm},
+        test_job::Description,
     },
 };
-
-/// What one Leader has said of one task, with the metadata by which it is judged.
-#[derive(Clone, Copy)]
-pub(super) struct Visit<'a> {
-    pub core: &'a Core,
-    pub cache: &'a MetadataCache,
-    pub task: TaskKey,
-    pub record: &'a TaskRecord,
-    /// The token that the Leader has shown, unless that was an agreement's.
-    pub token: Option<TokenHash>,
-    pub ask: &'a StatusAsk,
-}
-
-impl<'a> Visit<'a> {
-    pub(super) fn of(
-        core: &'a Core,
-        cache: &'a MetadataCache,
-        task: TaskKey,
-        token: Option<TokenHash>,
-        ask: &'a StatusAsk,
-    ) -> Result<Self, TransientError> {
-        Ok(Self { core, cache, task, record: record_of(cache, task)?, token, ask })
-    }
-}
 
 /// What the Helper makes of the Leader's word.
 #[derive(Debug, PartialEq)]
@@ -112,10 +89,6 @@ pub(super) async fn answer(
     Ok((description, status, testimony))
 }
 
-pub(super) fn is_same_task(settings: &TaskSettings, ask: &StatusAsk) -> bool {
-    test_job::compare_description(settings, &ask.parameters).is_some_and(|it| it.harm() == Harm::None)
-}
-
 /// What the Helper says of a task, to the Leader that asks.
 pub(super) fn describe(
     core: &Core,
@@ -137,12 +110,14 @@ pub(super) fn describe(
     Remark::AWAITS.add(&mut description.parameters, term.end.filter(|_| owners.awaits(ask.leader)));
     Remark::FORGOT_AT.add(&mut description.parameters, metadata.forgot_releases_at(task));
     let lead_secs = core.now().zip(ask.time).map(|(own, leaders)| own.minus(leaders.0).0);
+    let passed = core.surely_passed().filter(|_| !ask.is_new && !record.settings.task.is_leader_selected());
+    let given_up = passed.and_then(|passed| metadata.given_up(record, passed.time()));
     let status = Status {
         time: core.time_for_job(ask.time),
         asks_for_end: asked_end.is_some() && asked_end == description.span[1] && !is_end_agreed,
         names_leader: owners.needs_name(sender),
         generation: restores.own,
-        lost_before: restores.lost.map(|lost| lost.end),
+        lost_before: restores.lost.map(|lost| lost.end).max(given_up),
         is_after_blank: ask
             .blank
             .zip(lead_secs)
@@ -151,12 +126,6 @@ pub(super) fn describe(
     };
     (description, status)
 }
-
-pub(super) fn record_of(cache: &MetadataCache, task: TaskKey) -> Result<&TaskRecord, TransientError> {
-    cache.metadata.tasks.get(&task).ok_or(JUST_REPAIRED)
-}
-
-const JUST_REPAIRED: TransientError = TransientError::Busy("the task has just been repaired");
 
 /// Tells control the [`Consequences`], and returns whether they change the answer.
 pub(super) async fn heed(
@@ -173,7 +142,7 @@ pub(super) async fn heed(
     }
     let Consequences { freezes, ends_at, generation } =
         Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
-    let generation = match generations::awaited_successor(core, &record.handshake) {
+    let generation = match restores::awaited_successor(core, &record.handshake) {
         Some(successor) if successor != ask.leader && !ask.is_new => {
             ask.generation.filter(|&heard| record.handshake.restores.is_news(heard)).map(Some)
         }
@@ -181,7 +150,7 @@ pub(super) async fn heed(
         Some(_) if !ask.is_new => None,
         _ => generation,
     };
-    generation.flatten().map(|heard| generations::check_date(core, heard.since)).transpose()?;
+    generation.flatten().map(|heard| restores::check_date(core, heard.since)).transpose()?;
 
     let _turn = core.partners_in_control.take(record.owner()).await;
     let freezes = freezes && record.standing.is_open_to_repair();
@@ -202,7 +171,7 @@ pub(super) async fn heed(
             .await?;
     }
     if let Some(restored) = ask.generation.filter(|&it| cache.metadata.awaits_outgoing_restore(task, it)) {
-        generations::check_date(core, restored.since)?;
+        restores::check_date(core, restored.since)?;
         core.propose_idempotent(GroupId::CONTROL, &HearOutgoingRestore(task, restored)).await?;
     }
     // A Leader that has forgotten nothing takes no upload before its first confirmation.

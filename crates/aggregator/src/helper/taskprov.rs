@@ -7,10 +7,7 @@ use state::{
 };
 
 use super::Partners;
-use crate::{
-    background::numbers, error::TransientError, limits::quota::check_not_suspended,
-    wire::agreement::steady_time,
-};
+use crate::{background::numbers, error::TransientError, limits::quota::check_not_suspended};
 
 /// How far the limit on open sums may shorten a task's `max_report_age`.
 const SHORTEST_DEFAULT_AGE_SECS: u64 = 86_400;
@@ -71,7 +68,7 @@ impl Partners {
         let command = LaunchTasks {
             agreement: agreement.id,
             tasks: vec![(launch, verify_key)],
-            now: steady_time(core).await,
+            now: core.steady_time().await,
         };
         if let Some(Err(cause)) = core.propose_idempotent(GroupId::CONTROL, &command).await?.pop() {
             tracing::info!(partner = record.name, %cause, "a task from taskprov must wait");

@@ -36,11 +36,7 @@ use crate::{batching::rounds::Rounds, core::Core, limits::throttle::Throttles};
 
 pub use self::{
     aggregation::lane_client::{LaneClient, Replica},
-    collection::{
-        helper_share::NoShare,
-        jobs::{CollectionJobs, CollectionState},
-        refetch::refetch,
-    },
+    collection::{helper_share::NoShare, jobs::CollectionJobs, progress::CollectionState, refetch::refetch},
     peer::{
         client::{Call, CallResult, HelperClient, PeerError, Purpose, addresses_of},
         finding::{Agreement, Difference, Finding},
@@ -50,6 +46,7 @@ pub use self::{
     upload::{
         handler::{CheckedUpload, PendingWrite, UploadOutcome, Uploads},
         refusals::RefusalCounter,
+        uncounted::uncounted,
     },
 };
 pub use crate::limits::throttle::UploadCredit;
@@ -101,8 +98,9 @@ impl Leader {
         let mut tasks = JoinSet::new();
         match group.kind() {
             GroupKind::Control => {
-                tasks.spawn(drive_batches(self.batches.clone()));
-                tasks.spawn(peer::watch::watch_helpers(self.jobs.helper.clone()));
+                let bulk = self.jobs.core.env.platform.bulk_runtime();
+                tasks.spawn_on(drive_batches(self.batches.clone()), &bulk);
+                tasks.spawn_on(peer::watch::watch_helpers(self.jobs.helper.clone()), &bulk);
             }
             GroupKind::Lane => {
                 tasks.spawn(deadlines::warn_of_deadlines(self.jobs.core.clone(), group));

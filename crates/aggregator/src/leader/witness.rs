@@ -94,7 +94,7 @@ pub(crate) async fn ask_while_in_doubt(client: Arc<HelperClient>) {
             core.clock.expect_witness(all.values().any(is_in_use));
             ends.follow(all);
             let may_have_ended =
-                |TimeBounds { earliest, now, .. }| ends.first_after(earliest).is_some_and(|end| end <= now);
+                |TimeBounds { earliest, now, .. }| ends.first_after(earliest.0).is_some_and(|end| end <= now);
             let is_wanted = core.clock.wants_witness() || core.clock.bounds().is_some_and(may_have_ended);
             if let Some(now) = core.now().filter(|_| is_wanted) {
                 // One task speaks for each Helper. They take turns, in case the Helper does not know one of them.
@@ -155,8 +155,8 @@ impl TimeQuestion {
             let (client, task, timeout) = (client.clone(), task.clone(), TIMEOUT * (1 << self.doublings));
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let prober = Prober { client: &client, task: &task, now, timeout, is_patient: true };
-                let (called, _) = client.at_any_address(&task, |base| prober.examine(base)).await;
-                Some((called.outcome.ok()?.helper_time?, Instant::now()))
+                let outcome = client.ask_anywhere(&task, |base| prober.examine(base)).await;
+                Some((outcome.ok()?.helper_time?, Instant::now()))
             }))
         });
         let answer = timeout(TIMEOUT, test).await.ok()?;

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use state::lane::{CountRuns, CountRunsByTask};
 
-use super::job_memory::{HELD_PER_FREE, Holder};
-use crate::core::{Core, metadata::MetadataCache};
+use super::job_memory::HELD_PER_FREE;
+use crate::core::{Core, holders::Holder, metadata::MetadataCache};
 
 /// What a run takes, with the copy that a checkpoint makes of it.
 const RUN_BYTES: u64 = 320;

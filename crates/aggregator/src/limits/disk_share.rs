@@ -5,21 +5,21 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::future::join_all;
-use parking_lot::RwLock;
-use state::{GroupId, TaskKey, format, lane::ReadBacklogBytes};
+use state::{TaskKey, format};
 
-use super::{backlog_memory, job_memory::Holder};
+use super::backlog_memory;
 use crate::{
-    core::{Core, metadata::MetadataCache},
+    core::{
+        Core,
+        holders::{Holder, OverShare},
+        metadata::MetadataCache,
+    },
     error::TransientError,
 };
 
@@ -47,14 +47,6 @@ fn keep_those_over(held: &mut BTreeMap<Holder, u64>, log_bytes: u64, room_bytes:
     held.retain(|_, &mut bytes| {
         bytes > share_beside(if Some(bytes) == largest { room_bytes } else { compacted_room })
     });
-}
-
-/// The partners whose uploads this node defers.
-#[derive(Default)]
-pub(crate) struct OverShare {
-    /// Spares nearly every upload the lock.
-    is_any: AtomicBool,
-    holders: RwLock<BTreeSet<Holder>>,
 }
 
 /// Fails while the task's partner is over its share.
@@ -90,24 +82,10 @@ async fn over_share_of_disk(core: &Core, cache: &MetadataCache) -> Option<Vec<Ho
         return None;
     }
     for &lane in &cache.lanes {
-        add_backlog(core, cache, lane, &mut held).await;
+        core.add_backlog(cache, lane, &mut held).await;
     }
     keep_those_over(&mut held, log_bytes, room_bytes);
     Some(held.into_keys().collect())
-}
-
-/// Adds the bytes that wait in this node's replica of a lane to each partner's.
-pub(crate) async fn add_backlog(
-    core: &Core,
-    cache: &MetadataCache,
-    lane: GroupId,
-    held: &mut BTreeMap<Holder, u64>,
-) {
-    for (task, bytes) in core.read_stale(lane, &ReadBacklogBytes).await.unwrap_or_default() {
-        if let Some(record) = cache.metadata.tasks.get(&task) {
-            *held.entry(Holder::of(record)).or_default() += bytes;
-        }
-    }
 }
 
 /// Keeps [`OverShare`] up to date. It runs on every node.

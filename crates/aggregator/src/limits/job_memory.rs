@@ -4,39 +4,11 @@
 //! may hold three quarters of what the others leave, as with the dynamic thresholds of a switch's buffer. Busy partners thus
 //! tend to equal shares, with some left over. A lone partner may hold all.
 
-use state::control::{PartnerKey, TaskRecord};
-
-use super::{
-    memory::{Budget, Permit},
-    shares::Shares,
-};
+use super::memory::{Budget, Permit};
+use crate::core::{holders::Holder, shares::Shares};
 
 /// The most bytes that a partner may hold for each that it leaves free.
 pub(super) const HELD_PER_FREE: u64 = 3;
-
-/// A partner, as far as memory and disks go. The tasks without a named one count as one for each Helper's host and port.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
-pub(crate) enum Holder {
-    Named(PartnerKey),
-    Host(String),
-}
-
-impl Holder {
-    pub(crate) fn of(task: &TaskRecord) -> Self {
-        Self::new(task.owner(), &task.settings.task)
-    }
-
-    pub(crate) fn new(owner: PartnerKey, task: &dap::Task) -> Self {
-        if owner.is_named() {
-            return Self::Named(owner);
-        }
-        Self::Host(task.helper_url.split('/').nth(2).unwrap_or_default().into())
-    }
-
-    pub(crate) fn unless_ended(task: &TaskRecord) -> Option<Self> {
-        (!task.closed.has_ended()).then(|| Self::of(task))
-    }
-}
 
 /// The memory for the reports of all jobs under way.
 pub(crate) struct JobMemory {
@@ -70,6 +42,8 @@ impl JobMemory {
 
 #[cfg(test)]
 mod tests {
+    use state::control::PartnerKey;
+
     use super::*;
 
     fn fill(memory: &JobMemory, partner: usize, is_alone: bool) -> Vec<JobPermit> {

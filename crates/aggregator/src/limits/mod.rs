@@ -3,7 +3,7 @@
 //! - [`memory`] bounds the bytes that bodies, uploads and jobs hold.
 //! - [`job_memory`] shares a Leader's memory for jobs among its partners.
 //! - [`disk_share`] does the same for its disks and, with [`backlog_memory`], for the memory that waiting reports take.
-//! - [`verify`] shares the compute threads fairly among partners, and then among their tasks, by [`shares`].
+//! - [`verify`] shares the compute threads fairly among partners, and then among their tasks, by [`Shares`](crate::Shares).
 //! - [`quota`] holds each of a Helper's partners to its rate.
 //! - [`window`] adapts the jobs in flight, and their size, to what a Helper and the link to it can take.
 //! - [`backoff`] spaces the attempts at jobs that fail.
@@ -18,7 +18,6 @@ pub(crate) mod job_memory;
 pub mod memory;
 pub(crate) mod patience;
 pub(crate) mod quota;
-pub(crate) mod shares;
 pub(crate) mod throttle;
 pub(crate) mod turns;
 pub(crate) mod verify;

@@ -6,8 +6,10 @@
 use state::{TaskKey, control::PartnerKey};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::shares::Shares;
-use crate::{core::Core, settings::Settings};
+use crate::{
+    core::{Core, shares::Shares},
+    settings::Settings,
+};
 
 /// However short a report is, it costs as much to verify as this many bytes of a long one.
 const MIN_REPORT_WEIGHT: u64 = 1024;

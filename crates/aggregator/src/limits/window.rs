@@ -18,7 +18,7 @@ use state::GroupId;
 use tokio::{sync::Notify, time::Instant};
 use transport::http::{OnProgress, Sending};
 
-use super::job_memory::Holder;
+use crate::core::holders::Holder;
 
 /// The width at first, and after a rest.
 const FIRST_WIDTH: u64 = 512 << 10;

@@ -8,30 +8,19 @@
 //! No secret is sent. Both operators derive a task's ID from its parameters, and its verify key from its ID. So a launch that is
 //! repeated makes the same task, and a Leader can choose neither.
 
-use std::collections::HashMap;
-
-use crypto::{hpke::salted_ids, simd::Backend};
-use dap::{Role, Secret, Task, TaskId, Time};
-use futures::{StreamExt, stream};
-use parking_lot::Mutex;
+use dap::{Secret, Task, TaskId, Time};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
-    control::{
-        Agreement, AgreementId, ClusterMetadata, KeyName, Launch, LaunchTasks, LeaderId, Room, Testimony,
-    },
+    control::{Agreement, AgreementId, KeyName, Launch, LeaderId, Room, Testimony},
     format,
 };
-use tokio::sync::Semaphore;
 
-use crate::{
-    core::Core,
-    wire::{
-        bundle::Bundle,
-        lost_keys,
-        status::{Status, StatusAsk},
-        test_job::Description,
-        vouching::Digest,
-    },
+use crate::wire::{
+    bundle::Bundle,
+    lost_keys,
+    status::{Status, StatusAsk},
+    test_job::Description,
+    vouching::Digest,
 };
 
 /// The path below a Helper's URL. The agreement's ID follows, in hexadecimal.
@@ -40,9 +29,6 @@ pub const RESOURCE: &str = "splitsum_partners/";
 pub const MAX_TASKS: usize = 500;
 /// The largest request. Common proxies pass this much.
 pub const MAX_BODY_BYTES: usize = 1 << 20;
-/// No start or end is counted from a time that a step of the clocks may have moved by more than this.
-const MAX_STEP_SECS: u64 = 10;
-
 /// The ID of the agreement that has this secret.
 pub fn id_of(secret: &Secret) -> AgreementId {
     let hash = blake3::derive_key("splitsum agreement ID, format 1", secret.expose());
@@ -61,20 +47,8 @@ fn derive(agreement: &Agreement, context: &str, parts: &[&[u8]]) -> blake3::Hash
 }
 
 /// Stands for the agreement's task with these parameters, which must have passed [`Task::check`].
-fn seed_of(agreement: &Agreement, task: &Task) -> blake3::Hash {
+pub(crate) fn seed_of(agreement: &Agreement, task: &Task) -> blake3::Hash {
     derive(agreement, "splitsum task salt, format 1", &[&task.hashed_parameters()])
-}
-
-fn salt_of(seed: &blake3::Hash) -> [u8; TaskId::SALT_BYTES] {
-    *seed.as_bytes().first_chunk().expect("a hash has 32 bytes")
-}
-
-/// An ID that does for a Helper's trial, which names no new ID and only asks whether it is taken. Neither the real one nor this
-/// is, if no ID that the cluster has had begins with that salt.
-fn stand_in(metadata: &ClusterMetadata, seed: &blake3::Hash) -> Option<TaskId> {
-    let [first, id, last] =
-        [&[0; 32], seed.as_bytes(), &[0xff; 32]].map(|hash| TaskId::salted(salt_of(seed), hash));
-    (!metadata.tasks.has_any_of(first..=last) && !metadata.deleted.has_any_of(first..=last)).then_some(id)
 }
 
 /// The verify key of one of the agreement's tasks.
@@ -227,88 +201,6 @@ pub(crate) struct Changes {
     pub tasks: Vec<Option<(Description, Status)>>,
     pub keys: lost_keys::Answer,
     pub testimony: Option<Testimony>,
-}
-
-/// Gives new tasks their IDs and verify keys. That takes at most half of a node's cores, which requests get in turn.
-pub(crate) struct Deriver {
-    turns: Semaphore,
-    /// The IDs that a Leader's trials have derived, by their [seeds](seed_of), until the launches that follow take them.
-    tried: Mutex<HashMap<blake3::Hash, TaskId>>,
-}
-
-impl Deriver {
-    /// How many IDs one turn derives. They fill the widest vectors twice, and take some milliseconds.
-    const IDS_A_TURN: usize = 32;
-    /// All trials' IDs are forgotten when they are this many, since no launch need follow. They then take 17 MB.
-    const MOST_TRIED: usize = 200_000;
-
-    pub(crate) fn new(core: &Core) -> Self {
-        Self { turns: Semaphore::new(Self::at_once(core)), tried: Mutex::default() }
-    }
-
-    fn at_once(core: &Core) -> usize {
-        core.settings.cores().div_ceil(2)
-    }
-
-    /// The command for launches that have been [judged](ClusterMetadata::judge_launch). One of a task that the
-    /// cluster holds comes with its ID, since the task may have been moved under the agreement. In a `trial`, the command is fit only
-    /// to be [rehearsed](ClusterMetadata::rehearse) on that metadata.
-    pub(crate) async fn complete(
-        &self,
-        core: &Core,
-        agreement: &Agreement,
-        launches: Vec<(Launch, Option<TaskId>)>,
-        trial: Option<&ClusterMetadata>,
-    ) -> LaunchTasks {
-        let new = launches.iter().filter(|(_, held)| held.is_none()).map(|(launch, _)| &launch.task);
-        let mut ids = self.ids(core, agreement, new.collect(), trial).await.into_iter();
-        let tasks = Vec::from_iter(launches.into_iter().map(|(mut launch, held)| {
-            launch.task.id = held.or_else(|| ids.next()).expect("each new task has an ID");
-            let key = verify_key(agreement, &launch.task);
-            (launch, key)
-        }));
-        let now = if tasks.is_empty() { None } else { steady_time(core).await };
-        LaunchTasks { agreement: agreement.id, tasks, now }
-    }
-
-    async fn ids(
-        &self,
-        core: &Core,
-        agreement: &Agreement,
-        tasks: Vec<&Task>,
-        trial: Option<&ClusterMetadata>,
-    ) -> Vec<TaskId> {
-        let seeds = Vec::from_iter(tasks.iter().map(|task| seed_of(agreement, task)));
-        let helper_on_trial = trial.filter(|it| it.identity.role == Role::Helper);
-        let mut known = Vec::from_iter(seeds.iter().map(|seed| match helper_on_trial {
-            Some(metadata) => stand_in(metadata, seed),
-            None => self.tried.lock().remove(seed),
-        }));
-        let missing = Vec::from_iter((0..tasks.len()).filter(|&at| known[at].is_none()));
-        let salted = |&at: &usize| (tasks[at].clone(), salt_of(&seeds[at]));
-        let turns =
-            Vec::from_iter(missing.chunks(Self::IDS_A_TURN).map(|it| Vec::from_iter(it.iter().map(salted))));
-        let derive = async |tasks: Vec<(Task, _)>| {
-            let _turn = self.turns.acquire().await;
-            core.compute(move || salted_ids(Backend::best(), &tasks)).await
-        };
-        let derived: Vec<_> = stream::iter(turns).map(derive).buffered(Self::at_once(core)).concat().await;
-        missing.into_iter().zip(derived).for_each(|(at, id)| known[at] = Some(id));
-        let (ids, mut tried) = (Vec::from_iter(known.into_iter().flatten()), self.tried.lock());
-        if tried.is_empty() || tried.len() >= Self::MOST_TRIED {
-            *tried = HashMap::new();
-        }
-        if trial.is_some() && helper_on_trial.is_none() {
-            tried.extend(seeds.into_iter().zip(ids.iter().copied()));
-        }
-        ids
-    }
-}
-
-/// Cluster time, unless the clocks disagree or have just stepped.
-pub(crate) async fn steady_time(core: &Core) -> Option<Time> {
-    let (now, bounds) = (core.undisputed_time().await.ok()??, core.time_bounds().ok()?);
-    ((bounds.now.0 - bounds.earliest.0).max(core.stepped_back_secs()) <= MAX_STEP_SECS).then_some(now)
 }
 
 #[cfg(test)]

@@ -9,16 +9,11 @@
 use http::{HeaderMap, header::CONTENT_TYPE};
 use serde::{Deserialize, Serialize};
 use state::{
-    Capability,
-    control::{Generation, Handshake, LeaderId, TaskSettings},
+    control::{Generation, Handshake, LeaderId},
     format,
 };
 
-use crate::{
-    core::Core,
-    error::TransientError,
-    wire::{test_job::PARAMETERS_HEADER, vouching::DIGEST_PARAMETER},
-};
+use crate::wire::{test_job::PARAMETERS_HEADER, vouching::DIGEST_PARAMETER};
 
 /// Its value is in hexadecimal. It is left out while neither cluster has been restored.
 const PARAMETER: &str = "generations=";
@@ -82,22 +77,6 @@ impl Generations {
                 None => helper.map(|it| it.since) <= restored_at,
             }
     }
-}
-
-/// The Leader that a Helper's task is to move to, while that can have counted nothing yet. Until then all the sums are an earlier
-/// Leader's, so its restore must still reset them.
-pub(crate) fn awaited_successor(core: &Core, handshake: &Handshake) -> Option<LeaderId> {
-    let successor = handshake.successor.filter(|_| core.can(Capability::LossesByTask))?;
-    (core.time_bounds().ok()?.latest.plus(TaskSettings::MAX_LEAD_SECS) < successor.from)
-        .then_some(successor.id)
-}
-
-/// Fails while a partner's restore is dated in the future, by however little. To hear of it would close the buckets until then for
-/// good, and a second restore on right clocks would pass for an earlier one. Jobs wait meanwhile.
-pub(crate) fn check_date(core: &Core, restored_at: dap::Time) -> Result<(), TransientError> {
-    (restored_at <= core.time_bounds()?.now).then_some(()).ok_or(TransientError::Busy(
-        "a restore from a backup is dated in the future: if its clocks were ahead, restore that cluster again on right ones",
-    ))
 }
 
 #[cfg(test)]

@@ -209,3 +209,19 @@ fn a_skip_on_request_never_goes_back() {
     assert_eq!(follower.skip_to(Bucket(10)), None);
     assert_eq!(follower.skip_to(Bucket(15)).map(Step::Record), Some(skipped(10, 15, Gap::Requested)));
 }
+
+#[test]
+fn buckets_that_the_leader_calls_short_too_are_joined_at_once_but_none_that_is_not_due() {
+    let hours_of = |count| Duration::from_secs(count * HOUR);
+    for (short_until, lag, align, end) in
+        [(60, 0, None, 60), (5, 0, None, 25), (500, 0, None, 100), (98, 6, None, 94), (90, 0, Some(24), 72)]
+    {
+        for short in [waiting(Some(Stage::Short)), told(Obstacle::Short)] {
+            let mut follower = asking(10, 24);
+            (follower.settings.lag, follower.settings.align) = (hours_of(lag), align.map(hours_of));
+            follower.job().told.short_until = Some(Time(short_until * HOUR));
+            follower.hear(short, NOW);
+            assert_eq!(follower.query(), hours(10, end));
+        }
+    }
+}

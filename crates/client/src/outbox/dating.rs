@@ -1,19 +1,31 @@
-//! Whether values may be dated now. A value that has been sent keeps its date for good, so it is lost if that is a bad one.
+//! Whether values may be dated now, or again. A value that has been sent keeps its date unless the Leader shows that it has
+//! not counted, so it can be lost if that is a bad one.
 //!
 //! The date is always the device's own. A Leader that gave it could put one device in a bucket of its own.
 
-use std::ops::RangeInclusive;
+use std::{collections::HashMap, ops::RangeInclusive};
 
 use bytes::Bytes;
-use dap::{HpkeConfig, Time};
+use dap::{HpkeConfig, ReportId, Time};
 use http::Request;
-use transport::{probe::Probe, server_time};
+use transport::{
+    probe::{Probe, Uncounted},
+    server_time,
+};
 
 use super::rounded;
-use crate::{Client, Error, aggregator::REQUEST_TIMEOUT, runtime::own_site};
+use crate::{
+    Client, Error,
+    aggregator::REQUEST_TIMEOUT,
+    runtime::{may_have_service_worker, own_site},
+};
 
 /// How far the device's clock may be from that of a Leader which answers no [`Probe`].
 const MAX_SKEW_SECS: u64 = 300;
+
+/// For how long after its bucket's end a refused report waits for word of whether it has counted. A proxy may bar that question
+/// for good, and a recorder sends nothing else meanwhile.
+const ANSWER_AWAITED_SECS: u64 = 86_400;
 
 /// A date against which nothing is known.
 #[derive(Clone, Copy)]
@@ -75,10 +87,50 @@ async fn ask(client: &Client) -> Result<Clearance, Error> {
     Err(Error::input(format!("their clocks differ by {} s", now.clamp(earliest, latest).0.abs_diff(now.0))))
 }
 
+/// Asks about reports whose dates the Leader has refused. It returns those that have surely not counted, and those for which
+/// the answer has yet to come, with the cause.
+pub(super) async fn uncounted(
+    client: &Client,
+    mut refused: Vec<(Time, ReportId)>,
+) -> HashMap<ReportId, Result<(), Error>> {
+    let (mut answers, mut failure) = (HashMap::new(), None);
+    // Noise protects a value from a Leader that lies, but only while it is in one batch. Without noise, such a Leader can
+    // already read it, by padding its batch.
+    let has_noise = client.task().noise_scales().is_some();
+    if refused.is_empty() || has_noise || !client.has_splitsum_leader().await {
+        return answers;
+    }
+    refused.sort_unstable();
+    for part in refused.chunk_by(|a, b| a.0 == b.0).flat_map(|dated| dated.chunks(Uncounted::MAX_IDS)) {
+        let asked = Uncounted { probe: Probe::new(part[0].0), ids: part.iter().map(|it| it.1).collect() };
+        let reply = match failure.take() {
+            Some(error) => Err(error),
+            None => client.get(&asked.resource(client.task().id)).await,
+        };
+        match reply {
+            Ok(reply) if asked.probe.receipt().is_in(reply.headers()) && reply.body().len() == part.len() => {
+                let said = asked.ids.into_iter().zip(reply.into_body());
+                answers.extend(said.filter(|&(_, byte)| byte == 1).map(|(id, _)| (id, Ok(()))));
+            }
+            Err(error) if error.is_transient() => {
+                let cause = error.clone().context("cannot tell yet whether a refused report has counted");
+                let bucket_end = asked.probe.date.plus(client.task().time_precision_secs);
+                if crate::now() < bucket_end.plus(ANSWER_AWAITED_SECS) {
+                    answers.extend(asked.ids.into_iter().map(|id| (id, Err(cause.clone()))));
+                }
+                failure = Some(error);
+            }
+            _ => {}
+        }
+    }
+    answers
+}
+
 /// A browser hides the Leader's `Date` from a page unless the Leader exposes it, but never that of the page's own site.
-/// That only shows how late it is at least, since a service worker may answer with an old reply.
+/// If a service worker may have answered, with an old reply, that only shows how late it is at least.
 async fn time_of_own_site() -> Option<RangeInclusive<Time>> {
     let (http, url) = own_site()?;
     let reply = http.send(Request::head(url).body(Bytes::new()).ok()?, REQUEST_TIMEOUT).await;
-    Some(*server_time(reply.ok()?.headers())?.start()..=Time(u64::MAX))
+    let time = server_time(reply.ok()?.headers())?;
+    Some(if may_have_service_worker() { *time.start()..=Time(u64::MAX) } else { time })
 }

@@ -1,7 +1,7 @@
 //! A flush, which dates and sends a queue in rounds.
 //!
 //! An ID counts once only under one date. So a date is stored before its report is sent, and is taken back only if that report
-//! never left the device. Flushes that overlap repeat each other's work, but count nothing twice.
+//! never left the device, or the Leader shows that its batch was collected without it. Flushes that overlap repeat each other's work, but count nothing twice.
 
 use std::{collections::HashSet, mem::take};
 
@@ -12,7 +12,7 @@ use super::{
     Flush, Queue, Store,
     dating::{self, Clearance},
     gate::{DateGate, Passage},
-    queue::{Round, RoundEnd},
+    queue::{Round, RoundEnd, RoundItems},
     rounded,
 };
 use crate::{Client, Error, runtime::is_offline};
@@ -59,16 +59,34 @@ pub async fn flush<S: Store>(
             queue.end_round(&last);
             queue.begin_round(&round)
         };
-        let (items, newly_dated) = store.change(advance).await?;
+        let RoundItems { items, newly_dated, dated_by_flush } = store.change(advance).await?;
         let gate = flusher.gate(newly_dated.clone());
         let outcomes = client.upload_items(&items, &gate).await;
         let outcomes = outcomes.map_err(|cause| flusher.stop(cause)).unwrap_or_default();
-        let passage = gate.end();
+        let mut passage = gate.end();
+        let refused =
+            items.iter().filter(|(id, ..)| passage.refused.contains(id) && dated_by_flush.contains(id));
+        let mut uncounted =
+            dating::uncounted(client, refused.map(|&(id, time, _)| (time, id)).collect()).await;
+        if passage.unsent.len() < newly_dated.len() && uncounted.is_empty() {
+            flusher.lateness_secs = 0;
+        }
         let (mut accepted, mut staying, mut withheld) = (HashSet::new(), HashSet::new(), Vec::new());
         for (&(id, time, _), outcome) in items.iter().zip(outcomes) {
             if passage.has_withheld && matches!(outcome, Err(Error::Retry { after: None, .. })) {
                 withheld.push(id);
                 staying.insert(id);
+                continue;
+            }
+            if let Some(answer) = uncounted.remove(&id).filter(|_| outcome.is_err()) {
+                match answer {
+                    Ok(()) => {
+                        passage.unsent.insert(id);
+                        withheld.push(id);
+                    }
+                    // It holds up no other value.
+                    Err(cause) => _ = flusher.cause.get_or_insert(cause),
+                }
                 continue;
             }
             let is_final = Queue::is_final(&outcome, time, crate::now());
@@ -83,9 +101,6 @@ pub async fn flush<S: Store>(
         }
         // Twins are removed together.
         flusher.end.settled.retain(|id| !staying.contains(id));
-        if passage.unsent.len() < newly_dated.len() {
-            flusher.lateness_secs = 0;
-        }
         flusher.take_back(withheld, passage);
     }
     flusher.finish(store).await
@@ -168,7 +183,7 @@ impl<'a> Flusher<'a> {
 
     /// Has the items that a round has `withheld` tried again, after a new question to the Leader.
     fn take_back(&mut self, withheld: Vec<ReportId>, passage: Passage) {
-        self.end.unsent = passage.unsent;
+        self.end.void = passage.unsent;
         if withheld.is_empty() || self.cause.as_ref().is_some_and(Error::is_transient) {
             return;
         }
@@ -176,7 +191,7 @@ impl<'a> Flusher<'a> {
         if passage.was_refused {
             (self.refused_date, self.has_proof) = (date, false);
         }
-        self.left.splice(..0, withheld.into_iter().map(|id| (id, !self.end.unsent.contains(&id))));
+        self.left.splice(..0, withheld.into_iter().map(|id| (id, !self.end.void.contains(&id))));
         self.lateness_secs = (2 * self.lateness_secs).max(1);
         if self.lateness_secs > MAX_LATENESS_SECS {
             self.stop(Error::Retry {

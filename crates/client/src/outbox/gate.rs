@@ -26,6 +26,9 @@ pub(super) struct DateGate {
 pub(super) struct Passage {
     /// The items that the round has dated, and of which no report has left.
     pub unsent: HashSet<ReportId>,
+    /// The items whose date the Leader has refused, whichever round gave it.
+    pub refused: HashSet<ReportId>,
+    /// It has refused the round's own date.
     pub was_refused: bool,
     pub has_withheld: bool,
 }
@@ -69,8 +72,10 @@ impl Gate for DateGate {
         };
         let mut passage = self.passage();
         for SealedReport { id, .. } in reports {
-            if passage.unsent.remove(id) && refuses_date(id) {
-                passage.was_refused = true;
+            let is_first = passage.unsent.remove(id);
+            if refuses_date(id) {
+                passage.refused.insert(*id);
+                passage.was_refused |= is_first;
             }
         }
     }

@@ -25,7 +25,7 @@ const BLOCK_BYTES: usize = 4096;
 pub struct Item {
     /// The ID of every report that is ever made of it.
     pub id: ReportId,
-    /// Their timestamp, which never changes once it is set. Operators may count an ID again under another.
+    /// Their timestamp. It changes only if no report with it can count, since operators may count an ID again under another.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time: Option<Time>,
     /// It is kept in the clear, since the operators' keys may change before it is sent.
@@ -47,7 +47,11 @@ enum StoredMeasurement {
 impl Item {
     /// What is appended to a queue's bytes to add it.
     pub fn line(&self) -> Vec<u8> {
-        line(&Checked { item: self.clone(), crc: Some(self.crc()) })
+        self.line_with(false)
+    }
+
+    fn line_with(&self, is_flush_s_date: bool) -> Vec<u8> {
+        line(&Checked { item: self.clone(), crc: Some(self.crc()), is_flush_s_date })
     }
 
     fn crc(&self) -> u32 {
@@ -61,6 +65,9 @@ struct Checked {
     #[serde(flatten)]
     item: Item,
     crc: Option<u32>,
+    /// The checksum leaves this out, so that release 0.7.0 reads the line. Damage can only clear it.
+    #[serde(rename = "auto", default, skip_serializing_if = "std::ops::Not::not")]
+    is_flush_s_date: bool,
 }
 
 /// The whole objects in `bytes` that begin with `start`. Damage to what is around one, its line breaks included, does not hide it.
@@ -92,14 +99,23 @@ pub(super) struct Round {
     pub date: Option<Time>,
 }
 
+/// What a round sends.
+pub(super) struct RoundItems {
+    pub items: Vec<(ReportId, Time, Measurement)>,
+    /// Those that have only now got their date.
+    pub newly_dated: HashSet<ReportId>,
+    /// Those that have it from this or an earlier flush.
+    pub dated_by_flush: HashSet<ReportId>,
+}
+
 /// What has come of a round.
 #[derive(Default)]
 pub(super) struct RoundEnd {
     pub mark: Option<u64>,
     /// The items whose final outcome the caller has been told.
     pub settled: HashSet<ReportId>,
-    /// The items that this round dated, and of which no report has left the device.
-    pub unsent: HashSet<ReportId>,
+    /// The items whose date is void: no report with it has left the device, or the Leader has said that none has counted.
+    pub void: HashSet<ReportId>,
     pub has_success: bool,
 }
 
@@ -134,6 +150,8 @@ impl StoredAttachment {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Queue {
     pub(crate) items: Vec<Item>,
+    /// The items that a flush has dated. Any other date is the app's own choice, and is kept.
+    pub(crate) dated_by_flush: HashSet<ReportId>,
     /// What a recorder changes together with the items. It is stored twice, so that damage to one copy costs nothing.
     pub(crate) attachment: Option<String>,
     /// Whether it was read from something, however damaged.
@@ -153,6 +171,11 @@ impl Queue {
         let is_sound = |line: &Checked| line.crc.is_none_or(|crc| crc == line.item.crc());
         let (sound, damaged): (Vec<_>, Vec<_>) = objects(bytes, r#"{"id":"#).partition(is_sound);
         Self {
+            dated_by_flush: sound
+                .iter()
+                .filter(|line| line.is_flush_s_date)
+                .map(|line| line.item.id)
+                .collect(),
             items: sound.into_iter().map(|line| line.item).collect(),
             damaged: damaged.into_iter().map(|line| line.item.id).collect(),
             attachment: objects(bytes, r#"{"attachment":"#).find_map(StoredAttachment::sound),
@@ -172,7 +195,9 @@ impl Queue {
             bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), b' ');
             bytes.extend(copy);
         }
-        bytes.extend(self.items.iter().flat_map(Item::line));
+        bytes.extend(
+            self.items.iter().flat_map(|item| item.line_with(self.dated_by_flush.contains(&item.id))),
+        );
         bytes
     }
 
@@ -212,11 +237,8 @@ impl Queue {
         undated.into_iter().filter(|item| !seen.insert(item.id)).for_each(|item| item.id = new_id());
     }
 
-    /// The round's items, each with its timestamp, and which of them have only now got it. Store the queue before sending any.
-    pub(super) fn begin_round(
-        &mut self,
-        round: &Round,
-    ) -> (Vec<(ReportId, Time, Measurement)>, HashSet<ReportId>) {
+    /// Dates the round's items. Store the queue before sending any.
+    pub(super) fn begin_round(&mut self, round: &Round) -> RoundItems {
         self.mark = Some(round.mark);
         let (mut items, mut newly_dated) = (Vec::new(), HashSet::new());
         let date = round.date.filter(|&date| date >= self.earliest_date);
@@ -227,10 +249,11 @@ impl Queue {
             }
             items.push((item.id, time, item.measurement.clone()));
         }
-        (items, newly_dated)
+        self.dated_by_flush.extend(&newly_dated);
+        RoundItems { items, newly_dated, dated_by_flush: &round.ids & &self.dated_by_flush }
     }
 
-    /// Removes what is settled, and takes back the dates that never left. Only a success starts the pauses afresh.
+    /// Removes what is settled, and takes back the dates that are void. Only a success starts the pauses afresh.
     pub(super) fn end_round(&mut self, end: &RoundEnd) {
         self.items.retain(|item| !end.settled.contains(&item.id));
         self.pause = self.pause.filter(|_| !end.has_success);
@@ -238,8 +261,9 @@ impl Queue {
         if self.mark.take() == end.mark {
             self.items
                 .iter_mut()
-                .filter(|item| end.unsent.contains(&item.id))
+                .filter(|item| end.void.contains(&item.id))
                 .for_each(|item| item.time = None);
+            self.dated_by_flush.retain(|id| !end.void.contains(id));
         }
     }
 
@@ -313,12 +337,12 @@ mod tests {
         let round = |mark| Round { mark, ids: [item(1).id].into(), date: Some(Time(mark)) };
         for is_overtaken in [false, true] {
             let mut queue = Queue::decode(&item(1).line());
-            let (_, unsent) = queue.begin_round(&round(1));
+            let void = queue.begin_round(&round(1)).newly_dated;
             if is_overtaken {
-                assert!(queue.begin_round(&round(2)).1.is_empty());
+                assert!(queue.begin_round(&round(2)).newly_dated.is_empty());
             }
             queue = Queue::decode(&queue.encode());
-            queue.end_round(&RoundEnd { unsent, ..RoundEnd::of(&round(1)) });
+            queue.end_round(&RoundEnd { void, ..RoundEnd::of(&round(1)) });
             assert_eq!(queue.items[0].time, is_overtaken.then_some(Time(1)));
         }
     }

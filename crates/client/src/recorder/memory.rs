@@ -73,10 +73,9 @@ impl Memory {
 
     /// Moves everything into `state`. It runs under the store's lock, so no two saves have the same values.
     pub(super) fn write(&mut self, state: &mut State, queue: &mut Queue, own: Option<&Target>) -> Written {
-        // The count only grows, unless the store has been removed.
-        if let Some(seen) = self.switches.filter(|&seen| seen > state.switches && !seen.is_multiple_of(2)) {
+        // A store that has been removed starts on again, which is not the user's choice.
+        if !state.is_chosen && self.switches.is_some_and(|seen| !seen.is_multiple_of(2)) {
             state.set_enabled(queue, false);
-            state.switches = seen;
         }
         if state.is_new {
             (self.losses_told, self.is_bystander) = (0, false);

@@ -1,7 +1,7 @@
 //! What a recorder stores beside its queue, and its decisions. There is no I/O here and no clock.
 //!
-//! Each period is in just one place: open, or as the queue's only item. One atomic change moves it. It returns from the queue
-//! only while it has no date, and so has never left the device.
+//! Each period is in just one place: open, or as the queue's only item. One atomic change moves it. One that returns from the
+//! queue with a date may have counted, so it keeps its ID and its date, and takes no more values.
 
 use std::collections::VecDeque;
 
@@ -16,6 +16,9 @@ use crate::outbox::{Item, Queue};
 const SAVES_REMEMBERED: usize = 32;
 /// In how many buckets the ping of an earlier version or slice may fail before it is given up. Its task may be gone for good.
 const MAX_FAILED_BUCKETS: u32 = 30;
+/// In how many such a ping fails before the others go first, if it has left the device. It is lost once its bucket is collected, so
+/// it keeps its place until the whole of the next has passed.
+const DATED_FAILED_BUCKETS: u32 = 3;
 
 /// The task that a period's ping goes to.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -33,6 +36,14 @@ struct Period {
     values: Running,
     /// In how many buckets its ping has failed since the app left its task, and the last of them.
     failed: (u32, u64),
+    /// The ID and the date under which its ping has left the device, if it has then returned from the queue.
+    left_as: Option<(ReportId, Time)>,
+}
+
+impl Period {
+    fn takes_values_of(&self, task: TaskId) -> bool {
+        self.target.task == task && self.left_as.is_none()
+    }
 }
 
 /// A save, by its place among all of them and a random number.
@@ -45,7 +56,9 @@ pub(super) struct Save(u64, u64);
 pub(super) struct State {
     /// How often it has been turned off or on. It starts on.
     pub switches: u64,
-    /// The open periods, each of another task, in the order in which they will be sent.
+    /// Whether the app has ever said which it is to be.
+    pub is_chosen: bool,
+    /// The open periods, in the order in which they will be sent.
     open: Vec<Period>,
     /// The period that is in the queue.
     queued: Option<(ReportId, Period)>,
@@ -97,6 +110,7 @@ impl State {
 
     /// Turning it off erases all values. The last bucket is kept, or turning it on again could send a second ping in that.
     pub(super) fn set_enabled(&mut self, queue: &mut Queue, is_enabled: bool) {
+        self.is_chosen = true;
         self.switches = self.switches.wrapping_add((is_enabled != self.is_enabled()).into());
         if !is_enabled {
             self.unqueue(queue.items.first().and_then(|item| item.time));
@@ -120,8 +134,13 @@ impl State {
     }
 
     fn period_of(&mut self, target: &Target) -> &mut Period {
-        let place = self.open.iter().position(|it| it.target.task == target.task).unwrap_or_else(|| {
-            self.open.push(Period { target: target.clone(), values: Running::default(), failed: (0, 0) });
+        let place = self.open.iter().position(|it| it.takes_values_of(target.task)).unwrap_or_else(|| {
+            self.open.push(Period {
+                target: target.clone(),
+                values: Running::default(),
+                failed: (0, 0),
+                left_as: None,
+            });
             self.open.len() - 1
         });
         &mut self.open[place]
@@ -153,7 +172,9 @@ impl State {
         }
         // An install with nothing to report says so, since counters are averaged over all.
         own.into_iter().for_each(|own| _ = self.period_of(own));
-        self.open.retain(|it| !it.values.is_empty() || own.is_some_and(|own| own.task == it.target.task));
+        self.open.retain(|it| {
+            !it.values.is_empty() || it.left_as.is_some() || own.is_some_and(|own| own.task == it.target.task)
+        });
         let Some(secs) = self.open.first().map(|it| it.target.bucket_secs.max(1)) else {
             self.due = Some(next_bucket);
             return;
@@ -163,12 +184,11 @@ impl State {
             self.due = Some(self.draw_time(secs));
             return;
         }
-        let (id, period) = (ReportId(random::bytes()), self.open.remove(0));
-        queue.items.push(Item {
-            id,
-            time: None,
-            measurement: period.values.measurement(period.target.metrics),
-        });
+        let period = self.open.remove(0);
+        let (id, time) = period.left_as.unzip();
+        let id = id.unwrap_or_else(|| ReportId(random::bytes()));
+        queue.dated_by_flush.extend(time.map(|_| id));
+        queue.items.push(Item { id, time, measurement: period.values.measurement(period.target.metrics) });
         self.queued = Some((id, period));
     }
 
@@ -210,19 +230,25 @@ impl State {
         bucket_start(self.free_from.plus(bucket_secs.saturating_sub(1)), bucket_secs)
     }
 
-    /// Notes that the queued ping, of a task that the app has left, has failed. If it has no date, the others go first.
+    /// Notes that the queued ping, of a task that the app has left, has failed. The others then go first.
     pub(super) fn pass_over(&mut self, queue: &mut Queue, own: Option<&Target>, cause: &str, now: Time) {
         let Some((_, period)) = &mut self.queued else { return };
         let bucket = bucket_start(now, period.target.bucket_secs).0;
         period.failed = (period.failed.0.saturating_add((period.failed.1 != bucket).into()), bucket);
         let date = queue.items.first().and_then(|item| item.time);
+        let gives_way = date.is_none() || period.failed.0 >= DATED_FAILED_BUCKETS;
         if period.failed.0 >= MAX_FAILED_BUCKETS {
             queue.items.clear();
             self.settle(date, Err(format!("the ping of an earlier version or slice keeps failing: {cause}")));
-        } else if let Some((_, mut period)) = self.queued.take_if(|_| date.is_none()) {
+        } else if let Some((id, mut period)) = self.queued.take_if(|_| gives_way) {
             queue.items.clear();
-            for later in self.open.extract_if(.., |it| it.target.task == period.target.task) {
-                period.values.merge(later.values, random::number);
+            if let Some(date) = date {
+                period.left_as = Some((id, date));
+                self.free_from = self.free_from.max(date.plus(period.target.bucket_secs));
+            } else {
+                for later in self.open.extract_if(.., |it| it.takes_values_of(period.target.task)) {
+                    period.values.merge(later.values, random::number);
+                }
             }
             own.into_iter().for_each(|own| _ = self.period_of(own));
             self.open.push(period);

@@ -276,6 +276,22 @@ fn a_running_app_stays_off_when_its_store_is_removed() {
 }
 
 #[test]
+fn a_removed_stores_opt_out_holds_against_a_new_process_but_not_against_a_later_opt_in() {
+    for opts_in in [false, true] {
+        let (running, new, mut disk) = (app(1), app(1), Disk::default());
+        running.set_enabled(false);
+        disk.save(&running, START);
+        disk.0.clear();
+        if opts_in {
+            new.set_enabled(true);
+        }
+        add(&new, 5);
+        disk.save(&new, START);
+        assert_eq!(disk.tick(&running, end_of(1)), opts_in.then_some((1, 5)));
+    }
+}
+
+#[test]
 fn after_a_change_to_longer_buckets_installs_still_send_at_random_times() {
     const HOUR: u64 = 3600;
     let first_hour = |_| {
@@ -286,4 +302,26 @@ fn after_a_change_to_longer_buckets_installs_still_send_at_random_times() {
     };
     let hours = HashSet::<u64>::from_iter((0..30).map(first_hour));
     assert!(hours.len() > 4 && hours.iter().all(|&hour| hour >= 24), "{hours:?}");
+}
+
+#[test]
+fn an_earlier_tasks_ping_that_has_left_soon_gives_way_and_keeps_its_id_date_and_values() {
+    let (old, new, mut disk) = (app(1), app(2), Disk::default());
+    disk.save(&old, START);
+    add(&old, 3);
+    disk.save(&old, end_of(1));
+    disk.change(|_, queue| queue.items[0].time = Some(end_of(0).plus(1)));
+    let left = disk.queue().items;
+    for day in 1..=5 {
+        disk.save(&new, end_of(day));
+        assert_eq!(disk.queue().items, left, "{day}");
+        disk.change(|state, queue| state.pass_over(queue, new.ping.own.as_ref(), "gone", end_of(day)));
+        if day < 3 {
+            assert_eq!(disk.queue().items, left, "{day}");
+        } else {
+            assert_eq!(disk.tick(&new, end_of(day)), Some((2, 0)), "{day}");
+        }
+    }
+    add(&old, 4);
+    assert_eq!([6, 7].map(|day| disk.tick(&old, end_of(day))), [Some((1, 3)), Some((1, 4))]);
 }

@@ -22,6 +22,14 @@ pub(crate) fn own_site() -> Option<(crate::http::Http, String)> {
     Some((crate::http::Http::UNCACHED, origin? + &path?))
 }
 
+/// Only a page is told that none controls it.
+pub(crate) fn may_have_service_worker() -> bool {
+    let controller = ["navigator", "serviceWorker", "controller"]
+        .into_iter()
+        .try_fold(js_sys::global().into(), |object, key| Reflect::get(&object, &key.into()));
+    !controller.is_ok_and(|controller| controller.is_null())
+}
+
 pub(crate) fn is_offline() -> bool {
     let navigator = Reflect::get(&js_sys::global(), &"navigator".into());
     navigator.and_then(|navigator| Reflect::get(&navigator, &"onLine".into())) == Ok(false.into())

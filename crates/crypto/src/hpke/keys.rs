@@ -10,7 +10,7 @@ use dap::{HpkeConfig, KeyKind, Secret};
 use zeroize::Zeroizing;
 
 use super::wrapped::Wrapper;
-use super::x25519::{self, KeyPair, Peer};
+use super::x25519::{KeyPair, Peer};
 use super::{Error, x_wing};
 use crate::simd::Backend;
 
@@ -160,9 +160,17 @@ pub(super) enum Public {
 impl Recipient {
     /// Refuses unknown cipher suites, and keys that are malformed or of low order.
     pub fn new(config: &HpkeConfig) -> Result<Self, Error> {
+        let recipient = Self::untried(config)?;
+        if let Public::X25519(peer) = &*recipient.key {
+            peer.agree(Backend::PORTABLE, &[KeyPair::generate()]).get(0).ok_or(Error::UnsupportedConfig)?;
+        }
+        Ok(recipient)
+    }
+
+    /// The same, but an X25519 key may be of low order. Only an exchange shows that, and it costs as much as a message.
+    pub(super) fn untried(config: &HpkeConfig) -> Result<Self, Error> {
         let key = if let Some(public) = config.x25519_key() {
-            let shared = x25519::agree(Backend::PORTABLE, &[(&KeyPair::generate(), &public)]);
-            shared.get(0).map(|_| Public::X25519(Peer::new(public)))
+            Some(Public::X25519(Peer::new(public)))
         } else if *config == KeyKind::XWing.config(config.id, &config.public_key) {
             x_wing::PublicKey::new(&config.public_key).map(Public::XWing)
         } else {

@@ -92,6 +92,14 @@ fn a_low_order_sender_is_refused_even_with_a_valid_tag() {
 }
 
 #[test]
+fn nothing_is_sealed_to_a_low_order_key() {
+    for config in low_order_points().into_iter().map(|key| HpkeConfig::x25519(1, key)) {
+        assert_eq!(seal(&config, b"", b"", b"share"), Err(Error::UnsupportedConfig));
+        assert!(Recipient::new(&config).is_err());
+    }
+}
+
+#[test]
 fn a_batch_of_any_size_is_sealed_under_distinct_keys() {
     let mut rng = StdRng::seed_from_u64(1);
     let key = PrivateKey::generate();

@@ -27,11 +27,17 @@ pub(super) struct Streams(Vec<<XofHmacSha256Aes128 as Xof<32>>::SeedStream>);
 impl Streams {
     /// The binder is `label`, then `data`.
     #[inline(always)]
-    pub(super) fn new<L: Lanes>(tag: &[u8], seed: &[L], label: &[u8], data: &[&[L]]) -> Self {
+    pub(super) fn new<L: Lanes>(tags: [&[u8]; MAX_LANES], seed: &[L], label: &[u8], data: &[&[L]]) -> Self {
         outline!(L, {
             let seeds = rows::to_records(seed);
             let mut xofs = Vec::from_iter(
-                seeds.bytes.as_chunks().0.iter().map(|seed| XofHmacSha256Aes128::init(seed, &[tag])),
+                seeds
+                    .bytes
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .zip(tags)
+                    .map(|(seed, tag)| XofHmacSha256Aes128::init(seed, &[tag])),
             );
             xofs.iter_mut().for_each(|xof| xof.update(label));
             for step in data.iter().flat_map(|words| words.chunks(STEP_WORDS)) {

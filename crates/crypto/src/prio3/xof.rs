@@ -5,69 +5,79 @@ use dap::Role;
 use super::{
     element::Element,
     hmac_aes::{Streams, Words},
-    plan::{Plan, Usage, Xof},
+    plan::{Plans, Usage, Xof},
     sponge::{Absorbing, Squeezing},
 };
 use crate::simd::{Lanes, MAX_LANES, outline};
 
 /// The Helper's share of the measurement, then of the proofs, from the seeds in its input share.
 #[inline(always)]
-pub(super) fn helper_share<L: Lanes, const K: usize>(plan: &Plan, input_share: &[L], out: &mut Vec<L>) {
-    let (shape, id) = (&plan.shape, aggregator_id(Role::Helper));
+pub(super) fn helper_share<L: Lanes, const K: usize>(plans: &Plans<'_>, input_share: &[L], out: &mut Vec<L>) {
+    let (shape, id) = (&plans[0].shape, aggregator_id(Role::Helper));
     // VDAF-08 has a seed for each, and VDAF-18 one for both.
     let seeds = &input_share[..input_share.len() - shape.part_bytes() / 8];
     let (first, last) = (&seeds[..shape.seed_bytes / 8], &seeds[seeds.len() - shape.seed_bytes / 8..]);
-    expand::<L, K>(plan.xof(Usage::MeasurementShare), first, &[id], &[], shape.measurement_len, out);
+    expand::<L, K>(xofs(plans, Usage::MeasurementShare), first, &[id], &[], shape.measurement_len, out);
     let (label, len) = ([shape.proofs as u8, id], shape.proofs * shape.proof_len());
-    expand::<L, K>(plan.xof(Usage::ProofShare), last, &label, &[], len, out);
+    expand::<L, K>(xofs(plans, Usage::ProofShare), last, &label, &[], len, out);
 }
 
 /// An aggregator's joint randomness part, which commits to its share of the measurement.
 #[inline(always)]
 pub(super) fn joint_part<L: Lanes>(
-    plan: &Plan,
+    plans: &Plans<'_>,
     role: Role,
     blind: &[L],
     nonce: &[L],
     share: &[L],
     out: &mut Vec<L>,
 ) {
-    derive(plan.xof(Usage::JointPart), blind, &[aggregator_id(role)], [nonce, share], out);
+    derive(xofs(plans, Usage::JointPart), blind, &[aggregator_id(role)], [nonce, share], out);
 }
 
 #[inline(always)]
-pub(super) fn joint_seed<L: Lanes>(plan: &Plan, parts: &[L], out: &mut Vec<L>) {
-    derive(plan.xof(Usage::JointSeed), &[L::zero(); 4][..parts.len() / 2], &[], [parts, &[]], out);
+pub(super) fn joint_seed<L: Lanes>(plans: &Plans<'_>, parts: &[L], out: &mut Vec<L>) {
+    derive(xofs(plans, Usage::JointSeed), &[L::zero(); 4][..parts.len() / 2], &[], [parts, &[]], out);
 }
 
 #[inline(always)]
-pub(super) fn joint_rand<L: Lanes, const K: usize>(plan: &Plan, seed: &[L], out: &mut Vec<L>) {
-    for_each_proof::<L, K>(plan, Usage::JointRand, seed, &[], plan.shape.joint_rand_len, out);
+pub(super) fn joint_rand<L: Lanes, const K: usize>(plans: &Plans<'_>, seed: &[L], out: &mut Vec<L>) {
+    for_each_proof::<L, K>(plans, Usage::JointRand, seed, &[], plans[0].shape.joint_rand_len, out);
 }
 
 #[inline(always)]
-pub(super) fn query_rand<L: Lanes, const K: usize>(plan: &Plan, key: &[L], nonce: &[L], out: &mut Vec<L>) {
-    for_each_proof::<L, K>(plan, Usage::QueryRand, key, nonce, plan.shape.query_rand_len(), out);
+pub(super) fn query_rand<L: Lanes, const K: usize>(
+    plans: &Plans<'_>,
+    key: &[L],
+    nonce: &[L],
+    out: &mut Vec<L>,
+) {
+    for_each_proof::<L, K>(plans, Usage::QueryRand, key, nonce, plans[0].shape.query_rand_len(), out);
 }
 
 /// The random first value of each wire.
 #[inline(always)]
-pub(super) fn wire_seeds<L: Lanes, const K: usize>(plan: &Plan, seed: &[L], out: &mut Vec<L>) {
-    for_each_proof::<L, K>(plan, Usage::ProveRand, seed, &[], plan.shape.wires, out);
+pub(super) fn wire_seeds<L: Lanes, const K: usize>(plans: &Plans<'_>, seed: &[L], out: &mut Vec<L>) {
+    for_each_proof::<L, K>(plans, Usage::ProveRand, seed, &[], plans[0].shape.wires, out);
 }
 
 /// Derives `len` elements for each of the type's proofs.
 #[inline(always)]
 fn for_each_proof<L: Lanes, const K: usize>(
-    plan: &Plan,
+    plans: &Plans<'_>,
     usage: Usage,
     seed: &[L],
     data: &[L],
     len: usize,
     out: &mut Vec<L>,
 ) {
-    let proofs = plan.shape.proofs;
-    expand::<L, K>(plan.xof(usage), seed, &[proofs as u8], data, proofs * len, out);
+    let proofs = plans[0].shape.proofs;
+    expand::<L, K>(xofs(plans, usage), seed, &[proofs as u8], data, proofs * len, out);
+}
+
+#[inline(always)]
+fn xofs<'a>(plans: &Plans<'a>, usage: Usage) -> [&'a Xof; MAX_LANES] {
+    plans.map(|plan| plan.xof(usage))
 }
 
 fn aggregator_id(role: Role) -> u8 {
@@ -76,14 +86,14 @@ fn aggregator_id(role: Role) -> u8 {
 
 /// Derives a seed as long as `seed`. The binder is `label`, then `data`.
 #[inline(always)]
-fn derive<L: Lanes>(xof: &Xof, seed: &[L], label: &[u8], data: [&[L]; 2], out: &mut Vec<L>) {
-    let prefix = match xof {
-        Xof::TurboShake(prefix) => prefix,
-        Xof::HmacAes(tag) => return Streams::new(tag, seed, label, &data).draw(Words::Any, seed.len(), out),
-    };
+fn derive<L: Lanes>(xofs: [&Xof; MAX_LANES], seed: &[L], label: &[u8], data: [&[L]; 2], out: &mut Vec<L>) {
+    let starts = xofs.map(Xof::start);
+    if let Xof::HmacAes(_) = xofs[0] {
+        return Streams::new(starts, seed, label, &data).draw(Words::Any, seed.len(), out);
+    }
     outline!(L, {
         let mut sponge = Absorbing::new();
-        absorb(&mut sponge, prefix, seed, label, &data);
+        absorb(&mut sponge, starts, seed, label, &data);
         sponge.finish().words(seed.len(), out);
     });
 }
@@ -91,30 +101,37 @@ fn derive<L: Lanes>(xof: &Xof, seed: &[L], label: &[u8], data: [&[L]; 2], out: &
 /// Derives `len` encoded elements. The binder is `label`, then `data`.
 #[inline(always)]
 pub(super) fn expand<L: Lanes, const K: usize>(
-    xof: &Xof,
+    xofs: [&Xof; MAX_LANES],
     seed: &[L],
     label: &[u8],
     data: &[L],
     len: usize,
     out: &mut Vec<L>,
 ) {
-    let prefix = match xof {
-        Xof::TurboShake(prefix) => prefix,
-        Xof::HmacAes(tag) if K == 2 => {
-            return Streams::new(tag, seed, label, &[data]).draw(Words::InField64, len, out);
+    let starts = xofs.map(Xof::start);
+    match xofs[0] {
+        Xof::TurboShake(_) => {}
+        Xof::HmacAes(_) if K == 2 => {
+            return Streams::new(starts, seed, label, &[data]).draw(Words::InField64, len, out);
         }
         Xof::HmacAes(_) => unreachable!("its one type is in Field64"),
-    };
+    }
     outline!(L, {
         let mut sponge = Absorbing::new();
-        absorb(&mut sponge, prefix, seed, label, &[data]);
+        absorb(&mut sponge, starts, seed, label, &[data]);
         sample::<L, K>(&mut sponge.finish(), len, out);
     });
 }
 
 #[inline(always)]
-fn absorb<L: Lanes>(sponge: &mut Absorbing<L>, prefix: &[u8], seed: &[L], label: &[u8], data: &[&[L]]) {
-    sponge.bytes(prefix);
+fn absorb<L: Lanes>(
+    sponge: &mut Absorbing<L>,
+    prefixes: [&[u8]; MAX_LANES],
+    seed: &[L],
+    label: &[u8],
+    data: &[&[L]],
+) {
+    sponge.rows(prefixes);
     sponge.words(seed);
     sponge.bytes(label);
     for words in data {

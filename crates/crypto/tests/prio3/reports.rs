@@ -17,9 +17,12 @@ fn rng() -> StdRng {
 fn jobs_of_many_tasks_give_the_same_together_as_alone_and_after_their_keys_were_tried() {
     let pair = Pair::new(Draft::V18, Vdaf::Count);
     let [leader, helper] = &pair.keys;
-    let tasks = Vec::from_iter(types().map(|(draft, vdaf)| task(draft, vdaf)));
+    // Tasks of one type share groups, and each has its own ID and key.
+    let with_id =
+        |id| types().map(move |(draft, vdaf)| dap::Task { id: dap::TaskId([id; 32]), ..task(draft, vdaf) });
+    let tasks = Vec::from_iter((1..=5).flat_map(with_id));
     let verifiers = Vec::from_iter(tasks.iter().map(|task| {
-        let key = Secret::new(vec![9; splitsum_crypto::verify_key_len(task.draft, &task.vdaf)]);
+        let key = Secret::new(vec![task.id.0[0]; splitsum_crypto::verify_key_len(task.draft, &task.vdaf)]);
         Verifier::new(task, &key).unwrap()
     }));
     // The second report of each task has a wrong tag.
@@ -54,6 +57,9 @@ fn jobs_of_many_tasks_give_the_same_together_as_alone_and_after_their_keys_were_
         let alone = verifier.lead(leader, &reports[at].each_ref().map(|it| it.share(Role::Leader)));
         assert_eq!([0, 1, 2].map(|n| led[at].message(n)), [0, 1, 2].map(|n| alone.message(n)));
         assert_eq!(led[at].message(1), Err(Reason::HpkeDecryptError));
+        assert_eq!(led[at].aggregation(&[0, 2]), alone.aggregation(&[0, 2]));
+        let reply = verifier.confirmations(&[reports[at][2].public_share]);
+        assert!(led[at].confirms(2, reply.get(0)));
         assert_eq!(helped[at].aggregation(&[0, 1]), verifier.help(helper, &inits[at]).aggregation(&[0, 1]));
     }
 }

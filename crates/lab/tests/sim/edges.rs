@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use dap::{Draft, Interval, Problem, ProblemType};
+use dap::{Draft, Interval, Obstacle, Problem, ProblemType};
 use state::{
-    Format,
+    BucketState, Format,
     control::{Declined, StartTask, TaskSettings},
     lane::FinishJob,
 };
@@ -196,5 +196,31 @@ fn nor_for_one_with_a_bucket_in_which_it_has_counted_what_the_leader_rejects() {
         sim.settle_as_advised(task).await;
         sim.drain(task).await;
         refuses_unasked(sim, task, sound, ProblemType::BatchMismatch).await;
+    });
+}
+
+#[test]
+fn a_batch_that_the_task_s_record_has_forgotten_is_still_collected_for_a_follower_and_in_both_ledgers() {
+    let mut spec = TaskSpec::new(Draft::V18);
+    lives_three_hours_longer(&mut spec);
+    scenario(Setup::new([spec]), async |sim| {
+        let task = &sim.task(0);
+        let [wide, old] = two_buckets(sim, task, 9000).await;
+        let first = sim.collect(task, old).await.unwrap();
+        sim.skip(secs(32 * DAY_SECS)).await;
+        let [_, new] = two_buckets(sim, task, 9000).await;
+        sim.collect(task, new).await.unwrap();
+        for cluster in [&sim.leader, &sim.helper] {
+            assert!(!cluster.metadata().tasks[&task.key].closed.any_collected(old), "it is not forgotten");
+            let rows = sim.ledger(cluster, task).await.into_iter().filter(|row| row.counts.stored > 0);
+            let rows = Vec::from_iter(rows.map(|row| (row.state, row.counts.aggregated, row.counts.expired)));
+            assert_eq!(rows[..2], [(BucketState::Expired, 0, 2), (BucketState::Collected, 3, 0)]);
+        }
+        let [start, end] = [old.start, old.end].map(|edge| task.dap.start_of(edge));
+        let obstacle_of =
+            async |interval| sim.collect(task, interval).await.unwrap_err().obstacle.map(|it| *it);
+        assert_eq!(obstacle_of(Interval::of(wide.start)).await, Some(Obstacle::Expired { until: start }));
+        assert_eq!(obstacle_of(wide).await, Some(Obstacle::Collected { start, end }));
+        assert_eq!(sim.collect(task, old).await.unwrap(), first);
     });
 }

@@ -1,7 +1,10 @@
 //! Report IDs stay after their batch is collected, so that none counts in another, and leave when they expire.
 
 use dap::{Interval, Reason};
-use state::shard::Claims;
+use state::{
+    GroupKind,
+    shard::{Claims, ReadUnclaimed},
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -24,7 +27,14 @@ fn both_operators_keep_a_collected_batchs_ids_and_none_counts_again_under_any_ti
         assert_eq!(ids_held(sim), [8, 8 + 2 * 3]);
         assert_eq!(sim.collect(task, first).await.unwrap().count, 5);
         sleep(secs(10)).await;
-        assert_eq!(ids_held(sim), [8, 8 + 2 * 3]);
+        // Each shard that has had a claim for the batch has one more record, which marks it as collected.
+        let markers = [&sim.leader, &sim.helper].map(|cluster| {
+            let shards = cluster.group_ids().into_iter().filter(|group| group.kind() == GroupKind::Shard);
+            let query = ReadUnclaimed(task.key, first.start, vec![0]);
+            shards.filter(|&shard| cluster.group(shard, |it| it.ask(&query)) == Some(vec![true])).count()
+        });
+        assert!(markers[0] > 0);
+        assert_eq!(ids_held(sim), [8 + markers[0], 8 + 2 * 3 + markers[1]]);
 
         assert_eq!(sim.deliver(&collected).await, [Upload::Refused(Refusal::TooLate); 5]);
         assert_eq!(sim.deliver(&open).await, [Upload::Stored; 3]);

@@ -42,6 +42,32 @@ async fn upload_mixed_entries(sim: &Sim, task: &Arc<TaskInfo>, time: Time, entri
 }
 
 #[test]
+fn a_run_reads_no_body_of_the_entries_that_it_only_reaches_across() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18); 2]), async |sim| {
+        let (light, paused, lane) = (sim.task(0), sim.task(1), sim.leader.lanes()[0]);
+        let pause = async |task: &TaskInfo, is_paused| {
+            sim.leader.order(&state::control::PauseTask { task: task.key, is_paused }).await.unwrap()
+        };
+        pause(&light, true).await;
+        pause(&paused, true).await;
+        sleep(secs(3)).await;
+        let (time, mut stored) = (sim.past(&light).0, 0);
+        for _ in 0..10 {
+            let reports = sim.reports(&light, time, 1);
+            stored += reports[0].bytes.len();
+            upload_to_one_lane(sim, &reports).await;
+            upload_to_one_lane(sim, &sim.reports(&paused, time, 20)).await;
+        }
+        sim.leader.group(lane, |group| group.bytes_read = 0);
+        pause(&light, false).await;
+        sim.drain(&light).await;
+        assert_eq!(sim.leader.group(lane, |group| group.bytes_read), stored);
+        pause(&paused, false).await;
+        sim.finish().await;
+    });
+}
+
+#[test]
 fn a_backlog_with_late_reports_makes_full_jobs_and_reads_each_entry_once() {
     let mut setup = Setup::new([TaskSpec::new(Draft::V18)]);
     (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (256, 1);

@@ -1,6 +1,9 @@
 //! A backlog behind a link that carries little, and that all of the Leader's nodes share.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use dap::{Draft, Interval, Time};
 use state::lane::SplitJob;
@@ -69,6 +72,23 @@ fn a_backlog_crosses_a_narrow_link_and_no_job_is_sent_twice() {
         assert_eq!(sim.wire.link.carried[1].load(Relaxed), 0, "a request has been cut off");
         assert_eq!(sends(), finished() - before);
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 3 * BACKLOG as u64);
+    });
+}
+
+#[test]
+#[should_panic = "of the link's bytes were not jobs"]
+fn tests_of_size_take_under_a_twentieth_of_a_narrow_link() {
+    with_helper(Draft::V18, true, async |sim, task| {
+        outage(sim, task, RATE).await;
+        let of_jobs = Arc::new(AtomicU64::new(0));
+        let sum = of_jobs.clone();
+        sim.wire.script(move |sent| {
+            sum.fetch_add(sent.request.body().len() as u64, Relaxed);
+            Act::Pass
+        });
+        sim.drain(task).await;
+        let percent = 100 - 100 * of_jobs.load(Relaxed) / sim.wire.link.carried[0].load(Relaxed);
+        assert!(percent < 5, "{percent}% of the link's bytes were not jobs");
     });
 }
 

@@ -1,13 +1,14 @@
 //! Control comes back from older copies than the other groups, and no partner shows that.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use aggregator::AlarmKind;
+use aggregator::{AlarmKind, Node};
 use dap::Draft;
 use state::{
     GroupId,
     aggregates::ReadLastTask,
     control::{AcceptRestore, AddTask, DeleteTasks},
+    lane::ReadBacklogBytes,
 };
 use tokio::time::{sleep, timeout};
 
@@ -53,6 +54,34 @@ fn a_new_task_gets_no_key_that_a_forgotten_one_has_in_a_lane_or_a_shard() {
             sim.history.record.lock().tasks.clear();
         });
     }
+}
+
+#[test]
+fn a_forgotten_task_s_runs_and_sent_jobs_can_be_dropped_and_another_s_stay() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let (leader, kept, length) = (&sim.leader, sim.task(0), length_of_control(&sim.leader));
+        let forgotten = sim.add_task(&TaskSpec::new(Draft::V18)).await;
+        sim.wire.script(|_| Act::Lose);
+        for ahead_secs in [0, 200] {
+            for task in [&kept, &forgotten] {
+                sim.store(task, leader.time().plus(ahead_secs), 3).await;
+            }
+            sleep(secs(5)).await;
+        }
+        put_back(sim, leader, length).await;
+        let advises = |node: &Arc<Node>| node.alarms().iter().any(|it| it.detail.contains("--drop-reports"));
+        until("an alarm names the way out", async || leader.nodes().iter().any(advises)).await;
+
+        let (node, mut waiting) = (leader.any_node().unwrap(), BTreeSet::new());
+        for lane in leader.lanes() {
+            node.leader().unwrap().lanes().drop_waiting(lane, forgotten.key).await.unwrap();
+            waiting.extend(node.read(lane, &ReadBacklogBytes).await.unwrap().into_keys());
+        }
+        assert_eq!(waiting, [kept.key].into());
+        assert_eq!(sim.counts(leader, &kept).await.pending, 6);
+        until("the alarm ends", async || !leader.nodes().iter().any(advises)).await;
+        sim.history.record.lock().tasks.clear();
+    });
 }
 
 #[test]

@@ -211,6 +211,36 @@ fn a_task_that_a_backup_lacks_has_lost_its_earlier_buckets_and_a_new_one_has_not
 }
 
 #[test]
+fn the_reports_that_wait_for_a_task_that_the_helpers_backup_lacks_expire_as_their_buckets_end() {
+    scenario(Setup::new([]), async |sim| {
+        let (partnership, backup) = (sim.agree("p", LIMITS).await, sim.helper.back_up(&[]).await);
+        let spec = TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V18) };
+        let launch = || sim.launch_of(&partnership, "missed", &spec);
+        let task = &sim.launch(&partnership, launch()).await;
+        let (earlier, _) = next_bucket(sim, task).await;
+        counted(sim, task, earlier, 3).await;
+        let (running, _) = next_bucket(sim, task).await;
+        let lost_at = sim.helper.destroy();
+        sim.store(task, earlier, 2).await;
+        sim.store(task, running, 4).await;
+        // The history judges only the answers of a Helper that has the task.
+        sim.wire.proxy(|_| Act::Unreachable);
+        sim.restore(&sim.helper, &backup, Some(lost_at)).await;
+        sleep(secs(5)).await;
+        sim.launch_all(&partnership, &[launch()], false).await;
+        sim.wire.heal();
+        let rows = async || {
+            let rows = sim.ledger(&sim.leader, task).await.into_iter().filter(|row| row.counts.stored > 0);
+            Vec::from_iter(rows.map(|row| (row.lost, row.counts.expired, row.counts.pending)))
+        };
+        until("the earlier bucket expires", async || rows().await == [(true, 5, 0), (true, 0, 4)]).await;
+        next_bucket(sim, task).await;
+        until("so does the other", async || rows().await == [(true, 5, 0), (true, 4, 0)]).await;
+        until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::ReportsHeld)).await;
+    });
+}
+
+#[test]
 fn a_recovered_leader_may_have_forgotten_a_task_that_it_imports_but_not_one_that_it_proposes() {
     scenario(Setup::new([]), async |sim| {
         let now = sim.leader.time();

@@ -652,6 +652,7 @@ fn seeds_that_once_failed_break_no_promise() {
     for seed in [12177, 12181] {
         run(seed, story).unwrap();
     }
+    run(1201, story_of_a_hidden_clock).unwrap();
 }
 
 #[test]

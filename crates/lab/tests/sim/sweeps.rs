@@ -105,6 +105,107 @@ fn megabytes_of_one_task_go_in_bundles_while_they_are_few_reports() {
     });
 }
 
+/// Drains a backlog of 24 tasks' long reports, which share every entry and fill a span. `check` gets how
+/// often their bytes were read.
+fn readings_of_a_long_span(damages_parts: bool, answer_secs: u64, check: impl FnOnce(f64)) {
+    let mut setup = Setup::new([]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (64, 6);
+    scenario(setup, async |sim| {
+        const WIDE: Vdaf = Vdaf::Histogram { length: 1000, chunk_length: 32 };
+        let tasks =
+            sim.launch_among(&[TaskSpec { vdaf: &WIDE, ..TaskSpec::new(Draft::V18) }; 24], TASKS).await;
+        let (time, node, lanes) = (sim.past(&tasks[0]).0, sim.leader.ids()[0], sim.leader.lanes());
+        *sim.wire.link_fails.lock() = Some("refused");
+        sleep(secs(5)).await;
+        let mut stored = 0;
+        for _ in 0..25 {
+            let uploads = Vec::from_iter(tasks.iter().map(|task| sim.reports(task, time, 1)));
+            stored += uploads.iter().flatten().map(|report| report.bytes.len()).sum::<usize>();
+            join_all(uploads.iter().map(|reports| sim.upload(node, reports))).await;
+        }
+        sleep(secs(5)).await;
+        for &lane in &lanes {
+            sim.leader.group(lane, |group| (group.bytes_read, group.damages_parts) = (0, damages_parts));
+        }
+        sim.wire.script(move |_| Act::Delay(secs(answer_secs)));
+        *sim.wire.link_fails.lock() = None;
+        assert_counts(sim, &tasks, 25).await;
+        let read: usize = lanes.iter().map(|&lane| sim.leader.group(lane, |group| group.bytes_read)).sum();
+        check(read as f64 / stored as f64);
+    });
+}
+
+#[test]
+fn a_span_of_long_reports_is_read_less_than_twice_however_many_readings_it_takes() {
+    readings_of_a_long_span(false, 0, |readings| assert!((1.0..2.0).contains(&readings), "{readings}"));
+}
+
+#[test]
+fn jobs_that_take_seconds_as_under_overload_do_not_make_a_span_be_read_more_often() {
+    readings_of_a_long_span(false, 6, |readings| assert!((1.0..2.0).contains(&readings), "{readings}"));
+}
+
+#[test]
+fn a_section_that_is_damaged_when_it_is_read_alone_is_read_again_with_its_entry() {
+    readings_of_a_long_span(true, 0, |readings| assert!(readings > 2.0, "{readings}"));
+}
+
+/// Runs a story in which tasks but the first have a backlog of several spans, and their jobs take six seconds.
+fn behind(story: impl AsyncFnOnce(&Arc<Sim>, &[Arc<TaskInfo>])) {
+    let mut setup = Setup::new([]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (64, 6);
+    scenario(setup, async |sim| {
+        const WIDE: Vdaf = Vdaf::Histogram { length: 1000, chunk_length: 32 };
+        let tasks =
+            sim.launch_among(&[TaskSpec { vdaf: &WIDE, ..TaskSpec::new(Draft::V18) }; 25], TASKS).await;
+        let (time, node) = (sim.past(&tasks[0]).0, sim.leader.ids()[0]);
+        let awaited = tasks[0].dap.id;
+        sim.wire
+            .script(move |sent| if sent.task.dap.id == awaited { Act::Pass } else { Act::Delay(secs(6)) });
+        for _ in 0..100 {
+            let uploads = Vec::from_iter(tasks[1..].iter().map(|task| sim.reports(task, time, 1)));
+            join_all(uploads.iter().map(|reports| sim.upload(node, reports))).await;
+        }
+        sleep(secs(2)).await;
+        story(sim, &tasks).await;
+        assert!(sim.counts(&sim.leader, &tasks[24]).await.pending > 0, "the backlog has gone");
+    });
+}
+
+#[test]
+fn a_collector_s_reports_pass_the_backlog_of_a_slow_helper() {
+    behind(async |sim, tasks| {
+        let (time, batch) = sim.past(&tasks[0]);
+        sim.upload(sim.leader.ids()[0], &sim.reports(&tasks[0], time, 2)).await;
+        _ = join(sim.poll(&mut sim.collection(&tasks[0], batch)), sleep(secs(15))).await;
+        assert_eq!(sim.counts(&sim.leader, &tasks[0]).await.aggregated, 2);
+    });
+}
+
+#[test]
+fn the_sweeps_of_a_lone_partner_use_all_of_the_memory_for_jobs() {
+    let mut setup = Setup::new([]);
+    (setup.settings.job_kb, setup.settings.jobs_memory_mb) = (64, 21);
+    scenario(setup, async |sim| {
+        const WIDE: Vdaf = Vdaf::Histogram { length: 1000, chunk_length: 32 };
+        let tasks =
+            sim.launch_among(&[TaskSpec { vdaf: &WIDE, ..TaskSpec::new(Draft::V18) }; 24], TASKS).await;
+        let (time, node) = (sim.past(&tasks[0]).0, sim.leader.ids()[0]);
+        *sim.wire.link_fails.lock() = Some("refused");
+        sleep(secs(5)).await;
+        let task_bytes = 56 * sim.reports(&tasks[0], time, 1)[0].bytes.len();
+        for _ in 0..2 {
+            let uploads = Vec::from_iter(tasks.iter().map(|task| sim.reports(task, time, 28)));
+            join_all(uploads.iter().map(|reports| sim.upload(node, reports))).await;
+        }
+        sim.wire.script(|_| Act::Lose);
+        *sim.wire.link_fails.lock() = None;
+        sleep(secs(9)).await;
+        let held = sim.leader.committed::<CreateJob>().len() * task_bytes;
+        assert!((18 << 20..=21 << 20).contains(&held), "{held}");
+    });
+}
+
 #[test]
 fn busy_tasks_that_could_fill_the_memory_for_jobs_do_not_starve_the_quiet_ones() {
     let mut setup = Setup::new([]);

@@ -2,7 +2,7 @@
 //!
 //! It is Tokio's blocking pool, which can be had only as part of a runtime. Its threads start when needed and
 //! end when idle, so that a thousand nodes fit one machine. It also takes jobs strictly in order, which is
-//! how logs take turns at the disk. `journal/disk-threads.md` compares it with `rayon`, which does neither.
+//! how logs take turns at the disk. `journal/decisions/disk-threads.md` compares it with `rayon`, which does neither.
 
 use std::cell::RefCell;
 use std::io;

@@ -127,7 +127,7 @@ impl Appender {
             self.spares = Spares::default();
         } else {
             // A steady load uses each spare within about one interval.
-            self.spares.delete_older_than(2 * quiet);
+            self.spares.delete_older_than(quiet.saturating_mul(2));
         }
         is_quiet
     }

@@ -131,6 +131,50 @@ fn everything_survives_a_restart_of_every_node() {
 }
 
 #[test]
+fn parts_of_entries_are_the_same_from_memory_and_from_any_segment() {
+    use multiraft::Part::{Body, Head};
+    let mut rig = Rig::grown(3, timing());
+    rig.propose(1, "hold");
+    let body = |seed: usize| Vec::from_iter((seed..seed + 3_000_001).map(|at| (at % 253) as u8));
+    let indexes =
+        Vec::from_iter((0..14).map(|n| rig.try_propose(1, &n.to_string(), body(n), TIMEOUT).unwrap()));
+    for _ in 0..2 {
+        until("it has applied them", || rig.read_stale(1).is_some_and(|heads| heads.ends_with("13")));
+        let asked = [Head, Body(7..20_000), Body(3_000_000..3_000_001), Body(5..3_000_002)];
+        let wanted =
+            indexes.iter().chain(&[0, 1 << 40]).flat_map(|&index| asked.clone().map(|it| (index, it)));
+        let wanted = Vec::from_iter(wanted);
+        let parts = rig.on(1, |host| async move { host.parts(GROUP, wanted).await });
+        let (held, others) = parts.split_at(4 * indexes.len());
+        for (n, parts) in held.chunks(4).enumerate() {
+            let (head, body) = (n.to_string(), body(n));
+            let expected = [Some(head.as_bytes()), body.get(7..20_000), body.get(3_000_000..), None];
+            assert!(parts.iter().map(Option::as_deref).eq(expected), "entry {n}");
+        }
+        assert_eq!(others, vec![None; 8]);
+        rig.stop(1);
+        rig.start(1);
+    }
+    assert!(rig.segments(1).len() > 1);
+}
+
+#[test]
+fn a_replica_applies_nothing_more_until_the_checkpoint_that_its_machine_needs_is_written() {
+    let rig = Rig::grown(3, timing());
+    let stalled = rig.group_dir(3).join("stalled");
+    let ends_with = |node, head: &str| rig.read_stale(node).is_some_and(|heads| heads.ends_with(head));
+    std::fs::write(&stalled, "").unwrap();
+    rig.propose(1, "bloat");
+    until("it is bloated", || ends_with(3, "bloat"));
+    (0..20).for_each(|_| _ = rig.propose(1, "more"));
+    until("the other follower goes on", || ends_with(2, "more"));
+    let has_waited = ends_with(3, "bloat");
+    std::fs::remove_file(stalled).unwrap();
+    assert!(has_waited);
+    until("it catches up", || ends_with(3, "more"));
+}
+
+#[test]
 fn a_node_that_shuts_down_hands_over_first() {
     let mut rig = Rig::grown(3, timing());
     let term = rig.status(1).unwrap().term;

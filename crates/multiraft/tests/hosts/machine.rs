@@ -16,10 +16,11 @@ pub const FILE_BYTES: usize = (2 << 20) + 17;
 pub struct Diaries;
 
 /// `hold` makes it need the log from that entry on, `release` ends that, and `attach` gives its checkpoints a file.
-/// `publish` is irrevocable, and `share` is shared outside.
+/// `publish` is irrevocable, and `share` is shared outside. After `bloat` it needs a checkpoint.
 ///
 /// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up.
 /// `huge` holds up its digests, and is given the heads of the last one that was begun.
+/// `stalled` holds up the writing of its checkpoints.
 /// `opening-secs` in the data directory says how long it takes to open.
 #[derive(Default, Serialize, Deserialize)]
 struct Diary {
@@ -28,6 +29,8 @@ struct Diary {
     attached: bool,
     #[serde(skip)]
     huge: PathBuf,
+    #[serde(skip)]
+    is_bloated: bool,
 }
 
 fn attachment() -> Vec<u8> {
@@ -81,6 +84,7 @@ impl Machine for Diary {
             "hold" => self.held = Some(index),
             "release" => self.held = None,
             "unknown" => return Err(io::Error::new(io::ErrorKind::Unsupported, "a newer format")),
+            "bloat" => self.is_bloated = true,
             "attach" => self.attached = true,
             _ => {}
         }
@@ -94,8 +98,12 @@ impl Machine for Diary {
 
     fn checkpoint(&mut self) -> Checkpointer {
         let state = postcard::to_stdvec(self).unwrap();
-        let attached = self.attached;
+        let (attached, stalled) = (self.attached, self.huge.with_file_name("stalled"));
+        self.is_bloated = false;
         Box::new(move |dir| {
+            while stalled.exists() {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+            }
             if attached {
                 fs::write(dir.join("attachment"), attachment())?;
             }
@@ -120,6 +128,10 @@ impl Machine for Diary {
 
     fn wants_checkpoint(&self) -> bool {
         self.heads.last().is_some_and(|head| head == "checkpoint")
+    }
+
+    fn needs_checkpoint(&self) -> bool {
+        self.is_bloated
     }
 
     fn oldest_needed(&self) -> Option<u64> {

@@ -38,7 +38,7 @@ impl Session<'_> {
         let held = &self.endpoint.held_snapshot.0;
         let (coverage, snapshot) = if offset == 0 {
             // A restore takes this time to have passed, so a step of the clocks that is still in doubt is left out.
-            let now = self.node.time_bounds()?.earliest;
+            let now = self.node.time_bounds()?.earliest.0;
             let read = self.node.read(GroupId::CONTROL, &ReadSnapshot { now }).await?;
             read.ok_or_else(|| ApiError::unavailable(admin::api::OUT_OF_TOUCH))?
         } else {

@@ -75,7 +75,7 @@ async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> 
     };
     let too_slow =
         |_| PeerError::unavailable(format!("the Helper did not answer a test job within {TIMEOUT:?}"));
-    let tested = tested.map_err(too_slow).and_then(|called| called.outcome);
+    let tested = tested.map_err(too_slow).flatten();
     if let Ok(finding) = &tested {
         // The lanes' own tests do the same, so a failure here costs nothing.
         _ = prober.record(finding).await;

@@ -18,7 +18,7 @@ impl Session<'_> {
         if !self.node.can(Capability::Archives) {
             return Err(aggregator::TransientError::NotRaised(Format::V6).into());
         }
-        let (is_leader, at) = (self.cache.role() == Role::Leader, self.node.time_bounds()?.earliest);
+        let (is_leader, at) = (self.cache.role() == Role::Leader, self.node.time_bounds()?.earliest.0);
         if !call.drop_reports {
             Declined::unless(
                 is_leader,

@@ -55,6 +55,8 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a call waits for control's metadata before it falls back on the cache.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A command makes hundreds of these calls, one after another. With a known token they skip the pause between two reads of control.
+const IN_SERIES: [&str; 3] = [api::ReadUsage::NAME, api::JudgeTasks::NAME, api::LaunchTasks::NAME];
 /// How long after its arrival a call is told the revision, even if its turn has not come.
 const TURN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a call waits for the lanes to hear of its change.
@@ -197,7 +199,7 @@ impl AdminEndpoint {
         let token = token_hash(bearer);
         let name =
             head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
-        let mut session = Session::open(self, token, call_of(&head.headers)).await?;
+        let mut session = Session::open(self, name, token, call_of(&head.headers)).await?;
         // An older command would make its change, and then fail to read its outcome.
         if newest_format_of(&head.headers) < u8::from(session.cache.metadata.format) {
             session.call = None;
@@ -250,10 +252,21 @@ impl AdminEndpoint {
 }
 
 impl<'a> Session<'a> {
-    async fn open(endpoint: &'a AdminEndpoint, token: TokenHash, call: Option<AdminCall>) -> Outcome<Self> {
+    async fn open(
+        endpoint: &'a AdminEndpoint,
+        name: &str,
+        token: TokenHash,
+        call: Option<AdminCall>,
+    ) -> Outcome<Self> {
         let node = &endpoint.node;
         let has_turn = call.is_some_and(|call| endpoint.turns.is_for(token, call.revision));
-        let refresh = async { if has_turn { node.refresh_at_once().await } else { node.refresh().await } };
+        let is_known = |it: &MetadataCache| {
+            it.metadata.grants.contains_key(&token) || it.metadata.tokens(Bearer::Admin).contains(&token)
+        };
+        let is_in_series = IN_SERIES.contains(&name) && node.cache().is_some_and(|it| is_known(&it));
+        let refresh = async {
+            if has_turn || is_in_series { node.refresh_at_once().await } else { node.refresh().await }
+        };
         let fresh = timeout(REFRESH_TIMEOUT, refresh).await.ok().and_then(Result::ok);
         let cache = fresh.clone().or_else(|| node.cache());
         let cache = cache.ok_or_else(|| ApiError::unavailable(endpoint.why_out_of_touch()))?;

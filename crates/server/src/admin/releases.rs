@@ -59,7 +59,7 @@ impl Session<'_> {
             let label = cache.metadata.label_of(*key).filter(|label| is_wanted(*key, label.partner))?;
             let (batch, time) =
                 (result.request.batch, |Bucket(at)| Time(at.saturating_mul(label.time_precision_secs)));
-            let replaced = earlier.get(key).into_iter().flatten().find(|it| it.until.any_collected(batch));
+            let replaced = earlier.get(key).into_iter().flatten().find(|it| it.until.may_be_collected(batch));
             let edge = |bucket: Bucket| bucket.batch().is_none().then(|| time(bucket));
             Some(api::Release {
                 partner: label.partner_title,

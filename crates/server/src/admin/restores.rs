@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use admin::api;
 use aggregator::TransientError;
 use dap::Role;
-use state::control::{AcceptRestore, AcceptRestoreOf, TaskRecord};
+use futures::future::join_all;
+use state::{
+    control::{AcceptRestore, AcceptRestoreOf, TaskRecord},
+    lane::ReadBacklogBytes,
+};
 
 use super::{Outcome, Session};
 
@@ -18,6 +22,9 @@ impl Session<'_> {
                 "control has just been recovered, and is about to stop the tasks",
             )
             .into());
+        }
+        if expires && call.task.is_none() {
+            self.drop_forgotten().await?;
         }
         let is_stopped = |task: &&TaskRecord| {
             let shown_at = metadata.partners[&task.partner].showed_restore_at;
@@ -35,5 +42,20 @@ impl Session<'_> {
             stopped.iter().map(|task| (task.partner, task.settings.task.name.clone())).unzip();
         self.propose_as_admin(&AcceptRestore { partners: partners.into_iter().collect(), expires }).await?;
         Ok(names)
+    }
+
+    /// Drops the waiting reports of tasks that control has forgotten. A lane that is down holds up nothing, and its alarm later asks
+    /// for this call again.
+    async fn drop_forgotten(&self) -> Outcome<()> {
+        let read = async |lane| (lane, self.node.read(lane, &ReadBacklogBytes).await.unwrap_or_default());
+        let backlogs = join_all(Vec::from_iter(self.cache.metadata.placement.lanes().map(read))).await;
+        // This comes after the lanes, so that no new task is taken for a forgotten one.
+        let cache = self.confirm_admin().await?;
+        for (lane, backlog) in backlogs {
+            for task in backlog.into_keys().filter(|task| !cache.metadata.tasks.contains_key(task)) {
+                self.leader()?.lanes().drop_waiting(lane, task).await?;
+            }
+        }
+        Ok(())
     }
 }

@@ -136,7 +136,7 @@ pub(super) fn check_among_others<'t>(
         .and_then(|()| task_name::check_distinct(name, others.iter().copied()))
         .and_then(|()| match metadata.identity.role {
             Role::Leader => Ok(()),
-            Role::Helper => terms.check(&metadata.policy, settings, others),
+            Role::Helper => terms.check(&metadata.policy, &metadata.launch_policy, settings, others),
         })
         .with_context(|| format!("task {name:?}"))
         .map_err(ApiError::invalid)

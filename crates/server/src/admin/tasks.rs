@@ -266,7 +266,7 @@ impl Session<'_> {
     /// reports, and one from the later may come hours late.
     fn check_no_step(&self) -> Outcome<()> {
         let bounds = self.node.time_bounds()?;
-        let step = if bounds.now.0 - bounds.earliest.0 > MAX_UNSAID_STEP_SECS {
+        let step = if bounds.doubted_step_secs() > MAX_UNSAID_STEP_SECS {
             "stepped forward, or the whole cluster has been down"
         } else if self.node.stepped_back_secs() > MAX_UNSAID_STEP_SECS {
             "stepped back"
@@ -285,7 +285,7 @@ impl Session<'_> {
     fn check_no_step_forward(&self, task: &Task, at: Option<Time>) -> Outcome<()> {
         let bounds = self.node.time_bounds()?;
         let [steady, stepped] =
-            [bounds.earliest, bounds.now].map(|time| task.start_of(task.bucket_of(time).next()));
+            [bounds.earliest.0, bounds.now].map(|time| task.start_of(task.bucket_of(time).next()));
         if stepped == steady || at.is_some_and(|at| at <= steady) {
             return Ok(());
         }
@@ -293,7 +293,7 @@ impl Session<'_> {
             "the clocks have stepped forward by {} s, or the cluster has been down for that long, so the next bucket \
              is in doubt: check them, and run this again in ten minutes. A Leader must also have reached a Helper. \
              A new task with a later `starts_at` need not wait",
-            bounds.now.0 - bounds.earliest.0
+            bounds.doubted_step_secs()
         );
         Err(ApiError(StatusCode::CONFLICT, cause))
     }
@@ -400,9 +400,8 @@ impl Session<'_> {
                 timeout: HELPER_PATIENCE,
                 is_patient: false,
             };
-            let learn = async {
-                prober.record(&prober.examine(&addresses_of(task)[0]).await.outcome.ok()?).await.ok()
-            };
+            let learn =
+                async { prober.record(&prober.examine(&addresses_of(task)[0]).await.ok()?).await.ok() };
             _ = tokio::time::timeout(HELPER_PATIENCE, learn).await;
             self.node.refresh().await?;
         }

@@ -333,7 +333,7 @@ fn disposable_marker(config_path: &Path) -> PathBuf {
 /// Lets the node that is configured in `config_path` keep its data and keys in memory.
 ///
 /// That lets a node run without a disk, and without waiting for one. It is off by default, since a reboot then loses
-/// acknowledged reports. Use it only for tests and demonstrations (`journal/full-disks.md`).
+/// acknowledged reports. Use it only for tests and demonstrations (`journal/decisions/full-disks.md`).
 pub fn declare_disposable(config_path: &Path) -> Result<()> {
     let marker = disposable_marker(config_path);
     if marker.exists() {

@@ -109,6 +109,10 @@ impl multiraft::Machine for LaneMachine {
         self.1.is_behind(self.0.coolings())
     }
 
+    fn needs_checkpoint(&self) -> bool {
+        self.1.is_far_behind(self.0.coolings())
+    }
+
     fn oldest_needed(&self) -> Option<u64> {
         self.0.oldest_needed()
     }
@@ -170,6 +174,10 @@ impl multiraft::Machine for ShardMachine {
         self.0.ids.wants_checkpoint()
             || self.0.jobs.wants_checkpoint()
             || self.1.is_behind(self.0.accounts.coolings())
+    }
+
+    fn needs_checkpoint(&self) -> bool {
+        self.1.is_far_behind(self.0.accounts.coolings())
     }
 
     fn oldest_needed(&self) -> Option<u64> {

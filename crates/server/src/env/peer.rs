@@ -25,7 +25,7 @@ const NO_AUTHORITIES: &str =
     "this machine's store has none: install ca-certificates, or run `splitsum task link --helper-ca`";
 const NO_PLACE: &str = "so many requests await its answer that this node can spare no file for another";
 const NO_PROXY: &str =
-    "a node does not use the proxy that its environment names, so allow it to connect directly";
+    "a node does not use the proxy that its environment names, unless it has the setting use_proxy = true";
 /// One address may keep an unused connection for one in this many places.
 const IDLE_SHARE: usize = 8;
 
@@ -36,6 +36,7 @@ pub(crate) struct HttpsPeer {
     clock: Arc<ClusterTime>,
     places: Places,
     most_idle: usize,
+    uses_proxy: bool,
 }
 
 #[derive(Clone)]
@@ -57,10 +58,10 @@ impl TimeProvider for ClusterTime {
 }
 
 impl HttpsPeer {
-    /// A client that has at most this many `requests` under way.
-    pub(crate) fn new(requests: usize) -> Self {
+    /// A client that has at most this many `requests` under way. It connects directly, unless it `uses_proxy` of the environment.
+    pub(crate) fn new(requests: usize, uses_proxy: bool) -> Self {
         let (pools, clock) = Default::default();
-        Self { pools, clock, places: Places::new(requests), most_idle: requests / IDLE_SHARE }
+        Self { pools, clock, places: Places::new(requests), most_idle: requests / IDLE_SHARE, uses_proxy }
     }
 
     /// Goes by this node's cluster time, and follows the system's authorities while it runs. No connection can be made before.
@@ -85,7 +86,8 @@ impl HttpsPeer {
     fn new_pool(&self, roots: Arc<RootCertStore>) -> Pool {
         let mut tls = tls_config_with(roots.clone());
         tls.time_provider = self.clock.clone();
-        Pool { roots, http: Http::with_tls(tls).with_most_idle(self.most_idle).following_progress() }
+        let http = Http::with_tls(tls).with_most_idle(self.most_idle).following_progress();
+        Pool { roots, http: if self.uses_proxy { http.with_proxy_from_env() } else { http } }
     }
 }
 
@@ -114,7 +116,7 @@ impl Peer for HttpsPeer {
             }
             http.send(request, timeout.saturating_sub(began.elapsed())).await.map_err(|error| match error {
                 Error::Timeout(_) => Error::Timeout(timeout),
-                Error::Connect(cause) if Http::has_proxy_in_env(&url) => {
+                Error::Connect(cause) if !self.uses_proxy && Http::has_proxy_in_env(&url) => {
                     Error::Connect(format!("{cause} ({NO_PROXY})"))
                 }
                 error => error,
@@ -131,7 +133,7 @@ mod tests {
     #[tokio::test]
     async fn a_request_that_is_vetoed_while_it_waits_for_a_place_is_not_sent() {
         let helper = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let (peer, address) = (HttpsPeer::new(8), helper.local_addr().unwrap().to_string());
+        let (peer, address) = (HttpsPeer::new(8, false), helper.local_addr().unwrap().to_string());
         let taken = Vec::from_iter(std::iter::from_fn(|| peer.places.take(&address).now_or_never()));
         let cause = Arc::new(OnceLock::new());
         let asked = cause.clone();

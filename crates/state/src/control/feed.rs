@@ -14,8 +14,7 @@ use crate::{Capability, TaskKey, message::requests};
 const PAGE_BYTES: usize = 1 << 20;
 
 requests! {
-    since V6;
-    Query ReadChanges => Option<MetadataChanges>;
+    V6 Query ReadChanges => Option<MetadataChanges>;
 }
 
 /// Asks for the next page of what a copy lacks. The reply is `None` if it lacks nothing.

@@ -2,12 +2,46 @@
 //!
 //! It is not on a report's usual path. Nodes cache its [`ClusterMetadata`], and ask it directly only about
 //! batches and when the cache cannot explain a request.
+//!
+//! The rest of its state is in four parts. Each has a folder, and no other folder can touch its fields.
 
-/// Gives a module its [`Handler`], from the methods of [`Founded`] that apply its commands.
+/// Gives a module its [`Handler`]. Each entry is the path from [`Founded`] to the method that takes a request, and may name a
+/// field that the method takes too. Until the cluster is founded, a query's reply is the default. A folder lists its modules.
 macro_rules! handlers {
-    ($($method:ident,)*) => {
-        pub(super) const HANDLER: crate::control::Handler =
-            |state, message| None$(.or_else(|| message.answer_if(|command| state.$method(command))))*;
+    ($($module:ident),+) => { pub(super) const HANDLERS: &[super::Handler] = &[$($module::HANDLER),+]; };
+    (
+        $(commands: $($($apply:ident).+ $(($read:ident))?),+;)?
+        $(queries: $($($answer:ident).+ $(($seen:ident))?),+;)?
+    ) => {
+        pub(super) const HANDLER: crate::control::Handler = crate::control::Handler {
+            apply: |_state, _message| None$($(.or_else(|| {
+                _message.answer_if(|command| _state.$($apply).+($(&_state.$read,)? command))
+            }))+)?,
+            answer: |_state, _message| None$($(.or_else(|| _message.answer_if(|query| {
+                _state.map(|state| state.$($answer).+($(&state.$seen,)? query)).unwrap_or_default()
+            })))+)?,
+        };
+    };
+}
+
+/// Declares one of the four parts. Each field is stored as the field of [`Stored`] that has its name.
+macro_rules! part {
+    ($(#[$doc:meta])* $name:ident { $($(#[$field_doc:meta])* $field:ident: $type:ty,)* }) => {
+        $(#[$doc])*
+        #[derive(Clone, Default)]
+        pub(crate) struct $name {
+            $($(#[$field_doc])* $field: $type,)*
+        }
+
+        impl $name {
+            pub(super) fn lend_to<'a>(&'a self, stored: &mut crate::format::Stored<'a>) {
+                $(stored.$field = std::borrow::Cow::Borrowed(&self.$field);)*
+            }
+
+            pub(super) fn take_from(stored: &mut crate::format::Stored<'_>) -> Self {
+                Self { $($field: std::mem::take(&mut stored.$field).into_owned(),)* }
+            }
+        }
     };
 }
 
@@ -19,6 +53,7 @@ mod history;
 mod table;
 
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     io,
 };
@@ -27,33 +62,33 @@ use dap::{Role, Secret, Time};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
+use crate::{
+    Format, GroupId, Machine, NodeId, Request, Step, TaskKey,
+    format::{Stored, StoredLayout, damaged, unsupported},
+    message::{Message, requests},
+};
+
 pub use self::{
     catalog::*,
     cluster::*,
     collection::*,
     feed::{MetadataChanges, ReadChanges},
     history::*,
-    table::{Changes, Checksum, Followed, Indexes, Table},
+    table::{Changes, Checksum, Followed, Indexes, Table, Value},
 };
-use crate::{
-    Format, GroupId, Machine, NodeId, Request, Step, TaskKey,
-    archive::Archive,
-    format::{StoredLayout, damaged, unsupported},
-    message::{Message, requests},
-};
-
 requests! {
-    Command Found => bool;
-    Query ReadMetadata => Option<ClusterMetadata>;
+    V1 Command Found => bool;
+    V1 Query ReadMetadata => Option<ClusterMetadata>;
+    V2 Command Raise => bool;
 }
 
-requests! {
-    since V2;
-    Command Raise => bool;
+/// One module's requests. Each function returns the encoded reply, or `None` if the request is another module's.
+struct Handler {
+    apply: fn(&mut Founded, &Message<'_>) -> Option<Reply>,
+    answer: fn(Option<&Founded>, &Message<'_>) -> Option<Reply>,
 }
 
-/// Applies a command and returns its encoded reply, or `None` if the command is another module's.
-type Handler = fn(&mut Founded, &Message<'_>) -> Option<io::Result<Vec<u8>>>;
+type Reply = io::Result<Vec<u8>>;
 
 const HANDLERS: [&[Handler]; 4] =
     [cluster::HANDLERS, history::HANDLERS, catalog::HANDLERS, collection::HANDLERS];
@@ -206,54 +241,15 @@ pub struct ClusterMetadata {
 pub struct Control(pub(crate) Option<Founded>);
 
 /// Control's state in a cluster that has been founded.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Founded {
     pub metadata: ClusterMetadata,
-    pub batches: Batches,
-    /// Holds the [results].
-    pub archive: Archive,
-    pub ages: Ages,
-    /// The bodies that collectors get in place of these results' own, from format 6 on.
-    pub second_copies: BTreeMap<ResultKey, bytes::Bytes>,
-    pub invitations: BTreeMap<TokenHash, Time>,
-    /// The time of the last [`DateInvitations`], unless that left none.
-    pub invitations_dated: Option<Time>,
-    /// The [version](ClusterMetadata::version) that each bearer's last rotation made, from format 5 on.
-    pub rotated_at: BTreeMap<Bearer, u64>,
-    /// The latest try of each admin call that has had several, the newest first, from format 5 on.
-    pub retried: Vec<Try>,
-    /// The era and the index of each task's last [`PauseTask`], from format 5 on.
-    pub last_pause_orders: BTreeMap<TaskKey, u64>,
-    /// The nodes that hold the pending key.
-    pub key_holders: BTreeSet<NodeId>,
-    pub holds: Holds,
-    /// The first task that the next step of the watermark [sweeps](sweep), from format 6 on.
-    pub sweeps_from: TaskKey,
-    pub demands: Demands,
-    pub latest_calls: LatestCalls,
-    pub audit: Audit,
-    pub timelines: Timelines,
-    /// The batches of each task that has a `batch_size`, from format 6 on.
-    pub selections: BTreeMap<TaskKey, Selection>,
-    /// The pieces so far of the snapshot that a new cluster is being restored from.
-    pub restoring: Vec<bytes::Bytes>,
     /// The index of the entry being applied.
-    pub index: u64,
-    /// The valid reports with which this Leader has tested its tasks' Helpers.
-    pub own_reports: BTreeMap<TaskKey, OwnReport>,
-    /// The public keys that each Helper has advertised, where a test needs them.
-    pub helper_configs: BTreeMap<PartnerKey, Vec<HelperConfig>>,
-    /// Each collector's token that a rotation has replaced.
-    pub replaced_tokens: BTreeSet<TokenHash>,
-    /// The version of the metadata that a backup must have reached.
-    pub backups_outdated_at: u64,
-    /// The epochs that the timeline no longer has.
-    pub early_epochs: EarlyEpochs,
-    /// The latest old copy that each partner has exposed, once the cluster has gone on from it.
-    pub exposed_copies: BTreeMap<PartnerKey, ExposedCopy>,
-    /// The latest restore of each cluster for which a task's sums were reset, before the one in the task's record.
-    pub generations: BTreeMap<TaskKey, BTreeMap<[u8; 8], Time>>,
-    pub incomplete: history::incomplete::Incomplete,
+    index: u64,
+    cluster: Cluster,
+    history: History,
+    catalog: Catalog,
+    pub collection: Collection,
 }
 
 impl Machine for Control {
@@ -293,10 +289,10 @@ impl Machine for Control {
             }
             _ => {
                 let before = history::outdating::Before::of(&state.metadata);
-                let reply = HANDLERS.into_iter().flatten().find_map(|apply| apply(state, &message));
+                let reply = HANDLERS.into_iter().flatten().find_map(|it| (it.apply)(state, &message));
                 state.metadata.tasks.settle();
                 state.metadata.partners.settle();
-                before.inspect(|before| state.outdate_backups(before));
+                before.inspect(|before| state.outdate_backups_if_changed(before));
                 reply.unwrap_or_else(|| message.unknown())
             }
         }
@@ -309,80 +305,16 @@ impl Machine for Control {
             ReadMetadata::TAG => message.answer(|query| state.and_then(|state| state.metadata.read(query))),
             crate::Queries::TAG => message.decode::<crate::Queries>()?.answer(|query| self.query(query)),
             ReadChanges::TAG => message.answer(|query| state.and_then(|state| state.metadata.changes(query))),
-            IsInvited::TAG => message.answer(|query| state.is_some_and(|state| state.is_invited(query))),
-            AreInvitationsDated::TAG => message
-                .answer(|AreInvitationsDated| state.is_some_and(|state| state.invitations_dated.is_some())),
-            ReadProgress::TAG => message.answer(|query| state.and_then(|state| state.progress(query))),
-            ReadFirstResult::TAG => message.answer(|query| state.and_then(|state| state.first_result(query))),
-            crate::usage::CountResults::TAG => {
-                message.answer(|query| state.map(|state| state.count_results(query)).unwrap_or_default())
-            }
-            ReadHolds::TAG => {
-                message.answer(|query| state.map(|state| state.holds(query)).unwrap_or_default())
-            }
-            ReadRenewals::TAG => {
-                message.answer(|query| state.map(|state| state.renewals(query)).unwrap_or_default())
-            }
-            IsDemanded::TAG => message.answer(|query| state.is_some_and(|state| state.is_demanded(query))),
-            ReadDemands::TAG => {
-                message.answer(|ReadDemands| state.map(|state| state.demands.clone()).unwrap_or_default())
-            }
-            ReadAudit::TAG => {
-                message.answer(|query| state.map(|state| state.audit.page(query)).unwrap_or_default())
-            }
-            ReadEarlierCollectors::TAG => message.answer(|ReadEarlierCollectors| {
-                state.map(|state| state.audit.earlier_collectors.clone()).unwrap_or_default()
-            }),
-            ReadAdminRevision::TAG => message.answer(|ReadAdminRevision(token)| {
-                state.map(|it| it.admin_revision(token)).unwrap_or_default()
-            }),
-            IsJobAging::TAG => message.answer(|query| state.is_some_and(|state| state.is_job_aging(query))),
-            ReadSnapshot::TAG => message.answer(|query| state.map(|state| state.snapshot(query))),
-            ListResults::TAG => {
-                message.answer(|query| state.map(|state| state.list_results(query)).unwrap_or_default())
-            }
-            ListReleasesOf::TAG => {
-                message.answer(|query| state.map(|state| state.list_releases_of(query)).unwrap_or_default())
-            }
             IsIncomplete::TAG => {
                 message.answer(|query| state.map_or(Err(UnknownRecovery), |state| state.is_incomplete(query)))
             }
-            ReadPartnersTime::TAG => {
-                message.answer(|query| state.and_then(|state| state.partners_time(query)))
+            ReadBatch::TAG => {
+                message.answer(|query| state.map_or(Ok(None), |it| it.collection.batch(&it.metadata, query)))
             }
-            ReadLostBuckets::TAG => {
-                message.answer(|query| state.map(|state| state.lost_buckets(query)).unwrap_or_default())
+            _ => {
+                let reply = HANDLERS.into_iter().flatten().find_map(|it| (it.answer)(state, &message));
+                reply.unwrap_or_else(|| message.unknown())
             }
-            ReadResultAges::TAG => {
-                message.answer(|query| state.map(|state| state.result_ages(query)).unwrap_or_default())
-            }
-            IsBackupOutdated::TAG => {
-                message.answer(|IsBackupOutdated| state.is_some_and(Founded::is_backup_outdated))
-            }
-            ReadTimeline::TAG => {
-                message.answer(|query| state.map(|state| state.timeline(query)).unwrap_or_default())
-            }
-            ReadBatch::TAG => message.answer(|query| state.map_or(Ok(None), |state| state.batch(query))),
-            ReadPlaces::TAG => {
-                message.answer(|query| state.map(|state| state.occupancy(query)).unwrap_or_default())
-            }
-            ReadNumberDue::TAG => {
-                message.answer(|query| state.map(|state| state.number_due(query)).unwrap_or_default())
-            }
-            ListEndedBatches::TAG => {
-                message.answer(|query| state.map(|state| state.ended_batches(query)).unwrap_or_default())
-            }
-            FindBatch::TAG => message.answer(|query| state.and_then(|state| state.find_batch(query))),
-            FindSuccessor::TAG => message.answer(|query| state.and_then(|state| state.find_successor(query))),
-            ReadSelector::TAG => message.answer(|query| state.and_then(|state| state.selector(query))),
-            ReadHelperConfigs::TAG => {
-                message.answer(|query| state.map_or(Vec::new(), |state| state.helper_configs(query)))
-            }
-            ReadOwnReport::TAG => message.answer(|query| state.and_then(|state| state.own_report(query))),
-            FindResult::TAG => message.answer(|query| state.and_then(|state| state.find_result(query))),
-            ReadPendingCollections::TAG => message
-                .answer(|ReadPendingCollections| state.map(Founded::pending_collections).unwrap_or_default()),
-            _ => message.unknown(),
         }
     }
 }
@@ -413,7 +345,7 @@ impl Control {
             rotate_keys_every_secs: Some(Key::DEFAULT_ROTATION_SECS),
             ..ClusterMetadata::empty(identity, authority, Placement::new(first))
         };
-        self.0 = Some(Founded::new(metadata, index));
+        self.0 = Some(Founded::new(metadata, Stored { index: Cow::Owned(index), ..Stored::default() }));
         true
     }
 }
@@ -459,38 +391,25 @@ impl ClusterMetadata {
 }
 
 impl Founded {
-    /// A state that holds nothing but this metadata.
-    pub(crate) fn new(metadata: ClusterMetadata, index: u64) -> Self {
+    pub(crate) fn new(metadata: ClusterMetadata, mut stored: Stored<'_>) -> Self {
         Self {
             metadata,
-            batches: Default::default(),
-            archive: Archive::default(),
-            ages: Default::default(),
-            second_copies: BTreeMap::new(),
-            invitations: BTreeMap::new(),
-            invitations_dated: None,
-            rotated_at: BTreeMap::new(),
-            retried: Vec::new(),
-            last_pause_orders: BTreeMap::new(),
-            key_holders: BTreeSet::new(),
-            holds: BTreeMap::new(),
-            sweeps_from: TaskKey(0),
-            demands: BTreeMap::new(),
-            latest_calls: Default::default(),
-            audit: Default::default(),
-            timelines: Default::default(),
-            selections: BTreeMap::new(),
-            restoring: Vec::new(),
-            index,
-            own_reports: Default::default(),
-            helper_configs: Default::default(),
-            replaced_tokens: Default::default(),
-            backups_outdated_at: Default::default(),
-            early_epochs: Default::default(),
-            exposed_copies: Default::default(),
-            generations: Default::default(),
-            incomplete: Default::default(),
+            index: *stored.index,
+            cluster: Cluster::take_from(&mut stored),
+            history: History::take_from(&mut stored),
+            catalog: Catalog::take_from(&mut stored),
+            collection: Collection::take_from(&mut stored),
         }
+    }
+
+    /// All but the metadata.
+    pub(crate) fn stored(&self) -> Stored<'_> {
+        let mut stored = Stored { index: Cow::Owned(self.index), ..Stored::default() };
+        self.cluster.lend_to(&mut stored);
+        self.history.lend_to(&mut stored);
+        self.catalog.lend_to(&mut stored);
+        self.collection.lend_to(&mut stored);
+        stored
     }
 
     fn raise(&mut self, Raise { marked }: Raise, to: Format) -> bool {
@@ -505,7 +424,7 @@ impl Founded {
         self.change_metadata().format = to;
         if to >= Format::V7 {
             // A backup is restored by the rules of its own format.
-            self.backups_outdated_at = self.metadata.version;
+            self.outdate_backups();
         }
         match to {
             Format::V1 | Format::V3 | Format::V8 => {}
@@ -516,11 +435,11 @@ impl Founded {
                 self.metadata.tasks = self.metadata.tasks.renumbered();
                 self.metadata.partners = self.metadata.partners.renumbered();
             }
-            Format::V5 => self.loosen_edges(),
+            Format::V5 => self.collection.loosen_edges(),
             Format::V4 => self.dismiss_withheld(),
             Format::V2 => {
                 self.metadata.pins = pins;
-                self.batches.enter_v2();
+                self.collection.enter_v2();
                 self.reopen_all_keys();
             }
         }

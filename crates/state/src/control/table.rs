@@ -4,16 +4,19 @@
 //! - Each row has the *revision* of its last change, and no two have the same. A change that leaves a row as it was is none.
 //! - A removed row stays, empty. So copies hear of the removal, and its key is never free again.
 //! - A clone takes constant time, and shares every row that has not changed since.
+//! - Equal rows of any tables in a process are in memory once. A node of control has its own table, and its cache of that.
 //! - Two tables have the same [`Checksum`] only if they have the same rows. A copy finds by this that the original has gone
 //!   back in time, whatever their revisions say.
 
 use std::{
     fmt,
+    hash::{Hash, Hasher},
     ops::Bound::{Excluded, Unbounded},
     sync::Arc,
 };
 
 use imbl::{OrdMap, ordmap::DiffItem};
+use internment::ArcIntern;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::format::append;
@@ -28,30 +31,48 @@ impl<K, V> Indexes<K, V> for () {
     fn update(&mut self, _: K, _: Option<(u64, &V)>, _: Option<(u64, &V)>) {}
 }
 
+/// What a table can hold.
+pub trait Value: Clone + Serialize + Send + Sync + 'static {}
+
+impl<V: Clone + Serialize + Send + Sync + 'static> Value for V {}
+
 /// An ordered map whose rows have revisions.
 #[derive(Clone)]
-pub struct Table<K, V, I = ()> {
+pub struct Table<K, V: Value, I = ()> {
     rows: OrdMap<K, Row<V>>,
     by_revision: OrdMap<u64, K>,
     indexes: I,
     revision: u64,
     len: usize,
     checksum: Checksum,
-    /// The row that [`Self::get_mut`] lent out last, as it was before.
-    lent: Option<(K, Arc<V>)>,
+    /// The row that [`Self::get_mut`] lent out last.
+    lent: Option<K>,
 }
 
 #[derive(Clone)]
-struct Row<V> {
+struct Row<V: Value> {
     revision: u64,
+    settled: ArcIntern<Settled<V>>,
+    /// It is the settled one, unless the row is lent out.
+    value: Option<Arc<V>>,
+}
+
+struct Settled<V> {
     /// Of the key and the value.
     hash: u128,
     value: Option<Arc<V>>,
 }
 
-impl<V> Row<V> {
+impl<V: Value> Row<V> {
+    fn new(revision: u64, key: impl Serialize, value: Option<Arc<V>>) -> Self {
+        let hash = blake3::hash(&append(&(key, &value), Vec::with_capacity(512)));
+        let hash = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        let settled = ArcIntern::new(Settled { hash, value });
+        Self { revision, value: settled.value.clone(), settled }
+    }
+
     fn checksum(&self) -> u128 {
-        self.hash.wrapping_mul(2 * u128::from(self.revision) + 1)
+        self.settled.hash.wrapping_mul(2 * u128::from(self.revision) + 1)
     }
 
     fn live(&self) -> Option<(u64, &V)> {
@@ -59,9 +80,23 @@ impl<V> Row<V> {
     }
 }
 
-impl<V> PartialEq for Row<V> {
+impl<V: Value> PartialEq for Row<V> {
+    fn eq(&self, other: &Self) -> bool {
+        self.settled == other.settled
+    }
+}
+
+impl<V> PartialEq for Settled<V> {
     fn eq(&self, other: &Self) -> bool {
         self.hash == other.hash
+    }
+}
+
+impl<V> Eq for Settled<V> {}
+
+impl<V> Hash for Settled<V> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.hash.hash(state);
     }
 }
 
@@ -89,7 +124,7 @@ pub enum Followed {
     Astray,
 }
 
-impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> Table<K, V, I> {
+impl<K: Ord + Copy + Serialize, V: Value, I: Indexes<K, V>> Table<K, V, I> {
     /// The value of a row.
     pub fn get(&self, key: &K) -> Option<&V> {
         self.shared(key).map(|value| &**value)
@@ -161,14 +196,15 @@ impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> Table<K,
     pub(crate) fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         self.settle();
         let value = self.rows.get_mut(key)?.value.as_mut()?;
-        self.lent = Some((*key, value.clone()));
+        self.lent = Some(*key);
         Some(Arc::make_mut(value))
     }
 
     /// Takes back the row that was lent out. Control does so at the end of each entry.
     pub(crate) fn settle(&mut self) {
-        if let Some((key, old)) = self.lent.take() {
-            let new = self.rows.get_mut(&key).expect("no row ever goes").value.replace(old);
+        if let Some(key) = self.lent.take() {
+            let row = self.rows.get_mut(&key).expect("no row ever goes");
+            let new = std::mem::replace(&mut row.value, row.settled.value.clone());
             self.change(key, new);
         }
     }
@@ -205,9 +241,9 @@ impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> Table<K,
     }
 
     fn change(&mut self, key: K, value: Option<Arc<V>>) {
-        let hash = hash(key, &value);
-        if self.rows.get(&key).is_none_or(|row| row.hash != hash) {
-            self.put(key, Row { revision: self.revision + 1, hash, value });
+        let new = Row::new(self.revision + 1, key, value);
+        if self.rows.get(&key) != Some(&new) {
+            self.put(key, new);
         }
     }
 
@@ -242,7 +278,7 @@ impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> Table<K,
     /// Brings a copy forward by the changes since its own [revision](Self::revision).
     pub fn follow(&mut self, Changes { rows, end }: Changes<K, V>) -> Followed {
         for (revision, key, value) in rows {
-            self.put(key, Row { revision, hash: hash(key, &value), value });
+            self.put(key, Row::new(revision, key, value));
         }
         let Some((revision, checksum)) = end else { return Followed::Behind };
         self.revision = revision;
@@ -250,12 +286,7 @@ impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> Table<K,
     }
 }
 
-fn hash(key: impl Serialize, value: &impl Serialize) -> u128 {
-    let hash = blake3::hash(&append(&(key, value), Vec::with_capacity(512)));
-    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-}
-
-impl<K, V, I: Default> Default for Table<K, V, I> {
+impl<K, V: Value, I: Default> Default for Table<K, V, I> {
     fn default() -> Self {
         Self {
             rows: OrdMap::new(),
@@ -269,9 +300,7 @@ impl<K, V, I: Default> Default for Table<K, V, I> {
     }
 }
 
-impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> std::ops::Index<&K>
-    for Table<K, V, I>
-{
+impl<K: Ord + Copy + Serialize, V: Value, I: Indexes<K, V>> std::ops::Index<&K> for Table<K, V, I> {
     type Output = V;
 
     fn index(&self, key: &K) -> &V {
@@ -279,9 +308,7 @@ impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> std::ops
     }
 }
 
-impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> FromIterator<(K, V)>
-    for Table<K, V, I>
-{
+impl<K: Ord + Copy + Serialize, V: Value, I: Indexes<K, V>> FromIterator<(K, V)> for Table<K, V, I> {
     fn from_iter<T: IntoIterator<Item = (K, V)>>(rows: T) -> Self {
         let mut table = Self::default();
         rows.into_iter().for_each(|(key, value)| table.insert(key, value));
@@ -292,7 +319,7 @@ impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> FromIter
 impl<K, V, I> fmt::Debug for Table<K, V, I>
 where
     K: Ord + Copy + Serialize + fmt::Debug,
-    V: Clone + Serialize + fmt::Debug,
+    V: Value + fmt::Debug,
     I: Indexes<K, V>,
 {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -301,7 +328,7 @@ where
 }
 
 /// A table is stored as the changes that make it from an empty one.
-impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> Serialize for Table<K, V, I> {
+impl<K: Ord + Copy + Serialize, V: Value, I: Indexes<K, V>> Serialize for Table<K, V, I> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         self.changes_since(0, usize::MAX).serialize(to)
     }
@@ -310,7 +337,7 @@ impl<K: Ord + Copy + Serialize, V: Clone + Serialize, I: Indexes<K, V>> Serializ
 impl<'de, K, V, I> Deserialize<'de> for Table<K, V, I>
 where
     K: Ord + Copy + Serialize + Deserialize<'de>,
-    V: Clone + Serialize + Deserialize<'de>,
+    V: Value + Deserialize<'de>,
     I: Indexes<K, V>,
 {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
@@ -366,6 +393,15 @@ mod tests {
         }
         let loaded: Numbers = decode(&append(&table, Vec::new())).unwrap();
         assert_eq!((loaded.revision(), loaded.differences(&table).count()), (table.revision(), 0));
+    }
+
+    #[test]
+    fn a_copy_shares_the_rows_that_it_was_sent_and_sees_no_change_before_it_is_sent() {
+        let mut table = Numbers::from_iter([(1, 1)]);
+        let copy: Numbers = decode(&append(&table, Vec::new())).unwrap();
+        assert!(std::ptr::eq(&table[&1], &copy[&1]));
+        *table.get_mut(&1).unwrap() = 2;
+        assert_eq!([table[&1], copy[&1]], [2, 1]);
     }
 
     #[test]

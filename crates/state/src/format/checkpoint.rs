@@ -134,15 +134,15 @@ impl Checkpoint for Control {
     }
 
     fn to_v5(&self) -> Self::V5 {
-        self.0.clone().map(Into::into)
+        self.0.as_ref().map(Into::into)
     }
 
     fn from_v6(stored: Self::V6) -> Self {
-        Self(stored.map(Into::into))
+        Self(stored.map(|it| it.with(Default::default())))
     }
 
     fn to_v6(&self) -> Self::V6 {
-        self.0.clone().map(Into::into)
+        self.0.as_ref().map(Into::into)
     }
 
     fn from_v7(stored: Self::V7) -> Self {
@@ -150,12 +150,12 @@ impl Checkpoint for Control {
     }
 
     fn to_v7(&self) -> Self::V7 {
-        self.0.clone().map(Into::into).unwrap_or_default()
+        self.0.as_ref().map(Into::into).unwrap_or_default()
     }
 
     fn forget_unstored(&mut self) {
         if let Some(state) = self.0.as_mut().filter(|state| state.metadata.format == Format::V1) {
-            state.batches.enter_v2();
+            state.collection.enter_v2();
         }
     }
 }

@@ -10,6 +10,7 @@
 
 mod capability;
 mod checkpoint;
+mod control;
 mod metadata;
 mod stored;
 mod v1;
@@ -24,6 +25,7 @@ use std::{fmt, io};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+pub(crate) use self::control::Stored;
 pub use self::{
     capability::Capability,
     checkpoint::{Checkpoint, comparable, load, save},

@@ -55,11 +55,6 @@ impl Job {
         (self.positions.len() - self.skipped.len()) as u64
     }
 
-    /// Whether the Helper has called it, or a job that it is half of, invalid.
-    pub fn was_called_invalid(&self) -> bool {
-        self.accepted_when_invalid.is_some()
-    }
-
     /// Whether it may only look unsent, if 0.5.0 has had it. That took back a send which other software had refused.
     pub fn may_hide_a_send(&self) -> bool {
         self.is_refused && self.sends_in_doubt == 0 && self.encoding == 1

@@ -1,6 +1,6 @@
 //! How reports lie in a log entry: its command lists sections, and its body holds their bytes in order.
 
-use std::io;
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -100,17 +100,24 @@ impl Contents {
         self.of_stretch(task, stretch).map(|(_, section, _)| section.bytes as usize).sum()
     }
 
+    /// The sections that belong to `stretch`, as yet without their reports, and where in the body those lie.
+    pub fn locate(&self, task: TaskKey, stretch: &Stretch) -> impl Iterator<Item = (Stored, Range<usize>)> {
+        self.of_stretch(task, stretch).map(|&(origin, Section { queue, count, bytes }, start)| {
+            (Stored { origin, key: queue, count, reports: Bytes::new() }, start..start + bytes as usize)
+        })
+    }
+
     /// The sections that belong to `stretch`, cut from the entry's `body`.
     pub fn read(&self, task: TaskKey, stretch: &Stretch, body: &Bytes) -> io::Result<Vec<Stored>> {
         // A slice would keep the whole entry in memory, and a job is charged only for its own reports.
         let is_small = self.bytes_of(task, stretch) < body.len() / 2;
-        let cut = |&(origin, section, start): &(Origin, Section, usize)| {
-            let Some(bytes) = body.get(start..start + section.bytes as usize) else {
+        let cut = |(section, range)| {
+            let Some(bytes) = body.get(range) else {
                 return Err(damaged(format!("entry {} is shorter than its sections", self.index)));
             };
             let reports = if is_small { Bytes::copy_from_slice(bytes) } else { body.slice_ref(bytes) };
-            Ok(Stored { origin, key: section.queue, count: section.count, reports })
+            Ok(Stored { reports, ..section })
         };
-        self.of_stretch(task, stretch).map(cut).collect()
+        self.locate(task, stretch).map(cut).collect()
     }
 }

@@ -10,14 +10,9 @@ use super::{Job, Lane};
 use crate::{TaskKey, aggregates::ReadFills, format::StoredLayout, message::requests};
 
 requests! {
-    since V6;
-    Command CutJob => Option<Job>;
-    Query ReadTally => Tally;
-}
-
-requests! {
-    since V7;
-    Command SiftJob => bool;
+    V6 Command CutJob => Option<Job>;
+    V6 Query ReadTally => Tally;
+    V7 Command SiftJob => bool;
 }
 
 /// Closes a job that no send may have left, rejects some of its reports, and puts any others in a new job. The reply says whether

@@ -14,9 +14,9 @@ use super::{self as current, BucketOutcome, Lane, Origin, QueueKey, QueueName, R
 use crate::{TaskKey, format::StoredLayout, message::requests, shard::Claimed};
 
 requests! {
-    Command CreateJob as CreateJobV1 => Option<Job>;
-    Command FinishJob as FinishJobV1 => bool;
-    Command Move as MoveV1 => bool;
+    V1 Command CreateJob as CreateJobV1 => Option<Job>;
+    V1 Command FinishJob as FinishJobV1 => bool;
+    V1 Command Move as MoveV1 => bool;
 }
 
 /// The one key of all these stretches' sections, if they have one, and their runs.
@@ -170,7 +170,7 @@ impl Source {
 
 impl Lane {
     pub(super) fn create_job_v1(&mut self, command: CreateJob) -> io::Result<Option<Job>> {
-        Ok(self.create_job(command.into())?.and_then(|job| Job::of(&job)))
+        Ok(self.create_job(command.into(), Default::default())?.and_then(|job| Job::of(&job)))
     }
 
     pub(super) fn finish_job_v1(

@@ -9,9 +9,8 @@ use super::{Job, Lane, Stretch, Waiting};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V7;
-    Command WriteOff => bool;
-    Query ReadPending => (Vec<Waiting>, BTreeMap<Bucket, u64>);
+    V7 Command WriteOff => bool;
+    V7 Query ReadPending => (Vec<Waiting>, BTreeMap<Bucket, u64>);
 }
 
 /// Asks for all of a task's runs and jobs, and for how many reports each bucket has pending at the same moment.

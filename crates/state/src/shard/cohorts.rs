@@ -104,6 +104,14 @@ impl Cohorts {
         }
     }
 
+    /// Each bucket that has claimed in a cohort of `task`, with the expiry that the index has for that cohort.
+    pub(super) fn buckets(&self, task: TaskKey) -> impl Iterator<Item = (Bucket, Minute)> {
+        let cohorts = self.live.get(&task).into_iter().flat_map(|of_task| of_task.iter());
+        cohorts.flat_map(|(_, it)| {
+            it.buckets.iter().filter_map(|&bucket| Some((bucket, Minute::of_cohort(it.number)?)))
+        })
+    }
+
     /// Removes those of `task` whose buckets are all collected, and returns their numbers and expiries.
     pub(super) fn take_collected(
         &mut self,

@@ -38,9 +38,13 @@ pub trait Typed: Machine {
 
 impl<M: Machine> Typed for M {}
 
-/// A cluster of three with one task. Its lanes have been ordered, and none serves yet.
-pub fn control(role: Role, min_batch_size: u64) -> Control {
-    let (secret, token) = (|| Secret::new([1; 32]), TokenHash([0; 32]));
+fn secret() -> Secret {
+    Secret::new([1; 32])
+}
+
+/// A cluster of three that has no watermark yet. Its lanes have been ordered, and none serves yet.
+pub fn unstarted(role: Role) -> Control {
+    let token = TokenHash([0; 32]);
     let member = |name: &str| {
         let text = || name.to_owned();
         Member { name: text(), zone: text(), address: text(), url: text(), admin_url: text() }
@@ -58,6 +62,12 @@ pub fn control(role: Role, min_batch_size: u64) -> Control {
         control.run(&Join { token, now: NOW, member: member(name) }).unwrap();
     }
     control.run(&Arrange { now: NOW, silent: BTreeSet::new(), lost: BTreeSet::new() });
+    control
+}
+
+/// The same with a watermark and one task.
+pub fn control(role: Role, min_batch_size: u64) -> Control {
+    let mut control = unstarted(role);
     control.run(&Advance { now: NOW });
     let task = Task {
         id: TaskId([0; 32]),

@@ -129,7 +129,7 @@ impl AlarmKind {
             }
             Self::RequestsDeferred => (
                 "Requests are answered with 503",
-                "Look for a full disk or a group without a leader. Otherwise add nodes",
+                "Look for a full disk, a group without a leader, or a restore at either operator. Otherwise add nodes",
             ),
             Self::UploadsRefused => {
                 ("Many uploads are refused for good", "See the counts by reason in `splitsum ledger TASK`")

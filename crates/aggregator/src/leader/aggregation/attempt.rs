@@ -1,22 +1,22 @@
-//! What every step of an attempt at a job shares: the node's resources, the job's commands to its lane, and the
-//! ways in which the attempt can fail.
+//! What every step of an attempt at a job shares: the node's resources, and the job's commands to its lane.
 
 use std::{sync::Arc, time::Duration};
 
-use dap::{Bucket, JobId, Time};
+use dap::{JobId, Time};
 use state::{
     GroupId, TaskKey,
-    control::{Phase, Standing},
+    control::Phase,
     lane::{FinishJob, Job, NoteInvalid, NoteRefusal, SplitJob},
 };
 
 use super::{
-    dates::{DateTests, Hold},
-    delivery::{Objection, Wait},
+    course::OwnSend,
+    dates::DateTests,
+    failure::Failure,
+    junk::Sieve,
+    known_places::KnownPlaces,
     lane_client::{LaneClient, Replica},
-    places::KnownPlaces,
     ration::ResendRation,
-    sieve::Sieve,
 };
 use crate::{
     batching::claims::ClaimBatcher,
@@ -96,6 +96,11 @@ impl Attempt {
     /// The job as the lane has it now, unless it is no longer open.
     pub(super) async fn open_job(&self) -> Result<Option<Job>, TransientError> {
         self.context.lanes.open_job(Replica::Current, self.lane, self.id).await
+    }
+
+    /// Whether the job is open, and no send of it is in doubt.
+    pub(super) async fn is_unsent(&self) -> Result<bool, TransientError> {
+        Ok(self.open_job().await?.is_some_and(|job| job.sends_in_doubt == 0))
     }
 
     /// Records the job's outcome in the lane. It is counted first, since this node may never hear of the commit. So the
@@ -191,6 +196,11 @@ impl Attempt {
         self.core.propose(self.lane, &NoteRefusal { id: self.id, may_have_acted }).await
     }
 
+    /// Takes this attempt's send out of the job's count, if it is in it. The send must not have been made.
+    pub(super) async fn take_back(&self, own_send: OwnSend) -> Result<(), TransientError> {
+        if own_send == OwnSend::Counted { self.note_refusal(false).await } else { Ok(()) }
+    }
+
     /// Replaces the job with two halves. Returns them if the lane agreed, which for a job in doubt takes
     /// `even_in_doubt`.
     pub(super) async fn split(&self, even_in_doubt: bool) -> Result<Option<[JobId; 2]>, TransientError> {
@@ -207,95 +217,5 @@ impl Attempt {
     pub(super) async fn note_invalid(&self) -> Result<bool, TransientError> {
         let accepted = jobs_answered(&self.core, self.task).await?;
         self.core.propose(self.lane, &NoteInvalid { id: self.id, accepted }).await
-    }
-}
-
-/// The wait before a job that the Helper refused is sent again.
-const RESEND_REFUSED_AFTER: Duration = Duration::from_secs(10);
-
-/// Why an attempt ended with its reports still pending.
-#[derive(Debug, thiserror::Error)]
-pub(super) enum Failure {
-    #[error(transparent)]
-    Own(#[from] TransientError),
-    #[error("the Helper: {0}")]
-    Peer(#[from] PeerError),
-    #[error("the task is paused: {0}")]
-    Paused(String),
-    #[error("the Helper would call its reports too early")]
-    TooEarly(Hold),
-    #[error("its reports are for a key that the Helper has lost")]
-    Keyless(super::keyless::Wait),
-    #[error("its reports are from before the task starts at the Helper")]
-    BeforeStart { latest: Bucket },
-    #[error("its reports were made for {made_for}")]
-    Mistyped { latest: Bucket, made_for: String, under: Standing },
-    #[error("the task is on trial")]
-    OnTrial,
-    #[error("no batch has a place for its reports")]
-    NoPlace,
-    /// The Helper works, but this job does not get through.
-    #[error("{} ({})", advice(*.0), .1)]
-    Stuck(Wait, PeerError),
-}
-
-/// Why a job waits, and what ends the wait. The Helper's own words come after this, since an alarm's length is limited.
-fn advice(why: Wait) -> &'static str {
-    match why {
-        Wait::Outage => "it gets no verdicts",
-        Wait::Unvouched => {
-            "its reply has no valid receipt. Mend the proxy before the Helper or, if other software has taken the \
-             Helper's place, run `task link`"
-        }
-        Wait::FailsAlone => "it keeps failing while test jobs pass, so newer jobs go first. Tell the Helper",
-        Wait::WrongReply => {
-            "answers in the Helper's reply are missing, extra or impossible. Mend the proxy before the Helper or, if the \
-             reply is the Helper's own, run `task settle`"
-        }
-        Wait::RefusedAlone => {
-            "its one report is refused, and is rejected if that lasts while other jobs pass. If none comes, see `task settle`"
-        }
-        Wait::NoProof(Objection::Invalid) => {
-            "it is called invalid, but the Helper may have counted it. Mend the proxy before the Helper or, if the \
-             refusal is the Helper's own, run `task settle`"
-        }
-        Wait::NoProof(Objection::TooLarge) => {
-            "it is too large to reach the Helper, which may have counted an earlier send. Have the limit raised or, if \
-             the Helper never took the job, run `task settle`"
-        }
-        Wait::Arrived => {
-            "it is refused, but the Helper already has a job with its ID. Mend the proxy before the Helper"
-        }
-    }
-}
-
-impl Failure {
-    /// The least time before any job of the task is sent.
-    pub(super) fn task_wait(&self) -> Duration {
-        match self {
-            Self::Peer(PeerError::Unavailable { retry_after: Some(wait), .. }) => *wait,
-            _ => Duration::ZERO,
-        }
-    }
-
-    /// The least time before this job is sent again.
-    pub(super) fn job_wait(&self) -> Duration {
-        match self {
-            Self::Stuck(_, PeerError::Unavailable { retry_after: Some(wait), .. }) => {
-                RESEND_REFUSED_AFTER.max(*wait)
-            }
-            _ if self.is_refusal() => RESEND_REFUSED_AFTER,
-            _ => Duration::ZERO,
-        }
-    }
-
-    /// Whether the same is likely to happen to this job again, while others pass.
-    pub(super) fn is_refusal(&self) -> bool {
-        matches!(self, Self::Peer(PeerError::Refused(_))) || self.is_jobs_own()
-    }
-
-    /// Whether the Helper has been seen to work, so that the task's other jobs need not slow down.
-    pub(super) fn is_jobs_own(&self) -> bool {
-        matches!(self, Self::Stuck(why, _) if *why != Wait::Unvouched)
     }
 }

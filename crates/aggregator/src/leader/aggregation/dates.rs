@@ -16,10 +16,7 @@ use parking_lot::Mutex;
 use state::{TaskKey, lane::Stretch};
 use tokio::time::Instant;
 
-use crate::leader::peer::{
-    client::PeerError,
-    prober::{DateVerdict, Prober},
-};
+use crate::leader::peer::{client::PeerError, examination::DateVerdict, prober::Prober};
 
 /// How long a "too early" for a test report is trusted, and so how long reports wait between two tests.
 const VERDICT_LASTS: Duration = Duration::from_secs(5);
@@ -58,10 +55,10 @@ impl DateTests {
         if let Some(outcome) = tested.known.lock().judge_job(date, named, asked) {
             return outcome;
         }
-        let (called, _) =
-            prober.client.at_any_address(prober.task, |base| prober.test_date(base, named, is_waived)).await;
+        let outcome =
+            prober.client.ask_anywhere(prober.task, |base| prober.test_date(base, named, is_waived)).await;
         let mut known = tested.known.lock();
-        let is_too_early = known.note(date, called.outcome, Instant::now())?;
+        let is_too_early = known.note(date, outcome, Instant::now())?;
         if !is_too_early {
             known.keys.clone_from(named);
         }

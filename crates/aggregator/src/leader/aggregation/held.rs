@@ -16,8 +16,7 @@ use state::{
     lane::{Stretch, TaskWork},
 };
 
-use super::keyless::KeylessJobs;
-use crate::core::metadata::MetadataCache;
+use crate::core::metadata::{KnownTask, MetadataCache};
 
 /// For each this many mistyped jobs, new reports wait a second longer for others to share their job. A steady stream of
 /// junk thus opens some thousands of jobs in a week, and not one a second.
@@ -132,5 +131,63 @@ impl HeldReports {
             self.tasks.iter().map(|(&task, &start)| (task, Interval { start, end: Bucket(u64::MAX) })),
         );
         asked
+    }
+}
+
+/// A job's wait for a [lost key](super::keyless).
+#[derive(Clone, Copy, Debug)]
+pub(super) struct KeyWait {
+    /// The ID of a lost key.
+    pub key: u8,
+    /// The watermark at which it goes without that key.
+    until: Time,
+}
+
+impl KeyWait {
+    /// The wait of a job, given the ID of each report's key and its timestamp. Its end may have passed.
+    pub(super) fn of(
+        task: &KnownTask,
+        is_awaited: impl Fn(u8) -> bool,
+        reports: impl Iterator<Item = (u8, Time)> + Clone,
+    ) -> Option<Self> {
+        let (key, last) =
+            reports.clone().filter(|&(key, _)| is_awaited(key)).max_by_key(|&(_, time)| time)?;
+        if task.partner.is_splitsum() && reports.into_iter().any(|(key, _)| !is_awaited(key)) {
+            return None;
+        }
+        let until = task.settings.remembers_until(task.dap().bucket_of(last));
+        Some(Self { key, until })
+    }
+
+    pub(super) fn is_over(&self, cache: &MetadataCache) -> bool {
+        cache.metadata.watermark >= Some(self.until)
+    }
+}
+
+/// One lane's jobs that wait for a key.
+#[derive(Default)]
+pub(super) struct KeylessJobs(BTreeMap<TaskKey, BTreeMap<JobId, KeyWait>>);
+
+impl KeylessJobs {
+    pub(super) fn add(&mut self, task: TaskKey, id: JobId, wait: KeyWait) {
+        self.0.entry(task).or_default().insert(id, wait);
+    }
+
+    /// Takes them out of `work`, and forgets those whose wait is over.
+    pub(super) fn set_aside(&mut self, cache: &MetadataCache, work: &mut BTreeMap<TaskKey, TaskWork>) {
+        self.0.retain(|&key, jobs| {
+            let Some((task, work)) = cache.task_by_key(key).zip(work.get_mut(&key)) else { return false };
+            let awaited = task.partner.awaited_keys();
+            let may_count = task.standing.phase != Phase::Withdrawn;
+            jobs.retain(|_, wait| may_count && awaited.contains(&wait.key) && !wait.is_over(cache));
+            let held = work.jobs.extract_if(.., |job| jobs.contains_key(&job.id));
+            *jobs = held.map(|job| (job.id, jobs[&job.id])).collect();
+            !jobs.is_empty()
+        });
+    }
+
+    /// Each task that has such jobs, with the IDs of their keys.
+    pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, BTreeSet<u8>)> {
+        self.0.iter().map(|(&task, jobs)| (task, jobs.values().map(|wait| wait.key).collect()))
     }
 }

@@ -8,21 +8,19 @@
 //! Nor does it help that the Helper holds the key when its verdict arrives, since it may have imported it just before. So the
 //! verdict is final only if the Helper made that key itself, or said that it held it before the job's only send.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use dap::{JobId, Reason, Time};
-use state::{
-    TaskKey,
-    control::Phase,
-    lane::{Stretch, TaskWork},
-};
+use dap::Reason;
+use state::{TaskKey, lane::Stretch};
 
 use super::{
-    attempt::{Attempt, Failure},
+    attempt::Attempt,
+    failure::Failure,
+    held::KeyWait,
     prepare::{PreparedJob, Verdicts},
 };
 use crate::{
-    core::metadata::{KnownTask, MetadataCache},
+    core::metadata::KnownTask,
     leader::{log_reader::Head, peer::client::PeerError},
     wire::{
         lost_keys::{AllOwnKeys, Answer, is_unread, names_to_ask},
@@ -30,43 +28,13 @@ use crate::{
     },
 };
 
-/// Why a job waits.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Wait {
-    /// The ID of a lost key.
-    pub key: u8,
-    /// The watermark at which it goes without that key.
-    until: Time,
-}
-
-impl Wait {
-    /// The wait of a job, given the ID of each report's key and its timestamp. Its end may have passed.
-    fn of(
-        task: &KnownTask,
-        is_awaited: impl Fn(u8) -> bool,
-        reports: impl Iterator<Item = (u8, Time)> + Clone,
-    ) -> Option<Self> {
-        let (key, last) =
-            reports.clone().filter(|&(key, _)| is_awaited(key)).max_by_key(|&(_, time)| time)?;
-        if task.partner.is_splitsum() && reports.into_iter().any(|(key, _)| !is_awaited(key)) {
-            return None;
-        }
-        let until = task.settings.remembers_until(task.dap().bucket_of(last));
-        Some(Self { key, until })
-    }
-
-    pub(super) fn is_over(&self, cache: &MetadataCache) -> bool {
-        cache.metadata.watermark >= Some(self.until)
-    }
-}
-
 /// What a job of these `reports` must wait for, if anything. They lie in `stretches`.
 pub(super) fn wait_of<'a>(
     attempt: &Attempt,
     task: TaskKey,
     stretches: &[Stretch],
     reports: impl Iterator<Item = &'a Head> + Clone,
-) -> Option<Wait> {
+) -> Option<KeyWait> {
     let cache = attempt.core.cache()?;
     let task = cache.task_by_key(task)?;
     let mut awaited = Some(task.partner.awaited_keys()).filter(|keys| !keys.is_empty())?;
@@ -74,7 +42,7 @@ pub(super) fn wait_of<'a>(
         task.partner.key_replaced_at(id).is_none_or(|at| stretches.iter().any(|it| it.run.since.time <= at))
     });
     let reports = reports.map(|head| (head.helper_key_id, head.time));
-    Wait::of(task, |key| awaited.contains(&key), reports).filter(|wait| !wait.is_over(&cache))
+    KeyWait::of(task, |key| awaited.contains(&key), reports).filter(|wait| !wait.is_over(&cache))
 }
 
 /// Asks a splitsum Helper which keys it lacks. The answer's `advertised` keys are ones that it has never lacked.
@@ -118,32 +86,4 @@ pub(super) async fn spare(
         *reason = Reason::ReportTooEarly;
     }
     Ok(())
-}
-
-/// One lane's jobs that wait for a key.
-#[derive(Default)]
-pub(super) struct KeylessJobs(BTreeMap<TaskKey, BTreeMap<JobId, Wait>>);
-
-impl KeylessJobs {
-    pub(super) fn add(&mut self, task: TaskKey, id: JobId, wait: Wait) {
-        self.0.entry(task).or_default().insert(id, wait);
-    }
-
-    /// Takes them out of `work`, and forgets those whose wait is over.
-    pub(super) fn set_aside(&mut self, cache: &MetadataCache, work: &mut BTreeMap<TaskKey, TaskWork>) {
-        self.0.retain(|&key, jobs| {
-            let Some((task, work)) = cache.task_by_key(key).zip(work.get_mut(&key)) else { return false };
-            let awaited = task.partner.awaited_keys();
-            let may_count = task.standing.phase != Phase::Withdrawn;
-            jobs.retain(|_, wait| may_count && awaited.contains(&wait.key) && !wait.is_over(cache));
-            let held = work.jobs.extract_if(.., |job| jobs.contains_key(&job.id));
-            *jobs = held.map(|job| (job.id, jobs[&job.id])).collect();
-            !jobs.is_empty()
-        });
-    }
-
-    /// Each task that has such jobs, with the IDs of their keys.
-    pub(super) fn tasks(&self) -> impl Iterator<Item = (TaskKey, BTreeSet<u8>)> {
-        self.0.iter().map(|(&task, jobs)| (task, jobs.values().map(|wait| wait.key).collect()))
-    }
 }

@@ -3,11 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use dap::JobId;
+use dap::{Bucket, JobId, Time};
+use futures::future::try_join_all;
 use state::{
-    Command, GroupId, Several, Stamped, TaskKey,
+    Capability, Command, GroupId, Several, Stamped, TaskKey,
     lane::{
-        CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldestMany, ReadWork, Source, TaskWork,
+        CreateJob, CreateJobWithExcess, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldestMany,
+        ReadPending, ReadWork, Source, TaskWork, Waiting, WaiveProof, WriteOff,
     },
 };
 
@@ -55,6 +57,27 @@ impl LaneClient {
         self.ask_replica(replica, lane, &query).await
     }
 
+    /// Rejects all of a task's reports that wait in `lane` as dropped, whatever the Helper has done with them. It is for a task that
+    /// control has forgotten, which no job can finish and no expiry reaches.
+    pub async fn drop_waiting(&self, lane: GroupId, task: TaskKey) -> Result<(), TransientError> {
+        let query = ReadWork { now: Time(u64::MAX), runs_per_task: 0, asked: Default::default() };
+        let jobs = self.work(Replica::Current, lane, query).await?.remove(&task).unwrap_or_default().jobs;
+        let waive = async |id| self.core.propose(lane, &WaiveProof { id, task, revision: u64::MAX }).await;
+        try_join_all(Vec::from_iter(jobs.iter().map(|job| waive(job.id)))).await?;
+        let (waiting, counts) = self.core.read(lane, &ReadPending(task)).await?;
+        let runs = waiting.into_iter().filter_map(|one| match one {
+            Waiting::Run(stretch) => Some(stretch),
+            Waiting::Job(_) => None,
+        });
+        let reports: u64 = counts.values().sum();
+        let all = WriteOff { task, start: u64::MAX, runs: runs.collect(), counts };
+        if !self.core.propose(lane, &all).await? && reports > 0 {
+            return Err(TransientError::Busy("a forgotten task's reports have just been moved"));
+        }
+        tracing::warn!(%lane, task = task.0, reports, "a forgotten task's reports are dropped");
+        Ok(())
+    }
+
     /// The job with this ID, unless it is not open in `lane`.
     pub async fn open_job(
         &self,
@@ -70,15 +93,19 @@ impl LaneClient {
         self.core.read_stale(lane, &ReadOldestMany(count)).await
     }
 
-    /// Makes a job. The lane counts its first send only with `counts_send`.
+    /// Makes a job. The lane counts its first send only with `counts_send`. For `excess`, see [`CreateJobWithExcess`].
     pub(super) async fn create_job(
         &self,
         lane: GroupId,
-        command: &CreateJob,
+        command: CreateJob,
+        excess: BTreeMap<Bucket, i64>,
         counts_send: bool,
     ) -> Result<Option<Job>, TransientError> {
         let take_back = (!counts_send).then_some(NoteRefusal { id: command.id, may_have_acted: false });
-        self.propose_before(lane, command, take_back).await
+        if excess.is_empty() || !self.core.can(Capability::Format8) {
+            return self.propose_before(lane, &command, take_back).await;
+        }
+        self.propose_before(lane, &CreateJobWithExcess(command, excess), take_back).await
     }
 
     /// Puts `command` and any `refusal` in one entry, so that no crash can part them. A refusal is not safe to

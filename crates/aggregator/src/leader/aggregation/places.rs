@@ -7,32 +7,28 @@
 //! A job could crash before it had returned its places. So whoever needs places or a full batch [settles](settle) them. So does
 //! each lane's leader, [in the background](settle_after_jobs), since places that stay held end their batch when they expire.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use dap::{BatchId, Bucket, JobId, Time};
+use dap::{BatchId, Bucket, JobId};
 use futures::future::join_all;
-use parking_lot::Mutex;
 use state::{
     BucketState, GroupId, TaskKey,
     control::{
-        MayHaveExpired, Occupancy, Places, ReadNumberDue, ReadPlaces, ReturnPlaces, TakePlaces,
-        TakeTimelyPlaces, TaskSettings,
+        MayHaveExpired, Occupancy, Places, ReadNumberDue, ReturnPlaces, TakePlaces, TakeTimelyPlaces,
+        TaskSettings,
     },
     lane::{CutJob, ReadTally, Tally},
 };
 use tokio::time::{Instant, sleep};
 
 use super::{
-    attempt::{Attempt, Failure, JobContext},
+    attempt::{Attempt, JobContext},
+    failure::Failure,
+    known_places::Delay,
     prepare::LoadedJob,
 };
 use crate::{
-    backups::surely_passed,
-    core::{Core, metadata::KnownTask},
+    core::{Core, clock::Proven, metadata::KnownTask},
     error::TransientError,
 };
 
@@ -45,76 +41,12 @@ pub(super) const REST: Duration = Duration::from_secs(1);
 /// How often the places of jobs that have ended are settled, if nobody has needed them.
 const SETTLE_EVERY: Duration = Duration::from_secs(1);
 
-/// What a node's jobs know of each task's places.
-#[derive(Default)]
-pub(super) struct KnownPlaces {
-    /// The tasks of which a job is waiting. One is enough, since any job can fill the places that come free.
-    waiting: Mutex<BTreeSet<TaskKey>>,
-    /// The jobs that held places when control was last asked.
-    holders: Mutex<BTreeMap<TaskKey, BTreeSet<JobId>>>,
-    /// The tasks in which each lane's jobs may hold places.
-    unsettled: Mutex<BTreeSet<(GroupId, TaskKey)>>,
-    /// What each task's jobs last waited for, other than a free place.
-    delays: Mutex<BTreeMap<TaskKey, Delay>>,
-}
-
-/// Why a task's jobs wait for the clock.
-#[derive(Clone, Copy)]
-pub(super) enum Delay {
-    /// It must pass the task's skipped numbers, and does so at [this time](ReadNumberDue).
-    NumberDue(Time),
-    /// See [`MayHaveExpired`]. That ends when the time is proven, or the clocks are set back.
-    Expiry,
-}
-
-struct Waiter<'a>(&'a KnownPlaces, TaskKey);
-
-impl KnownPlaces {
-    fn enter(&self, task: TaskKey) -> Option<Waiter<'_>> {
-        self.waiting.lock().insert(task).then(|| Waiter(self, task))
-    }
-
-    /// The jobs that go before all others: those that hold places, since no other may get any until they end.
-    pub(super) fn foremost(&self) -> BTreeSet<JobId> {
-        self.holders.lock().values().flatten().copied().collect()
-    }
-
-    /// The tasks whose jobs wait for the clock.
-    pub(super) fn delays(&self, core: &Core) -> BTreeMap<TaskKey, Delay> {
-        let mut all = self.delays.lock();
-        all.retain(|_, delay| match *delay {
-            Delay::NumberDue(due) => core.clock.not_seen_to_step_forward() < Some(due),
-            Delay::Expiry => core.clock.is_stepping(),
-        });
-        all.clone()
-    }
-
-    fn note_unsettled(&self, lane: GroupId, task: TaskKey) {
-        self.unsettled.lock().insert((lane, task));
-    }
-
-    async fn read(&self, core: &Core, task: TaskKey) -> Result<Occupancy, TransientError> {
-        let places = core.read(GroupId::CONTROL, &ReadPlaces(task)).await?;
-        let mut holders = self.holders.lock();
-        match places.held.is_empty() {
-            true => holders.remove(&task),
-            false => holders.insert(task, places.held.keys().copied().collect()),
-        };
-        Ok(places)
-    }
-}
-
-impl Drop for Waiter<'_> {
-    fn drop(&mut self) {
-        self.0.waiting.lock().remove(&self.1);
-    }
-}
-
 /// Whether a report of `bucket` is too far ahead to get a place. Its batch would not be released before that time, and
 /// the others in it could expire meanwhile. The Helper's word is no help, since its clocks may be ahead too.
 pub(super) fn is_ahead(core: &Core, task: &KnownTask, bucket: Bucket) -> Result<bool, TransientError> {
     let before_step_back = core.clock.not_stepped_back().filter(|&time| Some(time) > core.now());
-    let passed = surely_passed(core).max(before_step_back).ok_or(TransientError::Starting)?;
+    let passed =
+        core.surely_passed().map(Proven::time).max(before_step_back).ok_or(TransientError::Starting)?;
     Ok(bucket > task.dap().bucket_of(passed.plus(TaskSettings::MAX_LEAD_SECS)))
 }
 
@@ -180,7 +112,8 @@ pub(super) async fn take(attempt: &Attempt, loaded: &mut LoadedJob) -> Result<Op
 }
 
 async fn ask(Attempt { core, context, .. }: &Attempt, take: TakePlaces) -> Result<Option<Places>, Failure> {
-    let (proven, shown) = surely_passed(core).zip(core.now()).ok_or(TransientError::Starting)?;
+    let (proven, shown) =
+        core.surely_passed().map(Proven::time).zip(core.now()).ok_or(TransientError::Starting)?;
     let reply = core.propose_idempotent(GroupId::CONTROL, &TakeTimelyPlaces { take, proven, shown }).await?;
     reply.map_err(|MayHaveExpired| {
         context.places.delays.lock().insert(take.task, Delay::Expiry);

@@ -13,8 +13,10 @@ use state::{
 };
 
 use super::{
-    attempt::{Attempt, Failure},
+    attempt::Attempt,
+    course::OwnSend,
     dates::Hold,
+    failure::Failure,
     held::{awaited_start, latest_bucket},
     trial::REPORTS_A_TURN,
 };
@@ -170,7 +172,7 @@ impl<'a> Preflight<'a> {
         let has_expired =
             |one: &Stretch| watermark >= Some(self.task.settings.remembers_until(one.buckets.start));
         // The date is untested, and a job with a report from the future would hold all of its others back.
-        let surely_due = core.time_bounds()?.earliest.plus(TaskSettings::MAX_LEAD_SECS);
+        let surely_due = core.time_bounds()?.earliest.0.plus(TaskSettings::MAX_LEAD_SECS);
         let may_be_early =
             stretches.iter().any(|one| self.task.dap().start_of(latest_bucket(one)) > surely_due);
         if !may_be_early && (stretches.iter().all(has_expired) || !is_at_reserve(core, *lane).await) {
@@ -202,19 +204,17 @@ impl<'a> Preflight<'a> {
             .ok()
             .zip(most)
             .is_some_and(|(it, most)| count * it.report_bytes as u64 > most);
-        Ok(is_too_large
-            && self.attempt.open_job().await?.is_some_and(|job| job.sends_in_doubt == 0)
-            && self.attempt.split(false).await?.is_some())
+        Ok(is_too_large && self.attempt.is_unsent().await? && self.attempt.split(false).await?.is_some())
     }
 
     /// Whether to verify and send a job. One that is too large is split here, before any work is spent on it.
     ///
     /// If the test failed, the job fails as it would have, but unsent. So an outage puts no further job in doubt.
-    pub(super) async fn may_send(self, job: &Job, is_counted: bool) -> Result<bool, Failure> {
+    pub(super) async fn may_send(self, job: &Job, own_send: OwnSend) -> Result<bool, Failure> {
         let fit = match self.tested {
             Ok(finding) => {
                 let bytes = job.count() as usize * finding.report_bytes;
-                fit_to_body_limit(self.attempt, self.task, job.count(), bytes, is_counted).await
+                fit_to_body_limit(self.attempt, self.task, job.count(), bytes, own_send).await
             }
             Err(error) => {
                 if matches!(error, PeerError::Refused(_)) && !job.is_refused {
@@ -237,14 +237,13 @@ pub(super) enum Fit {
     Closed,
 }
 
-/// Splits a job that is too large, unless it is in doubt. `is_counted` says that the
-/// lane has counted a send that this attempt has not made yet.
+/// Splits a job that is too large, unless it is in doubt. The attempt has not made its own send yet.
 pub(super) async fn fit_to_body_limit(
     attempt: &Attempt,
     task: &Arc<KnownTask>,
     count: u64,
     bytes: usize,
-    is_counted: bool,
+    own_send: OwnSend,
 ) -> Result<Fit, Failure> {
     if count < 2 {
         return Ok(Fit::Send);
@@ -254,12 +253,10 @@ pub(super) async fn fit_to_body_limit(
         return Ok(Fit::Send);
     }
     let Some(job) = attempt.open_job().await? else { return Ok(Fit::Closed) };
-    if job.sends_in_doubt > u64::from(is_counted) {
+    if own_send.follows_another(&job) {
         return Ok(Fit::InDoubt(admitted.err()));
     }
-    if is_counted {
-        attempt.note_refusal(false).await?;
-    }
+    attempt.take_back(own_send).await?;
     admitted?;
     // If another driver has sent it meanwhile, it stays open, and the next attempt finds it in doubt.
     attempt.split(false).await?;

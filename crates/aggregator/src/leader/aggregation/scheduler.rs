@@ -19,7 +19,7 @@ use dap::JobId;
 use state::{TaskKey, lane::Urgency};
 
 use super::planner::Plan;
-use crate::limits::job_memory::Holder;
+use crate::core::holders::Holder;
 
 /// The bytes that are started round robin, for each byte that is started from the back of the log.
 const ROUND_ROBIN_PER_OLDEST: i64 = 2;

@@ -93,7 +93,33 @@ impl Admission {
             let _of_task = take(&places.first_tries, weight).await;
             Place { _of_task, _of_collector: Some(self.first_tries.take(collector).await) }
         };
+        (place, self.lane_step(collector, bytes).await)
+    }
+
+    /// Waits in turn for leave to read sums of this many `bytes`.
+    async fn lane_step(&self, collector: Collector, bytes: usize) -> SemaphorePermit<'_> {
         let _turn = self.turns.take(collector).await;
-        (place, take(&self.lane_steps, (1 + bytes / BYTES_PER_LANE_STEP).min(MOST_LANE_STEPS) as u32).await)
+        let steps = (1 + bytes / BYTES_PER_LANE_STEP).min(MOST_LANE_STEPS);
+        self.lane_steps.acquire_many(steps as u32).await.expect("it is never closed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream::FuturesUnordered};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_lone_collector_waits_for_one_turn_of_another_s_round() {
+        let admission = Admission::new();
+        let mut busy = admission.lane_steps.acquire_many(LANE_STEPS_AT_ONCE as u32).await.unwrap();
+        let (of_round, lone) = ([1; 16], [2; 16]);
+        let step = async |key| (key, admission.lane_step((PartnerKey(1), Some(key)), 0).await);
+        let mut waiting = FuturesUnordered::from_iter([of_round; 1000].into_iter().chain([lone]).map(step));
+        assert!(futures::poll!(tokio::task::unconstrained(waiting.next())).is_pending());
+        drop(busy.split(1));
+        let order: Vec<_> = waiting.map(|(key, _)| key).collect().await;
+        assert_eq!(order.iter().position(|&key| key == lone), Some(TURNS_PER_COLLECTOR));
     }
 }

@@ -3,7 +3,11 @@
 //! The order is: seal in control, seal in every lane, drain, add up, get the Helper's share, store the result.
 //! Each step can be repeated, and none deletes anything.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::AtomicU32},
+    time::Duration,
+};
 
 use dap::{
     Ciphertext, Interval, Role,
@@ -70,6 +74,8 @@ pub(crate) struct BatchContext {
     pub core: Arc<Core>,
     pub censuses: Arc<Censuses>,
     pub helper: Arc<HelperClient>,
+    /// How many intervals of all tasks are pending.
+    pub(super) pending: AtomicU32,
     shares: ShareWaves,
     admission: Admission,
 }
@@ -77,7 +83,7 @@ pub(crate) struct BatchContext {
 impl BatchContext {
     pub(crate) fn new(helper: Arc<HelperClient>, censuses: Arc<Censuses>) -> Self {
         let (core, shares) = (helper.core.clone(), ShareWaves::new(&helper));
-        Self { core, censuses, helper, shares, admission: Admission::new() }
+        Self { core, censuses, helper, pending: AtomicU32::new(0), shares, admission: Admission::new() }
     }
 }
 

@@ -61,13 +61,15 @@ pub(super) struct Inflow {
     /// The count that growth is measured from, and when it was seen.
     mark: Option<(Instant, u64)>,
     has_grown: bool,
+    /// What the last look found.
+    is_calm: bool,
 }
 
 impl Inflow {
     /// If an earlier watch may have seen a rush, and `was_held`, a glance could fall into one of its pauses.
     pub(super) fn new(patience: Patience, interval: Interval, was_held: bool) -> Self {
         let interval_secs = (interval.end.0 - interval.start.0).saturating_mul(patience.bucket_secs);
-        Self { patience, interval_secs, mark: None, has_grown: was_held }
+        Self { patience, interval_secs, mark: None, has_grown: was_held, is_calm: false }
     }
 
     /// When a count that has not been seen to grow will have been watched for a glance. No look before that can show calm.
@@ -90,6 +92,10 @@ impl Inflow {
             count.saturating_sub(from) as f64 > trickle_per_sec * span.as_secs_f64()
         };
 
+        // Looks are rare among many tasks. Spread over so long, the start of a rush would be a trickle, so the watch begins again.
+        // That happens at most every other look, so slow counts cannot hold a seal for ever.
+        let was_calm = std::mem::take(&mut self.is_calm);
+        self.mark.take_if(|(at, _)| was_calm && !self.has_grown && now - *at > QUIET);
         let (marked_at, marked) = *self.mark.get_or_insert_with(|| match earlier {
             Some((at, fill)) if !self.has_grown && !exceeds_trickle(fill.stored, needed) => (at, fill.stored),
             _ => (now, count),
@@ -100,7 +106,7 @@ impl Inflow {
             Flow::Rush
         } else if span >= needed {
             // The mark follows, so that a long calm does not hide the start of a rush.
-            self.mark = Some((now - needed, count));
+            (self.mark, self.is_calm) = (Some((now - needed, count)), true);
             Flow::Calm
         } else if self.has_grown {
             Flow::Rush
@@ -152,6 +158,16 @@ mod tests {
                 assert!((20_000..=25_000).contains(&calm_at), "{size}, {halves}: {calm_at}");
             }
         }
+    }
+
+    #[test]
+    fn a_rush_that_has_just_begun_is_not_averaged_over_a_long_gap_between_looks() {
+        let (mut inflow, began) = (Inflow::new(HOURLY, Interval::of(Bucket(7)), false), Instant::now());
+        let flows = [(0, 0), (500, 0), (50_000, 200), (50_500, 300)].map(|(ms, late)| {
+            let fill = Fill { stored: 300_000 + late, aggregated: 300_000, pending: late };
+            inflow.see(began + Duration::from_millis(ms), fill, None)
+        });
+        assert_eq!(flows, [Flow::Unknown, Flow::Calm, Flow::Unknown, Flow::Rush]);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use transport::Stage;
 
 use super::{
     census::{Censuses, last_report_of},
-    jobs::CollectionState,
+    progress::CollectionState,
 };
 use crate::{
     core::{Core, metadata::KnownTask},
@@ -55,7 +55,7 @@ pub(super) async fn assign(
         }
         // Each step covers all that the one before has seen: the last upload, its job's end, and the batch that this has filled.
         let dated = Interval { start: Bucket(0), end: BatchNumber::BUCKETS.start };
-        let is_over = last_report_of(task).is_some_and(|last| core.clock.proven() >= Some(last));
+        let is_over = last_report_of(task).is_some_and(|last| core.clock.has_proven(last));
         let census = censuses.take(task.key, &[dated]).await?;
         let is_drained = census.fill(dated).pending == 0 && census.check_complete(core).await.is_ok();
         if settle_all(core, task).await? && is_drained {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dap::{Bucket, Interval, Obstacle};
 use state::{
-    Capability, GroupId,
+    Capability, GroupId, TaskKey,
     control::{BatchError, Phase, ReadFirstResult, ReadLostBuckets},
 };
 use tokio::time::timeout;
@@ -32,7 +32,8 @@ pub(super) async fn refusal(
     }
 }
 
-async fn find(
+/// The obstacle of `interval`, which control has refused for this `cause`, if one is known.
+pub(super) async fn find(
     core: &Core,
     task: &KnownTask,
     interval: Interval,
@@ -52,9 +53,7 @@ async fn find(
                 .map(|end| Obstacle::Expired { until: time(end) })
         }
         BatchError::Expired => {
-            let latest = core.refresh().await?;
-            let end =
-                latest.task_by_key(task.key).and_then(|task| task.closed.end_of_expired(interval.start));
+            let end = end_of_expired(core, task.key, interval.start).await?;
             let before_start =
                 task.precedes_start(interval.start).then(|| first_bucket_expired(core, task, interval));
             end.map(|end| Obstacle::Expired { until: time(end) }).or(before_start)
@@ -68,6 +67,18 @@ async fn find(
         }
         _ => None,
     })
+}
+
+/// The end of the buckets that follow one another from `start`, and have expired without a result.
+async fn end_of_expired(core: &Core, task: TaskKey, start: Bucket) -> Result<Option<Bucket>, TransientError> {
+    let latest = core.refresh().await?;
+    let Some(end) = latest.task_by_key(task).and_then(|it| it.closed.end_of_expired(start)) else {
+        return Ok(None);
+    };
+    // Batches that are forgotten look expired too.
+    let query = ReadFirstResult { task, interval: Interval { start, end } };
+    let forgotten = core.read(GroupId::CONTROL, &query).await?;
+    Ok(Some(forgotten.map_or(end, |batch| batch.start)).filter(|&end| end > start))
 }
 
 /// The first bucket of `interval` that is known to be lost, if it has several buckets.
@@ -107,7 +118,7 @@ pub(super) async fn of_short(
     // Reports that came before the task's end may be dated after it, so all later buckets are counted.
     let rest = Interval { end: Bucket(u64::MAX), ..interval };
     let is_nothing_left = async {
-        last_report_of(task).filter(|&last| core.clock.proven() >= Some(last))?;
+        last_report_of(task).filter(|&last| core.clock.has_proven(last))?;
         let census = censuses.take(task.key, &[rest]).await.ok()?;
         census.check_complete(core).await.ok()?;
         let has_result = core.refresh().await.ok()?.task_by_key(task.key)?.closed.any_collected(rest);

@@ -8,7 +8,6 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use state::control::{PartnerKey, ResultBody};
 
-use super::helper_share::Source;
 use crate::{
     core::{
         Core,
@@ -16,7 +15,7 @@ use crate::{
         waves::{MOST_REQUESTS, Waves, Way},
     },
     leader::peer::client::HelperClient,
-    share::share_bytes,
+    share::{NamedRequest, share_bytes},
     wire::{
         agreement::{MAX_TASKS, Question, ShareAsk},
         collector_key,
@@ -52,7 +51,7 @@ impl ShareWaves {
     }
 
     /// The share, if a wave has brought it.
-    pub(super) async fn ask(&self, Source { task, request, .. }: Source<'_>) -> Option<ResultBody> {
+    pub(super) async fn ask(&self, task: &KnownTask, request: &NamedRequest) -> Option<ResultBody> {
         let ask = ShareAsk {
             task: task.dap().id,
             request: request.encode(task.dap()).into(),

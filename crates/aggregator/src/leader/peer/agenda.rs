@@ -8,7 +8,7 @@ use dap::Time;
 use state::{TaskKey, control::TaskRecord};
 
 use super::finding::Finding;
-use crate::wire::agreement::MAX_TASKS;
+use crate::{core::clock::Earliest, wire::agreement::MAX_TASKS};
 
 /// What is still to do for one partner.
 #[derive(Default)]
@@ -67,8 +67,8 @@ impl Agenda {
     }
 
     /// The first tasks whose end has surely come. Each stays until it is [struck](Self::strike_ends).
-    pub(super) fn ripe_ends(&self, earliest_time: Time) -> Vec<(Time, TaskKey)> {
-        self.ends.iter().copied().take_while(|&(end, _)| end <= earliest_time).take(MAX_TASKS).collect()
+    pub(super) fn ripe_ends(&self, now: Earliest) -> Vec<(Time, TaskKey)> {
+        self.ends.iter().copied().take_while(|&(end, _)| now.has_passed(end)).take(MAX_TASKS).collect()
     }
 
     pub(super) fn strike_ends(&mut self, ends: &[(Time, TaskKey)]) {

@@ -91,12 +91,14 @@ impl BodyLimit {
                 return verdict;
             }
             let next = (2 * step_at_most(self.known.lock().passes)).max(FIRST_BYTES);
-            let (called, address) =
-                prober.client.at_any_address(prober.task, |base| prober.send_padded(base, next)).await;
+            let (called, address) = prober
+                .client
+                .at_any_address(prober.task, async |base| prober.send_padded(base, next).await.into())
+                .await;
             match called.outcome {
                 // Only a Helper that has received a body can call it invalid.
                 Err(error) if !error.is_invalid_body() => {
-                    if error.is_too_large() || prober.send_padded(address, 0).await.outcome.is_ok() {
+                    if error.is_too_large() || prober.send_padded(address, 0).await.is_ok() {
                         self.known.lock().fail(error);
                     } else {
                         self.known.lock().note_outage(error);

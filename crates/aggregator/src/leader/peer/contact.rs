@@ -168,20 +168,19 @@ impl Contact {
         if let Some(outcome) = self.standing(asked) {
             return outcome;
         }
-        let (called, _) =
-            self.client.at_any_address(prober.task, |base| prober.examine_before_jobs(base)).await;
-        if let Ok(Finding { agreement: Agreement::Differs(difference), .. }) = &called.outcome {
+        let outcome = self.client.ask_anywhere(prober.task, |base| prober.examine_before_jobs(base)).await;
+        if let Ok(Finding { agreement: Agreement::Differs(difference), .. }) = &outcome {
             self.look_into(prober.task, difference).await;
         }
-        let is_shared = match &called.outcome {
+        let is_shared = match &outcome {
             Ok(finding) => prober.record(finding).await.is_ok(),
             Err(_) => true,
         };
-        self.record(called.outcome.clone());
+        self.record(outcome.clone());
         if !is_shared {
             self.doubt();
         }
-        called.outcome
+        outcome
     }
 
     /// Finds out afresh how the task stands at the Helper, just before its first report goes. A splitsum Helper that agrees
@@ -189,7 +188,7 @@ impl Contact {
     pub(crate) async fn before_first_job(&self, prober: Prober<'_>) -> Result<Finding, PeerError> {
         match prober.task.partner.is_splitsum() {
             true => prober.exchange(News::FirstJob).await,
-            false => self.client.at_any_address(prober.task, |base| prober.examine(base)).await.0.outcome,
+            false => self.client.ask_anywhere(prober.task, |base| prober.examine(base)).await,
         }
     }
 

@@ -8,7 +8,7 @@ use state::Format;
 use tokio::time::Instant;
 
 use super::finding::{Agreement, Finding};
-use crate::core::alarms::AlarmKind;
+use crate::core::{alarms::AlarmKind, clock::Earliest};
 
 /// How often a splitsum Helper is asked although its digest has not changed. That shows one that has lost its majority.
 const ASK_EVERY: Duration = Duration::from_secs(10);
@@ -18,6 +18,10 @@ const ASK_BLIND_EVERY: Duration = Duration::from_secs(3);
 const TEST_OTHERS_EVERY: Duration = Duration::from_secs(60);
 /// After a failure, the next try comes after this part of the time for which they have lasted.
 const BACK_OFF_DIVISOR: u32 = 30;
+/// How often a splitsum Helper's keys are polled.
+pub(crate) const POLL_EVERY: Duration = Duration::from_secs(1);
+/// How long each request to a quick Helper may take.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// Failures raise an alarm once they have lasted this long.
 pub(super) const ALARM_AFTER: Duration = Duration::from_secs(10);
 
@@ -105,8 +109,8 @@ impl Dealings {
     }
 
     /// Whether to end the task for good, because the end that the Helper asks for has surely come.
-    pub(super) fn must_end(&self, earliest_time: Time) -> bool {
-        !self.under.has_ended && self.asked_end().is_some_and(|end| end <= earliest_time)
+    pub(super) fn must_end(&self, now: Earliest) -> bool {
+        !self.under.has_ended && self.asked_end().is_some_and(|end| now.has_passed(end))
     }
 
     /// Whether the Helper waits to hear that the task has ended here.
@@ -205,7 +209,11 @@ mod tests {
             let (span, status) =
                 (Some([None, Some(Time(100))]), Some(Status { asks_for_end, ..Status::default() }));
             dealings.note(Ok(Finding { span, status, ..Finding::of(Agreement::Decrypted) }), Instant::now());
-            [dealings.must_end(Time(99)), dealings.must_end(Time(100)), dealings.owes_answer()]
+            [
+                dealings.must_end(Earliest(Time(99))),
+                dealings.must_end(Earliest(Time(100))),
+                dealings.owes_answer(),
+            ]
         };
         assert_eq!(told(false, false), [false; 3]);
         assert_eq!(told(false, true), [false, true, false]);

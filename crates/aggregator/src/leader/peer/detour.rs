@@ -19,7 +19,7 @@ use state::{NodeId, format};
 use tokio::time::{Instant, sleep};
 use transport::http::Error;
 
-use super::ways::Ways;
+use super::ways::{Destination, Ways};
 use crate::{
     core::Core,
     wire::{test_job::TEST_HEADER, vouching::INQUIRY_RESOURCE},
@@ -37,15 +37,6 @@ const MEMBERS_TRIED: usize = 2;
 const PROBE_HEADERS: [HeaderName; 2] = [AUTHORIZATION, CONTENT_TYPE];
 
 type Reply = Result<Response<Bytes>, Error>;
-
-/// One of the Helper's base URLs, and the authority that it is trusted by.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Destination {
-    /// The Helper's public URL, which its addresses have in common.
-    pub helper: String,
-    pub base: String,
-    pub ca_pem: Option<String>,
-}
 
 /// A request that has failed, and how. It is probed with its own method, since a proxy may go by that, but with no body.
 /// No request of DAP's may be empty, so that changes nothing, and the Helper answers it at once.

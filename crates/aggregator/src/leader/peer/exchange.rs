@@ -12,16 +12,15 @@ use state::{
 };
 
 use super::{
-    client::{CallResult, HelperClient, PeerError, link_of},
+    client::{HelperClient, PeerError, link_of},
     finding::{Agreement, Finding},
     prober::Prober,
 };
 use crate::{
-    core::{Core, metadata::KnownTask},
+    core::{Core, clock::Latest, metadata::KnownTask},
     error::TransientError,
     restores::{self, Hearing},
     wire::{
-        generations,
         status::{Remark, Status, StatusAsk},
         test_job::{self, Description},
         vouching::Inquiry,
@@ -40,7 +39,7 @@ pub(super) enum News {
 
 impl News {
     /// That of a task with this `end`, which every lane had closed by `time`.
-    pub(super) fn closed_at(time: Time, end: Option<Time>) -> Self {
+    pub(super) fn closed_at(Latest(time): Latest, end: Option<Time>) -> Self {
         Self::NoReportsFrom(time.max(end.unwrap_or_default()).plus(TaskSettings::MAX_LEAD_SECS + 1))
     }
 }
@@ -48,11 +47,7 @@ impl News {
 impl Prober<'_> {
     /// Makes the exchange at any of a splitsum Helper's addresses.
     pub(super) async fn exchange(self, news: News) -> Result<Finding, PeerError> {
-        let call = async |base| {
-            let outcome = self.exchange_at(base, news).await;
-            CallResult { outcome, may_have_acted: false, connection_failed: false }
-        };
-        self.client.at_any_address(self.task, call).await.0.outcome
+        self.client.ask_anywhere(self.task, |base| self.exchange_at(base, news)).await
     }
 
     pub(super) async fn exchange_at(self, base: &str, news: News) -> Result<Finding, PeerError> {
@@ -120,7 +115,7 @@ impl Prober<'_> {
             core.propose_idempotent(GroupId::CONTROL, &note).await?;
         }
         if finding.status.is_none() {
-            crate::incomplete::hear_time(core, self.task.partner_key, finding.helper_time).await?;
+            restores::hear_time(core, self.task.partner_key, finding.helper_time).await?;
         }
         record(self.client, task, self.task.into(), finding).await
     }
@@ -235,7 +230,7 @@ fn end_of_loss(
 fn check_edge(core: &Core, settings: &TaskSettings, edge: dap::Bucket) -> Result<(), TransientError> {
     /// One wrong clock can date a loss a day ahead, and the loss reaches a day and a few minutes beyond its date.
     const FURTHEST_SECS: u64 = 2 * (86_400 + TaskSettings::MAX_LEAD_SECS);
-    let furthest = settings.task.bucket_of(core.time_bounds()?.trusted.plus(FURTHEST_SECS)).next();
+    let furthest = settings.task.bucket_of(core.time_bounds()?.trusted.0.plus(FURTHEST_SECS)).next();
     (edge <= furthest).then_some(()).ok_or(TransientError::Busy(
         "the Helper has closed buckets that are days ahead: if its clocks were wrong, restore it on right ones",
     ))
@@ -346,7 +341,7 @@ pub(super) async fn record(
     if let Some(Status { generation, lost_before, .. }) = finding.status
         && let Some(heard) = generation.filter(|&heard| handshake.restores.is_news(heard))
     {
-        generations::check_date(core, heard.since)?;
+        restores::check_date(core, heard.since)?;
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before }).await?;
     } else if let Some(edge) = finding.status.and_then(|status| end_of_loss(core, status, held))
         && core.task(task).await?.closed.end_of_expired(dap::Bucket(edge.0.saturating_sub(1))).is_none()
@@ -387,4 +382,10 @@ pub(super) async fn record(
         _ = super::releases::tell(client, task, forgot_at).await;
     }
     Ok(())
+}
+
+/// A time by which every lane had heard that these tasks have ended.
+pub(super) async fn closing_time(core: &Core, tasks: &[TaskKey]) -> Result<Latest, TransientError> {
+    core.close_lanes(tasks).await?;
+    Ok(core.time_bounds()?.latest)
 }

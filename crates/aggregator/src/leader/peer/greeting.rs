@@ -11,25 +11,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
-use parking_lot::Mutex;
 use state::{
     GroupId, TaskKey,
     control::{PartnerKey, Phase},
     format,
 };
-use tokio::{
-    sync::SetOnce,
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 use transport::http::{REFUSED, UNFIT, UNTRUSTED};
 
 use super::{
@@ -39,8 +32,7 @@ use super::{
 };
 use crate::{
     Trouble,
-    core::{Core, metadata::KnownTask},
-    error::TransientError,
+    core::{Core, greetings::Greetings, metadata::KnownTask},
 };
 
 /// The first byte of a call that asks a node which Helpers it still waits for.
@@ -60,57 +52,6 @@ const TASKS_TRIED: usize = 3;
 /// How many partners get their first try at a time.
 const PARTNERS_AT_ONCE: usize = 64;
 
-/// Which Helpers a Leader node's uploads still wait for.
-#[derive(Default)]
-pub(crate) struct Greetings {
-    /// It is `None` until the node has listed them.
-    awaited: Mutex<Option<BTreeSet<PartnerKey>>>,
-    /// Older metadata may not show a loss that a Helper has exposed.
-    least_version: AtomicU64,
-    /// Set once none is awaited.
-    all_heard: SetOnce<()>,
-    /// Set once uploads are no longer held, and the node may be ready.
-    pub(crate) hold_is_over: SetOnce<()>,
-}
-
-impl Greetings {
-    /// Fails unless the partner's uploads may be judged by this `version` of the metadata.
-    #[inline]
-    pub(crate) fn check(&self, partner: PartnerKey, version: u64) -> Result<(), TransientError> {
-        let is_heard = self.all_heard.initialized() || !self.awaits(partner);
-        (is_heard && version >= self.least_version.load(SeqCst)).then_some(()).ok_or(TransientError::Busy(
-            "the Helper has yet to say whether this cluster's disks are old copies",
-        ))
-    }
-
-    fn awaits(&self, partner: PartnerKey) -> bool {
-        self.awaited.lock().as_ref().is_none_or(|awaited| awaited.contains(&partner))
-    }
-
-    /// Ends the wait for a partner. Metadata from `version` on shows what it has said.
-    pub(crate) fn end(&self, partner: PartnerKey, version: u64) {
-        if self.awaits(partner) {
-            self.keep(version, |&other| other != partner);
-        }
-    }
-
-    fn keep(&self, version: u64, is_awaited: impl FnMut(&PartnerKey) -> bool) {
-        if let Some(awaited) = &mut *self.awaited.lock() {
-            self.least_version.fetch_max(version, SeqCst);
-            awaited.retain(is_awaited);
-            if awaited.is_empty() {
-                _ = (self.all_heard.set(()), self.hold_is_over.set(()));
-            }
-        }
-    }
-
-    /// Answers another node's call.
-    pub(crate) fn answer(&self) -> Option<Bytes> {
-        let awaited = self.awaited.lock().clone()?;
-        Some(format::append(&(awaited, self.least_version.load(SeqCst)), Vec::new()).into())
-    }
-}
-
 /// Asks each partner until none is awaited. It runs on every node.
 pub(crate) async fn greet_helpers(client: Arc<HelperClient>) {
     let Some(cache) = client.core.cache() else { return };
@@ -124,8 +65,7 @@ pub(crate) async fn greet_helpers(client: Arc<HelperClient>) {
         }
     }
     let (client, greetings) = (&*client, &*cache.greetings);
-    *greetings.awaited.lock() = Some(partners.keys().copied().collect());
-    greetings.keep(0, |_| true);
+    greetings.begin(partners.keys().copied().collect());
     let ask_helpers = async {
         let first_try = async |tasks: &Vec<TaskKey>| {
             if let Some(task) = latest(&client.core, tasks).first() {

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use crypto::hpke::Recipient;
+use crypto::hpke::{PrivateKey, Recipient};
 use dap::{Dialect, HpkeConfig, Reason, Task, Time};
 use futures::future::join_all;
 use state::{
@@ -14,8 +14,8 @@ use state::{
 };
 
 use super::{
-    client::{CallResult, HelperClient, PeerError, addresses_of},
-    prober::Prober,
+    client::{HelperClient, PeerError, addresses_of},
+    prober::{Prober, usable_key},
 };
 use crate::{
     core::metadata::KnownTask,
@@ -116,7 +116,7 @@ fn follows(known: &[HelperKey], name: KeyName, earlier: &HelperKey) -> bool {
 
 /// How other software is tested for a key.
 #[derive(Clone, Copy)]
-pub(super) enum KeyTest<'a> {
+enum KeyTest<'a> {
     /// It [says](names_unknown_keys) if it has no key with this ID.
     ById(u8),
     /// It must decrypt a share for this key.
@@ -170,7 +170,7 @@ pub(super) async fn review_before_jobs(
         let tests = KeyTests::of(client, task, &Polled::default()).await.map_err(PeerError::unavailable)?;
         for name in missing {
             let Some(test) = tests.get(name) else { continue };
-            let is_lost = client.at_any_address(task, |base| prober.lacks_key(base, test)).await.0.outcome?;
+            let is_lost = client.ask_anywhere(task, |base| prober.lacks_key(base, test)).await?;
             lost.extend(is_lost.then_some(name));
         }
     }
@@ -282,9 +282,7 @@ impl Review {
         {
             let resource = task.dap().hpke_config_resource();
             let fetch = async |base| {
-                let outcome =
-                    client.get(task, base, &resource, timeout).await.map_err(PeerError::unavailable);
-                CallResult { outcome, may_have_acted: false, connection_failed: false }
+                client.get(task, base, &resource, timeout).await.map_err(PeerError::unavailable).into()
             };
             let (called, asked) = client.at_any_address(task, fetch).await;
             let mut reply = called.outcome?;
@@ -331,14 +329,51 @@ impl Review {
             let is_lost = match tests.get(key.name).filter(|_| has_cause) {
                 None => key.lost_at.is_some(),
                 Some(test) if key.lost_at.is_some() => {
-                    !client.at_any_address(task, |base| prober.has_key_again(base, test)).await.0.outcome?
+                    !client.ask_anywhere(task, |base| prober.has_key_again(base, test)).await?
                 }
-                Some(test) => {
-                    client.at_any_address(task, |base| prober.lacks_key(base, test)).await.0.outcome?
-                }
+                Some(test) => client.ask_anywhere(task, |base| prober.lacks_key(base, test)).await?,
             };
             lost.extend(is_lost.then_some(key.name));
         }
         Ok(Some(Answer { lost, advertised: if polled.is_confirmed { polled.keys } else { Vec::new() } }))
+    }
+}
+
+impl Prober<'_> {
+    /// Whether the Helper shows that it lacks this key.
+    async fn lacks_key(self, base: &str, key: KeyTest<'_>) -> Result<bool, PeerError> {
+        self.before_end().holds_key(base, key).await.map(|holds| holds == Some(false))
+    }
+
+    /// Whether the Helper shows that a lost key is back. It may look at the date first, so earlier ones are tried too.
+    async fn has_key_again(self, base: &str, key: KeyTest<'_>) -> Result<bool, PeerError> {
+        let last = self.before_end();
+        for test in [vec![last], last.earlier()].concat() {
+            if let Some(holds) = test.holds_key(base, key).await? {
+                return Ok(holds);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether the Helper holds the key. It is `None` if its verdict is not about that.
+    async fn holds_key(self, base: &str, key: KeyTest<'_>) -> Result<Option<bool>, PeerError> {
+        let config = match key {
+            KeyTest::ById(id) => PrivateKey::generate().config(id),
+            KeyTest::ByUse(config) => config.clone(),
+        };
+        Ok(match (key, self.try_broken_proof(base, &Some(config)).await?) {
+            (_, Err(Reason::HpkeUnknownConfigId)) => Some(false),
+            (KeyTest::ById(_), Err(Reason::HpkeDecryptError))
+            | (KeyTest::ByUse(_), Err(Reason::VdafVerifyError)) => Some(true),
+            // If the task's parameters differ, nothing decrypts under the advertised key either.
+            (KeyTest::ByUse(_), Err(Reason::HpkeDecryptError)) => {
+                let advertised = usable_key(&self.keys_for_tests(base).await?).ok();
+                let fails_too = advertised.is_some()
+                    && self.try_broken_proof(base, &advertised).await? == Err(Reason::HpkeDecryptError);
+                (!fails_too).then_some(false)
+            }
+            _ => None,
+        })
     }
 }

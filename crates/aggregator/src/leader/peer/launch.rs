@@ -9,9 +9,12 @@ use serde::{Deserialize, Serialize};
 use state::control::{ClusterMetadata, Launch, LaunchTasks, Partner, PartnerKey, Room};
 
 use super::client::{HelperClient, PeerError};
-use crate::wire::{
-    agreement::{Admissions, Asked, Deriver, MAX_TASKS, Question, steady_time},
-    status::leader_id,
+use crate::{
+    deriver::Deriver,
+    wire::{
+        agreement::{Admissions, Asked, MAX_TASKS, Question},
+        status::leader_id,
+    },
 };
 
 /// How long each of the Helper's addresses has. An admin call has time to try a second.
@@ -139,7 +142,7 @@ impl Launcher {
         }
         if !command.tasks.is_empty() {
             // A start is counted from this time, so it must not be from before the wait for the Helper.
-            command.now = steady_time(core).await;
+            command.now = core.steady_time().await;
         }
         Ok(Offered { verdicts, room, command })
     }

@@ -2,8 +2,9 @@
 //!
 //! [`client`] sends requests to a task's Helper, if need be by a [`detour`]. [`addresses`] says where, and [`deferrals`]
 //! how long to poll.
-//! [`prober`] sends it test jobs, which risk no report, and [`exchange`] asks a splitsum Helper for its status. [`finding`]
-//! judges the answers, [`contact`] and [`body_limit`] remember them for this node's jobs, and [`remedy`] says who must mend
+//! [`prober`] sends it test jobs, which risk no report, and [`exchange`] asks a splitsum Helper for its status. An
+//! [`examination`] uses both.
+//! [`finding`] judges the answers, [`contact`] and [`body_limit`] remember them for this node's jobs, and [`remedy`] says who must mend
 //! a difference. [`own_report`] finds a wrong verify key at other software.
 //! On control's leader, [`watch`] confirms and ends tasks as [`dealings`] decides, and has [`keys`] find those that the Helper
 //! has lost. While the link is down, [`public_url`] does that.
@@ -17,6 +18,7 @@ pub(crate) mod contact;
 mod dealings;
 mod deferrals;
 pub(crate) mod detour;
+pub(crate) mod examination;
 mod exchange;
 pub(crate) mod finding;
 pub(crate) mod greeting;

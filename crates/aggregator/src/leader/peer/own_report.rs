@@ -12,7 +12,7 @@ use state::{
 };
 
 use super::{
-    client::{CallResult, PeerError},
+    client::PeerError,
     prober::{Prober, TestJob, usable_key},
 };
 use crate::{core::alarms::AlarmKind, error::TransientError};
@@ -26,11 +26,7 @@ impl Prober<'_> {
         if last.is_some_and(|it| it.is_counted == Some(true)) {
             return Ok(Some(false));
         }
-        let test = async |base| {
-            let outcome = self.test_validity(base, last).await;
-            CallResult { outcome, may_have_acted: false, connection_failed: false }
-        };
-        let shown = self.client.at_any_address(self.task, test).await.0.outcome;
+        let shown = self.client.ask_anywhere(self.task, |base| self.test_validity(base, last)).await;
         // A test that fails neither stops the task, nor lets it go on.
         Ok(shown.ok().flatten().or(last.is_some_and(|it| it.shows_difference).then_some(true)))
     }
@@ -71,7 +67,7 @@ impl Prober<'_> {
             if own.shows_difference {
                 self.show_failure(own.id, verdict.as_ref().err());
                 let has_failed_before = own.doubted.iter().any(|it| it.id == own.id);
-                if verdict.is_err() && has_failed_before && self.send_padded(base, 0).await.outcome.is_ok() {
+                if verdict.is_err() && has_failed_before && self.send_padded(base, 0).await.is_ok() {
                     self.doubt(&own, true).await?;
                 }
             }

@@ -15,13 +15,11 @@ use tokio::time::Instant;
 
 use super::{
     agenda::Agenda,
-    client::HelperClient,
-    client::PeerError,
-    dealings::ALARM_AFTER,
-    exchange::{self, News},
+    client::{HelperClient, PeerError},
+    dealings::{ALARM_AFTER, POLL_EVERY, TIMEOUT},
+    exchange::{self, News, closing_time},
     keys,
     public_url::PublicUrl,
-    watch::{POLL_EVERY, TIMEOUT, closing_time},
 };
 use crate::{
     core::{alarms::AlarmKind, metadata::MetadataCache},

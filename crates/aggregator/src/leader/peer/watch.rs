@@ -26,9 +26,9 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    client::{CallResult, HelperClient, PeerError, addresses_of, link_of},
-    dealings::{ALARM_AFTER, Circumstances, Dealings},
-    exchange::News,
+    client::{HelperClient, PeerError, addresses_of, link_of},
+    dealings::{ALARM_AFTER, Circumstances, Dealings, POLL_EVERY, TIMEOUT},
+    exchange::{News, closing_time},
     finding::Finding,
     keys::{Polled, Review},
     partner_watch::PartnerWatcher,
@@ -41,17 +41,12 @@ use crate::{
         alarms::AlarmKind,
         metadata::{KnownTask, MetadataCache},
     },
-    error::TransientError,
     limits::patience::Patience,
     wire::test_job::SPANS_HEADER,
 };
 
-/// How often a splitsum Helper's keys are polled.
-pub(crate) const POLL_EVERY: Duration = Duration::from_secs(1);
 /// How often any other Helper's are.
 const POLL_OTHERS_EVERY: Duration = Duration::from_secs(10);
-/// How long each request to a quick Helper may take.
-pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a round waits for its answers. A later round takes those that are slower.
 const ROUND_PATIENCE: Duration = Duration::from_millis(400);
 /// How many of one Helper's tasks are asked about at once.
@@ -150,12 +145,6 @@ impl Drop for RaisedAlarm {
     }
 }
 
-/// A time by which every lane had heard that these tasks have ended.
-pub(super) async fn closing_time(core: &Core, tasks: &[TaskKey]) -> Result<dap::Time, TransientError> {
-    core.close_lanes(tasks).await?;
-    Ok(core.time_bounds()?.latest)
-}
-
 /// Asks the task's Helper, and tells control the answer.
 async fn ask(
     client: &HelperClient,
@@ -171,7 +160,7 @@ async fn ask(
     let prober = Prober { client, task, now: core.time_bounds()?.now, timeout, is_patient: true };
     let finding = match task.partner.is_splitsum() {
         true => prober.exchange(news).await?,
-        false => client.at_any_address(task, |base| prober.examine(base)).await.0.outcome?,
+        false => client.ask_anywhere(task, |base| prober.examine(base)).await?,
     };
     prober.record(&finding).await?;
     Ok(finding)
@@ -332,14 +321,13 @@ impl Watcher {
         let client = &self.client;
         let ask = async |base| {
             let began = Instant::now();
-            let outcome = match client.get(task, base, "hpke_config", timeout).await {
+            match client.get(task, base, "hpke_config", timeout).await {
                 Ok(reply) if reply.status().is_server_error() => Err(PeerError::unavailable(reply.status())),
                 Ok(reply) => Ok((reply, began.elapsed())),
                 Err(error) => Err(PeerError::unavailable(error)),
-            };
-            CallResult { outcome, may_have_acted: false, connection_failed: false }
+            }
         };
-        let outcome = client.at_any_address(task, ask).await.0.outcome;
+        let outcome = client.ask_anywhere(task, ask).await;
         self.outage = outcome.is_err().then_some((since, failures + 1));
         match &outcome {
             Err(error) if is_needed && since.elapsed() >= ALARM_AFTER => {

@@ -13,10 +13,17 @@ use grid::Penalty;
 use state::NodeId;
 use tokio::time::Instant;
 
-use super::detour::Destination;
-
 /// For how long a way is blamed. Trying it again costs each job under way one timeout.
 const BLAME: Penalty = Penalty::new(Duration::from_secs(30), Duration::from_secs(960));
+
+/// One of the Helper's base URLs, and the authority that it is trusted by.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Destination {
+    /// The Helper's public URL, which its addresses have in common.
+    pub helper: String,
+    pub base: String,
+    pub ca_pem: Option<String>,
+}
 
 /// The member through which requests go, if any.
 type Way = Option<NodeId>;

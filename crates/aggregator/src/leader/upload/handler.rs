@@ -36,7 +36,7 @@ use crate::{
         throttle::{Throttles, UploadCredit},
         turns::UploadTurns,
     },
-    pace::Rhythm,
+    pace::{Leeway, Rhythm},
     readiness::{Readiness, VERDICT_LASTS, lane_with_room},
 };
 
@@ -194,17 +194,15 @@ impl Uploads {
         }
     }
 
-    /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here. For `is_patient`, see
-    /// [`Cadence::is_patient`](crate::Cadence::is_patient).
+    /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here.
     pub async fn upload(
         &self,
         task: &KnownTask,
         body: Bytes,
-        is_patient: bool,
+        leeway: Leeway,
     ) -> Result<UploadOutcome, Malformed> {
-        let source = if is_patient { Source::PatientRequest } else { Source::Request };
         if body.len() <= BULK_BYTES {
-            self.upload_whole(task, body, source).await
+            self.upload_whole(task, body, Source::Request(leeway)).await
         } else {
             Box::pin(self.upload_in_parts(task, body)).await
         }
@@ -221,7 +219,7 @@ impl Uploads {
         }
         let mut all_refused = Vec::new();
         for length in lengths {
-            match self.upload_whole(task, body.split_to(length), Source::Request).await? {
+            match self.upload_whole(task, body.split_to(length), Source::Request(Leeway::default())).await? {
                 UploadOutcome::Decided(refused) => all_refused.extend(refused),
                 unknown => return Ok(unknown),
             }
@@ -414,20 +412,21 @@ impl Uploads {
         self.core.catch_up_with(std::iter::once(date)).await?;
         let (mut cache, bounds) = (self.cache_once_greeted().await?, self.core.time_bounds()?);
         let may_be_sealed = |task: &Arc<KnownTask>| {
-            let end = task.dap().start_of(task.dap().bucket_of(date.min(bounds.latest)).next());
-            !task.dap().is_leader_selected() && (task.settings.collect_early || end <= bounds.latest)
+            let end = task.dap().start_of(task.dap().bucket_of(date.min(bounds.latest.0)).next());
+            !task.dap().is_leader_selected()
+                && (task.settings.collect_early || bounds.latest.may_have_come(end))
         };
         if cache.task_by_key(task).is_some_and(may_be_sealed) {
             cache = self.core.refresh().await?;
         }
         let task = cache.task_by_key(task).ok_or(TransientError::Starting)?;
         check_task(&cache, task)?;
-        if has_ended(task, bounds.earliest)
+        if has_ended(task, bounds.earliest.0)
             && (task.closed.has_ended() || !may_be_lifted(task, Reason::TaskExpired))
         {
             return Ok(None);
         }
-        if task.dap().options.excludes(bounds.earliest) == Some(Reason::TaskExpired) {
+        if task.dap().options.excludes(bounds.earliest.0) == Some(Reason::TaskExpired) {
             return Ok(None);
         }
         // The device's clock is slow, and collectors may never ask for that bucket.
@@ -525,7 +524,7 @@ fn check_doubts(
         Some(_) if task.handshake.awaits_helper => {
             Err(TransientError::Busy("the Helper has yet to confirm the task"))
         }
-        Some(time) if time > bounds.undisputed.plus(TaskSettings::MAX_LEAD_SECS) => {
+        Some(time) if bounds.undisputed.is_far_before(time) => {
             Err(TransientError::Busy("two clocks disagree on whether a report is too early"))
         }
         _ => Ok(()),
@@ -558,7 +557,7 @@ fn admit(
     })
 }
 
-fn has_ended(task: &KnownTask, time: Time) -> bool {
+pub(super) fn has_ended(task: &KnownTask, time: Time) -> bool {
     task.standing.phase == Phase::Withdrawn
         || task.closed.has_ended()
         || task.ends_at.is_some_and(|end| time >= end)
@@ -577,13 +576,13 @@ fn admit_at(
         Err(reason)
     } else if task.precedes_start(bucket) {
         Err(Reason::TaskNotStarted)
-    } else if has_ended(task, time.max(bounds.earliest)) {
+    } else if has_ended(task, time.max(bounds.earliest.0)) {
         Err(Reason::TaskExpired)
     } else if !has_current_keys() {
         Err(Reason::OutdatedConfig)
-    } else if time > bounds.latest.plus(TaskSettings::MAX_LEAD_SECS) {
+    } else if bounds.latest.is_far_before(time) {
         Err(Reason::ReportTooEarly)
-    } else if task.takes_uploads_until(bucket) <= bounds.earliest {
+    } else if bounds.earliest.has_passed(task.takes_uploads_until(bucket)) {
         Err(Reason::ReportDropped)
     } else {
         check_open(task.closed.state(bucket))?;
@@ -605,7 +604,7 @@ fn may_be_lifted(task: &KnownTask, reason: Reason) -> bool {
 
 /// Until when a report is held, or zero if it is not. That is never past its bucket's end, when a collector may want it.
 fn due(time: Time, TimeBounds { earliest, now, .. }: TimeBounds, bucket_end: Time) -> Time {
-    if time <= earliest {
+    if earliest.has_passed(time) {
         return Time(0);
     } else if time <= now {
         // It is due at once. But should the clocks step back, it must wait apart from the reports that are not early.

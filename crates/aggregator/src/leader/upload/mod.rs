@@ -7,3 +7,4 @@ mod entry_body;
 pub(crate) mod handler;
 pub(crate) mod refusals;
 pub(crate) mod report_writer;
+pub(crate) mod uncounted;

@@ -115,6 +115,25 @@ fn a_mismatch_pauses_the_task_and_it_resumes_once_repaired() {
 }
 
 #[test]
+fn only_a_task_that_was_never_repaired_shows_that_a_report_has_not_counted() {
+    for mistaken in [&[][..], &[Role::Leader]] {
+        scenario(Setup::new([]), async |sim| {
+            let task = add_task(sim, Draft::V18, mistaken, MINIMUM).await;
+            let (time, batch) = sim.past(&task);
+            for &role in mistaken {
+                repair(sim, &task, role).await;
+            }
+            sim.store(&task, time, 60).await;
+            assert_eq!(sim.collect(&task, batch).await.unwrap().count, 60);
+            sleep(secs(10)).await;
+            let (node, unsent) = (sim.leader.any_node().unwrap(), [ReportId(sim.env.bytes())]);
+            let answers = aggregator::leader::uncounted(&node, task.key, time, &unsent).await.unwrap();
+            assert_eq!(answers, [mistaken.is_empty()]);
+        });
+    }
+}
+
+#[test]
 fn a_foreign_helper_that_cannot_decrypt_the_test_report_pauses_the_task() {
     scenario(Setup::new([]), async |sim| {
         sim.wire.is_foreign.store(true, Ordering::Relaxed);

@@ -7,7 +7,7 @@ use dap::{Draft, JobId, Problem, Reason};
 use state::{
     Format, GroupId, NodeId,
     control::PauseTask,
-    lane::{CreateJob, NoteRefusal, SplitJob},
+    lane::{CreateJob, GateJob, NoteRefusal, SplitJob},
 };
 use tokio::time::sleep;
 
@@ -84,6 +84,8 @@ fn a_send_that_an_earlier_release_took_back_is_in_doubt_after_the_upgrade() {
                 for _ in 0..2 {
                     node().propose(lane, &NoteRefusal { id, may_have_acted: false }).await.unwrap();
                 }
+                // That release made such jobs with the first encoding.
+                assert!(node().propose(lane, &GateJob { id, encoding: 1 }).await.unwrap());
                 sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
                 sleep(secs(10)).await;
                 if is_raised {

@@ -13,7 +13,7 @@ use dap::{
 };
 use state::{
     NodeId,
-    control::{NoteHelperVouches, SetHelperLink},
+    control::{DeclareSoftware, NoteHelperVouches, SetHelperLink, Software},
     lane::{CreateJob, NoteRefusal, SplitJob},
     shard::Commit,
 };
@@ -457,6 +457,25 @@ fn a_job_from_before_the_helper_was_known_to_vouch_is_not_split_while_a_send_may
         let id = sim.leader.committed::<CreateJob>()[0].0.id;
         let halve = SplitJob { id, halves: [JobId([1; 16]), JobId([2; 16])], even_in_doubt: false };
         assert!(!sim.leader.any_node().unwrap().propose(lane, &halve).await.unwrap());
+        assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+    });
+}
+
+#[test]
+fn a_refused_job_from_before_the_helper_was_known_to_vouch_needs_no_operator() {
+    each_draft(async |sim, task| {
+        let ((time, batch), lane) = (sim.past(task), sim.leader.lanes()[0]);
+        sim.make_helper_foreign().await;
+        let reports = sim.reports(task, time, 4);
+        sim.wire.script(|_| Act::Lose);
+        sim.upload(sim.leader.leader_of(lane), &reports).await;
+        sleep(secs(60)).await;
+        assert!(!sim.leader.metadata().partner_of(task.key).unwrap().is_splitsum());
+        sim.wire.is_foreign.store(false, Relaxed);
+        let partner = sim.leader.metadata().tasks[&task.key].partner;
+        sim.leader.order(&DeclareSoftware { partner, software: Software::Splitsum }).await.unwrap();
+        sleep(secs(60)).await;
+        sim.wire.script(|sent| if sent.reports.len() == 4 { Act::Refuse(too_large()) } else { Act::Pass });
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
     });
 }

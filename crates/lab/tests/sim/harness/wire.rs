@@ -470,6 +470,10 @@ impl Wire {
         let reply = if env.transit().await { reply.ok_or_else(broken)? } else { return Err(broken()) };
         match act {
             Act::LoseReply => std::future::pending().await,
+            Act::Delay(delay) => {
+                tokio::time::sleep(delay).await;
+                Ok(reply)
+            }
             Act::Rewrite(change) if reply.status().is_success() => Ok(reply.map(change)),
             _ => Ok(reply),
         }
@@ -500,7 +504,7 @@ impl Wire {
             reply.headers_mut().remove(RECEIPT_HEADER);
         }
         if reply.headers().contains_key(NOT_STARTED_HEADER) || is_inquiry(&sent.request) {
-            let start = self.helper.metadata().tasks.get(&sent.task.key).and_then(|task| task.starts_at);
+            let start = self.helper.metadata().tasks.with_id(&sent.task.dap.id).and_then(|it| it.1.starts_at);
             self.history.note_helper_start(sent.task.key, start.unwrap_or_default());
         }
         if knows_inquiries || !is_inquiry(&sent.request) || reply.status() != StatusCode::NOT_FOUND {

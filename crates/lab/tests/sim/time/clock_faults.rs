@@ -262,13 +262,14 @@ fn a_helpers_clock_that_is_years_ahead_while_a_voter_is_down_expires_nothing_and
 }
 
 /// Has a Helper's second node run years ahead while the third is down, and sends a job with a distant report to each node.
-async fn assert_no_distant_report_counts(sim: &Arc<Sim>, task: &Arc<TaskInfo>, restarts: bool) {
+/// Each set of `restarted` nodes is followed by a minute, and the first is at the moment of the clock's jump.
+async fn assert_no_distant_report_counts(sim: &Arc<Sim>, task: &Arc<TaskInfo>, restarted: &[&[u32]]) {
     sim.helper.crash(NodeId(3));
     sim.helper.host(NodeId(2), |host| host.clock_error_secs = 3650 * DAY_SECS as i64);
-    if restarts {
-        sim.helper.restart(NodeId(2));
+    for together in restarted {
+        together.iter().for_each(|&id| sim.helper.restart(NodeId(id)));
+        sleep(secs(60)).await;
     }
-    sleep(secs(60)).await;
     let leader = ForeignLeader::new(sim, task);
     let job = leader.job(&sim.reports(task, sim.past(task).0.plus(2 * DAY_SECS), 1));
     for id in [NodeId(1), NodeId(2)] {
@@ -281,14 +282,21 @@ async fn assert_no_distant_report_counts(sim: &Arc<Sim>, task: &Arc<TaskInfo>, r
 
 #[test]
 fn a_helpers_clock_that_is_years_ahead_admits_no_distant_report_while_a_voter_is_down() {
-    each_draft(async |sim, task| assert_no_distant_report_counts(sim, task, false).await);
+    each_draft(async |sim, task| assert_no_distant_report_counts(sim, task, &[&[]]).await);
 }
 
-/// A known issue: to that node this looks like a long stop, after which the later clock is the right one.
+/// To that node alone this looks like a long stop, after which the later clock is the right one.
+#[test]
+fn nor_does_it_admit_one_at_a_node_that_has_started_meanwhile() {
+    each_draft(async |sim, task| assert_no_distant_report_counts(sim, task, &[&[2]]).await);
+    each_draft(async |sim, task| assert_no_distant_report_counts(sim, task, &[&[], &[2], &[1]]).await);
+}
+
+/// A known issue: both nodes see just what they would after a long stop with one clock behind, where the report must count.
 #[test]
 #[should_panic(expected = "a report of the day after tomorrow counts")]
-fn nor_does_it_admit_one_at_a_node_that_has_started_meanwhile() {
-    each_draft(async |sim, task| assert_no_distant_report_counts(sim, task, true).await);
+fn nor_does_it_admit_one_after_all_nodes_have_stopped() {
+    each_draft(async |sim, task| assert_no_distant_report_counts(sim, task, &[&[], &[1, 2]]).await);
 }
 
 #[test]

@@ -25,6 +25,9 @@ use state::{
 pub(super) use self::files::Saved;
 use self::{files::Files, reads::Reads};
 
+/// How many times sums may cool between two checkpoints. Each time is at most about 16 MB.
+const MOST_UNSAVED_COOLINGS: u64 = 3;
+
 type Rows<'a> = Box<dyn Iterator<Item = io::Result<Row>> + 'a>;
 
 /// Somewhere that rows are.
@@ -109,6 +112,11 @@ impl History {
     /// Whether sums have cooled since the last checkpoint. They wait in memory for the next.
     pub(super) fn is_behind(&self, coolings: u64) -> bool {
         coolings > self.coolings
+    }
+
+    /// Whether so many have that the group must wait for it.
+    pub(super) fn is_far_behind(&self, coolings: u64) -> bool {
+        coolings >= self.coolings + MOST_UNSAVED_COOLINGS
     }
 
     pub(super) fn apply(&self, command: impl FnOnce() -> io::Result<Vec<u8>>) -> io::Result<Bytes> {

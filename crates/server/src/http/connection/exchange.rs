@@ -14,7 +14,7 @@ use http::{
 use tokio::task::AbortHandle;
 
 use super::{
-    Load, Service, StreamKey, UploadHead,
+    Load, Service, StreamKey, Turn, UploadHead,
     pipe::{PipeWriter, RequestBody, pipe},
 };
 use crate::http::admission::Pressure;
@@ -82,8 +82,7 @@ impl Exchange {
         stream: StreamKey,
         head: Parts,
         declared: Option<u64>,
-        now: Instant,
-        service: &mut dyn Service,
+        turn: &mut Turn<'_>,
     ) -> Box<Self> {
         let headers =
             head.headers.iter().map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
@@ -96,7 +95,10 @@ impl Exchange {
         // A refusal that comes before the body costs an outbox nothing, so a handler judges any head that may get one.
         let is_welcome = || {
             let upload = UploadHead::of(&head.method, head.uri.path(), &head.headers);
-            upload.zip(declared).is_some_and(|(upload, len)| service.would_take(&upload, len as usize))
+            turn.pressure == Pressure::Easy
+                && upload
+                    .zip(declared)
+                    .is_some_and(|(upload, len)| turn.service.would_take(&upload, len as usize))
         };
         let is_gathered = declared == Some(0)
             || (is_small && may_be_upload(head.uri.path()) && (!awaits_continue || is_welcome()));
@@ -110,14 +112,14 @@ impl Exchange {
             is_handled: false,
             received: 0,
             discarded: 0,
-            began: now,
+            began: turn.now,
             awaits_continue,
             has_ended: false,
             has_failed: false,
             is_answered: false,
         });
         if !is_gathered {
-            exchange.start_handler(service);
+            exchange.start_handler(turn.service);
         }
         exchange
     }
@@ -180,6 +182,7 @@ impl Exchange {
     pub(super) fn take_continue(&mut self) -> bool {
         let is_due = self.awaits_continue
             && !self.is_answered
+            && !self.has_failed
             && (self.gathered.is_some() || self.pipe.lock().has_been_asked);
         self.awaits_continue &= !is_due;
         is_due

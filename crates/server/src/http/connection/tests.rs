@@ -198,6 +198,20 @@ fn an_upload_that_the_batch_would_not_take_is_told_to_continue_only_by_its_handl
 }
 
 #[test]
+fn an_upload_that_is_refused_for_lack_of_memory_was_not_told_to_continue() {
+    let mut peer = Peer::new();
+    peer.send(&[post(1, "/reports", &[]), frame(DATA, END_STREAM, 1, b"report")].concat());
+    peer.run_handlers("");
+    peer.rig.pressure = Pressure::Tight;
+    let streams = || (3..1000).step_by(2);
+    let asks = |stream| post(stream, "/reports", b"\x0f\x14\x0c100-continue\x0f\x0d\x016");
+    peer.send(&Vec::from_iter(streams().flat_map(asks)));
+    peer.run_handlers("/reports");
+    assert!(streams().all(|stream| peer.heads[&stream].len() == 1 && !peer.has_succeeded(stream)));
+    assert!(peer.rig.node.handlers.is_empty());
+}
+
+#[test]
 fn uploads_that_are_told_to_continue_and_never_do_stay_within_the_memory_and_are_let_go() {
     let mut peer = Peer::new();
     let asks = |stream| post(stream, "/reports", b"\x0f\x14\x0c100-continue\x0f\x0d\x0532000");

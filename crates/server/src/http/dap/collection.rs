@@ -1,12 +1,12 @@
 //! The reply for each state of a collection job.
 //!
-//! DAP has no way to say why a result is not ready, so these replies add two headers of splitsum's own.
+//! DAP has no way to say why a result is not ready, so these replies add headers of splitsum's own.
 
 use aggregator::{KnownTask, leader::CollectionState};
 use dap::{JobNaming, Media, Obstacle};
 use http::{HeaderMap, HeaderValue, StatusCode, header::RETRY_AFTER};
 use state::control::BatchError;
-use transport::{Stage, incomplete};
+use transport::{Stage, incomplete, lasting};
 
 use super::reply::{Refusal, Reply, batch_problem, empty, message};
 
@@ -15,16 +15,25 @@ const MAX_RETRY_AFTER_SECS: u64 = 60;
 
 /// The reply to a poll that found the job in `state`.
 pub(super) fn answer(task: &KnownTask, state: CollectionState, asked_with: &HeaderMap) -> Reply {
-    match state {
+    let short_until = match state {
+        CollectionState::Waiting { short_until, .. } | CollectionState::TooSmall(_, short_until) => {
+            short_until
+        }
+        _ => None,
+    };
+    let mut reply = match state {
         CollectionState::Finished(body) => {
             let mut reply = message(StatusCode::OK, task.dap().draft, Media::Collection, body.message);
             if body.is_incomplete {
                 incomplete::mark(reply.headers_mut(), incomplete::is_accepted(asked_with));
             }
+            if task.has_lasting_results {
+                lasting::mark(reply.headers_mut());
+            }
             reply
         }
-        CollectionState::Waiting { stage, poll_in_secs } => not_yet(task, stage, poll_in_secs),
-        CollectionState::TooSmall(obstacle) => refusal(
+        CollectionState::Waiting { stage, poll_in_secs, .. } => not_yet(task, stage, poll_in_secs),
+        CollectionState::TooSmall(obstacle, _) => refusal(
             task,
             BatchError::TooSmall,
             ", and can take no more: ask for a wider interval",
@@ -48,7 +57,11 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState, asked_with: &Head
         CollectionState::OverlapsForNow => {
             refusal(task, BatchError::Overlap, ", which has no result so far", Stage::Closed, None)
         }
+    };
+    if let Some(time) = short_until {
+        reply.headers_mut().insert(Stage::SHORT_UNTIL_HEADER, time.0.into());
     }
+    reply
 }
 
 fn not_yet(task: &KnownTask, stage: Stage, poll_in_secs: u64) -> Reply {

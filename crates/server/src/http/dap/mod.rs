@@ -40,10 +40,11 @@ use http::{
 use state::control::{BatchError, Bearer, Key, TokenHash};
 use transport::{
     oblivious::GATEWAY_PATH,
+    probe::{Probe, Uncounted},
     receipt::{PROMISE_HEADER, Receipt},
 };
 
-use super::{HungUp, Patient};
+use super::HungUp;
 
 pub(crate) use self::{
     batch::{BATCHED_BYTES, UploadBatch, UploadHead},
@@ -84,8 +85,7 @@ struct TaskRequest<'a, B> {
     task: &'a Arc<KnownTask>,
     headers: &'a HeaderMap,
     body: B,
-    /// See [`Patient`].
-    is_patient: bool,
+    leeway: aggregator::Leeway,
 }
 
 impl<B> TaskRequest<'_, B> {
@@ -149,12 +149,18 @@ impl DapEndpoint {
             (_, Some(id)) if route.resource != Resource::HpkeConfig => {
                 self.serve_task(&route, id, &head, body).await
             }
-            (&Method::GET | &Method::HEAD, task) => match task
-                .zip(head.uri.query().and_then(transport::probe::Probe::in_query))
-            {
-                Some((id, probe)) => Box::pin(upload::answer_probe(&self.node, route.draft, id, probe)).await,
-                None => hpke_config(&self.node, &route).await,
-            },
+            (&Method::GET | &Method::HEAD, task) => {
+                let query = head.uri.query().unwrap_or_default();
+                match (task, Probe::in_query(query), Uncounted::in_query(query)) {
+                    (Some(id), Some(probe), _) => {
+                        Box::pin(upload::answer_probe(&self.node, route.draft, id, probe)).await
+                    }
+                    (Some(id), _, Some(asked)) => {
+                        Box::pin(upload::answer_uncounted(&self.node, route.draft, id, asked)).await
+                    }
+                    _ => hpke_config(&self.node, &route).await,
+                }
+            }
             _ => Err(Refusal::Method("GET, HEAD")),
         };
         if let Err(refusal) = &outcome {
@@ -230,7 +236,7 @@ impl DapEndpoint {
         }
         let _place = (action.role() == Role::Helper).then(|| self.place_for(task.owner_key)).transpose()?;
         let request =
-            TaskRequest { task, headers, body, is_patient: head.extensions.get::<Patient>().is_some() };
+            TaskRequest { task, headers, body, leeway: head.extensions.get().copied().unwrap_or_default() };
         let leader = || self.node.leader().expect("the node has the action's role");
         let helper = || self.node.helper().expect("the node has the action's role");
         let refusal = |error| Refusal::of(route.draft, error);
@@ -276,7 +282,7 @@ impl DapEndpoint {
         uploads: &Uploads,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
-        let TaskRequest { task, is_patient, .. } = request;
+        let TaskRequest { task, leeway, .. } = request;
         let declared = request.body.size_hint().exact();
         let credit = uploads.await_credit(task, declared.unwrap_or(0)).await?;
         let reading =
@@ -288,7 +294,7 @@ impl DapEndpoint {
             None => uploads.await_credit(task, body.len() as u64).await?.spend(),
         }
         let receipt = Receipt::of(&body);
-        let outcome = uploads.upload(task, body, is_patient).await?;
+        let outcome = uploads.upload(task, body, leeway).await?;
         if let Some(follow_up) = upload::follow_up(uploads, &outcome) {
             follow_up.await;
         }

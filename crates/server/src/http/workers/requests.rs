@@ -16,7 +16,7 @@ use super::{
     worker::Shared,
 };
 use crate::http::{
-    HungUp, Patient,
+    HungUp,
     admission::Pressure,
     connection::{RequestBody, Service, StreamKey},
     dap::{Refusal, Reply, UploadBatch, UploadHead, allow_any_page, may_be_upload, token},
@@ -67,9 +67,7 @@ impl Service for Intake<'_> {
         if self.has_hung_up {
             request.extensions_mut().insert(HungUp);
         }
-        if self.cadence.is_patient(&self.habit, self.now) {
-            request.extensions_mut().insert(Patient);
-        }
+        request.extensions_mut().insert(self.cadence.leeway(&self.habit, self.now));
         self.cadence.note_arrival(&self.habit, self.now, false);
         self.requests.start((self.key, stream), request)
     }

@@ -10,13 +10,10 @@ use crate::control::{ClusterMetadata, Founded};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V8;
-    Command DateTasksBack => ();
+    V8 Command DateTasksBack => ();
 }
 
-handlers! {
-    date_tasks_back,
-}
+handlers! { commands: date_tasks_back; }
 
 /// Notes that the tasks which the cluster has were there at this cluster time, whatever their records say.
 #[derive(Debug, Serialize, Deserialize)]

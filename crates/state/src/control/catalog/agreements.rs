@@ -15,17 +15,12 @@ use crate::control::{
 use crate::{Capability, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    since V6;
-    Command AddPartner => Result<PartnerKey, Declined>;
-    Command ChangePartner => Result<(), Declined>;
-    Command MoveTask => Result<(), Declined>;
+    V6 Command AddPartner => Result<PartnerKey, Declined>;
+    V6 Command ChangePartner => Result<(), Declined>;
+    V6 Command MoveTask => Result<(), Declined>;
 }
 
-handlers! {
-    add_partner,
-    change_partner,
-    move_task,
-}
+handlers! { commands: add_partner, change_partner, move_task; }
 
 /// Names an agreement between its two operators. It follows from the secret, and shows nothing of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -332,8 +327,8 @@ impl Founded {
         let metadata = &self.metadata;
         let (record, remembers) = (&metadata.tasks[&task], metadata.format.has(Capability::ReplacedTokens));
         if remembers && metadata.identity.role == Role::Leader {
-            self.replaced_tokens.extend(older);
-            self.replaced_tokens.remove(&token);
+            self.catalog.replaced_tokens.extend(older);
+            self.catalog.replaced_tokens.remove(&token);
         }
         let mut stale = Vec::new();
         for (key, partner) in metadata.named_partners() {
@@ -361,17 +356,15 @@ impl Founded {
     ) -> Result<(), Declined> {
         let is_in_force =
             |token| self.metadata.tasks.values().any(|it| it.settings.tokens.last() == Some(token));
-        let mut replaced = tokens.into_iter().filter(|token| self.replaced_tokens.contains(token));
+        let mut replaced = tokens.into_iter().filter(|token| self.catalog.replaced_tokens.contains(token));
         Declined::unless(replaced.all(is_in_force), Collector::STALE_TOKEN)
     }
 
     /// Removes a partner whose Leader, if it is one, is this `bearer`.
     pub(super) fn remove_partner(&mut self, key: PartnerKey, bearer: Bearer) {
         self.accept_restore_if_taskless(key);
-        self.timelines.forget(key);
-        self.incomplete.forget_partner(key);
-        self.helper_configs.remove(&key);
-        self.exposed_copies.remove(&key);
+        self.history.forget_partner(key);
+        self.catalog.helper_configs.remove(&key);
         let metadata = self.change_metadata();
         metadata.partners.remove(&key);
         metadata.ownerships.leaders.remove(&key);
@@ -383,8 +376,7 @@ impl Founded {
 
     fn move_task(&mut self, MoveTask { task, to }: MoveTask) -> Result<(), Declined> {
         let (key, new) = self.metadata.partner_named(&to)?;
-        let record =
-            self.metadata.tasks.get(&task).ok_or_else(|| Declined("there is no such task".into()))?;
+        let record = self.metadata.task(task)?;
         let (from, old) = (record.partner, &self.metadata.partners[&record.partner]);
         if from == key {
             return Ok(());

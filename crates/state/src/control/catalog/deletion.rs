@@ -13,16 +13,13 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 use crate::control::{Bearer, ClusterMetadata, Founded, Indexes, PartnerKey, Table, TaskRecord};
-use crate::{TaskKey, archive::Kind, format::StoredLayout, message::requests};
+use crate::{TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    since V6;
-    Command DeleteTasks => ();
+    V6 Command DeleteTasks => ();
 }
 
-handlers! {
-    delete_tasks,
-}
+handlers! { commands: delete_tasks; }
 
 /// Deletes those of these tasks that exist, whatever they hold.
 #[derive(Debug, Serialize, Deserialize)]
@@ -156,28 +153,14 @@ impl Founded {
         if self.metadata.partners[&partner].name.is_none() {
             self.remove_partner(partner, Bearer::Task(task));
         }
-        self.metadata.lapsing.retain(|&(bearer, _), _| bearer != Bearer::Task(task));
-        self.rotated_at.remove(&Bearer::Task(task));
-        self.own_reports.remove(&task);
-        self.last_pause_orders.remove(&task);
+        self.move_tokens(task, None);
         self.metadata.successions.remove(&task);
-        self.generations.remove(&task);
-        self.holds
-            .extract_if((task, dap::Bucket(0))..=(task, dap::Bucket(u64::MAX)), |_, _| true)
-            .for_each(drop);
-        self.batches.dissolve_where(task, |_| true);
-        self.batches.jobs.remove(&task);
-        self.metadata.ownerships.moved.remove(&task);
-        self.metadata.ownerships.earliest_starts.remove(&task);
-        self.metadata.ownerships.displaced.remove(&task);
-        self.metadata.ownerships.tenures.remove(&task);
+        self.metadata.ownerships.forget_task(task);
         self.metadata.added_before.remove(&task);
-        // The dates of its selected batches stay, for the bill.
-        self.selections.entry(task).and_modify(|it| it.forget_jobs());
-        self.ages.forget(task);
-        self.incomplete.forget(task);
-        self.archive.delete_before(task, Kind::Body, u64::MAX);
-        self.second_copies.retain(|&(of, _), _| of != task);
+        self.catalog.own_reports.remove(&task);
+        self.catalog.last_pause_orders.remove(&task);
+        self.history.forget_task(task);
+        self.collection.forget_task(task);
         Some(())
     }
 }

@@ -9,13 +9,10 @@ use crate::control::{Declined, Founded, Partner, PartnerKey, PutTask, TaskRecord
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command PutTaskIn => Result<TaskKey, Declined>;
+    V6 Command PutTaskIn => Result<TaskKey, Declined>;
 }
 
-handlers! {
-    put_task_in,
-}
+handlers! { commands: put_task_in; }
 
 /// A [`PutTask`] that may also give the task to a group. A task that is new there must be within the group's limits.
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,21 +10,14 @@ use crate::control::{Declined, EndTask, Founded, Phase, Successor, TaskRecord};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command ConfirmTasks => ();
-    Command NoteDifference => ();
-    Command NoteNamed => ();
-    Command AskForEnd => Result<(), Declined>;
-    Command AgreeToEnd => ();
+    V6 Command ConfirmTasks => ();
+    V6 Command NoteDifference => ();
+    V6 Command NoteNamed => ();
+    V6 Command AskForEnd => Result<(), Declined>;
+    V6 Command AgreeToEnd => ();
 }
 
-handlers! {
-    confirm_tasks,
-    note_difference,
-    note_named,
-    ask_for_end,
-    agree_to_end,
-}
+handlers! { commands: confirm_tasks, note_difference, note_named, ask_for_end, agree_to_end; }
 
 /// The part of a task's record that these commands keep. A task from before format 6 has the default, and so is confirmed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,9 +108,7 @@ impl Founded {
     }
 
     fn ask_for_end(&mut self, AskForEnd(EndTask { task, at }): AskForEnd) -> Result<(), Declined> {
-        if !self.metadata.tasks.contains_key(&task) {
-            return Err(Declined("there is no such task".into()));
-        }
+        self.metadata.task(task)?;
         self.change_handshake(task, |it| {
             it.asked_end = Some(it.asked_end.map_or(at, |earlier| earlier.min(at)))
         });

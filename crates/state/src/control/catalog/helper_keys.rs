@@ -12,25 +12,15 @@ use crate::control::{Declined, Founded, Partner};
 use crate::{Capability, Format, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    since V5;
-    Command NoteHelperKeys => bool;
-}
-
-requests! {
-    since V6;
-    Command AbandonKeys => Result<Vec<u8>, Declined>;
-}
-
-requests! {
-    since V7;
-    Command NoteHelperConfigs => ();
-    Query ReadHelperConfigs => Vec<HelperConfig>;
+    V5 Command NoteHelperKeys => bool;
+    V6 Command AbandonKeys => Result<Vec<u8>, Declined>;
+    V7 Command NoteHelperConfigs => ();
+    V7 Query ReadHelperConfigs => Vec<HelperConfig>;
 }
 
 handlers! {
-    abandon_keys,
-    note_helper_configs,
-    note_helper_keys,
+    commands: abandon_keys, note_helper_configs, note_helper_keys;
+    queries: helper_configs;
 }
 
 /// Names a public key.
@@ -129,16 +119,13 @@ impl Founded {
     fn note_helper_configs(&mut self, NoteHelperConfigs(task, new): NoteHelperConfigs) {
         let Some(partner) = self.metadata.tasks.get(&task).map(|record| record.partner) else { return };
         let is_known = |name| self.metadata.partners[&partner].helper_keys.iter().any(|key| key.name == name);
-        let kept = self.helper_configs.entry(partner).or_default();
+        let kept = self.catalog.helper_configs.entry(partner).or_default();
         kept.retain(|old| is_known(old.0) && new.iter().all(|new| new.0 != old.0));
         kept.extend(new);
     }
 
-    pub(in crate::control) fn helper_configs(
-        &self,
-        ReadHelperConfigs(task): ReadHelperConfigs,
-    ) -> Vec<HelperConfig> {
-        let kept = self.metadata.tasks.get(&task).and_then(|it| self.helper_configs.get(&it.partner));
+    fn helper_configs(&self, ReadHelperConfigs(task): ReadHelperConfigs) -> Vec<HelperConfig> {
+        let kept = self.metadata.tasks.get(&task).and_then(|it| self.catalog.helper_configs.get(&it.partner));
         kept.cloned().unwrap_or_default()
     }
 
@@ -151,7 +138,7 @@ impl Founded {
         Ok(partner.abandoned_keys.iter().map(|name| name.id).collect())
     }
 
-    pub(super) fn note_helper_keys(&mut self, NoteHelperKeys { task, old, new }: NoteHelperKeys) -> bool {
+    fn note_helper_keys(&mut self, NoteHelperKeys { task, old, new }: NoteHelperKeys) -> bool {
         let is_current = self.metadata.partner_of(task).is_some_and(|partner| partner.helper_keys == old);
         if is_current {
             self.change_metadata().partner_of_mut(task).expect("it was just found").helper_keys = new;

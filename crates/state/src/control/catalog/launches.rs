@@ -26,15 +26,11 @@ const FREE_DELETED_A_DAY: usize = 100;
 const NEAR_END_SECS: u64 = 3600;
 
 requests! {
-    since V6;
-    Command LaunchTasks => Vec<Result<(), Declined>>;
-    Command RetireTasks => ();
+    V6 Command LaunchTasks => Vec<Result<(), Declined>>;
+    V6 Command RetireTasks => ();
 }
 
-handlers! {
-    launch_tasks,
-    retire_tasks,
-}
+handlers! { commands: launch_tasks, retire_tasks; }
 
 /// A task as a Leader asks for it. It has no secret, and no start.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -120,7 +116,7 @@ impl Limits {
         }
     }
 
-    pub(in crate::control) fn check(
+    pub(super) fn check(
         &self,
         cluster: &ClusterMetadata,
         settings: &TaskSettings,
@@ -251,7 +247,7 @@ impl ClusterMetadata {
     /// What control would reply to `command` if there were [room](Self::room_for_tasks). The command itself is applied to a
     /// copy, so that a trial can miss none of its checks.
     pub fn rehearse(&self, command: LaunchTasks) -> Vec<Result<(), Declined>> {
-        Founded::new(self.clone(), 0).launch_within(Room::UNLIMITED, command)
+        Founded::new(self.clone(), Default::default()).launch_within(Room::UNLIMITED, command)
     }
 
     /// How many more of a partner's tasks this cluster takes. While the time is in doubt, any end frees a place.

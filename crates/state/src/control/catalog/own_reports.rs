@@ -11,15 +11,14 @@ use crate::control::Founded;
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V7;
-    Command NoteOwnReport => Option<OwnReport>;
-    Command DoubtOwnReport => ();
-    Query ReadOwnReport => Option<OwnReport>;
+    V7 Command NoteOwnReport => Option<OwnReport>;
+    V7 Command DoubtOwnReport => ();
+    V7 Query ReadOwnReport => Option<OwnReport>;
 }
 
 handlers! {
-    note_own_report,
-    doubt_own_report,
+    commands: note_own_report, doubt_own_report;
+    queries: own_report;
 }
 
 /// How many of a task's reports can be in doubt. A batch may have to be asked for with every subset of them.
@@ -81,15 +80,16 @@ impl Founded {
     fn note_own_report(&mut self, NoteOwnReport(task, new): NoteOwnReport) -> Option<OwnReport> {
         self.metadata.tasks.get(&task)?;
         let gives_way = |old: &OwnReport| old.is_counted == (old.id != new.id).then_some(false);
-        if self.own_reports.get(&task).is_none_or(gives_way) {
-            let doubted = self.own_reports.remove(&task).map_or(Vec::new(), |old| old.doubted);
-            self.own_reports.insert(task, OwnReport { doubted, ..new });
+        if self.catalog.own_reports.get(&task).is_none_or(gives_way) {
+            let doubted = self.catalog.own_reports.remove(&task).map_or(Vec::new(), |old| old.doubted);
+            self.catalog.own_reports.insert(task, OwnReport { doubted, ..new });
         }
         self.own_report(ReadOwnReport(task))
     }
 
     fn doubt_own_report(&mut self, DoubtOwnReport { task, id, gives_up }: DoubtOwnReport) {
-        let own = self.own_reports.get_mut(&task).filter(|own| own.id == id && own.is_counted.is_none());
+        let own =
+            self.catalog.own_reports.get_mut(&task).filter(|own| own.id == id && own.is_counted.is_none());
         let Some(OwnReport { time, offset, is_counted, doubted, .. }) = own else { return };
         doubted.retain(|it| it.id != id);
         let is_given_up = gives_up && doubted.iter().filter(|it| it.is_given_up).count() + 1 < MOST_DOUBTED;
@@ -99,7 +99,7 @@ impl Founded {
         *is_counted = is_given_up.then_some(false);
     }
 
-    pub(in crate::control) fn own_report(&self, ReadOwnReport(task): ReadOwnReport) -> Option<OwnReport> {
-        self.own_reports.get(&task).cloned()
+    fn own_report(&self, ReadOwnReport(task): ReadOwnReport) -> Option<OwnReport> {
+        self.catalog.own_reports.get(&task).cloned()
     }
 }

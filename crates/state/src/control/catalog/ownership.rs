@@ -26,22 +26,16 @@ use crate::control::{
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V8;
-    Command HandOver => Result<(), Declined>;
-    Command HearOfEnd => ();
-    Command ClaimTask => ();
-    Command NoteEarliestStart => ();
-    Command NoteTenure => ();
-    Command HearOfDeparture => ();
+    V8 Command HandOver => Result<(), Declined>;
+    V8 Command HearOfEnd => ();
+    V8 Command ClaimTask => ();
+    V8 Command NoteEarliestStart => ();
+    V8 Command NoteTenure => ();
+    V8 Command HearOfDeparture => ();
 }
 
 handlers! {
-    hand_over,
-    hear_of_end,
-    claim_task,
-    note_earliest_start,
-    note_tenure,
-    hear_of_departure,
+    commands: hand_over, hear_of_end, claim_task, note_earliest_start, note_tenure, hear_of_departure;
 }
 
 /// The end of the buckets that no later ownership cuts short.
@@ -59,15 +53,15 @@ const UNCLAIMED: &str = "no splitsum Leader has shown the token of an earlier ha
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ownerships {
     /// On a Helper, those of each task that has moved, the oldest first.
-    pub(in crate::control) moved: BTreeMap<TaskKey, Vec<Ownership>>,
+    pub(super) moved: BTreeMap<TaskKey, Vec<Ownership>>,
     /// On a Helper, the Leader that has claimed each partner's tasks which have not moved, and the last task that it has claimed.
-    pub(in crate::control) leaders: BTreeMap<PartnerKey, (LeaderId, TaskKey)>,
+    pub(super) leaders: BTreeMap<PartnerKey, (LeaderId, TaskKey)>,
     /// On a Helper, the Leader that had each task when another took that one's place under their agreement.
-    pub(super) displaced: BTreeMap<TaskKey, LeaderId>,
+    displaced: BTreeMap<TaskKey, LeaderId>,
     /// On a Leader, the edge from which its Helper has handed it each task.
-    pub(super) earliest_starts: BTreeMap<TaskKey, Time>,
+    earliest_starts: BTreeMap<TaskKey, Time>,
     /// On a Leader, what it has had by the last hand-over of each task that it has claimed. A first Leader keeps one only as it leaves.
-    pub(super) tenures: BTreeMap<TaskKey, Tenure>,
+    tenures: BTreeMap<TaskKey, Tenure>,
 }
 
 /// The right to a task's buckets from one edge on, until the earliest edge of any later ownership.
@@ -189,6 +183,13 @@ pub struct Owners<'a> {
 }
 
 impl Ownerships {
+    pub(super) fn forget_task(&mut self, task: TaskKey) {
+        self.moved.remove(&task);
+        self.displaced.remove(&task);
+        self.earliest_starts.remove(&task);
+        self.tenures.remove(&task);
+    }
+
     /// A restored cluster has no latest backup, but the one that it came from holds every hand-over that it knows of.
     pub(in crate::control) fn note_restore(&mut self) {
         self.moved.values_mut().flatten().for_each(|it| it.backup_version = None);
@@ -442,7 +443,7 @@ impl Founded {
     fn hand_over(&mut self, command: HandOver) -> Result<(), Declined> {
         let HandOver { task, token, at, drops_reports, now } = command;
         let metadata = &self.metadata;
-        let record = metadata.tasks.get(&task).ok_or_else(|| Declined("there is no such task".into()))?;
+        let record = metadata.task(task)?;
         Declined::unless(metadata.identity.role == Role::Helper, "only the Helper hands a task over")?;
         Declined::unless(
             !record.partner.has_agreement(),
@@ -555,7 +556,8 @@ impl Founded {
     fn store_hand_over(&mut self, task: TaskKey, mut list: Vec<Ownership>) {
         let version = self.change_metadata().version;
         if let Some(last) = list.last_mut().filter(|_| self.metadata.backups.are_in_use) {
-            (last.backup_version, self.backups_outdated_at) = (Some(version), version);
+            last.backup_version = Some(version);
+            self.outdate_backups();
         }
         self.store_ownerships(task, list);
     }

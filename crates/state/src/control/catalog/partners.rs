@@ -15,24 +15,12 @@ use crate::control::{
 use crate::{Capability, TaskKey, message::requests};
 
 requests! {
-    Command SetHelperLink => Result<(), Declined>;
+    V1 Command SetHelperLink => Result<(), Declined>;
+    V5 Command NoteHelperVouches => ();
+    V6 Command DeclareSoftware => Result<(), Declined>;
 }
 
-requests! {
-    since V5;
-    Command NoteHelperVouches => ();
-}
-
-requests! {
-    since V6;
-    Command DeclareSoftware => Result<(), Declined>;
-}
-
-handlers! {
-    set_helper_link,
-    note_helper_vouches,
-    declare_software,
-}
+handlers! { commands: set_helper_link, note_helper_vouches, declare_software; }
 
 /// A partner, as this cluster numbers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

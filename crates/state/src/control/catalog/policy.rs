@@ -2,7 +2,7 @@
 //!
 //! It is applied when a task is offered or launched, and never to a task that the cluster already has.
 
-use dap::{Epsilon, Task};
+use dap::{Epsilon, Task, Vdaf};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
@@ -15,25 +15,12 @@ const DAY_SECS: u64 = 86_400;
 const HIDING_EPSILON: f64 = 1.0;
 
 requests! {
-    since V2;
-    Command ChangePolicy => Result<(), Declined>;
+    V2 Command ChangePolicy => Result<(), Declined>;
+    V6 Command DemandNoise => ();
+    V8 Command ChangeLaunchPolicy => ();
 }
 
-requests! {
-    since V6;
-    Command DemandNoise => ();
-}
-
-requests! {
-    since V8;
-    Command ChangeLaunchPolicy => ();
-}
-
-handlers! {
-    change_launch_policy,
-    change_policy,
-    demand_noise,
-}
+handlers! { commands: change_launch_policy, change_policy, demand_noise; }
 
 /// The limits on a new task's parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +50,14 @@ impl Policy {
 
     /// Refuses a task that is outside these limits.
     pub fn check(&self, settings: &TaskSettings) -> Result<(), Declined> {
-        self.check_whole(settings).and_then(|()| self.check_groups(&settings.task))
+        let task = &settings.task;
+        self.check_whole(settings).and_then(|()| self.check_groups(task))?;
+        let has_groups = task.options.meaning.as_ref().is_some_and(|meaning| meaning.groups() > 1);
+        Declined::unless(
+            !has_groups || matches!(task.vdaf, Vdaf::Histogram { .. }),
+            "by: with mean, a dishonest client's one report could count in every group, so the Helper takes no new task with \
+             both: use public_by, or buckets in place of mean",
+        )
     }
 
     /// A result shows the totals of each group that `by` makes, so with a label for each user it shows each user's answer. Unless
@@ -82,7 +76,7 @@ impl Policy {
     }
 
     /// [`Self::check`] with no regard to groups, for a task that the Helper holds, and for a log entry of format 7.
-    pub(super) fn check_whole(&self, settings: &TaskSettings) -> Result<(), Declined> {
+    pub fn check_whole(&self, settings: &TaskSettings) -> Result<(), Declined> {
         let task = &settings.task;
         let (least, floor) = (task.min_batch_size, self.floor());
         Declined::unless(
@@ -166,9 +160,9 @@ pub struct DemandNoise {
 pub struct LaunchPolicy {
     /// The most slices of one version of a task, with those that have ended and are not deleted.
     pub max_slices: Option<u32>,
-    /// Whether a task need only meet release 0.7.0's limit on open sums, and its floor. It is off by default, since a task's open
-    /// buckets can then take several times the usual memory, and its groups be small. Turn it on while a Leader brings back such tasks, which a restore has forgotten
-    /// (`journal/bug-new-limits-strand-older-tasks.md`).
+    /// Whether a task need only meet release 0.7.0's limits on open sums and groups. It is off by default, since a task's open
+    /// buckets can then take several times the usual memory, and its groups be small or unproved. Turn it on while a Leader brings back such tasks, which a restore has forgotten
+    /// (`journal/bugs/http/new-limits-strand-older-tasks.md`).
     pub takes_older_tasks: bool,
 }
 
@@ -206,7 +200,7 @@ impl Founded {
         self.change_metadata().policy.max_epsilon = max_epsilon;
     }
 
-    pub(super) fn change_policy(&mut self, change: ChangePolicy) -> Result<(), Declined> {
+    fn change_policy(&mut self, change: ChangePolicy) -> Result<(), Declined> {
         let old = self.metadata.policy;
         let new = Policy {
             min_batch_size: change.min_batch_size.or(old.min_batch_size),

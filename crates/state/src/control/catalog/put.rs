@@ -11,13 +11,10 @@ use crate::control::{
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command PutTask => Result<TaskKey, Declined>;
+    V6 Command PutTask => Result<TaskKey, Declined>;
 }
 
-handlers! {
-    put_task,
-}
+handlers! { commands: put_task; }
 
 /// Adds a task and its partner, or changes the task that has this ID.
 #[derive(Debug, Serialize, Deserialize)]

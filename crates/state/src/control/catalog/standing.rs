@@ -7,34 +7,20 @@
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
-use crate::control::{Declined, EndTask, EndTaskNow, Founded};
+use crate::control::{ClusterMetadata, Declined, EndTask, EndTaskNow, Founded};
 use crate::{Capability, TaskKey, message::requests};
 
 requests! {
-    since V3;
-    Command FixTask => bool;
-    Command NoteTest => ();
-    Command PauseTask => Result<(), Declined>;
-    Command WithdrawTask => Result<(), Declined>;
-}
-
-requests! {
-    since V4;
-    Command NoteHelperEnd => ();
-}
-
-requests! {
-    since V5;
-    Command PauseTaskUnlessOvertaken => Result<Option<u64>, Declined>;
+    V3 Command FixTask => bool;
+    V3 Command NoteTest => ();
+    V3 Command PauseTask => Result<(), Declined>;
+    V3 Command WithdrawTask => Result<(), Declined>;
+    V4 Command NoteHelperEnd => ();
+    V5 Command PauseTaskUnlessOvertaken => Result<Option<u64>, Declined>;
 }
 
 handlers! {
-    fix_task,
-    note_test,
-    note_helper_end,
-    pause_task,
-    pause_task_unless_overtaken,
-    withdraw_task,
+    commands: fix_task, note_test, note_helper_end, pause_task, pause_task_unless_overtaken, withdraw_task;
 }
 
 /// Ends all repairs of a task. The reply is false if it has been repaired or withdrawn since the proposer read it.
@@ -150,6 +136,14 @@ impl Standing {
     }
 }
 
+impl ClusterMetadata {
+    /// Whether the task has been withdrawn, in a cluster that then releases nothing of it.
+    pub(in crate::control) fn withholds(&self, task: TaskKey) -> bool {
+        self.format.has(Capability::HelperEnds)
+            && self.tasks.get(&task).is_some_and(|record| record.standing.phase == Phase::Withdrawn)
+    }
+}
+
 impl Founded {
     /// Changes a task's standing, and returns the new one. Nodes hear of it only if it differs.
     fn change_standing(
@@ -166,7 +160,7 @@ impl Founded {
         Ok(new)
     }
 
-    pub(super) fn fix_task(&mut self, FixTask { task, repairs }: FixTask) -> bool {
+    fn fix_task(&mut self, FixTask { task, repairs }: FixTask) -> bool {
         let standing = self.change_standing(task, |old| {
             if old.is_open_to_repair() && old.repairs == repairs {
                 Standing { phase: Phase::Fixed, ..old }
@@ -177,57 +171,50 @@ impl Founded {
         standing.is_ok_and(|standing| standing.phase == Phase::Fixed && standing.repairs == repairs)
     }
 
-    pub(super) fn note_test(&mut self, test: NoteTest) {
+    fn note_test(&mut self, test: NoteTest) {
         _ = self.change_standing(test.task, |old| old.after(&test));
     }
 
-    pub(super) fn note_helper_end(&mut self, NoteHelperEnd { task, at }: NoteHelperEnd) {
+    fn note_helper_end(&mut self, NoteHelperEnd { task, at }: NoteHelperEnd) {
         if self.metadata.tasks.get(&task).is_some_and(|record| record.helper_ends_at != at) {
             self.change_task(task).helper_ends_at = at;
         }
     }
 
-    /// Whether the task has been withdrawn, in a cluster that then releases nothing of it.
-    pub(in crate::control) fn withholds(&self, task: TaskKey) -> bool {
-        self.metadata.format.has(Capability::HelperEnds)
-            && self.metadata.tasks.get(&task).is_some_and(|record| record.standing.phase == Phase::Withdrawn)
-    }
-
     /// Answers every collector that waits for a withdrawn task.
     pub(in crate::control) fn dismiss_withheld(&mut self) {
-        for task in Vec::from_iter(self.metadata.tasks.keys().copied().filter(|&task| self.withholds(task))) {
-            self.batches.dismiss_where(task, |_| true);
+        for task in
+            Vec::from_iter(self.metadata.tasks.keys().copied().filter(|&task| self.metadata.withholds(task)))
+        {
+            self.collection.dismiss_where(task, |_| true);
         }
     }
 
-    pub(super) fn pause_task(&mut self, PauseTask { task, is_paused }: PauseTask) -> Result<(), Declined> {
+    fn pause_task(&mut self, PauseTask { task, is_paused }: PauseTask) -> Result<(), Declined> {
         self.change_standing(task, |old| Standing { is_paused, ..old })?;
         if self.metadata.format.has(Capability::Conditions) {
-            self.last_pause_orders.insert(task, self.metadata.version_at(self.index));
+            self.catalog.last_pause_orders.insert(task, self.metadata.version_at(self.index));
         }
         Ok(())
     }
 
-    pub(super) fn pause_task_unless_overtaken(
+    fn pause_task_unless_overtaken(
         &mut self,
         PauseTaskUnlessOvertaken { pause, seen }: PauseTaskUnlessOvertaken,
     ) -> Result<Option<u64>, Declined> {
-        match self.last_pause_orders.get(&pause.task) {
+        match self.catalog.last_pause_orders.get(&pause.task) {
             Some(&last) if last != seen => Ok(Some(last)),
             _ => self.pause_task(pause).map(|()| None),
         }
     }
 
-    pub(super) fn withdraw_task(&mut self, WithdrawTask { task, now }: WithdrawTask) -> Result<(), Declined> {
-        let mut unfinished = self.batches.batches.range((task, dap::Interval::of(dap::Bucket(0)))..);
-        let has_batch = unfinished.next().is_some_and(|(&(of, _), _)| of == task)
-            || self.released_from(task, dap::Bucket(0)).next().is_some();
-        if self.metadata.format.has(Capability::HelperEnds) && has_batch {
+    fn withdraw_task(&mut self, WithdrawTask { task, now }: WithdrawTask) -> Result<(), Declined> {
+        if self.metadata.format.has(Capability::HelperEnds) && self.collection.has_batch(task) {
             return Err(Declined("a batch of it has been closed for collection: use `task end`".into()));
         }
         self.change_standing(task, |old| Standing { phase: Phase::Withdrawn, is_paused: false, ..old })?;
-        if self.withholds(task) {
-            self.batches.dismiss_where(task, |_| true);
+        if self.metadata.withholds(task) {
+            self.collection.dismiss_where(task, |_| true);
         }
         self.end_task_now(EndTaskNow(EndTask { task, at: now }))
     }

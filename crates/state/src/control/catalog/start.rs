@@ -23,19 +23,11 @@ use crate::{Capability, TaskKey, format::AsSettingsV5, message::requests};
 const MAX_DAYS_AHEAD: u64 = 31;
 
 requests! {
-    since V3;
-    Command ImportTask => Result<(), Declined>;
+    V3 Command ImportTask => Result<(), Declined>;
+    V4 Command StartTask => Result<(), Declined>;
 }
 
-requests! {
-    since V4;
-    Command StartTask => Result<(), Declined>;
-}
-
-handlers! {
-    import_task,
-    start_task,
-}
+handlers! { commands: import_task, start_task; }
 
 /// Adds a task that may have run elsewhere. Asking again changes nothing, unless it puts the start off.
 #[derive(Debug, Serialize, Deserialize)]
@@ -185,7 +177,7 @@ impl Founded {
             self.change_task(key).standing.repairs += 1;
         } else if may_expire {
             self.expire_before(key, to)?;
-            self.skip_numbers(key, to);
+            self.collection.skip_numbers(&self.metadata, key, to);
         } else {
             return Err(Declined(
                 "a later start expires the task's earlier uncollected buckets: give --expire-earlier".into(),
@@ -259,7 +251,7 @@ impl Founded {
     fn expire_before(&mut self, key: TaskKey, edge: Time) -> Result<(), Declined> {
         let task = &self.metadata.tasks[&key].settings.task;
         let before = task.bucket_of(edge);
-        if let Some(batch) = self.asked_across(key, before) {
+        if let Some(batch) = self.collection.asked_across(&self.metadata, key, before) {
             let [start, end] = [batch.start, batch.end].map(|edge| task.start_of(edge).0);
             return Err(Declined(format!(
                 "the Helper may have released the batch from {start} to {end}, whose later buckets would then be \

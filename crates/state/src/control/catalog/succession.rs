@@ -13,17 +13,12 @@ use crate::control::{ClusterMetadata, Founded, Generation, TaskRecord, TaskSetti
 use crate::{Capability, PartialResets, TaskKey, message::requests};
 
 requests! {
-    since V7;
-    Command ResumeTask => ();
-    Command NoteDeparture => ();
-    Command HearOutgoingRestore => ();
+    V7 Command ResumeTask => ();
+    V7 Command NoteDeparture => ();
+    V7 Command HearOutgoingRestore => ();
 }
 
-handlers! {
-    resume_task,
-    note_departure,
-    hear_outgoing_restore,
-}
+handlers! { commands: resume_task, note_departure, hear_outgoing_restore; }
 
 /// Tells a Leader's cluster from any other that has the same task and token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -175,7 +170,7 @@ impl Founded {
         if self.metadata.tasks.get(&task).is_some_and(|it| it.starts_at == old_start) && old_start < Some(at)
         {
             self.change_task(task).starts_at = Some(at);
-            self.skip_numbers(task, at);
+            self.collection.skip_numbers(&self.metadata, task, at);
         }
     }
 }

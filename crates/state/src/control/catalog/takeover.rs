@@ -15,21 +15,12 @@ use crate::{Capability, TaskKey, message::requests};
 const EARLIER_KEPT: usize = 8;
 
 requests! {
-    since V6;
-    Command NoteSuccessor => ();
+    V6 Command NoteSuccessor => ();
+    V7 Command TakeOverByToken => ();
+    V7 Command TakeOverLate => ();
 }
 
-requests! {
-    since V7;
-    Command TakeOverByToken => ();
-    Command TakeOverLate => ();
-}
-
-handlers! {
-    note_successor,
-    take_over_by_token,
-    take_over_late,
-}
+handlers! { commands: note_successor, take_over_by_token, take_over_late; }
 
 /// How a successor stood when the Helper gave it its start.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 use crate::control::{
-    Bearer, ClusterMetadata, Declined, Founded, Handshake, Partner, PartnerKey, Past, Phase, Standing,
-    TokenHash,
+    ClusterMetadata, Declined, Founded, Handshake, Partner, PartnerKey, Past, Phase, Standing, TokenHash,
 };
 use crate::{
     Closed, Format, TaskKey,
@@ -15,28 +14,14 @@ use crate::{
 };
 
 requests! {
-    Command AddTask => Result<TaskKey, Declined>;
-    Command Advance => ();
-    Command EndTask => Result<(), Declined>;
+    V1 Command AddTask => Result<TaskKey, Declined>;
+    V1 Command Advance => ();
+    V1 Command EndTask => Result<(), Declined>;
+    V2 Command RepairTask => Result<(), Declined>;
+    V5 Command EndTaskNow => Result<(), Declined>;
 }
 
-requests! {
-    since V2;
-    Command RepairTask => Result<(), Declined>;
-}
-
-requests! {
-    since V5;
-    Command EndTaskNow => Result<(), Declined>;
-}
-
-handlers! {
-    add_task,
-    repair_task,
-    end_task,
-    end_task_now,
-    advance,
-}
+handlers! { commands: add_task, repair_task, end_task, end_task_now, advance; }
 
 /// Adds a task that [needs no start](crate::control::ClusterMetadata::needs_start). Asking again for the very same one succeeds and changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
@@ -277,6 +262,10 @@ impl TaskRecord {
 }
 
 impl ClusterMetadata {
+    pub(in crate::control) fn task(&self, key: TaskKey) -> Result<&TaskRecord, Declined> {
+        self.tasks.get(&key).ok_or_else(|| Declined("there is no such task".into()))
+    }
+
     /// Whether the names of `task` and of an `other` must differ. `partner` is that of `task`, if it has one yet.
     ///
     /// Names are unique within an agreement, and among the other tasks that name one Leader. A withdrawn task has given its up.
@@ -471,22 +460,14 @@ impl Founded {
         let tasks = &mut self.change_metadata().tasks;
         tasks.remove(&old_key);
         tasks.insert(key, TaskRecord { closed, ..record });
-        let lapsing = Vec::from_iter(
-            self.metadata.lapsing.extract_if(.., |(bearer, _), _| *bearer == Bearer::Task(old_key)),
-        );
-        self.metadata
-            .lapsing
-            .extend(lapsing.into_iter().map(|((_, token), until)| ((Bearer::Task(key), token), until)));
-        if let Some(version) = self.rotated_at.remove(&Bearer::Task(old_key)) {
-            self.rotated_at.insert(Bearer::Task(key), version);
-        }
-        if let Some(order) = self.last_pause_orders.remove(&old_key) {
-            self.last_pause_orders.insert(key, order);
+        self.move_tokens(old_key, Some(key));
+        if let Some(order) = self.catalog.last_pause_orders.remove(&old_key) {
+            self.catalog.last_pause_orders.insert(key, order);
         }
     }
 
     pub(in crate::control) fn advance(&mut self, Advance { now }: Advance) {
-        self.timelines.own.beat();
+        self.history.beat();
         let next_version = self.metadata.version + 1;
         let metadata = self.change_metadata();
         if metadata.watermark.is_none() && metadata.format.has(Capability::FoundingTime) {
@@ -500,7 +481,7 @@ impl Founded {
         let watermark =
             metadata.watermark.map_or(now, |last| now.clamp(last, last.plus(Advance::MAX_STEP_SECS)));
         let last = metadata.watermark.replace(watermark).unwrap_or(watermark);
-        self.grow_older(watermark.0 - last.0);
+        self.collection.grow_older(&self.metadata, watermark.0 - last.0);
         self.age_keys(watermark, now);
         self.lapse_tokens(now);
         self.sweep(watermark);

@@ -19,16 +19,15 @@ const ENTRY_BYTES: usize = 200;
 const PAGE: usize = 1000;
 
 requests! {
-    since V6;
-    Command RecordCall => u64;
-    Command RecordOutcome => ();
-    Query ReadAudit => AuditPage;
-    Query ReadEarlierCollectors => BTreeMap<TaskKey, Vec<EarlierCollector>>;
+    V6 Command RecordCall => u64;
+    V6 Command RecordOutcome => ();
+    V6 Query ReadAudit => AuditPage;
+    V6 Query ReadEarlierCollectors => BTreeMap<TaskKey, Vec<EarlierCollector>>;
 }
 
 handlers! {
-    record_call,
-    record_outcome,
+    commands: cluster.audit.record_call, cluster.audit.record_outcome;
+    queries: cluster.audit.page, cluster.audit.earlier_collectors;
 }
 
 /// One admin change. Its proposer has left out every secret.
@@ -93,7 +92,7 @@ pub struct EarlierCollector {
 pub(crate) struct Audit {
     last_number: u64,
     callers: BTreeMap<String, Calls>,
-    pub(in crate::control) earlier_collectors: BTreeMap<TaskKey, Vec<EarlierCollector>>,
+    earlier_collectors: BTreeMap<TaskKey, Vec<EarlierCollector>>,
 }
 
 /// One caller's entries.
@@ -111,7 +110,29 @@ impl AuditEntry {
 }
 
 impl Audit {
-    pub(in crate::control) fn page(&self, ReadAudit { after }: ReadAudit) -> AuditPage {
+    fn record_call(&mut self, RecordCall(entry): RecordCall) -> u64 {
+        self.last_number += 1;
+        let calls = self.callers.entry(entry.caller.clone()).or_default();
+        calls.bytes += entry.bytes();
+        calls.entries.insert(self.last_number, entry);
+        self.trim();
+        self.last_number
+    }
+
+    fn record_outcome(&mut self, RecordOutcome { number, outcome }: RecordOutcome) {
+        for calls in self.callers.values_mut() {
+            if let Some(AuditEntry { outcome: open @ None, .. }) = calls.entries.get_mut(&number) {
+                calls.bytes += open.insert(outcome).len();
+                return self.trim();
+            }
+        }
+    }
+
+    fn earlier_collectors(&self, _: ReadEarlierCollectors) -> BTreeMap<TaskKey, Vec<EarlierCollector>> {
+        self.earlier_collectors.clone()
+    }
+
+    fn page(&self, ReadAudit { after }: ReadAudit) -> AuditPage {
         let later =
             self.callers.values().flat_map(|it| it.entries.range(after.saturating_add(1)..).take(PAGE));
         let first = BTreeMap::from_iter(later).into_iter().take(PAGE);
@@ -129,38 +150,24 @@ impl Audit {
 }
 
 impl Founded {
-    pub(super) fn record_call(&mut self, RecordCall(entry): RecordCall) -> u64 {
-        let audit = &mut self.audit;
-        audit.last_number += 1;
-        let calls = audit.callers.entry(entry.caller.clone()).or_default();
-        calls.bytes += entry.bytes();
-        calls.entries.insert(audit.last_number, entry);
-        audit.trim();
-        audit.last_number
-    }
-
-    fn record_outcome(&mut self, RecordOutcome { number, outcome }: RecordOutcome) {
-        for calls in self.audit.callers.values_mut() {
-            if let Some(AuditEntry { outcome: open @ None, .. }) = calls.entries.get_mut(&number) {
-                calls.bytes += open.insert(outcome).len();
-                return self.audit.trim();
-            }
-        }
-    }
-
     /// Gives a task another collector's key, and remembers which results the old one has.
     pub(in crate::control) fn replace_collector(&mut self, task: TaskKey, new: HpkeConfig) {
         let record = self.change_task(task);
         if record.settings.collector != new {
             let (key, until) =
                 (std::mem::replace(&mut record.settings.collector, new), record.closed.clone());
-            self.audit.earlier_collectors.entry(task).or_default().push(EarlierCollector { key, until });
+            self.cluster
+                .audit
+                .earlier_collectors
+                .entry(task)
+                .or_default()
+                .push(EarlierCollector { key, until });
         }
     }
 
     /// Marks the place where the log may lack entries, because control has lost part of its past.
     pub(in crate::control) fn record_loss(&mut self, time: Time) {
-        self.record_call(RecordCall(AuditEntry {
+        self.cluster.audit.record_call(RecordCall(AuditEntry {
             time,
             caller: "a node's files".into(),
             call: if self.metadata.is_restore_undated() { "restore" } else { "recover" }.into(),

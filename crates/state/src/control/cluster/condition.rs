@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::message::requests;
 
 requests! {
-    since V5;
-    Command IfUnchanged => Option<Bytes>;
+    V5 Command IfUnchanged => Option<Bytes>;
 }
 
 /// Applies an encoded command only if the metadata has this version.

@@ -12,13 +12,10 @@ use crate::{Request, TaskKey, message::requests};
 const MAX_GRANTS: usize = 1000;
 
 requests! {
-    since V6;
-    Command ChangeGrants => Result<(), Declined>;
+    V6 Command ChangeGrants => Result<(), Declined>;
 }
 
-handlers! {
-    change_grants,
-}
+handlers! { commands: change_grants; }
 
 /// What a limited token may do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

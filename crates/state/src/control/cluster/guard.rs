@@ -17,10 +17,11 @@ use crate::control::{Control, Founded, LaunchTasks, PartnerKey, PauseTask, Token
 use crate::{Capability, Machine, Request, message::requests};
 
 requests! {
-    since V6;
-    Command Guarded => Result<Bytes, Unmet>;
-    Query ReadAdminRevision => AdminRevision;
+    V6 Command Guarded => Result<Bytes, Unmet>;
+    V6 Query ReadAdminRevision => AdminRevision;
 }
+
+handlers! { queries: admin_revision; }
 
 /// Names the latest admin change. None comes twice, even after control has been recovered.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,12 +101,12 @@ impl Founded {
 
     /// The latest of the calls that end one under this token.
     fn latest_call(&self, token: Option<TokenHash>) -> Option<AdminCall> {
-        let LatestCalls { admin, partners } = &self.latest_calls;
+        let LatestCalls { admin, partners } = &self.cluster.latest_calls;
         self.partner_of_token(token).and_then(|partner| partners.get(&partner).copied()).or(*admin)
     }
 
     /// A recovered control may have lost calls, so a new era has a new revision.
-    pub(in crate::control) fn admin_revision(&self, token: Option<TokenHash>) -> AdminRevision {
+    fn admin_revision(&self, ReadAdminRevision(token): ReadAdminRevision) -> AdminRevision {
         AdminRevision(
             self.latest_call(token).map_or(0, |call| call.revision.0).max(self.metadata.version_at(0)),
         )
@@ -119,8 +120,8 @@ impl Founded {
     fn make_latest(&mut self, id: u64, token: Option<TokenHash>) {
         let call = AdminCall { id, revision: AdminRevision(self.metadata.version_at(self.index)) };
         match self.partner_of_token(token) {
-            Some(partner) => _ = self.latest_calls.partners.insert(partner, call),
-            None => self.latest_calls = LatestCalls { admin: Some(call), partners: BTreeMap::new() },
+            Some(partner) => _ = self.cluster.latest_calls.partners.insert(partner, call),
+            None => self.cluster.latest_calls = LatestCalls { admin: Some(call), partners: BTreeMap::new() },
         }
     }
 
@@ -133,12 +134,12 @@ impl Founded {
         metadata.format.has(Capability::PartnersOrders)
             && paused()
                 .or_else(launched)
-                .is_some_and(|partner| self.latest_calls.partners.contains_key(&partner))
+                .is_some_and(|partner| self.cluster.latest_calls.partners.contains_key(&partner))
     }
 
     fn pass(&mut self, Guard { token, call, version }: Guard, command: Option<&[u8]>) -> Result<(), Unmet> {
         let is_overtaken = |call: AdminCall| {
-            call.revision != self.admin_revision(token)
+            call.revision != self.admin_revision(ReadAdminRevision(token))
                 && self.latest_call(token).is_none_or(|latest| latest.id != call.id)
         };
         if token.is_some_and(|token| !self.metadata.allows(token, command)) {

@@ -38,45 +38,23 @@ const IN_USE_WITHIN_SECS: u64 = 30 * DAY_SECS;
 const NOTE_USE_EVERY_SECS: u64 = 3600;
 
 requests! {
-    Command RotateKey => Result<(), Declined>;
-    Command HoldKey => ();
-    Command ScheduleKeys => Result<(), Declined>;
-}
-
-requests! {
-    since V2;
-    Command NoteKeyUse => ();
-    Command CloseKey => Result<(), Declined>;
-    Command ReopenKey => Result<(), Declined>;
-    Command ImportKey => Result<(), Declined>;
-}
-
-requests! {
-    since V5;
-    Command NoteKeyUseAt => ();
-    Command RotateKeyAvoiding => Result<(), Declined>;
-}
-
-requests! {
-    since V6;
-    Command NumberFirstKey => ();
-    Command RotateKeyPair => Result<(), Declined>;
-    Command ImportXWingKey => Result<(), Declined>;
+    V1 Command RotateKey => Result<(), Declined>;
+    V1 Command HoldKey => ();
+    V1 Command ScheduleKeys => Result<(), Declined>;
+    V2 Command NoteKeyUse => ();
+    V2 Command CloseKey => Result<(), Declined>;
+    V2 Command ReopenKey => Result<(), Declined>;
+    V2 Command ImportKey => Result<(), Declined>;
+    V5 Command NoteKeyUseAt => ();
+    V5 Command RotateKeyAvoiding => Result<(), Declined>;
+    V6 Command NumberFirstKey => ();
+    V6 Command RotateKeyPair => Result<(), Declined>;
+    V6 Command ImportXWingKey => Result<(), Declined>;
 }
 
 handlers! {
-    number_first_key,
-    rotate_key,
-    rotate_key_avoiding,
-    rotate_key_pair,
-    import_x_wing_key,
-    hold_key,
-    note_key_use,
-    note_key_use_at,
-    close_key,
-    reopen_key,
-    import_key,
-    schedule_keys,
+    commands: number_first_key, rotate_key, rotate_key_avoiding, rotate_key_pair, import_x_wing_key, hold_key,
+        note_key_use, note_key_use_at, close_key, reopen_key, import_key, schedule_keys;
 }
 
 /// Gives the first key this ID, which the founder draws at random, so that it is unlikely to be that of an earlier server's key.
@@ -314,11 +292,11 @@ impl Founded {
         }
     }
 
-    pub(super) fn rotate_key(&mut self, rotation: RotateKey) -> Result<(), Declined> {
+    fn rotate_key(&mut self, rotation: RotateKey) -> Result<(), Declined> {
         self.rotate_key_avoiding(RotateKeyAvoiding { rotation, lost: Vec::new() })
     }
 
-    pub(super) fn rotate_key_avoiding(&mut self, command: RotateKeyAvoiding) -> Result<(), Declined> {
+    fn rotate_key_avoiding(&mut self, command: RotateKeyAvoiding) -> Result<(), Declined> {
         self.add_pending_keys(command, None)
     }
 
@@ -352,7 +330,7 @@ impl Founded {
         let made =
             secrets.map(|(kind, secret)| Some(Key { id: free.next()?, secret, state, since, usage, kind }));
         let made: Vec<_> = made.collect::<Option<_>>().ok_or_else(|| Declined("no key ID is free".into()))?;
-        self.key_holders.clear();
+        self.cluster.key_holders.clear();
         self.change_metadata().keys.extend(made);
         Ok(())
     }
@@ -369,7 +347,7 @@ impl Founded {
         key.ok_or_else(|| Declined(format!("no key has the ID {id}")))
     }
 
-    pub(super) fn note_key_use(&mut self, NoteKeyUse { ids }: NoteKeyUse) {
+    fn note_key_use(&mut self, NoteKeyUse { ids }: NoteKeyUse) {
         if let Some(now) = self.metadata.watermark {
             let is_dated_later = |id: &u8| {
                 self.metadata.keys.iter().any(|key| key.id == *id && key.usage.last_used > Some(now))
@@ -379,7 +357,7 @@ impl Founded {
         }
     }
 
-    pub(super) fn note_key_use_at(&mut self, NoteKeyUseAt { ids, now }: NoteKeyUseAt) {
+    fn note_key_use_at(&mut self, NoteKeyUseAt { ids, now }: NoteKeyUseAt) {
         let used = Some(now).max(self.metadata.watermark);
         for id in ids {
             if self.metadata.wants_use_noted(id, now)
@@ -390,7 +368,7 @@ impl Founded {
         }
     }
 
-    pub(super) fn close_key(&mut self, CloseKey { id, force, now }: CloseKey) -> Result<(), Declined> {
+    fn close_key(&mut self, CloseKey { id, force, now }: CloseKey) -> Result<(), Declined> {
         let watermark = self.metadata.watermark.unwrap_or(now);
         let key = self.change_key(id)?;
         match key.state {
@@ -413,7 +391,7 @@ impl Founded {
         Ok(())
     }
 
-    pub(super) fn reopen_key(&mut self, ReopenKey { id, now }: ReopenKey) -> Result<(), Declined> {
+    fn reopen_key(&mut self, ReopenKey { id, now }: ReopenKey) -> Result<(), Declined> {
         self.change_key(id).map(|key| key.reopen(now))
     }
 
@@ -424,7 +402,7 @@ impl Founded {
         }
     }
 
-    pub(super) fn import_key(&mut self, import: ImportKey) -> Result<(), Declined> {
+    fn import_key(&mut self, import: ImportKey) -> Result<(), Declined> {
         self.import(KeyKind::X25519, import)
     }
 
@@ -469,22 +447,21 @@ impl Founded {
         Ok(())
     }
 
-    pub(super) fn hold_key(&mut self, HoldKey { node, id, now }: HoldKey) {
+    fn hold_key(&mut self, HoldKey { node, id, now }: HoldKey) {
         let newest = self.metadata.newest_key();
         if newest.id == id && newest.state == KeyState::Pending {
             let has_waited = self.metadata.format.has(Capability::KeyTimes)
                 && newest.has_lasted(Key::WAIT_FOR_SILENT_SECS, now);
-            self.key_holders.insert(node);
-            if has_waited || self.metadata.members.keys().all(|member| self.key_holders.contains(member)) {
+            self.cluster.key_holders.insert(node);
+            if has_waited
+                || self.metadata.members.keys().all(|member| self.cluster.key_holders.contains(member))
+            {
                 self.advertise_newest_key(now);
             }
         }
     }
 
-    pub(super) fn schedule_keys(
-        &mut self,
-        ScheduleKeys { every_secs }: ScheduleKeys,
-    ) -> Result<(), Declined> {
+    fn schedule_keys(&mut self, ScheduleKeys { every_secs }: ScheduleKeys) -> Result<(), Declined> {
         if every_secs.is_some_and(|secs| secs < Key::CACHE_SECS) {
             return Err(Declined("clients cache a key for a day, so a schedule cannot be shorter".into()));
         }

@@ -16,39 +16,21 @@ pub const STILL_PLACED: &str = "groups are placed on it: drain it first";
 const STEP_BACK_SECS: u64 = 60;
 
 requests! {
-    Command Invite => ();
-    Command Join => Result<NodeId, Declined>;
-    Query IsInvited => bool;
-    Command Remove => Result<(), Declined>;
-    Command Drain => Result<(), Declined>;
-}
-
-requests! {
-    since V2;
-    Command JoinWithKey => Result<NodeId, Declined>;
-}
-
-requests! {
-    since V5;
-    Command RemoveReleased => Result<(), Declined>;
-    Command KeepMembers => ();
-}
-
-requests! {
-    since V6;
-    Command DateInvitations => ();
-    Query AreInvitationsDated => bool;
+    V1 Command Invite => ();
+    V1 Command Join => Result<NodeId, Declined>;
+    V1 Query IsInvited => bool;
+    V1 Command Remove => Result<(), Declined>;
+    V1 Command Drain => Result<(), Declined>;
+    V2 Command JoinWithKey => Result<NodeId, Declined>;
+    V5 Command RemoveReleased => Result<(), Declined>;
+    V5 Command KeepMembers => ();
+    V6 Command DateInvitations => ();
+    V6 Query AreInvitationsDated => bool;
 }
 
 handlers! {
-    date_invitations,
-    invite,
-    join,
-    join_with_key,
-    drain,
-    remove,
-    remove_released,
-    keep_members,
+    commands: date_invitations, invite, join, join_with_key, drain, remove, remove_released, keep_members;
+    queries: is_invited, are_invitations_dated;
 }
 
 /// The operator's certificate authority, which signs each node's certificates.
@@ -290,23 +272,27 @@ impl Founded {
         self.keep_groups(roster.groups, roster.shards);
     }
 
-    pub(super) fn invite(&mut self, Invite { token, until }: Invite) {
-        self.invitations.insert(token, until);
+    fn invite(&mut self, Invite { token, until }: Invite) {
+        self.cluster.invitations.insert(token, until);
     }
 
-    pub(in crate::control) fn is_invited(&self, IsInvited { token, now }: IsInvited) -> bool {
-        self.invitations.get(&token).is_some_and(|&until| until > now) && !self.has_stepped_back(now)
+    fn is_invited(&self, IsInvited { token, now }: IsInvited) -> bool {
+        self.cluster.invitations.get(&token).is_some_and(|&until| until > now) && !self.has_stepped_back(now)
+    }
+
+    fn are_invitations_dated(&self, _: AreInvitationsDated) -> bool {
+        self.cluster.invitations_dated.is_some()
     }
 
     fn has_stepped_back(&self, now: Time) -> bool {
-        Some(now.plus(STEP_BACK_SECS)) < self.invitations_dated
+        Some(now.plus(STEP_BACK_SECS)) < self.cluster.invitations_dated
     }
 
-    pub(super) fn date_invitations(&mut self, DateInvitations { now, new }: DateInvitations) {
+    fn date_invitations(&mut self, DateInvitations { now, new }: DateInvitations) {
         let has_stepped_back = self.has_stepped_back(now);
-        self.invitations.retain(|_, until| *until > now && !has_stepped_back);
+        self.cluster.invitations.retain(|_, until| *until > now && !has_stepped_back);
         new.into_iter().for_each(|new| self.invite(new));
-        self.invitations_dated = (!self.invitations.is_empty()).then_some(now);
+        self.cluster.invitations_dated = (!self.cluster.invitations.is_empty()).then_some(now);
     }
 
     pub(super) fn join(&mut self, command: Join) -> Result<NodeId, Declined> {
@@ -316,17 +302,14 @@ impl Founded {
         self.admit(command)
     }
 
-    pub(super) fn join_with_key(
-        &mut self,
-        JoinWithKey(command, key): JoinWithKey,
-    ) -> Result<NodeId, Declined> {
+    fn join_with_key(&mut self, JoinWithKey(command, key): JoinWithKey) -> Result<NodeId, Declined> {
         let id = self.admit(command)?;
         self.change_metadata().pins.insert(id, key);
         Ok(id)
     }
 
     fn admit(&mut self, Join { token, now, member }: Join) -> Result<NodeId, Declined> {
-        self.invitations.retain(|_, until| *until > now);
+        self.cluster.invitations.retain(|_, until| *until > now);
         if !self.is_invited(IsInvited { token, now }) {
             return Err(Declined("the invitation is unknown or has run out".into()));
         }

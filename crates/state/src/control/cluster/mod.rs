@@ -10,36 +10,43 @@ mod placement;
 pub(super) mod tokens;
 mod tries;
 
-pub(crate) use self::{audit::Audit, guard::LatestCalls};
-pub use self::{
-    audit::{
-        AuditEntry, AuditPage, EarlierCollector, ReadAudit, ReadEarlierCollectors, RecordCall, RecordOutcome,
-    },
-    condition::IfUnchanged,
-    grants::{ChangeGrants, Grant},
-    guard::{AdminCall, AdminRevision, Guard, Guarded, ReadAdminRevision, Unmet},
-    keys::{
-        CloseKey, HoldKey, ImportKey, ImportXWingKey, Key, KeyState, KeyUsage, NoteKeyUse, NoteKeyUseAt,
-        NumberFirstKey, ReopenKey, RotateKey, RotateKeyAvoiding, RotateKeyPair, ScheduleKeys,
-    },
-    members::{
-        AreInvitationsDated, Authority, DateInvitations, Drain, Invite, IsInvited, Join, JoinWithKey,
-        KeepMembers, KeyPin, Member, Remove, RemoveReleased, Roster, STILL_MOVING, STILL_PLACED,
-    },
-    placement::{
-        Arrange, ArrangeAroundControl, Copies, Group, Placement, ReturnOrder, SetCopies, Settled, Stage,
-        TakeOrder,
-    },
-    tokens::{AsAdmin, Bearer, KeepTokens, RotateToken, RotateTokenUnlessOvertaken, SuspendTokens},
-    tries::{NoteTry, Try, UnlessRetried},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-pub(super) const HANDLERS: &[super::Handler] = &[
-    audit::HANDLER,
-    grants::HANDLER,
-    keys::HANDLER,
-    members::HANDLER,
-    placement::HANDLER,
-    tokens::HANDLER,
-    tries::HANDLER,
-];
+use dap::Time;
+
+pub use self::{
+    audit::*, condition::*, grants::*, guard::*, keys::*, members::*, placement::*, tokens::*, tries::*,
+};
+use crate::{NodeId, control::TokenHash};
+
+handlers! { audit, grants, guard, keys, members, placement, tokens, tries }
+
+part! {
+    /// What only control knows of the cluster itself.
+    Cluster {
+        invitations: BTreeMap<TokenHash, Time>,
+        /// The time of the last [`DateInvitations`], unless that left none.
+        invitations_dated: Option<Time>,
+        /// The [version](super::ClusterMetadata::version) that each bearer's last rotation made, from format 5 on.
+        rotated_at: BTreeMap<Bearer, u64>,
+        /// The latest try of each admin call that has had several, the newest first, from format 5 on.
+        retried: Vec<Try>,
+        /// The nodes that hold the pending key.
+        key_holders: BTreeSet<NodeId>,
+        latest_calls: LatestCalls,
+        audit: Audit,
+    }
+}
+
+impl Cluster {
+    /// A restored cluster has other nodes.
+    pub(super) fn note_restore(&mut self) {
+        self.invitations.clear();
+        self.key_holders.clear();
+    }
+
+    /// Whether a collector's or a Leader's token has been replaced since this version of the metadata.
+    pub(super) fn has_rotated_a_peers_token_since(&self, version: u64) -> bool {
+        self.rotated_at.iter().any(|(&who, &at)| who != Bearer::Admin && at > version)
+    }
+}

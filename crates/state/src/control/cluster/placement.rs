@@ -27,25 +27,14 @@ use crate::{Capability, GroupId, GroupKind, NodeId, message::requests};
 const NEIGHBOURHOOD_TRIPLES: usize = 16;
 
 requests! {
-    Command Arrange => ();
-    Command TakeOrder => bool;
-    Command Settled => ();
+    V1 Command Arrange => ();
+    V1 Command TakeOrder => bool;
+    V1 Command Settled => ();
+    V5 Command ArrangeAroundControl => ();
+    V5 Command ReturnOrder => ();
 }
 
-requests! {
-    since V5;
-    Command ArrangeAroundControl => ();
-    Command ReturnOrder => ();
-}
-
-handlers! {
-    arrange_around_control,
-    arrange,
-    take_order,
-    return_order,
-    settled,
-    set_copies,
-}
+handlers! { commands: arrange_around_control, arrange, take_order, return_order, settled, set_copies; }
 
 /// Makes triples and groups, replaces lost nodes, empties draining ones and spreads shards.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -267,11 +256,11 @@ impl ClusterMetadata {
 }
 
 impl Founded {
-    pub(super) fn arrange(&mut self, command: Arrange) {
+    fn arrange(&mut self, command: Arrange) {
         self.place(Placement::arranged(&self.metadata, &command, true));
     }
 
-    pub(super) fn arrange_around_control(&mut self, ArrangeAroundControl(command): ArrangeAroundControl) {
+    fn arrange_around_control(&mut self, ArrangeAroundControl(command): ArrangeAroundControl) {
         self.place(Placement::arranged(&self.metadata, &command, false));
     }
 
@@ -283,7 +272,7 @@ impl Founded {
         }
     }
 
-    pub(super) fn take_order(&mut self, TakeOrder { group, node }: TakeOrder) -> bool {
+    fn take_order(&mut self, TakeOrder { group, node }: TakeOrder) -> bool {
         let placement = &self.metadata.placement;
         match placement.groups.get(&group).map(|group| group.stage) {
             Some(Stage::Ordered(since)) if placement.nodes(group)[0] == node => {
@@ -294,14 +283,14 @@ impl Founded {
         }
     }
 
-    pub(super) fn return_order(&mut self, ReturnOrder(group): ReturnOrder) {
+    fn return_order(&mut self, ReturnOrder(group): ReturnOrder) {
         if self.metadata.placement.groups.get(&group).is_some_and(|it| matches!(it.stage, Stage::Founding(_)))
         {
             self.set_stage(group, Stage::GIVEN_UP);
         }
     }
 
-    pub(super) fn settled(&mut self, Settled { group, voters }: Settled) {
+    fn settled(&mut self, Settled { group, voters }: Settled) {
         let placement = &self.metadata.placement;
         let changing = placement.groups.get(&group).is_some_and(|group| group.stage != Stage::Settled);
         if changing

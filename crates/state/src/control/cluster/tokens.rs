@@ -16,27 +16,14 @@ use crate::{Capability, Format, TaskKey, message::requests};
 pub(in crate::control) const MAX_TOKENS: usize = 16;
 
 requests! {
-    Command RotateToken => Result<(), Declined>;
-    Command AsAdmin => Option<Bytes>;
+    V1 Command RotateToken => Result<(), Declined>;
+    V1 Command AsAdmin => Option<Bytes>;
+    V5 Command RotateTokenUnlessOvertaken => Result<(), Declined>;
+    V8 Command SuspendTokens => ();
+    V8 Command KeepTokens => ();
 }
 
-requests! {
-    since V5;
-    Command RotateTokenUnlessOvertaken => Result<(), Declined>;
-}
-
-requests! {
-    since V8;
-    Command SuspendTokens => ();
-    Command KeepTokens => ();
-}
-
-handlers! {
-    suspend_tokens,
-    keep_tokens,
-    rotate_token,
-    rotate_token_unless_overtaken,
-}
+handlers! { commands: suspend_tokens, keep_tokens, rotate_token, rotate_token_unless_overtaken; }
 
 /// Suspends the token of every collector and Leader. A restored control takes this before its node first runs.
 #[derive(Debug, Serialize, Deserialize)]
@@ -161,17 +148,17 @@ impl Founded {
         if self.metadata.has_suspended_tokens() {
             self.change_metadata().suspended_tokens.clear();
             // A backup that has the suspensions would bring them back.
-            self.backups_outdated_at = self.metadata.version;
+            self.outdate_backups();
         }
     }
 
-    pub(super) fn rotate_token_unless_overtaken(
+    fn rotate_token_unless_overtaken(
         &mut self,
         RotateTokenUnlessOvertaken { rotation, seen }: RotateTokenUnlessOvertaken,
     ) -> Result<(), Declined> {
         let is_repeat = self.metadata.tokens(rotation.bearer).last() == Some(&rotation.token);
         let bearer = self.metadata.bearer_behind(rotation.bearer);
-        if !is_repeat && self.rotated_at.get(&bearer).is_some_and(|&version| version > seen) {
+        if !is_repeat && self.cluster.rotated_at.get(&bearer).is_some_and(|&version| version > seen) {
             return Err(Declined("another rotation of that token has come since this one began".into()));
         }
         self.rotate_token(rotation)
@@ -217,7 +204,7 @@ impl Founded {
             self.lapse_tokens(now);
             return Ok(());
         }
-        self.rotated_at.insert(bearer, self.metadata.version);
+        self.cluster.rotated_at.insert(bearer, self.metadata.version);
         if overlap_secs == 0 {
             // The clocks may have stepped, so `now` ends no other bearer's overlap.
             self.delete_tokens(|of, _| of == bearer);
@@ -226,19 +213,28 @@ impl Founded {
                 self.metadata.grants.clear();
             }
         } else if bearer == Bearer::Admin && !older.is_empty() {
-            self.invitations.values_mut().for_each(|end| *end = until.min(*end));
+            self.cluster.invitations.values_mut().for_each(|end| *end = until.min(*end));
             if !is_known && self.metadata.format.has(Capability::PromptInvitationEnds) {
-                self.invitations.clear();
+                self.cluster.invitations.clear();
             }
         }
         Ok(())
+    }
+
+    /// Moves what is known of a task's rotations `to` its new key, or forgets it.
+    pub(in crate::control) fn move_tokens(&mut self, task: TaskKey, to: Option<TaskKey>) {
+        let (from, to) = (Bearer::Task(task), to.map(Bearer::Task));
+        let lapsing = Vec::from_iter(self.metadata.lapsing.extract_if(.., |(of, _), _| *of == from));
+        self.metadata.lapsing.extend(lapsing.into_iter().filter_map(|((_, it), at)| Some(((to?, it), at))));
+        let version = self.cluster.rotated_at.remove(&from);
+        self.cluster.rotated_at.extend(to.zip(version));
     }
 
     /// Deletes the tokens and invitations whose time has come. The newest token never lapses.
     pub(in crate::control) fn lapse_tokens(&mut self, now: Time) {
         if self.metadata.format >= Format::V2 {
             // Otherwise invitations that nobody uses would pile up until the next join.
-            self.invitations.retain(|_, until| *until > now);
+            self.cluster.invitations.retain(|_, until| *until > now);
         }
         self.delete_tokens(|_, until| until <= now);
     }
@@ -251,7 +247,7 @@ impl Founded {
         for ((bearer, old), _) in lapsed {
             self.tokens_of(bearer).into_iter().for_each(|tokens| tokens.retain(|token| *token != old));
             if bearer == Bearer::Admin {
-                self.invitations.clear();
+                self.cluster.invitations.clear();
                 self.outdate_lane_orders();
             }
         }

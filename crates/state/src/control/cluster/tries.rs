@@ -10,14 +10,11 @@ use crate::message::requests;
 const MAX_RETRIED_CALLS: usize = 1024;
 
 requests! {
-    since V5;
-    Command NoteTry => ();
-    Command UnlessRetried => Option<Bytes>;
+    V5 Command NoteTry => ();
+    V5 Command UnlessRetried => Option<Bytes>;
 }
 
-handlers! {
-    note_try,
-}
+handlers! { commands: note_try; }
 
 /// One try of an admin call.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,14 +40,14 @@ pub struct UnlessRetried {
 
 impl Founded {
     pub(in crate::control) fn is_retried(&self, this: Try) -> bool {
-        self.retried.iter().any(|later| later.call == this.call && later.number > this.number)
+        self.cluster.retried.iter().any(|later| later.call == this.call && later.number > this.number)
     }
 
-    pub(super) fn note_try(&mut self, NoteTry(this): NoteTry) {
+    fn note_try(&mut self, NoteTry(this): NoteTry) {
         if !self.is_retried(this) {
-            self.retried.retain(|earlier| earlier.call != this.call);
-            self.retried.truncate(MAX_RETRIED_CALLS - 1);
-            self.retried.insert(0, this);
+            self.cluster.retried.retain(|earlier| earlier.call != this.call);
+            self.cluster.retried.truncate(MAX_RETRIED_CALLS - 1);
+            self.cluster.retried.insert(0, this);
         }
     }
 }

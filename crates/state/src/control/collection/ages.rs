@@ -9,20 +9,17 @@ use dap::{Bucket, Interval, Role};
 use serde::{Deserialize, Serialize};
 
 use super::collection_jobs::{MAX_JOBS, Sequence};
-use crate::control::{Advance, ClusterMetadata, Declined, Founded, TaskRecord, TaskSettings};
+use crate::control::{Advance, ClusterMetadata, Collection, Declined, Founded, TaskRecord, TaskSettings};
 use crate::{Capability, TaskKey, archive::Kind, message::requests};
 
 /// No answered job goes for its age before this.
 const JOB_SECS: u64 = 3600;
 
 requests! {
-    since V6;
-    Command KeepResults => Result<(), Declined>;
+    V6 Command KeepResults => Result<(), Declined>;
 }
 
-handlers! {
-    keep_results,
-}
+handlers! { commands: keep_results; }
 
 /// Sets [`TaskRecord::keep_results_secs`](crate::control::TaskRecord::keep_results_secs).
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,15 +35,9 @@ impl KeepResults {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Ages {
     /// Control's age. It is zero until format 6.
-    pub secs: u64,
+    pub(super) secs: u64,
     /// For each task with more than its share of answered jobs: an age, and the first job that was answered after that.
-    jobs: BTreeMap<TaskKey, (u64, Sequence)>,
-}
-
-impl Ages {
-    pub(in crate::control) fn forget(&mut self, task: TaskKey) {
-        self.jobs.remove(&task);
-    }
+    pub(super) jobs: BTreeMap<TaskKey, (u64, Sequence)>,
 }
 
 impl ClusterMetadata {
@@ -64,22 +55,10 @@ impl ClusterMetadata {
     }
 }
 
-impl Founded {
-    pub(in crate::control) fn keep_results(
-        &mut self,
-        KeepResults(task, secs): KeepResults,
-    ) -> Result<(), Declined> {
-        let record =
-            self.metadata.tasks.get(&task).ok_or_else(|| Declined("there is no such task".into()))?;
-        if record.keep_results_secs != secs {
-            self.change_task(task).keep_results_secs = secs;
-        }
-        Ok(())
-    }
-
+impl Collection {
     /// Follows a step of the watermark.
-    pub(in crate::control) fn grow_older(&mut self, step_secs: u64) {
-        if self.metadata.format.has(Capability::Archives) {
+    pub(in crate::control) fn grow_older(&mut self, metadata: &ClusterMetadata, step_secs: u64) {
+        if metadata.format.has(Capability::Archives) {
             self.ages.secs += step_secs.min(Advance::EVERY_SECS);
         }
     }
@@ -93,15 +72,28 @@ impl Founded {
     }
 
     /// Most collectors never delete a job. So a task keeps old ones only as far as its share of one pool goes.
-    pub(super) fn evict_old_jobs(&mut self, task: TaskKey) {
-        let share = MAX_JOBS / self.metadata.tasks.len();
-        let Some(jobs) = self.batches.jobs.get_mut(&task).filter(|jobs| jobs.answered() > share) else {
+    pub(super) fn evict_old_jobs(&mut self, metadata: &ClusterMetadata, task: TaskKey) {
+        let share = MAX_JOBS / metadata.tasks.len();
+        let Some(jobs) = self.batches.jobs.get_mut(&task).filter(|jobs| jobs.read().answered() > share)
+        else {
             return;
         };
-        let now = (self.ages.secs, jobs.next_answer());
+        let now = (self.ages.secs, jobs.read().next_answer());
         let mark = self.ages.jobs.entry(task).or_insert(now);
         if now.0 > mark.0 + JOB_SECS {
-            jobs.evict_answered_before(std::mem::replace(mark, now).1, share);
+            jobs.change(|jobs| jobs.evict_answered_before(std::mem::replace(mark, now).1, share));
         }
+    }
+}
+
+impl Founded {
+    pub(in crate::control) fn keep_results(
+        &mut self,
+        KeepResults(task, secs): KeepResults,
+    ) -> Result<(), Declined> {
+        if self.metadata.task(task)?.keep_results_secs != secs {
+            self.change_task(task).keep_results_secs = secs;
+        }
+        Ok(())
     }
 }

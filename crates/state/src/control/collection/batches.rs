@@ -15,46 +15,32 @@ use dap::{Bucket, Interval, JobId, Time, collect::ShareRequest};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
-use super::collection_jobs::{CollectionJobs, Job, JobState, MAX_JOBS};
-use crate::control::Founded;
-use crate::{Capability, Closed, Format, GroupId, TaskKey, format::StoredLayout, message::requests};
+use super::collection_jobs::{CollectionJobs, Job, JobState, MAX_JOBS, TaskJobs};
+use crate::control::{ClusterMetadata, Collection, Founded};
+use crate::{Capability, Format, GroupId, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
-    Command CreateCollectionJob => Result<(), BatchError>;
-    Command DeleteCollectionJob => ();
-    Command Seal => bool;
-    Command Fail => ();
-    Command Finish => Result<Finished, BatchError>;
-    Query ReadProgress => Option<(Interval, Result<Progress, BatchError>)>;
-    Query ReadBatch => Result<Option<Batch>, BatchError>;
-    Query ReadPendingCollections => PendingCollections;
-}
-
-requests! {
-    since V2;
-    Command GiveUp => ();
-    Command RenewJob => ();
-    Query IsJobAging => bool;
-}
-
-requests! {
-    since V5;
-    Command AskHelper => bool;
-    Command KeepShare => ();
-    Command NoteSpoiled => ();
+    V1 Command CreateCollectionJob => Result<(), BatchError>;
+    V1 Command DeleteCollectionJob => ();
+    V1 Command Seal => bool;
+    V1 Command Fail => ();
+    V1 Command Finish => Result<Finished, BatchError>;
+    V1 Query ReadProgress => Option<(Interval, Result<Progress, BatchError>)>;
+    V1 Query ReadBatch => Result<Option<Batch>, BatchError>;
+    V1 Query ReadPendingCollections => PendingCollections;
+    V2 Command GiveUp => ();
+    V2 Command RenewJob => ();
+    V2 Query IsJobAging => bool;
+    V5 Command AskHelper => bool;
+    V5 Command KeepShare => ();
+    V5 Command NoteSpoiled => ();
 }
 
 handlers! {
-    note_spoiled,
-    create_collection_job,
-    delete_collection_job,
-    renew_job,
-    give_up,
-    seal,
-    ask_helper,
-    keep_share,
-    fail,
-    finish,
+    commands: note_spoiled, collection.create_collection_job(metadata), collection.delete_collection_job,
+        collection.renew_job, collection.give_up, seal, collection.ask_helper(metadata),
+        collection.keep_share, collection.fail(metadata), finish;
+    queries: progress, collection.is_job_aging, collection.pending_collections;
 }
 
 /// Adds to a task's [spoiled](crate::control::TaskRecord::spoiled) buckets.
@@ -65,6 +51,10 @@ pub struct NoteSpoiled {
     /// The buckets, in any order.
     pub buckets: Vec<Bucket>,
 }
+
+/// How long a task's [`Closed`] names a collected bucket after that would have expired. A lane or a shard that had not heard of
+/// the result by then would count its reports as expired.
+const REMEMBERED_SECS: u64 = 30 * 86_400;
 
 /// How many spoiled buckets are kept for a task. Clients can add to them, and every node holds a copy.
 const MOST_SPOILED: usize = 1024;
@@ -288,61 +278,42 @@ pub enum BatchError {
 pub(crate) struct Batches {
     /// Those that have no [result](super::results) yet.
     pub batches: BTreeMap<(TaskKey, Interval), Batch>,
-    pub jobs: BTreeMap<TaskKey, CollectionJobs>,
+    pub jobs: BTreeMap<TaskKey, TaskJobs>,
     pub pending: PendingCollections,
 }
 
 impl Batches {
     /// Each job's interval, which is all that version 1 stores of it.
     pub(crate) fn job_intervals(&self) -> BTreeMap<TaskKey, BTreeMap<JobId, Interval>> {
-        self.jobs.iter().map(|(&task, jobs)| (task, jobs.intervals())).collect()
+        self.jobs.iter().map(|(&task, jobs)| (task, jobs.read().intervals())).collect()
     }
 
     /// Replaces the jobs with those that version 1 stored.
     pub(crate) fn set_job_intervals(&mut self, intervals: BTreeMap<TaskKey, BTreeMap<JobId, Interval>>) {
         let table = |(task, jobs)| {
-            (task, CollectionJobs::from_intervals(jobs, |interval| self.pending.contains(&(task, interval))))
+            (
+                task,
+                CollectionJobs::from_intervals(jobs, |interval| self.pending.contains(&(task, interval)))
+                    .into(),
+            )
         };
         self.jobs = intervals.into_iter().map(table).collect();
-    }
-
-    /// Version 1 stores no order of use, so replicas that started from different checkpoints differ in it. Eviction
-    /// depends on the order, so every replica makes it anew from what they share.
-    pub(crate) fn enter_v2(&mut self) {
-        self.set_job_intervals(self.job_intervals());
-    }
-
-    pub(crate) fn expire(&mut self, task: TaskKey, before: Bucket, released: &BTreeSet<Interval>) {
-        self.dismiss_where(task, |interval| interval.start < before);
-        let is_gone = |interval: Interval| {
-            interval.start < before
-                && !self.batches.contains_key(&(task, interval))
-                && !released.contains(&interval)
-        };
-        self.jobs.entry(task).or_default().remove_intervals(is_gone);
     }
 
     /// Deletes the jobs that wait for an interval, unless it is sealed.
     pub(super) fn cancel(&mut self, task: TaskKey, interval: Interval) {
         if !self.batches.contains_key(&(task, interval)) && self.pending.remove(&(task, interval)) {
-            self.jobs.entry(task).or_default().remove_intervals(|other| other == interval);
+            self.jobs
+                .entry(task)
+                .or_default()
+                .change(|jobs| jobs.remove_intervals(|other| other == interval));
         }
     }
 
     /// Removes an interval from the pending collections, and moves the jobs that wait for it to `state`.
     fn dismiss(&mut self, task: TaskKey, interval: Interval, state: JobState) {
         self.pending.remove(&(task, interval));
-        self.jobs.get_mut(&task).into_iter().for_each(|jobs| jobs.answer(interval, state));
-    }
-
-    pub(in crate::control) fn dismiss_where(
-        &mut self,
-        task: TaskKey,
-        is_answered: impl Fn(Interval) -> bool,
-    ) {
-        for interval in Vec::from_iter(self.pending_of(task).filter(|&interval| is_answered(interval))) {
-            self.dismiss(task, interval, JobState::Answered);
-        }
+        self.jobs.get_mut(&task).into_iter().for_each(|it| it.change(|jobs| jobs.answer(interval, state)));
     }
 
     /// One task's pending intervals, in order.
@@ -355,77 +326,94 @@ impl Batches {
     fn note_removed(&mut self, task: TaskKey, job: Option<Job>) {
         if let Some(Job { interval, .. }) = job
             && !self.batches.contains_key(&(task, interval))
-            && !self.jobs[&task].awaits(interval)
+            && !self.jobs[&task].read().awaits(interval)
         {
             self.pending.remove(&(task, interval));
         }
     }
 }
 
-impl Founded {
-    fn closed(&mut self, task: TaskKey) -> &mut Closed {
-        &mut self
-            .change_metadata()
-            .tasks
-            .get_mut(&task)
-            .expect("the batch was looked up, so its task exists")
-            .closed
+impl Collection {
+    /// Version 1 stores no order of use, so replicas that started from different checkpoints differ in it. Eviction
+    /// depends on the order, so every replica makes it anew from what they share.
+    pub(crate) fn enter_v2(&mut self) {
+        self.batches.set_job_intervals(self.batches.job_intervals());
+    }
+
+    pub(in crate::control) fn dismiss_where(
+        &mut self,
+        task: TaskKey,
+        is_answered: impl Fn(Interval) -> bool,
+    ) {
+        for interval in
+            Vec::from_iter(self.batches.pending_of(task).filter(|&interval| is_answered(interval)))
+        {
+            self.batches.dismiss(task, interval, JobState::Answered);
+        }
+    }
+
+    /// What expiry does before format 5.
+    pub(super) fn expire_v4(&mut self, task: TaskKey, before: Bucket) {
+        let released = BTreeSet::from_iter(self.released_from(task, Bucket(0)));
+        self.dismiss_where(task, |interval| interval.start < before);
+        let is_gone = |interval: Interval| {
+            interval.start < before
+                && !self.batches.batches.contains_key(&(task, interval))
+                && !released.contains(&interval)
+        };
+        self.batches.jobs.entry(task).or_default().change(|jobs| jobs.remove_intervals(is_gone));
+    }
+
+    /// Whether any batch of the task has been sealed or released.
+    pub(in crate::control) fn has_batch(&self, task: TaskKey) -> bool {
+        let mut unfinished = self.batches.batches.range((task, Interval::of(Bucket(0)))..);
+        unfinished.next().is_some_and(|(&(of, _), _)| of == task)
+            || self.released_from(task, Bucket(0)).next().is_some()
+    }
+
+    /// Has each batch that lacks a result wait for this lane too.
+    pub(in crate::control) fn add_lane(&mut self, lane: GroupId) {
+        for batch in self.batches.batches.values_mut() {
+            if let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, .. } = batch {
+                lanes.push(lane);
+            }
+        }
     }
 
     pub(in crate::control) fn batch(
         &self,
+        metadata: &ClusterMetadata,
         ReadBatch { task, interval }: ReadBatch,
     ) -> Result<Option<Batch>, BatchError> {
-        let closed = &self.metadata.tasks.get(&task).ok_or(BatchError::Expired)?.closed;
-        if let Some(result) = self.result(task, interval) {
+        let closed = &metadata.tasks.get(&task).ok_or(BatchError::Expired)?.closed;
+        if let Some(result) = self.result(metadata, task, interval) {
             return result.map(|result| Some(Batch::Finished(result)));
         }
         match self.batches.batches.get(&(task, interval)) {
-            _ if let Some(cause) = self.end_of_selected(task, interval) => Err(cause),
-            None if self.is_taken(task, closed, interval) => Err(BatchError::Overlap),
-            _ if self.metadata.tasks[&task].has_lost(interval.start, self.metadata.identity.role) => {
+            _ if let Some(cause) = self.end_of_selected(metadata, task, interval) => Err(cause),
+            None if self.is_taken(metadata, task, closed, interval) => Err(BatchError::Overlap),
+            _ if metadata.tasks[&task].has_lost(interval.start, metadata.identity.role) => {
                 Err(BatchError::Forgotten)
             }
-            _ if closed.any_final(interval) || self.withholds(task) => Err(BatchError::Expired),
+            _ if closed.any_final(interval) || metadata.withholds(task) => Err(BatchError::Expired),
             batch => Ok(batch.cloned()),
         }
     }
 
-    pub(in crate::control) fn pending_collections(&self) -> PendingCollections {
+    fn pending_collections(&self, _: ReadPendingCollections) -> PendingCollections {
         self.batches.pending.clone()
     }
 
-    pub(in crate::control) fn progress(
-        &self,
-        ReadProgress { task, job }: ReadProgress,
-    ) -> Option<(Interval, Result<Progress, BatchError>)> {
-        let Job { interval, state, .. } = self.batches.jobs.get(&task)?.get(job)?;
-        if state == JobState::TooSmall {
-            return Some((interval, Err(BatchError::TooSmall)));
-        }
-        let progress = self.batch(ReadBatch { task, interval }).and_then(|batch| match batch {
-            None if state == JobState::Answered && self.has_lost_bucket(task, interval) => {
-                Err(BatchError::Forgotten)
-            }
-            // The batch that it overlapped has since been refused, but nothing is done for a job that has its answer.
-            None if state == JobState::Answered => Err(BatchError::Overlap),
-            None => Ok(Progress::Waiting),
-            Some(Batch::Asked { .. }) => Ok(Progress::Sealed),
-            Some(Batch::Sealed { failure, .. }) => failure.map_or(Ok(Progress::Sealed), Err),
-            Some(Batch::Finished(result)) => Ok(Progress::Finished(result.body)),
-        });
-        Some((interval, progress))
-    }
-
-    pub(super) fn create_collection_job(
+    fn create_collection_job(
         &mut self,
+        metadata: &ClusterMetadata,
         CreateCollectionJob { task, job, interval }: CreateCollectionJob,
     ) -> Result<(), BatchError> {
-        let batch = self.batch(ReadBatch { task, interval });
+        let batch = self.batch(metadata, ReadBatch { task, interval });
         let jobs = self.batches.jobs.entry(task).or_default();
         match jobs.get(job) {
             Some(first) if first.interval != interval => return Err(BatchError::OtherInterval),
-            None if self.metadata.format == Format::V1 && jobs.len() >= MAX_JOBS => {
+            None if metadata.format == Format::V1 && jobs.read().len() >= MAX_JOBS => {
                 return Err(BatchError::TooManyRequests);
             }
             _ => {}
@@ -439,29 +427,29 @@ impl Founded {
                 JobState::Waiting
             }
         };
-        let evicted = jobs.insert(job, interval, state);
+        let evicted = jobs.change(|jobs| jobs.insert(job, interval, state));
         self.batches.note_removed(task, evicted);
         Ok(())
     }
 
-    pub(super) fn delete_collection_job(&mut self, DeleteCollectionJob { task, job }: DeleteCollectionJob) {
-        let deleted = self.batches.jobs.get_mut(&task).and_then(|jobs| jobs.remove(job));
+    fn delete_collection_job(&mut self, DeleteCollectionJob { task, job }: DeleteCollectionJob) {
+        let deleted = self.batches.jobs.get_mut(&task).and_then(|it| it.change(|jobs| jobs.remove(job)));
         self.batches.note_removed(task, deleted);
     }
 
-    pub(in crate::control) fn is_job_aging(&self, IsJobAging { task, job }: IsJobAging) -> bool {
-        self.batches.jobs.get(&task).is_some_and(|jobs| jobs.is_aging(job))
+    fn is_job_aging(&self, IsJobAging { task, job }: IsJobAging) -> bool {
+        self.batches.jobs.get(&task).is_some_and(|jobs| jobs.read().is_aging(job))
     }
 
-    pub(super) fn renew_job(&mut self, RenewJob { task, job: id }: RenewJob) {
+    fn renew_job(&mut self, RenewJob { task, job: id }: RenewJob) {
         if let Some(jobs) = self.batches.jobs.get_mut(&task)
             && let Some(job) = jobs.get(id)
         {
-            jobs.insert(id, job.interval, job.state);
+            jobs.change(|jobs| jobs.insert(id, job.interval, job.state));
         }
     }
 
-    pub(super) fn give_up(&mut self, GiveUp { task, intervals }: GiveUp) {
+    fn give_up(&mut self, GiveUp { task, intervals }: GiveUp) {
         for interval in intervals {
             if !self.batches.batches.contains_key(&(task, interval)) {
                 self.batches.dismiss(task, interval, JobState::TooSmall);
@@ -469,9 +457,67 @@ impl Founded {
         }
     }
 
-    pub(in crate::control) fn seal(&mut self, Seal { task, interval, aggregated, now }: Seal) -> bool {
-        if !self.batches.pending.contains(&(task, interval))
-            || self.batch(ReadBatch { task, interval }) != Ok(None)
+    fn fail(&mut self, metadata: &ClusterMetadata, Fail { task, interval, cause }: Fail) {
+        if let Some(batch) = self.batches.batches.get_mut(&(task, interval))
+            // The Helper's share voids its refusals, but is of no use without the Leader's sums.
+            && (cause == BatchError::Forgotten || !matches!(batch, Batch::Asked { share: Some(_), .. }))
+            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, .. } = batch
+        {
+            *batch = Batch::Sealed { lanes: std::mem::take(lanes), failure: Some(cause) };
+            if cause == BatchError::Forgotten {
+                self.lose_selected(metadata, task, interval);
+            }
+        }
+    }
+
+    /// The Helper has released the batch, so any earlier refusal is void.
+    fn keep_share(&mut self, KeepShare { task, interval, share }: KeepShare) {
+        if let Some(batch) = self.batches.batches.get_mut(&(task, interval))
+            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, share: None } = batch
+        {
+            *batch = Batch::Asked { lanes: std::mem::take(lanes), share: Some(share) };
+        }
+    }
+
+    fn ask_helper(&mut self, metadata: &ClusterMetadata, AskHelper { task, interval }: AskHelper) -> bool {
+        let Some(batch) = self.batches.batches.get_mut(&(task, interval)) else {
+            return self.release(metadata, task, interval).is_some();
+        };
+        if let Batch::Sealed { lanes, failure: None } = batch {
+            *batch = Batch::Asked { lanes: std::mem::take(lanes), share: None };
+        }
+        true
+    }
+}
+
+impl Founded {
+    pub(super) fn progress(
+        &self,
+        ReadProgress { task, job }: ReadProgress,
+    ) -> Option<(Interval, Result<Progress, BatchError>)> {
+        let Job { interval, state, .. } = self.collection.batches.jobs.get(&task)?.get(job)?;
+        if state == JobState::TooSmall {
+            return Some((interval, Err(BatchError::TooSmall)));
+        }
+        let progress = self.collection.batch(&self.metadata, ReadBatch { task, interval }).and_then(
+            |batch| match batch {
+                None if state == JobState::Answered && self.has_lost_bucket(task, interval) => {
+                    Err(BatchError::Forgotten)
+                }
+                // The batch that it overlapped has since been refused, but nothing is done for a job that has its answer.
+                None if state == JobState::Answered => Err(BatchError::Overlap),
+                None => Ok(Progress::Waiting),
+                Some(Batch::Asked { .. }) => Ok(Progress::Sealed),
+                Some(Batch::Sealed { failure, .. }) => failure.map_or(Ok(Progress::Sealed), Err),
+                Some(Batch::Finished(result)) => Ok(Progress::Finished(result.body)),
+            },
+        );
+        Some((interval, progress))
+    }
+
+    fn seal(&mut self, Seal { task, interval, aggregated, now }: Seal) -> bool {
+        if !self.collection.batches.pending.contains(&(task, interval))
+            || self.collection.batch(&self.metadata, ReadBatch { task, interval }) != Ok(None)
         {
             return false;
         }
@@ -480,38 +526,16 @@ impl Founded {
             return false;
         }
         let lanes = self.metadata.placement.lanes().collect();
-        self.batches.batches.insert((task, interval), Batch::Sealed { lanes, failure: None });
+        self.collection.batches.batches.insert((task, interval), Batch::Sealed { lanes, failure: None });
         // A batch that the Helper refuses is still driven on, since the Helper may have released it all the same.
-        let refused = self.batches.unfinished(task);
-        self.batches
+        let refused = self.collection.unfinished(task);
+        self.collection
             .dismiss_where(task, |other| other.overlaps(&interval) && refused.binary_search(&other).is_err());
-        self.closed(task).seal(interval);
+        self.change_task(task).closed.seal(interval);
         true
     }
 
-    pub(super) fn fail(&mut self, Fail { task, interval, cause }: Fail) {
-        if let Some(batch) = self.batches.batches.get_mut(&(task, interval))
-            // The Helper's share voids its refusals, but is of no use without the Leader's sums.
-            && (cause == BatchError::Forgotten || !matches!(batch, Batch::Asked { share: Some(_), .. }))
-            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, .. } = batch
-        {
-            *batch = Batch::Sealed { lanes: std::mem::take(lanes), failure: Some(cause) };
-            if cause == BatchError::Forgotten {
-                self.lose_selected(task, interval);
-            }
-        }
-    }
-
-    /// The Helper has released the batch, so any earlier refusal is void.
-    pub(super) fn keep_share(&mut self, KeepShare { task, interval, share }: KeepShare) {
-        if let Some(batch) = self.batches.batches.get_mut(&(task, interval))
-            && let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, share: None } = batch
-        {
-            *batch = Batch::Asked { lanes: std::mem::take(lanes), share: Some(share) };
-        }
-    }
-
-    pub(super) fn note_spoiled(&mut self, NoteSpoiled { task, buckets }: NoteSpoiled) {
+    fn note_spoiled(&mut self, NoteSpoiled { task, buckets }: NoteSpoiled) {
         let Some(record) = self.metadata.tasks.get(&task) else { return };
         let all = BTreeSet::from_iter(record.spoiled.iter().copied().chain(buckets));
         let mut all =
@@ -519,33 +543,27 @@ impl Founded {
         self.change_task(task).spoiled = all.split_off(all.len().saturating_sub(MOST_SPOILED));
     }
 
-    pub(super) fn ask_helper(&mut self, AskHelper { task, interval }: AskHelper) -> bool {
-        let Some(batch) = self.batches.batches.get_mut(&(task, interval)) else {
-            return self.release(task, interval).is_some();
-        };
-        if let Batch::Sealed { lanes, failure: None } = batch {
-            *batch = Batch::Asked { lanes: std::mem::take(lanes), share: None };
-        }
-        true
-    }
-
-    pub(in crate::control) fn finish(
-        &mut self,
-        Finish { task, result }: Finish,
-    ) -> Result<Finished, BatchError> {
+    pub(super) fn finish(&mut self, Finish { task, result }: Finish) -> Result<Finished, BatchError> {
         let interval = result.request.batch;
-        if let Some(Batch::Finished(first)) = self.batch(ReadBatch { task, interval })? {
+        if let Some(Batch::Finished(first)) =
+            self.collection.batch(&self.metadata, ReadBatch { task, interval })?
+        {
             return Ok(first);
         }
         if result.request.count < self.metadata.tasks[&task].settings.task.min_batch_size {
             return Err(BatchError::TooSmall);
         }
-        self.batches.batches.remove(&(task, interval));
-        self.store_result(task, result.request, Some(result.body.clone()));
-        self.batches.dismiss(task, interval, JobState::Answered);
-        self.closed(task).collect(interval);
+        self.collection.batches.batches.remove(&(task, interval));
+        self.collection.store_result(task, result.request, Some(result.body.clone()));
+        self.collection.batches.dismiss(task, interval, JobState::Answered);
+        self.change_task(task).closed.collect(interval);
+        if self.metadata.format.has(Capability::Format8) {
+            let long_ago = self.metadata.watermark.unwrap_or_default().minus(REMEMBERED_SECS);
+            let edge = self.metadata.tasks[&task].settings.expired_before(long_ago);
+            self.change_task(task).closed.pack(edge);
+        }
         if self.metadata.format.has(Capability::LooseEdges) {
-            self.batches.dissolve_where(task, |other| other.overlaps(&interval));
+            self.collection.dissolve_where(task, |other| other.overlaps(&interval));
         }
         Ok(result)
     }

@@ -7,13 +7,14 @@
 //! Jobs that wait and jobs that have their answer are limited apart, so answered jobs never push out a waiting one.
 //! Each pool evicts its least recently used job, from an interval that floods the pool if there is one.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+mod listed;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use dap::{Interval, JobId};
 use serde::{Deserialize, Serialize};
+
+pub(super) use self::listed::TaskJobs;
 
 /// The most jobs in each pool of a task. Before version 2 it is the most in both together, and more are refused.
 pub(super) const MAX_JOBS: usize = 100_000;
@@ -31,7 +32,7 @@ pub(crate) struct CollectionJobs {
 
 /// A collector's request for one interval.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Job {
+pub(crate) struct Job {
     pub interval: Interval,
     pub state: JobState,
     sequence: Sequence,
@@ -39,7 +40,7 @@ pub(super) struct Job {
 
 /// How far a collection job has got.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum JobState {
+pub(crate) enum JobState {
     /// Its interval is among the pending collections.
     Waiting,
     /// Its interval has a result, overlaps a batch or has expired.
@@ -50,7 +51,7 @@ pub(super) enum JobState {
 
 /// A job's place in its pool's order of use.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Sequence(u64);
+pub(crate) struct Sequence(u64);
 
 /// Jobs that share one limit, in their order of use.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -136,12 +137,6 @@ impl CollectionJobs {
 
     pub(super) fn get(&self, id: JobId) -> Option<Job> {
         self.jobs.get(&id).copied()
-    }
-
-    /// The waiting jobs among `ids`, each with a number that grows whenever it is made again or renewed.
-    pub(super) fn waiting_among(&self, ids: RangeInclusive<JobId>) -> impl Iterator<Item = (JobId, u64)> {
-        let among = self.jobs.range(*ids.start()..).take_while(move |(id, _)| ids.contains(id));
-        among.filter(|(_, job)| job.state == JobState::Waiting).map(|(&id, job)| (id, job.sequence.0))
     }
 
     /// Whether any job waits for `interval`.

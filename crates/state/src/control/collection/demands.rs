@@ -8,18 +8,18 @@ use std::collections::BTreeMap;
 use dap::{Interval, JobId};
 use serde::{Deserialize, Serialize};
 
-use crate::control::{Founded, Progress, ReadProgress};
+use crate::control::{Collection, Founded, Progress, ReadProgress};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command NoteDemand => ();
-    Query IsDemanded => bool;
-    Query ReadDemands => Demands;
+    V6 Command NoteDemand => ();
+    V6 Query IsDemanded => bool;
+    V6 Query ReadDemands => Demands;
 }
 
 handlers! {
-    note_demand,
+    commands: note_demand;
+    queries: collection.is_demanded, collection.demands;
 }
 
 /// The pending intervals that a request has found full, each with the latest poll that has confirmed it.
@@ -48,23 +48,30 @@ pub struct IsDemanded(pub TaskKey, pub Interval);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadDemands;
 
+impl Collection {
+    fn demands(&self, _: ReadDemands) -> Demands {
+        self.demands.clone()
+    }
+
+    fn is_demanded(&self, IsDemanded(task, interval): IsDemanded) -> bool {
+        self.demands.contains_key(&(task, interval))
+    }
+}
+
 impl Founded {
     fn note_demand(&mut self, NoteDemand { task, job, confirms }: NoteDemand) {
         let Some((interval, Ok(Progress::Waiting))) = self.progress(ReadProgress { task, job }) else {
             return;
         };
         // Those that are no longer pending are cleared out once they are the greater part.
-        if self.demands.len() >= 2 * self.batches.pending.len() {
-            self.demands.retain(|key, _| self.batches.pending.contains(key));
+        if self.collection.demands.len() >= 2 * self.collection.batches.pending.len() {
+            self.collection.demands.retain(|key, _| self.collection.batches.pending.contains(key));
         }
         let confirmation = confirms.then_some(Confirmation(self.index));
-        self.demands
+        self.collection
+            .demands
             .entry((task, interval))
             .and_modify(|latest| *latest = confirmation.or(*latest))
             .or_default();
-    }
-
-    pub(in crate::control) fn is_demanded(&self, IsDemanded(task, interval): IsDemanded) -> bool {
-        self.demands.contains_key(&(task, interval))
     }
 }

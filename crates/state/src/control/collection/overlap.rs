@@ -12,31 +12,37 @@
 
 use dap::{Bucket, Interval};
 
-use crate::control::{Batch, BatchError, Batches, Founded};
+use crate::control::{Batch, BatchError, Batches, ClusterMetadata, Collection, Founded};
 use crate::{Capability, Closed, TaskKey};
 
-impl Batches {
+impl Collection {
     /// The intervals of the task's batches that have no result, in order.
-    pub(in crate::control) fn unfinished(&self, task: TaskKey) -> Vec<Interval> {
-        self.pending_of(task).filter(|&interval| self.batches.contains_key(&(task, interval))).collect()
+    pub(super) fn unfinished(&self, task: TaskKey) -> Vec<Interval> {
+        self.batches
+            .pending_of(task)
+            .filter(|&interval| self.batches.batches.contains_key(&(task, interval)))
+            .collect()
     }
 
     /// Answers the jobs for each pending interval that `is_over`, and deletes its batch if it has one.
     pub(in crate::control) fn dissolve_where(&mut self, task: TaskKey, is_over: impl Fn(Interval) -> bool) {
         for interval in self.unfinished(task).into_iter().filter(|&interval| is_over(interval)) {
-            self.batches.remove(&(task, interval));
+            self.batches.batches.remove(&(task, interval));
         }
         self.dismiss_where(task, is_over);
     }
-}
 
-impl Founded {
     /// The earliest batch that the Helper may have released, and that has buckets on both sides of `edge`.
-    pub(in crate::control) fn asked_across(&self, task: TaskKey, edge: Bucket) -> Option<Interval> {
+    pub(in crate::control) fn asked_across(
+        &self,
+        metadata: &ClusterMetadata,
+        task: TaskKey,
+        edge: Bucket,
+    ) -> Option<Interval> {
         let is_asked = |&interval: &Interval| match self.batches.batches.get(&(task, interval)) {
             Some(Batch::Asked { .. }) => true,
             Some(Batch::Sealed { failure: Some(cause), .. }) => {
-                *cause != BatchError::ExpiredAtHelper && self.metadata.format.has(Capability::LooseEdges)
+                *cause != BatchError::ExpiredAtHelper && metadata.format.has(Capability::LooseEdges)
             }
             _ => false,
         };
@@ -48,31 +54,23 @@ impl Founded {
     }
 
     /// Whether some bucket of `interval`, which is no batch, belongs to one that has or may get a result.
-    pub(super) fn is_taken(&self, task: TaskKey, closed: &Closed, interval: Interval) -> bool {
-        if !closed.any_sealed(interval) || !self.metadata.format.has(Capability::LooseEdges) {
+    pub(super) fn is_taken(
+        &self,
+        metadata: &ClusterMetadata,
+        task: TaskKey,
+        closed: &Closed,
+        interval: Interval,
+    ) -> bool {
+        if self.has_released(metadata, task, interval) {
+            return true;
+        } else if !closed.any_sealed(interval) || !metadata.format.has(Capability::LooseEdges) {
             return closed.any_sealed(interval);
         }
         let key = |start| (task, Interval { start, end: Bucket(0) });
         let mut earlier = self.batches.batches.range(key(Bucket(0))..key(interval.end));
-        closed.any_collected(interval)
-            || earlier.any(|((_, other), batch)| {
-                other.overlaps(&interval) && !matches!(batch, Batch::Sealed { failure: Some(_), .. })
-            })
-    }
-
-    /// Expires the task's buckets before `edge`, as far as they may be. The caller tells the nodes.
-    pub(in crate::control) fn expire_buckets(&mut self, task: TaskKey, edge: Bucket) {
-        let edge = self.asked_across(task, edge).map_or(edge, |batch| batch.start);
-        if let Some(record) = self.metadata.tasks.get_mut(&task) {
-            record.closed.expire_before(edge);
-        }
-        if self.metadata.format.has(Capability::LooseEdges) {
-            self.batches.dissolve_where(task, |interval| interval.start < edge);
-            self.dissolve_selected(task);
-        } else {
-            let released = self.released_from(task, Bucket(0)).collect();
-            self.batches.expire(task, edge, &released);
-        }
+        earlier.any(|((_, other), batch)| {
+            other.overlaps(&interval) && !matches!(batch, Batch::Sealed { failure: Some(_), .. })
+        })
     }
 
     /// Frees the buckets of the batches that died in an earlier format. That did not record which of the others the
@@ -84,6 +82,22 @@ impl Founded {
             if let Batch::Sealed { lanes, failure: None } = batch {
                 *batch = Batch::Asked { lanes: std::mem::take(lanes), share: None };
             }
+        }
+    }
+}
+
+impl Founded {
+    /// Expires the task's buckets before `edge`, as far as they may be. The caller tells the nodes.
+    pub(in crate::control) fn expire_buckets(&mut self, task: TaskKey, edge: Bucket) {
+        let edge = self.collection.asked_across(&self.metadata, task, edge).map_or(edge, |batch| batch.start);
+        if let Some(record) = self.metadata.tasks.get_mut(&task) {
+            record.closed.expire_before(edge);
+        }
+        if self.metadata.format.has(Capability::LooseEdges) {
+            self.collection.dissolve_where(task, |interval| interval.start < edge);
+            self.collection.dissolve_selected(&self.metadata, task);
+        } else {
+            self.collection.expire_v4(task, edge);
         }
     }
 }

@@ -5,25 +5,20 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use dap::{Bucket, Interval, JobId, Time};
 use serde::{Deserialize, Serialize};
 
-use super::collection_jobs::CollectionJobs;
-use crate::control::Founded;
+use super::collection_jobs::TaskJobs;
+use crate::control::{ClusterMetadata, Collection};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V4;
-    Command HoldSeal => Time;
-    Command CancelRequests => ();
-}
-
-requests! {
-    since V5;
-    Query ReadHolds => BTreeMap<Bucket, Time>;
-    Query ReadRenewals => BTreeMap<(TaskKey, JobId), u64>;
+    V4 Command HoldSeal => Time;
+    V4 Command CancelRequests => ();
+    V5 Query ReadHolds => BTreeMap<Bucket, Time>;
+    V5 Query ReadRenewals => BTreeMap<(TaskKey, JobId), u64>;
 }
 
 handlers! {
-    cancel_requests,
-    hold_seal,
+    commands: collection.cancel_requests, collection.hold_seal(metadata);
+    queries: collection.holds, collection.renewals;
 }
 
 /// Asks for every task's waiting jobs with these IDs, each with a number that grows whenever it is renewed. Only 0.5.0 asks.
@@ -58,34 +53,31 @@ pub struct CancelRequests {
 /// When each hold began, by its batch's first bucket.
 pub(crate) type Holds = BTreeMap<(TaskKey, Bucket), Time>;
 
-impl Founded {
-    pub(super) fn hold_seal(&mut self, HoldSeal { task, start, now }: HoldSeal) -> Time {
-        let tasks = &self.metadata.tasks;
+impl Collection {
+    fn hold_seal(&mut self, metadata: &ClusterMetadata, HoldSeal { task, start, now }: HoldSeal) -> Time {
+        let tasks = &metadata.tasks;
         let all = (TaskKey(0), Bucket(0))..=(TaskKey(u32::MAX), Bucket(u64::MAX));
         let own = (task, Bucket(0))..=(task, Bucket(u64::MAX));
-        let tidied = if self.metadata.format.has(crate::Capability::TaskTable) { own } else { all };
+        let tidied = if metadata.format.has(crate::Capability::TaskTable) { own } else { all };
         let is_over =
             |&(task, start): &_, _: &mut _| tasks.get(&task).is_none_or(|it| !it.closed.is_open(start));
         self.holds.extract_if(tidied, is_over).for_each(drop);
         *self.holds.entry((task, start)).or_insert(now)
     }
 
-    pub(in crate::control) fn holds(&self, ReadHolds(task): ReadHolds) -> BTreeMap<Bucket, Time> {
+    fn holds(&self, ReadHolds(task): ReadHolds) -> BTreeMap<Bucket, Time> {
         let of_task = self.holds.range((task, Bucket(0))..=(task, Bucket(u64::MAX)));
         of_task.map(|(&(_, start), &since)| (start, since)).collect()
     }
 
-    pub(in crate::control) fn renewals(
-        &self,
-        ReadRenewals(ids): ReadRenewals,
-    ) -> BTreeMap<(TaskKey, JobId), u64> {
+    fn renewals(&self, ReadRenewals(ids): ReadRenewals) -> BTreeMap<(TaskKey, JobId), u64> {
         let of_task = |(&task, jobs)| {
-            CollectionJobs::waiting_among(jobs, ids.clone()).map(move |(job, renewal)| ((task, job), renewal))
+            TaskJobs::waiting_among(jobs, ids.clone()).map(move |(job, renewal)| ((task, job), renewal))
         };
         self.batches.jobs.iter().flat_map(of_task).collect()
     }
 
-    pub(super) fn cancel_requests(&mut self, CancelRequests { task, intervals }: CancelRequests) {
+    fn cancel_requests(&mut self, CancelRequests { task, intervals }: CancelRequests) {
         for interval in intervals {
             self.batches.cancel(task, interval);
         }

@@ -6,17 +6,17 @@ use bytes::Bytes;
 use dap::{Bucket, Interval};
 use serde::{Deserialize, Serialize};
 
-use crate::control::Founded;
+use crate::control::{ClusterMetadata, Collection};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command SetSecondCopy => ();
-    Query FindResult => Option<Interval>;
+    V6 Command SetSecondCopy => ();
+    V6 Query FindResult => Option<Interval>;
 }
 
 handlers! {
-    set_second_copy,
+    commands: collection.set_second_copy(metadata);
+    queries: collection.find_result;
 }
 
 /// Asks for the interval of the batch that holds a bucket, if that has a result.
@@ -39,16 +39,17 @@ pub struct SetSecondCopy {
     pub body: Option<Bytes>,
 }
 
-impl Founded {
-    pub(in crate::control) fn find_result(
-        &self,
-        FindResult { task, bucket }: FindResult,
-    ) -> Option<Interval> {
+impl Collection {
+    fn find_result(&self, FindResult { task, bucket }: FindResult) -> Option<Interval> {
         self.released_from(task, bucket).next().filter(|it| it.contains(bucket))
     }
 
-    fn set_second_copy(&mut self, SetSecondCopy { task, interval, body }: SetSecondCopy) {
-        let has_result = self.release(task, interval).is_some();
+    fn set_second_copy(
+        &mut self,
+        metadata: &ClusterMetadata,
+        SetSecondCopy { task, interval, body }: SetSecondCopy,
+    ) {
+        let has_result = self.release(metadata, task, interval).is_some();
         match body.filter(|_| has_result) {
             Some(body) => self.second_copies.insert((task, interval), body),
             None => self.second_copies.remove(&(task, interval)),

@@ -8,7 +8,7 @@
 //! - A job keeps its places until its lane has closed it, so every send of it names one batch.
 //! - A batch is given to one collector's key at most, and only once it is full. A key keeps its batch.
 //! - A Leader's number names one batch for good. None is ever [ahead of the clock](last_number_at), so a Leader that may have
-//!   forgotten batches, or that takes over from another, can [skip](Founded::skip_numbers) all of theirs.
+//!   forgotten batches, or that takes over from another, can [skip](Collection::skip_numbers) all of theirs.
 //! - A batch without a result ends when the bucket of its oldest valid report expires or is lost. One that is filling also ends
 //!   with the [date](Places::first) of a job that still holds places in it.
 //!
@@ -23,40 +23,30 @@ use dap::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::control::{BatchError, Founded, TaskRecord, TaskSettings};
+use crate::control::{BatchError, ClusterMetadata, Collection, TaskRecord, TaskSettings};
 use crate::{Capability, GroupId, TaskKey, lane::Tally, message::requests};
 
 requests! {
-    since V6;
-    Command TakePlaces => Option<Places>;
-    Command ReturnPlaces => ();
-    Command AbandonBatch => ();
-    Command AssignBatch => Option<BatchNumber>;
-    Command NumberBatch => Option<BatchNumber>;
-    Query ReadPlaces => Occupancy;
-    Query FindBatch => Option<BatchNumber>;
-    Query FindSuccessor => Option<BatchNumber>;
-    Query ReadSelector => Option<Selector>;
-}
-
-requests! {
-    since V7;
-    Command TakeTimelyPlaces => Result<Option<Places>, MayHaveExpired>;
-    Query ReadNumberDue => Time;
-}
-
-requests! {
-    since V8;
-    Query ListEndedBatches => BTreeSet<BatchNumber>;
+    V6 Command TakePlaces => Option<Places>;
+    V6 Command ReturnPlaces => ();
+    V6 Command AbandonBatch => ();
+    V6 Command AssignBatch => Option<BatchNumber>;
+    V6 Command NumberBatch => Option<BatchNumber>;
+    V6 Query ReadPlaces => Occupancy;
+    V6 Query FindBatch => Option<BatchNumber>;
+    V6 Query FindSuccessor => Option<BatchNumber>;
+    V6 Query ReadSelector => Option<Selector>;
+    V7 Command TakeTimelyPlaces => Result<Option<Places>, MayHaveExpired>;
+    V7 Query ReadNumberDue => Time;
+    V8 Query ListEndedBatches => BTreeSet<BatchNumber>;
 }
 
 handlers! {
-    take_places,
-    take_timely_places,
-    return_places,
-    abandon_batch,
-    assign_batch,
-    number_batch,
+    commands: collection.take_places(metadata), collection.take_timely_places(metadata),
+        collection.return_places(metadata), collection.abandon_batch, collection.assign_batch(metadata),
+        collection.number_batch(metadata);
+    queries: collection.occupancy(metadata), collection.number_due, collection.ended_batches(metadata),
+        collection.find_batch(metadata), collection.find_successor, collection.selector;
 }
 
 /// How far apart a Helper's eras start their numbers. Control may have forgotten batches whose sums still exist.
@@ -192,24 +182,25 @@ pub struct ListEndedBatches(pub TaskKey);
 /// One task's batches.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Selection {
-    batches: BTreeMap<BatchNumber, Selected>,
-    filling: Option<Filling>,
+    /// All but those that have [gone to the archive](super::selected_past). The latest is always here.
+    pub(super) batches: BTreeMap<BatchNumber, Selected>,
+    pub(super) filling: Option<Filling>,
     held: BTreeMap<JobId, Places>,
     /// No new batch gets this number or a lower one.
     skipped: BatchNumber,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Selected {
-    id: BatchId,
+pub(super) struct Selected {
+    pub id: BatchId,
     /// The batch ends with this bucket. It is `None` if the batch was abandoned.
     oldest: Option<Bucket>,
-    key: Option<Vec<u8>>,
+    pub key: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Filling {
-    batch: BatchNumber,
+pub(super) struct Filling {
+    pub batch: BatchNumber,
     /// The latest count that each lane has given. It may include reports whose places are still held.
     aggregated: BTreeMap<GroupId, u64>,
 }
@@ -219,7 +210,7 @@ impl Selected {
         self.oldest = self.oldest.min(Some(bucket));
     }
 
-    fn has_ended(&self, record: &TaskRecord) -> bool {
+    pub(super) fn has_ended(&self, record: &TaskRecord) -> bool {
         self.oldest < Some(record.closed.expired_before())
     }
 }
@@ -230,7 +221,7 @@ impl Selection {
     }
 
     /// Follows a restore or a deletion, which leaves no job. The lost cluster may have gone on filling its batch.
-    pub(in crate::control) fn forget_jobs(&mut self) {
+    pub(super) fn forget_jobs(&mut self) {
         self.held.clear();
         self.abandon();
     }
@@ -243,10 +234,6 @@ impl Selection {
 
     fn last_number(&self) -> u32 {
         self.batches.keys().next_back().map_or(0, |number| number.0).max(self.skipped.0)
-    }
-
-    fn with_id(&self, id: BatchId) -> Option<(&BatchNumber, &Selected)> {
-        self.batches.iter().rfind(|(_, batch)| batch.id == id)
     }
 }
 
@@ -281,25 +268,25 @@ impl TaskSettings {
     }
 }
 
-impl Founded {
+impl Collection {
     /// The number of a new batch, if there may be one.
-    fn next_number(&self, task: TaskKey) -> Option<BatchNumber> {
-        let record = self.metadata.tasks.get(&task)?;
+    fn next_number(&self, metadata: &ClusterMetadata, task: TaskKey) -> Option<BatchNumber> {
+        let record = metadata.tasks.get(&task)?;
         let selection = self.selections.get(&task);
         let batches = selection.into_iter().flat_map(|it| &it.batches);
         let waits = |(number, batch): &(&BatchNumber, &Selected)| {
             !batch.has_ended(record) && !record.closed.any_collected(number.interval())
         };
-        let role = self.metadata.identity.role;
+        let role = metadata.identity.role;
         let (slack, least) = match role {
-            Role::Helper => (HELPER_SLACK, u32::from(self.metadata.era()).checked_mul(NUMBERS_AN_ERA)?),
-            _ if self.metadata.is_era_undated() => return None,
+            Role::Helper => (HELPER_SLACK, u32::from(metadata.era()).checked_mul(NUMBERS_AN_ERA)?),
+            _ if metadata.is_era_undated() => return None,
             _ => (1, 0),
         };
-        let has_room = if role == Role::Helper && self.metadata.format.has(Capability::CountedSums) {
+        let has_room = if role == Role::Helper && metadata.format.has(Capability::CountedSums) {
             // Other software leaves batches unfilled for good. Shards limit their sums, and this only how fast they come.
             let is_recent = |(_, batch): &(_, &Selected)| {
-                batch.oldest.map(|oldest| record.settings.remembers_until(oldest)) > self.metadata.watermark
+                batch.oldest.map(|oldest| record.settings.remembers_until(oldest)) > metadata.watermark
             };
             (batches.filter(waits).filter(is_recent).count() as u64) < slack * UNCOLLECTED_BATCHES[1]
         } else {
@@ -310,38 +297,36 @@ impl Founded {
     }
 
     /// Goes past every number that a Leader may have used by `time`. No batch begins until then.
-    pub(in crate::control) fn skip_numbers(&mut self, task: TaskKey, time: Time) {
-        if self.metadata.identity.role == Role::Leader
-            && self.metadata.tasks[&task].settings.task.is_leader_selected()
+    pub(in crate::control) fn skip_numbers(&mut self, metadata: &ClusterMetadata, task: TaskKey, time: Time) {
+        if metadata.identity.role == Role::Leader && metadata.tasks[&task].settings.task.is_leader_selected()
         {
             let selection = self.selections.entry(task).or_default();
             selection.skipped = selection.skipped.max(last_number_at(time));
         }
     }
 
-    pub(in crate::control) fn number_due(&self, ReadNumberDue(task): ReadNumberDue) -> Time {
+    fn number_due(&self, ReadNumberDue(task): ReadNumberDue) -> Time {
         Time(NUMBERS_BEGAN_SECS).plus(self.selections.get(&task).map_or(0, |it| u64::from(it.skipped.0) + 1))
     }
 
     /// The task's start, if it may have had batches before. Until it has a report, it can still be shown to be new.
-    fn taken_over_at(&self, task: TaskKey) -> Option<Time> {
-        let record = self.metadata.tasks.get(&task)?;
-        let may_have_moved = record.imported_at.is_some() || self.metadata.needs_start(&record.settings.task);
+    fn taken_over_at(&self, metadata: &ClusterMetadata, task: TaskKey) -> Option<Time> {
+        let record = metadata.tasks.get(&task)?;
+        let may_have_moved = record.imported_at.is_some() || metadata.needs_start(&record.settings.task);
         record.starts_at.filter(|_| may_have_moved || record.handshake.restores.past.forgotten.is_some())
     }
 
-    pub(in crate::control) fn find_successor(
-        &self,
-        FindSuccessor(task, query): FindSuccessor,
-    ) -> Option<BatchNumber> {
+    fn find_successor(&self, FindSuccessor(task, query): FindSuccessor) -> Option<BatchNumber> {
         let Query::Next(key) = query else { return None };
         let (Selection { batches, skipped, .. }, number) = self.selections.get(&task).zip(number_of(&key))?;
-        let next = batches.range(number..).next().map(|(&next, _)| next).filter(|next| next <= skipped);
+        let held = batches.range(number..).next().map(|(&next, _)| next);
+        let past = (number <= *skipped).then(|| self.past_batches(task, number).next()).flatten();
+        let next = held.into_iter().chain(past.map(|it| it.0)).min().filter(|next| next <= skipped);
         Some(next.unwrap_or(BatchNumber(skipped.0 + 1))).filter(|&next| next > number)
     }
 
-    pub(in crate::control) fn occupancy(&self, ReadPlaces(task): ReadPlaces) -> Occupancy {
-        let Some(record) = self.metadata.tasks.get(&task) else { return Occupancy::default() };
+    fn occupancy(&self, metadata: &ClusterMetadata, ReadPlaces(task): ReadPlaces) -> Occupancy {
+        let Some(record) = metadata.tasks.get(&task) else { return Occupancy::default() };
         let (size, selection) =
             (record.settings.task.options.batch_size.unwrap_or(0), self.selections.get(&task));
         let held = selection.map(|it| it.held.clone()).unwrap_or_default();
@@ -349,7 +334,7 @@ impl Founded {
             return Occupancy {
                 batch: BatchNumber(0),
                 held,
-                free: self.next_number(task).map_or(0, |_| size),
+                free: self.next_number(metadata, task).map_or(0, |_| size),
             };
         };
         let in_batch = held.values().filter(|it| it.batch == batch).map(|it| &it.count);
@@ -357,12 +342,12 @@ impl Founded {
         Occupancy { batch, held, free }
     }
 
-    fn take_places(&mut self, command: TakePlaces) -> Option<Places> {
+    fn take_places(&mut self, metadata: &ClusterMetadata, command: TakePlaces) -> Option<Places> {
         let TakePlaces { task, job, lane, count, first, new_batch, now } = command;
-        let Occupancy { mut batch, held, free } = self.occupancy(ReadPlaces(task));
+        let Occupancy { mut batch, held, free } = self.occupancy(metadata, ReadPlaces(task));
         if held.contains_key(&job) {
             let places = self.selections.get_mut(&task)?.held.get_mut(&job)?;
-            if self.metadata.format.has(Capability::RedatedPlaces) {
+            if metadata.format.has(Capability::RedatedPlaces) {
                 places.first = places.first.max(first);
             }
             return Some(*places);
@@ -372,13 +357,13 @@ impl Founded {
         }
 
         if batch == BatchNumber(0) {
-            if let Some(start) = self.taken_over_at(task) {
-                self.skip_numbers(task, start);
+            if let Some(start) = self.taken_over_at(metadata, task) {
+                self.skip_numbers(metadata, task, start);
             }
-            if self.next_number(task)? > last_number_at(now) {
+            if self.next_number(metadata, task)? > last_number_at(now) {
                 return None;
             }
-            batch = self.begin_batch(task, new_batch, UNDATED)?;
+            batch = self.begin_batch(metadata, task, new_batch, UNDATED)?;
             self.selections.get_mut(&task)?.filling = Some(Filling { batch, aggregated: BTreeMap::new() });
         }
         let selection = self.selections.get_mut(&task)?;
@@ -391,10 +376,11 @@ impl Founded {
 
     fn take_timely_places(
         &mut self,
+        metadata: &ClusterMetadata,
         TakeTimelyPlaces { take, proven, shown }: TakeTimelyPlaces,
     ) -> Result<Option<Places>, MayHaveExpired> {
         if let Some((selection, record)) =
-            self.selections.get_mut(&take.task).zip(self.metadata.tasks.get(&take.task))
+            self.selections.get_mut(&take.task).zip(metadata.tasks.get(&take.task))
             && let Some(number) = selection.filling(record).map(|it| it.batch)
             && let Some(batch) = selection.batches.get_mut(&number)
             && let Some(oldest) = batch.oldest.filter(|&oldest| oldest != UNDATED)
@@ -406,26 +392,37 @@ impl Founded {
                 return Err(MayHaveExpired);
             }
         }
-        Ok(self.take_places(take))
+        Ok(self.take_places(metadata, take))
     }
 
     /// It is `None` if there may be no new batch, or if the `id` is in use, as when a command is applied for a second time.
-    fn begin_batch(&mut self, task: TaskKey, id: BatchId, oldest: Bucket) -> Option<BatchNumber> {
-        let number = self.next_number(task)?;
-        let selection = self.selections.entry(task).or_default();
-        selection.with_id(id).is_none().then(|| {
-            selection.batches.insert(number, Selected { id, oldest: Some(oldest), key: None });
-            number
-        })
+    fn begin_batch(
+        &mut self,
+        metadata: &ClusterMetadata,
+        task: TaskKey,
+        id: BatchId,
+        oldest: Bucket,
+    ) -> Option<BatchNumber> {
+        let number = self.next_number(metadata, task)?;
+        if self.batch_named(task, &Query::Again(id)).is_some() {
+            return None;
+        }
+        let batch = Selected { id, oldest: Some(oldest), key: None };
+        self.selections.entry(task).or_default().batches.insert(number, batch);
+        self.archive_final_batches(metadata, task);
+        Some(number)
     }
 
-    fn return_places(&mut self, ReturnPlaces { task, batch, tallies }: ReturnPlaces) {
-        let Some((selection, record)) = self.selections.get_mut(&task).zip(self.metadata.tasks.get(&task))
-        else {
+    fn return_places(
+        &mut self,
+        metadata: &ClusterMetadata,
+        ReturnPlaces { task, batch, tallies }: ReturnPlaces,
+    ) {
+        let Some((selection, record)) = self.selections.get_mut(&task).zip(metadata.tasks.get(&task)) else {
             return;
         };
         // A batch that has ended is never measured again.
-        let current = match self.metadata.format.has(Capability::RedatedPlaces) {
+        let current = match metadata.format.has(Capability::RedatedPlaces) {
             true => selection.filling(record),
             false => selection.filling.as_ref(),
         };
@@ -454,34 +451,41 @@ impl Founded {
     }
 
     /// Ends the selected batch that has these buckets, if one has, so that it no longer counts as uncollected.
-    pub(super) fn lose_selected(&mut self, task: TaskKey, interval: Interval) -> Option<()> {
+    pub(super) fn lose_selected(
+        &mut self,
+        metadata: &ClusterMetadata,
+        task: TaskKey,
+        interval: Interval,
+    ) -> Option<()> {
         self.selections.get_mut(&task)?.batches.get_mut(&interval.start.batch()?)?.oldest = None;
-        self.dissolve_selected(task);
+        self.dissolve_selected(metadata, task);
         Some(())
     }
 
-    fn number_batch(&mut self, NumberBatch { task, id, oldest }: NumberBatch) -> Option<BatchNumber> {
-        self.find_batch(FindBatch(task, Query::Again(id))).or_else(|| self.begin_batch(task, id, oldest))
+    fn number_batch(
+        &mut self,
+        metadata: &ClusterMetadata,
+        NumberBatch { task, id, oldest }: NumberBatch,
+    ) -> Option<BatchNumber> {
+        self.find_batch(metadata, FindBatch(task, Query::Again(id)))
+            .or_else(|| self.begin_batch(metadata, task, id, oldest))
     }
 
     /// A key that [has a number](number_in) gets the batch with that number, so that collectors and the ledger agree. It gets the
     /// oldest that is left if another key has that one.
-    pub(in crate::control) fn find_batch(&self, FindBatch(task, query): FindBatch) -> Option<BatchNumber> {
-        let (selection, record) = self.selections.get(&task).zip(self.metadata.tasks.get(&task))?;
-        let key = match query {
-            Query::Next(key) => key,
-            Query::Again(id) => {
-                let (&number, batch) = selection.with_id(id)?;
-                return (batch.key.is_some() || self.metadata.identity.role == Role::Helper)
-                    .then_some(number);
-            }
-        };
-        if let Some((&number, _)) = selection.batches.iter().rfind(|(_, it)| it.key.as_ref() == Some(&key)) {
-            return Some(number);
+    fn find_batch(
+        &self,
+        metadata: &ClusterMetadata,
+        FindBatch(task, query): FindBatch,
+    ) -> Option<BatchNumber> {
+        let (selection, record) = self.selections.get(&task).zip(metadata.tasks.get(&task))?;
+        if let Some((number, batch)) = self.batch_named(task, &query) {
+            return (batch.key.is_some() || metadata.identity.role == Role::Helper).then_some(number);
         }
+        let Query::Next(key) = query else { return None };
         let is_filling = |number| selection.filling(record).is_some_and(|it| it.batch == number);
         if let Some(number) = number_of(&key)
-            && selection.batches.get(&number)?.key.is_none()
+            && self.selected(task, number)?.key.is_none()
         {
             return (!is_filling(number)).then_some(number);
         }
@@ -489,50 +493,61 @@ impl Founded {
         left.next().map(|(&number, _)| number).filter(|&number| !is_filling(number))
     }
 
-    fn assign_batch(&mut self, AssignBatch(task, query): AssignBatch) -> Option<BatchNumber> {
-        let number = self.find_batch(FindBatch(task, query.clone()))?;
+    fn assign_batch(
+        &mut self,
+        metadata: &ClusterMetadata,
+        AssignBatch(task, query): AssignBatch,
+    ) -> Option<BatchNumber> {
+        let number = self.find_batch(metadata, FindBatch(task, query.clone()))?;
         if let Query::Next(key) = query {
-            self.selections.get_mut(&task)?.batches.get_mut(&number)?.key = Some(key);
+            self.selections.get_mut(&task)?.batches.entry(number).and_modify(|it| it.key = Some(key));
         }
         Some(number)
     }
 
-    pub(in crate::control) fn selector(&self, ReadSelector(task, number): ReadSelector) -> Option<Selector> {
-        let Selected { id, key, .. } = self.selections.get(&task)?.batches.get(&number)?;
-        Some(Selector { id: *id, key: key.clone()? })
+    fn selector(&self, ReadSelector(task, number): ReadSelector) -> Option<Selector> {
+        let Selected { id, key, .. } = self.selected(task, number)?;
+        Some(Selector { id, key: key? })
     }
 
     /// How many selected batches have a result, and their oldest report in `dated`.
-    pub(super) fn count_selected_results(&self, task: TaskKey, dated: Interval) -> u64 {
-        let Some(selection) = self.selections.get(&task) else { return 0 };
+    pub(super) fn count_selected_results(
+        &self,
+        metadata: &ClusterMetadata,
+        task: TaskKey,
+        dated: Interval,
+    ) -> u64 {
         let within =
-            selection.batches.iter().filter(|(_, it)| it.oldest.is_some_and(|oldest| dated.contains(oldest)));
-        within.filter(|(number, _)| self.release(task, number.interval()).is_some()).count() as u64
+            self.all_batches(task).filter(|(_, it)| it.oldest.is_some_and(|oldest| dated.contains(oldest)));
+        within.filter(|(number, _)| self.release(metadata, task, number.interval()).is_some()).count() as u64
     }
 
     /// Why `interval` can get no result, if it is a selected batch that has ended.
-    pub(super) fn end_of_selected(&self, task: TaskKey, interval: Interval) -> Option<BatchError> {
-        let batch = self.selections.get(&task)?.batches.get(&interval.start.batch()?)?;
-        let record = self.metadata.tasks.get(&task).filter(|record| batch.has_ended(record))?;
-        let is_lost = batch.oldest.is_none_or(|oldest| record.has_lost(oldest, self.metadata.identity.role));
+    pub(super) fn end_of_selected(
+        &self,
+        metadata: &ClusterMetadata,
+        task: TaskKey,
+        interval: Interval,
+    ) -> Option<BatchError> {
+        let batch = self.selected(task, interval.start.batch()?)?;
+        let record = metadata.tasks.get(&task).filter(|record| batch.has_ended(record))?;
+        let is_lost = batch.oldest.is_none_or(|oldest| record.has_lost(oldest, metadata.identity.role));
         Some(if is_lost { BatchError::Forgotten } else { BatchError::Expired })
     }
 
-    pub(in crate::control) fn ended_batches(
+    fn ended_batches(
         &self,
+        metadata: &ClusterMetadata,
         ListEndedBatches(task): ListEndedBatches,
     ) -> BTreeSet<BatchNumber> {
-        let Some((selection, record)) = self.selections.get(&task).zip(self.metadata.tasks.get(&task)) else {
-            return BTreeSet::new();
-        };
-        let ended = selection.batches.iter().filter(|(_, batch)| batch.has_ended(record));
-        ended.map(|(&number, _)| number).filter(|it| !record.closed.any_collected(it.interval())).collect()
+        let Some(record) = metadata.tasks.get(&task) else { return BTreeSet::new() };
+        let ended = self.all_batches(task).filter(|(_, batch)| batch.has_ended(record));
+        ended.map(|(number, _)| number).filter(|it| !record.closed.any_collected(it.interval())).collect()
     }
 
     /// Stops the collection of the task's selected batches that have ended.
-    pub(in crate::control) fn dissolve_selected(&mut self, task: TaskKey) {
-        let Some((selection, record)) = self.selections.get_mut(&task).zip(self.metadata.tasks.get(&task))
-        else {
+    pub(in crate::control) fn dissolve_selected(&mut self, metadata: &ClusterMetadata, task: TaskKey) {
+        let Some((selection, record)) = self.selections.get_mut(&task).zip(metadata.tasks.get(&task)) else {
             return;
         };
         let (filling, edge) = (selection.filling.as_ref().map(|it| it.batch), record.closed.expired_before());
@@ -540,9 +555,9 @@ impl Founded {
             selection.batches.entry(places.batch).and_modify(|it| it.include(places.first));
         }
         let pending = self.batches.pending_of(task);
-        let ended = Vec::from_iter(pending.filter(|&it| self.end_of_selected(task, it).is_some()));
+        let ended = Vec::from_iter(pending.filter(|&it| self.end_of_selected(metadata, task, it).is_some()));
         if !ended.is_empty() {
-            self.batches.dissolve_where(task, |interval| ended.contains(&interval));
+            self.dissolve_where(task, |interval| ended.contains(&interval));
         }
     }
 }

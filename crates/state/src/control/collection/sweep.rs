@@ -18,7 +18,7 @@ impl Founded {
             true => LEAST_PER_STEP.max(tasks.len().div_ceil(MOST_STEPS)),
             false => usize::MAX,
         };
-        let mut unswept = tasks.range(self.sweeps_from..);
+        let mut unswept = tasks.range(self.collection.sweeps_from..);
         let swept = Vec::from_iter(unswept.by_ref().take(count).map(|(&key, record)| {
             let edge = record.settings.expired_before(watermark);
             (
@@ -27,13 +27,13 @@ impl Founded {
                 self.metadata.keeps_results_for(record),
             )
         }));
-        self.sweeps_from = unswept.next().map_or(TaskKey(0), |(&key, _)| key);
+        self.collection.sweeps_from = unswept.next().map_or(TaskKey(0), |(&key, _)| key);
         drop(unswept);
         for (key, edge, keep_secs) in swept {
             edge.into_iter().for_each(|edge| self.expire_buckets(key, edge));
-            keep_secs.into_iter().for_each(|secs| self.delete_results_older_than(key, secs));
+            keep_secs.into_iter().for_each(|secs| self.collection.delete_results_older_than(key, secs));
             if self.metadata.format.has(Capability::Archives) {
-                self.evict_old_jobs(key);
+                self.collection.evict_old_jobs(&self.metadata, key);
             }
         }
     }

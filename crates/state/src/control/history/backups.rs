@@ -7,22 +7,21 @@ use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{
-    Bearer, ClusterMetadata, Control, Declined, Founded, KeyState, PartnerKey, RotateKeyAvoiding, TaskRecord,
+    ClusterMetadata, Control, Declined, Founded, KeyState, PartnerKey, RotateKeyAvoiding, TaskRecord,
     TaskSettings,
 };
 use crate::{Capability, TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command NoteBackup => Result<(), Declined>;
-    Command RotateKeyOnSchedule => Result<(), Declined>;
-    Query ReadSnapshot => Option<(Coverage, Bytes)>;
-    Query IsBackupOutdated => bool;
+    V6 Command NoteBackup => Result<(), Declined>;
+    V6 Command RotateKeyOnSchedule => Result<(), Declined>;
+    V6 Query ReadSnapshot => Option<(Coverage, Bytes)>;
+    V6 Query IsBackupOutdated => bool;
 }
 
 handlers! {
-    note_backup,
-    rotate_key_on_schedule,
+    commands: note_backup, rotate_key_on_schedule;
+    queries: snapshot, is_backup_outdated;
 }
 
 /// What the metadata says of backups.
@@ -139,7 +138,7 @@ impl ClusterMetadata {
 }
 
 impl Founded {
-    pub(in crate::control) fn snapshot(&self, ReadSnapshot { now }: ReadSnapshot) -> (Coverage, Bytes) {
+    fn snapshot(&self, ReadSnapshot { now }: ReadSnapshot) -> Option<(Coverage, Bytes)> {
         let coverage = Coverage {
             at: now,
             version: self.metadata.version,
@@ -149,22 +148,22 @@ impl Founded {
             key_ids: self.metadata.keys.iter().map(|key| key.id).collect(),
         };
         let mut copy = self.clone();
-        copy.archive.loose.clear();
+        copy.collection.prepare_backup();
         copy.metadata.backups.latest = Some(coverage.clone());
-        (coverage, crate::save(&Control(Some(copy))).into())
+        Some((coverage, crate::save(&Control(Some(copy))).into()))
     }
 
     /// A restore makes a new admin token, so no backup needs the present one.
-    pub(in crate::control) fn is_backup_outdated(&self) -> bool {
+    fn is_backup_outdated(&self, _: IsBackupOutdated) -> bool {
         let Backups { are_in_use, latest, .. } = &self.metadata.backups;
         *are_in_use
             && latest.as_ref().is_none_or(|latest| {
                 self.metadata.next_task_key().unwrap_or(TaskKey(u32::MAX)) > latest.next_task
-                    || self.backups_outdated_at > latest.version
+                    || self.history.backups_outdated_at > latest.version
                     || self.metadata.deleted.len() > latest.deleted_tasks
                     || self.metadata.partners.last_key_used() > latest.last_partner
                     || self.metadata.keys.iter().any(|key| !latest.key_ids.contains(&key.id))
-                    || self.rotated_at.iter().any(|(&who, &at)| who != Bearer::Admin && at > latest.version)
+                    || self.cluster.has_rotated_a_peers_token_since(latest.version)
             })
     }
 

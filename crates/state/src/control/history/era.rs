@@ -30,19 +30,11 @@ const REVISIONS_A_SECOND: u64 = 128;
 const KEY_ID_STEP_PER_ERA: u8 = 22;
 
 requests! {
-    since V5;
-    Command BeginEra => ();
+    V5 Command BeginEra => ();
+    V8 Command SkipNumbers => ();
 }
 
-requests! {
-    since V8;
-    Command SkipNumbers => ();
-}
-
-handlers! {
-    skip_numbers_in_use,
-    begin_era,
-}
+handlers! { commands: skip_numbers_in_use, begin_era; }
 
 /// Says how often control has been recovered. Nothing changes unless that is more often than it knew.
 #[derive(Debug, Serialize, Deserialize)]
@@ -196,7 +188,7 @@ impl Founded {
             self.change_metadata().placement.skip_serials_below(first_number(era).into());
             if self.metadata.format.has(Capability::EarlyEpochs) {
                 let lanes = self.metadata.placement.lanes().count();
-                self.timelines.own.begin_era(era, lanes, &mut self.early_epochs);
+                self.history.timelines.own.begin_era(era, lanes, &mut self.history.early_epochs);
             }
         }
     }

@@ -2,22 +2,20 @@
 //!
 //! The reports of such a task's earlier buckets are gone, and nothing else would say so: those buckets would look empty. So they
 //! are marked as lost from the start, and the mark is lifted only if a splitsum partner shows that the task is new. The Leader
-//! also takes over its Helper's mark, since collectors ask only the Leader. A mark deletes nothing.
+//! also takes over its Helper's mark, since collectors ask only the Leader. A mark deletes nothing, since the
+//! Helper's newest disks may come back. Only a Helper that is restored from a backup [gives those buckets up](ClusterMetadata::given_up).
 
 use dap::{Bucket, Interval, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::control::{Founded, TaskSettings};
+use crate::control::{ClusterMetadata, Founded, TaskRecord, TaskSettings};
 use crate::{TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command HearOfPast => ();
+    V6 Command HearOfPast => ();
 }
 
-handlers! {
-    hear_of_past,
-}
+handlers! { commands: hear_of_past; }
 
 /// A span of cluster time that holds every moment at which control may have added a task that it has since forgotten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,11 +77,26 @@ impl Past {
     }
 }
 
+impl ClusterMetadata {
+    /// The first bucket after those of a task that this Helper has lost for good, once its Leader has been confirmed.
+    ///
+    /// That takes a restore, after which no earlier disks come back, and an agreement, under which no other cluster has the task. A later
+    /// backup could still save a bucket that had not ended at the loss, until its end has surely `passed`.
+    pub fn given_up(&self, record: &TaskRecord, passed: Time) -> Option<Bucket> {
+        let lost_at = self.losses.restored.and_then(|it| it.lost_at.or(it.at))?;
+        let is_final = self.era() == self.losses.first_era
+            && self.copy_noticed_at.is_none()
+            && record.partner.has_agreement();
+        let lost = record.handshake.restores.past.lost().filter(|_| is_final)?;
+        Some(lost.end.min(record.settings.task.bucket_of(passed.max(lost_at))))
+    }
+}
+
 impl Founded {
     fn hear_of_past(&mut self, heard: HearOfPast) {
         self.change_handshake(heard.task, |it| it.restores.past = it.restores.past.after(&heard));
         if let Some(lost) = heard.forgotten_by_helper {
-            self.batches.dissolve_where(heard.task, |interval| lost.contains(interval.start));
+            self.collection.dissolve_where(heard.task, |interval| lost.contains(interval.start));
         }
     }
 }

@@ -21,21 +21,18 @@ use crate::control::{ClusterMetadata, Founded, PartnerKey, TaskSettings};
 use crate::{Capability, GroupId, TaskKey, message::requests, ranges::Ranges};
 
 requests! {
-    since V8;
-    Command NoteRisk => ();
-    Command LoseBuckets => ();
-    Command HearPartnersTime => ();
-    Command AgreeOnTime => ();
-    Query ReadPartnersTime => Option<PartnersTime>;
-    Query IsIncomplete => Result<bool, UnknownRecovery>;
-    Query ReadLostBuckets => Vec<Interval>;
+    V8 Command NoteRisk => ();
+    V8 Command LoseBuckets => ();
+    V8 Command HearPartnersTime => ();
+    V8 Command AgreeOnTime => ();
+    V8 Query ReadPartnersTime => Option<PartnersTime>;
+    V8 Query IsIncomplete => Result<bool, UnknownRecovery>;
+    V8 Query ReadLostBuckets => Vec<Interval>;
 }
 
 handlers! {
-    note_risk,
-    lose_buckets,
-    hear_partners_time,
-    agree_on_time,
+    commands: note_risk, lose_buckets, hear_partners_time, agree_on_time;
+    queries: partners_time, lost_buckets;
 }
 
 /// What control keeps beside the times of its rollbacks, from format 8 on.
@@ -44,11 +41,11 @@ pub(crate) struct Incomplete {
     /// The last task that existed at the latest rollback, unless that came before format 8.
     last_task: Option<TaskKey>,
     /// See [`NoteRisk`].
-    risked: BTreeMap<TaskKey, Ranges>,
+    pub(super) risked: BTreeMap<TaskKey, Ranges>,
     /// See [`LoseBuckets`].
-    lost: BTreeMap<TaskKey, Ranges>,
+    pub(super) lost: BTreeMap<TaskKey, Ranges>,
     /// It has the partners that the cluster had when control last went back.
-    partners_times: BTreeMap<PartnerKey, PartnersTime>,
+    pub(super) partners_times: BTreeMap<PartnerKey, PartnersTime>,
 }
 
 /// What a partner's clocks have said since control last went back.
@@ -123,17 +120,6 @@ pub struct UnknownRecovery;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadLostBuckets(pub TaskKey);
 
-impl Incomplete {
-    pub(in crate::control) fn forget(&mut self, task: TaskKey) {
-        self.risked.remove(&task);
-        self.lost.remove(&task);
-    }
-
-    pub(in crate::control) fn forget_partner(&mut self, partner: PartnerKey) {
-        self.partners_times.remove(&partner);
-    }
-}
-
 impl ClusterMetadata {
     /// When the cluster's latest rollback was noticed.
     pub fn rolled_back_at(&self) -> Option<Time> {
@@ -146,8 +132,9 @@ impl Founded {
     /// Follows each change to the [time of the latest rollback](ClusterMetadata::rolled_back_at).
     pub(super) fn note_rollback(&mut self) {
         if self.metadata.format.has(Capability::Format8) {
-            self.incomplete.last_task = Some(self.metadata.tasks.last_key_used().unwrap_or(TaskKey(0)));
-            for known in self.incomplete.partners_times.values_mut() {
+            self.history.incomplete.last_task =
+                Some(self.metadata.tasks.last_key_used().unwrap_or(TaskKey(0)));
+            for known in self.history.incomplete.partners_times.values_mut() {
                 if let PartnersTime::Agreed(time) = *known {
                     *known = PartnersTime::Earliest(time);
                 }
@@ -158,7 +145,7 @@ impl Founded {
     /// Follows the news that control has gone back, as far as this partner's tasks are concerned.
     pub(super) fn await_time_of(&mut self, partner: PartnerKey) {
         if self.metadata.format.has(Capability::Format8) {
-            self.incomplete.partners_times.insert(partner, PartnersTime::Awaited);
+            self.history.incomplete.partners_times.insert(partner, PartnersTime::Awaited);
         }
     }
 
@@ -169,16 +156,13 @@ impl Founded {
         }
     }
 
-    pub(in crate::control) fn partners_time(
-        &self,
-        ReadPartnersTime(partner): ReadPartnersTime,
-    ) -> Option<PartnersTime> {
-        self.incomplete.partners_times.get(&partner).copied()
+    fn partners_time(&self, ReadPartnersTime(partner): ReadPartnersTime) -> Option<PartnersTime> {
+        self.history.incomplete.partners_times.get(&partner).copied()
     }
 
     fn hear_partners_time(&mut self, HearPartnersTime(partner, time): HearPartnersTime) {
         if let Some(known) =
-            self.incomplete.partners_times.get_mut(&partner).filter(|it| it.is_changed_by(time))
+            self.history.incomplete.partners_times.get_mut(&partner).filter(|it| it.is_changed_by(time))
         {
             *known = PartnersTime::Earliest(time);
         }
@@ -187,7 +171,7 @@ impl Founded {
     fn agree_on_time(&mut self, AgreeOnTime(partner, time): AgreeOnTime) {
         let time = self.no_earlier_than_watermark(time);
         if self.metadata.partners.contains_key(&partner) && Some(time) < self.metadata.rolled_back_at() {
-            self.incomplete.partners_times.insert(partner, PartnersTime::Agreed(time));
+            self.history.incomplete.partners_times.insert(partner, PartnersTime::Agreed(time));
         }
     }
 
@@ -195,7 +179,7 @@ impl Founded {
     pub(super) fn last_bucket_rolled_back(&self, task: TaskKey) -> Option<Bucket> {
         let record = self.metadata.tasks.get(&task)?;
         let restores = &record.handshake.restores;
-        let own = self.metadata.rolled_back_at().filter(|&at| match self.incomplete.last_task {
+        let own = self.metadata.rolled_back_at().filter(|&at| match self.history.incomplete.last_task {
             Some(last) => task <= last,
             None => restores.past.added_at <= at,
         });
@@ -215,13 +199,14 @@ impl Founded {
         let IsIncomplete { task, dated, recoveries } = query;
         let known = |group| match group {
             GroupId::CONTROL => self.metadata.era().saturating_sub(self.metadata.losses.first_era),
-            _ => self.timelines.recoveries.get(&group).copied().unwrap_or(0),
+            _ => self.history.timelines.recoveries.get(&group).copied().unwrap_or(0),
         };
         if self.metadata.is_era_undated() || recoveries.into_iter().any(|(group, count)| count > known(group))
         {
             return Err(UnknownRecovery);
         }
-        let is_risked = self.incomplete.risked.get(&task).is_some_and(|it| it.overlaps(&dated.range()));
+        let is_risked =
+            self.history.incomplete.risked.get(&task).is_some_and(|it| it.overlaps(&dated.range()));
         // The tasks of partners that could not tell have lost as much, and go on.
         let is_old_copy = self.metadata.partners.values().any(|it| it.showed_restore_at.is_some());
         Ok(is_risked || is_old_copy || Some(dated.start) <= self.last_bucket_rolled_back(task))
@@ -229,7 +214,7 @@ impl Founded {
 
     fn note_risk(&mut self, NoteRisk(task, intervals): NoteRisk) {
         if self.metadata.tasks.contains_key(&task) {
-            let risked = self.incomplete.risked.entry(task).or_default();
+            let risked = self.history.incomplete.risked.entry(task).or_default();
             intervals.into_iter().for_each(|interval| risked.insert(interval.range()));
         }
     }
@@ -238,19 +223,19 @@ impl Founded {
         for bucket in buckets {
             let interval = Interval::of(bucket);
             if self.metadata.tasks.get(&task).is_some_and(|record| !record.closed.any_final(interval)) {
-                self.incomplete.lost.entry(task).or_default().insert(interval.range());
+                self.history.incomplete.lost.entry(task).or_default().insert(interval.range());
                 self.change_task(task).closed.seal(Interval { start: asked_from.min(bucket), ..interval });
-                self.batches.dissolve_where(task, |other| other.contains(bucket));
+                self.collection.dissolve_where(task, |other| other.contains(bucket));
             }
         }
     }
 
     /// Whether `interval`, which has no result, holds a bucket that was found to be lost.
     pub(in crate::control) fn has_lost_bucket(&self, task: TaskKey, interval: Interval) -> bool {
-        self.incomplete.lost.get(&task).is_some_and(|lost| lost.overlaps(&interval.range()))
+        self.history.incomplete.lost.get(&task).is_some_and(|lost| lost.overlaps(&interval.range()))
     }
 
-    pub(in crate::control) fn lost_buckets(&self, ReadLostBuckets(task): ReadLostBuckets) -> Vec<Interval> {
-        self.incomplete.lost.get(&task).into_iter().flat_map(Ranges::intervals).collect()
+    fn lost_buckets(&self, ReadLostBuckets(task): ReadLostBuckets) -> Vec<Interval> {
+        self.history.incomplete.lost.get(&task).into_iter().flat_map(Ranges::intervals).collect()
     }
 }

@@ -29,17 +29,12 @@ const MOST_AHEAD_SECS: u64 = 86_400 + TaskSettings::MAX_LEAD_SECS;
 const ANY_EARLIER_LEADER: [u8; 8] = [0; 8];
 
 requests! {
-    since V6;
-    Command Restore => Result<(), Declined>;
-    Command DateEra => ();
-    Command HearGeneration => ();
+    V6 Command Restore => Result<(), Declined>;
+    V6 Command DateEra => ();
+    V6 Command HearGeneration => ();
 }
 
-handlers! {
-    restore,
-    date_era,
-    hear_generation,
-}
+handlers! { commands: restore, date_era, hear_generation; }
 
 /// What the metadata says of the times when control has lost part of its past.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -255,27 +250,24 @@ impl Founded {
     fn restore(&mut self, step: Restore) -> Result<(), Declined> {
         let is_new = self.metadata.watermark.is_none();
         match step {
-            Restore::Piece(piece) if is_new => self.restoring.push(piece),
+            Restore::Piece(piece) if is_new => self.history.restoring.push(piece),
             Restore::Adopt { lost_at } if is_new => {
-                let snapshot = std::mem::take(&mut self.restoring).concat();
+                let snapshot = std::mem::take(&mut self.history.restoring).concat();
                 self.adopt(
                     Control::state_in(&snapshot).map_err(|error| Declined(error.to_string()))?,
                     lost_at,
                 );
             }
             Restore::Results(results) if self.metadata.is_restore_undated() => {
-                results.into_iter().for_each(|(task, result)| self.restore_result(task, result));
+                results.into_iter().for_each(|(task, result)| self.restore_result(task, result, u64::MAX));
             }
             Restore::AgedResults(results, ages)
                 if self.metadata.is_restore_undated() && ages.len() == results.len() =>
             {
-                // A result takes the age that control has as it is stored.
-                let now = self.ages.secs;
-                for ((task, result), age) in results.into_iter().zip(ages) {
-                    self.ages.secs = age.min(now);
-                    self.restore_result(task, result);
-                }
-                self.ages.secs = now;
+                results
+                    .into_iter()
+                    .zip(ages)
+                    .for_each(|((task, it), age)| self.restore_result(task, it, age));
             }
             _ => return Err(Declined("only a new cluster can be restored".into())),
         }
@@ -285,12 +277,11 @@ impl Founded {
     fn adopt(&mut self, backed_up: Self, lost_at: Option<Time>) {
         let Self { metadata: new, index, .. } = std::mem::replace(self, backed_up);
         self.index = index;
-        self.invitations.clear();
+        self.cluster.note_restore();
+        self.collection.note_restore();
         // Any of them may have been revoked since.
         self.metadata.grants.clear();
-        self.key_holders.clear();
-        self.timelines.recoveries.clear();
-        self.selections.values_mut().for_each(crate::control::collection::selection::Selection::forget_jobs);
+        self.history.timelines.recoveries.clear();
         let era = self.metadata.era() + 1;
         let metadata = &mut self.metadata;
         (metadata.members, metadata.pins, metadata.last_node) = (new.members, new.pins, new.last_node);
@@ -304,20 +295,6 @@ impl Founded {
         self.begin_era(crate::control::BeginEra(era));
     }
 
-    /// Results are read after the snapshot, so one may be of a batch, or even a task, that the snapshot lacks.
-    fn restore_result(&mut self, task: TaskKey, result: Finished) {
-        let interval = result.request.batch;
-        let is_known = self.metadata.deleted.contains_key(&task)
-            || self.metadata.tasks.get(&task).is_some_and(|record| record.closed.any_collected(interval));
-        // A backup has an empty body for a result that was deleted.
-        let has_body = !result.body.is_empty();
-        if is_known && self.release(task, interval).is_none() {
-            self.store_result(task, result.request, has_body.then_some(result.body));
-        } else if !is_known && has_body {
-            _ = self.finish(crate::control::Finish { task, result });
-        }
-    }
-
     fn date_era(&mut self, DateEra { era, now, cluster }: DateEra) {
         if era != self.metadata.era() || !self.metadata.is_era_undated() {
             return;
@@ -325,7 +302,7 @@ impl Founded {
         self.record_loss(now);
         self.note_rollback();
         for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
-            self.skip_numbers(task, now.plus(TaskSettings::MAX_LEAD_SECS));
+            self.collection.skip_numbers(&self.metadata, task, now.plus(TaskSettings::MAX_LEAD_SECS));
         }
         let leads = self.metadata.identity.role == Role::Leader;
         let ClusterMetadata { losses, watermark, tasks, format, .. } = self.change_metadata();
@@ -359,7 +336,7 @@ impl Founded {
             let loss = Loss { now, lost_at, releases_early, keeps_last: partner_resets && is_settled };
             let edge = loss.first_open(|time| settings.task.bucket_of(time));
             let resumes_at = settings.task.start_of(edge);
-            self.skip_numbers(task, resumes_at);
+            self.collection.skip_numbers(&self.metadata, task, resumes_at);
             self.lose_before(task, edge);
         }
     }
@@ -370,7 +347,7 @@ impl Founded {
     /// testimony is too old to reset them.
     fn partner_resets(&self, task: TaskKey) -> bool {
         let TaskRecord { partner, standing, .. } = self.metadata.tasks[&task];
-        self.timelines.has_heard(partner)
+        self.history.timelines.partners.contains_key(&partner)
             || self.metadata.format.has(Capability::ExactBackups)
                 && self.metadata.partners[&partner].is_splitsum()
                 && (partner.has_agreement() || standing.phase == Phase::Unused)
@@ -380,7 +357,7 @@ impl Founded {
     pub(in crate::control) fn inherit_generations(&mut self) {
         let until = self.metadata.watermark.unwrap_or_default().plus(TaskSettings::MAX_LEAD_SECS);
         let moved = self.metadata.tasks.iter().filter(|(_, record)| record.handshake.successor.is_some());
-        self.generations.extend(moved.map(|(&task, _)| (task, [(ANY_EARLIER_LEADER, until)].into())));
+        self.history.generations.extend(moved.map(|(&task, _)| (task, [(ANY_EARLIER_LEADER, until)].into())));
     }
 
     /// Keeps a generation other than the one in the task's record, and returns whether the sums have yet to be reset for it.
@@ -389,7 +366,7 @@ impl Founded {
         task: TaskKey,
         Generation { cluster, since }: Generation,
     ) -> bool {
-        let known = self.generations.entry(task).or_default();
+        let known = self.history.generations.entry(task).or_default();
         let is_news = known.get(&cluster).or(known.get(&ANY_EARLIER_LEADER)) < Some(&since);
         if is_news {
             known.insert(cluster, since);
@@ -401,7 +378,7 @@ impl Founded {
         let Some(restores) = self.metadata.tasks.get(&task).map(|it| it.handshake.restores) else { return };
         if let Some(known) = restores.partners.filter(|_| self.metadata.format.has(Capability::LossesByTask))
         {
-            let latest = self.generations.entry(task).or_default().entry(known.cluster).or_default();
+            let latest = self.history.generations.entry(task).or_default().entry(known.cluster).or_default();
             *latest = known.since.max(*latest);
         }
         let Some(heard) = generation else {
@@ -412,7 +389,7 @@ impl Founded {
         // A successor that was restored before its start had counted nothing, and the sums are all an earlier Leader's.
         let had_not_started =
             successor.is_some_and(|it| heard.since.plus(TaskSettings::MAX_LEAD_SECS) < it.from);
-        let earlier = self.generations.get(&task).and_then(|known| {
+        let earlier = self.history.generations.get(&task).and_then(|known| {
             let inherited = known.get(&ANY_EARLIER_LEADER).filter(|_| successor.is_none());
             known.get(&heard.cluster).copied().or(inherited.map(|&until| until.min(heard.since)))
         });
@@ -437,8 +414,8 @@ impl Founded {
             let start = handshake.restores.lost.map_or(closed.expired_before(), |earlier| earlier.start);
             handshake.restores.lost = Some(Interval { start, end: edge });
             closed.expire_before(edge);
-            self.batches.dissolve_where(task, |interval| interval.start < edge);
-            self.dissolve_selected(task);
+            self.collection.dissolve_where(task, |interval| interval.start < edge);
+            self.collection.dissolve_selected(&self.metadata, task);
         }
     }
 }

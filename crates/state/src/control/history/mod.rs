@@ -3,34 +3,55 @@
 mod backups;
 mod era;
 mod forgotten;
-pub(super) mod incomplete;
+mod incomplete;
 mod losses;
 pub(super) mod outdating;
 mod recoveries;
 mod restores;
 mod timeline;
 
-pub(crate) use self::restores::{ExposedCopy, Timelines};
-pub use self::{
-    backups::{Backups, Coverage, IsBackupOutdated, NoteBackup, ReadSnapshot, RotateKeyOnSchedule},
-    era::{BeginEra, SkipNumbers, split_version},
-    forgotten::{Blank, HearOfPast, Past},
-    incomplete::{
-        AgreeOnTime, HearPartnersTime, IsIncomplete, LoseBuckets, NoteRisk, PartnersTime, ReadLostBuckets,
-        ReadPartnersTime, UnknownRecovery,
-    },
-    losses::{DateEra, Generation, HearGeneration, Loss, Losses, Restore, Restored, TaskRestores},
-    recoveries::{HearOfLoss, NoteRecoveries, RecallReleases},
-    restores::{AcceptRestore, AcceptRestoreOf, BeginEpoch, HearTestimony, ReadTimeline},
-    timeline::{EarlyEpochs, Recollection, Testimony, Timeline},
-};
+use std::collections::BTreeMap;
 
-pub(super) const HANDLERS: &[super::Handler] = &[
-    backups::HANDLER,
-    era::HANDLER,
-    forgotten::HANDLER,
-    incomplete::HANDLER,
-    losses::HANDLER,
-    recoveries::HANDLER,
-    restores::HANDLER,
-];
+pub use self::{
+    backups::*, era::*, forgotten::*, incomplete::*, losses::*, recoveries::*, restores::*, timeline::*,
+};
+use crate::{TaskKey, control::PartnerKey};
+
+handlers! { backups, era, forgotten, incomplete, losses, recoveries, restores }
+
+part! {
+    /// What only control knows of its own past, and of its partners'.
+    History {
+        timelines: Timelines,
+        /// The pieces so far of the snapshot that a new cluster is being restored from.
+        restoring: Vec<bytes::Bytes>,
+        /// The version of the metadata that a backup must have reached.
+        backups_outdated_at: u64,
+        /// The epochs that the timeline no longer has.
+        early_epochs: EarlyEpochs,
+        /// The latest old copy that each partner has exposed, once the cluster has gone on from it.
+        exposed_copies: BTreeMap<PartnerKey, ExposedCopy>,
+        /// The latest restore of each cluster for which a task's sums were reset, before the one in the task's record.
+        generations: BTreeMap<TaskKey, BTreeMap<[u8; 8], dap::Time>>,
+        incomplete: Incomplete,
+    }
+}
+
+impl History {
+    /// Follows a step of the watermark.
+    pub(super) fn beat(&mut self) {
+        self.timelines.own.beat();
+    }
+
+    pub(super) fn forget_task(&mut self, task: TaskKey) {
+        self.generations.remove(&task);
+        self.incomplete.risked.remove(&task);
+        self.incomplete.lost.remove(&task);
+    }
+
+    pub(super) fn forget_partner(&mut self, partner: PartnerKey) {
+        self.timelines.partners.remove(&partner);
+        self.incomplete.partners_times.remove(&partner);
+        self.exposed_copies.remove(&partner);
+    }
+}

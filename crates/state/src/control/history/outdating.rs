@@ -30,7 +30,7 @@ impl Before {
 
 impl Founded {
     /// Outdates every backup so far, if the last command has changed what they must hold.
-    pub(in crate::control) fn outdate_backups(&mut self, before: &Before) {
+    pub(in crate::control) fn outdate_backups_if_changed(&mut self, before: &Before) {
         let ClusterMetadata { tasks, partners, policy, .. } = &self.metadata;
         let task_differs = |key| tasks.get(&key).map(of_task) != before.tasks.get(&key).map(of_task);
         let partner_differs =
@@ -39,8 +39,13 @@ impl Founded {
             || tasks.differences(&before.tasks).any(task_differs)
             || partners.differences(&before.partners).any(partner_differs)
         {
-            self.backups_outdated_at = self.change_metadata().version;
+            self.outdate_backups();
         }
+    }
+
+    /// Makes every backup so far outdated.
+    pub(in crate::control) fn outdate_backups(&mut self) {
+        self.history.backups_outdated_at = self.change_metadata().version;
     }
 }
 

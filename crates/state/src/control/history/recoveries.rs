@@ -1,7 +1,7 @@
 //! What control does when `recover` has been used, so that no report is released twice.
 //!
 //! A lane or a shard may have forgotten a report's ID, or that its job was finished. A closed bucket keeps most reports out of a second
-//! batch, but nothing else does so if the Leader [selects](crate::control::collection::selection) the batches. The difference between two of those
+//! batch, but nothing else does so if the Leader [selects](crate::control::TakePlaces) the batches. The difference between two of those
 //! could then be a measurement. Only the operator can know that nothing was forgotten, so such tasks stop until it
 //! [chooses](crate::control::AcceptRestore) between that risk and refusing every timestamp that may have counted.
 //!
@@ -17,21 +17,12 @@ use crate::control::{ClusterMetadata, Founded, Loss, Release, TaskRecord, TaskSe
 use crate::{Capability, GroupId, TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command NoteRecoveries => ();
-    Command HearOfLoss => ();
+    V6 Command NoteRecoveries => ();
+    V6 Command HearOfLoss => ();
+    V8 Command RecallReleases => ();
 }
 
-requests! {
-    since V8;
-    Command RecallReleases => ();
-}
-
-handlers! {
-    recall_releases,
-    note_recoveries,
-    hear_of_loss,
-}
+handlers! { commands: recall_releases, note_recoveries, hear_of_loss; }
 
 /// Stops every task whose batches the Leader selects, if a group has been recovered more often than control knew.
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,7 +63,7 @@ impl ClusterMetadata {
 
 impl Founded {
     fn note_recoveries(&mut self, NoteRecoveries { mut counts, now }: NoteRecoveries) {
-        let known = &mut self.timelines.recoveries;
+        let known = &mut self.history.timelines.recoveries;
         counts.retain(|group, count| *count > known.get(group).copied().unwrap_or(0));
         if counts.is_empty() {
             return;
@@ -106,13 +97,12 @@ impl Founded {
         let Some(forgot_at) = self.metadata.forgot_releases_at(task) else { return };
         let rolled_back = self.last_bucket_rolled_back(task).unwrap_or(Bucket(0));
         for Release(request) in releases {
-            let TaskRecord { settings: TaskSettings { task: dap, .. }, closed, .. } =
-                &self.metadata.tasks[&task];
+            let TaskRecord { settings: TaskSettings { task: dap, .. }, .. } = &self.metadata.tasks[&task];
             let last = dap.bucket_of(forgot_at.plus(TaskSettings::MAX_LEAD_SECS)).max(rolled_back);
             let may_have_been_released = request.count >= dap.min_batch_size
                 && (dap.is_leader_selected() || request.batch.start <= last);
-            if may_have_been_released && !closed.any_collected(request.batch) {
-                self.store_result(task, request, None);
+            if may_have_been_released && !self.collection.has_released(&self.metadata, task, request.batch) {
+                self.collection.store_result(task, request, None);
                 self.change_task(task).closed.collect(request.batch);
             }
         }

@@ -12,43 +12,26 @@ use crate::control::{Founded, PartnerKey, TaskSettings};
 use crate::{Capability, GroupId, TaskKey, message::requests};
 
 requests! {
-    since V6;
-    Command BeginEpoch => ();
-    Command HearTestimony => ();
-    Command AcceptRestore => ();
-    Query ReadTimeline => (Timeline, Recollection);
-}
-
-requests! {
-    since V7;
-    Command AcceptRestoreOf => ();
+    V6 Command BeginEpoch => ();
+    V6 Command HearTestimony => ();
+    V6 Command AcceptRestore => ();
+    V6 Query ReadTimeline => (Timeline, Recollection);
+    V7 Command AcceptRestoreOf => ();
 }
 
 handlers! {
-    begin_epoch,
-    hear_testimony,
-    accept_restore,
-    accept_restore_of,
+    commands: begin_epoch, hear_testimony, accept_restore, accept_restore_of;
+    queries: timeline;
 }
 
 /// It changes each minute, so it is no part of the metadata.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Timelines {
-    pub(in crate::control) own: Timeline,
-    partners: BTreeMap<PartnerKey, Recollection>,
+    pub(super) own: Timeline,
+    /// Only a splitsum at format 6 or later gives its testimony.
+    pub(super) partners: BTreeMap<PartnerKey, Recollection>,
     /// How often each lane and shard is known to have been [recovered](super::recoveries).
-    pub(in crate::control) recoveries: BTreeMap<GroupId, u16>,
-}
-
-impl Timelines {
-    pub(in crate::control) fn forget(&mut self, partner: PartnerKey) {
-        self.partners.remove(&partner);
-    }
-
-    /// Whether the partner has given its testimony, which only a splitsum at format 6 or later does.
-    pub(super) fn has_heard(&self, partner: PartnerKey) -> bool {
-        self.partners.contains_key(&partner)
-    }
+    pub(super) recoveries: BTreeMap<GroupId, u16>,
 }
 
 /// An old copy that a partner has exposed, and that the cluster has gone on from.
@@ -111,38 +94,36 @@ pub struct AcceptRestoreOf {
 pub struct ReadTimeline(pub PartnerKey);
 
 impl Founded {
-    pub(in crate::control) fn timeline(
-        &self,
-        ReadTimeline(partner): ReadTimeline,
-    ) -> (Timeline, Recollection) {
-        let mut own = self.timelines.own.clone();
+    fn timeline(&self, ReadTimeline(partner): ReadTimeline) -> (Timeline, Recollection) {
+        let mut own = self.history.timelines.own.clone();
         if self.metadata.format.has(Capability::EarlyEpochs) {
             own.note_lanes(self.metadata.placement.lanes().count());
         }
         own.era = (self.metadata.restored_at(), self.metadata.era());
-        (own, self.timelines.partners.get(&partner).cloned().unwrap_or_default())
+        (own, self.history.timelines.partners.get(&partner).cloned().unwrap_or_default())
     }
 
     fn begin_epoch(&mut self, BeginEpoch { cluster, id }: BeginEpoch) {
-        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&mut self.early_epochs);
+        let early =
+            self.metadata.format.has(Capability::EarlyEpochs).then_some(&mut self.history.early_epochs);
         if early.is_some() {
             // Partners may have been told as much of the epoch that ends.
-            self.timelines.own.note_lanes(self.metadata.placement.lanes().count());
+            self.history.timelines.own.note_lanes(self.metadata.placement.lanes().count());
         }
-        self.timelines.own.begin_epoch(cluster, id, early);
+        self.history.timelines.own.begin_epoch(cluster, id, early);
     }
 
     fn hear_testimony(&mut self, HearTestimony { partner, testimony, now }: HearTestimony) {
         let Some(known) = self.metadata.partners.get(&partner).map(|it| it.showed_restore_at) else { return };
         let (own, mut recollection) = self.timeline(ReadTimeline(partner));
-        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&self.early_epochs);
+        let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&self.history.early_epochs);
         recollection.hear(&own, early, &testimony, 1);
         if recollection.shows_loss() && known.is_none() {
             self.change_metadata().partners.get_mut(&partner).expect("it was just found").showed_restore_at =
                 Some(now);
             self.await_time_of(partner);
         }
-        self.timelines.partners.insert(partner, recollection);
+        self.history.timelines.partners.insert(partner, recollection);
     }
 
     fn accept_restore(&mut self, AcceptRestore { partners, expires }: AcceptRestore) {
@@ -192,7 +173,7 @@ impl Founded {
     ) -> impl Iterator<Item = (Option<TaskKey>, Time)> {
         let shown =
             partner.and_then(|key| Some((None, self.metadata.partners.get(&key)?.showed_restore_at?)));
-        let accepted = self.exposed_copies.values().map(|copy| (copy.last_task, copy.noticed_at));
+        let accepted = self.history.exposed_copies.values().map(|copy| (copy.last_task, copy.noticed_at));
         accepted.chain(shown).filter(|_| self.metadata.format.has(Capability::LossesByTask))
     }
 
@@ -204,13 +185,16 @@ impl Founded {
     fn give_up_loss(&mut self, partner: PartnerKey) -> Option<Time> {
         let record = self.change_metadata().partners.get_mut(&partner);
         let shown_at = record?.showed_restore_at.take()?;
-        self.timelines.partners.entry(partner).and_modify(Recollection::give_up_loss);
+        self.history.timelines.partners.entry(partner).and_modify(Recollection::give_up_loss);
         if self.metadata.format.has(Capability::LossesByTask) {
             let known = &mut self.metadata.copy_noticed_at;
             *known = Some(shown_at).max(*known);
             self.note_rollback();
-            let (epochs, last_task) = (self.timelines.own.epochs(), self.metadata.tasks.last_key_used());
-            self.exposed_copies.insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
+            let (epochs, last_task) =
+                (self.history.timelines.own.epochs(), self.metadata.tasks.last_key_used());
+            self.history
+                .exposed_copies
+                .insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
         }
         Some(shown_at)
     }
@@ -219,7 +203,7 @@ impl Founded {
         let noticed_at = &mut self.change_task(task).handshake.restores.recovery_noticed_at;
         *noticed_at = Some(shown_at).max(*noticed_at);
         let latest = noticed_at.unwrap_or(shown_at).plus(TaskSettings::MAX_LEAD_SECS);
-        self.skip_numbers(task, latest);
+        self.collection.skip_numbers(&self.metadata, task, latest);
     }
 
     /// Stops a task that moves between partners, if only the new one has exposed an old copy. It will not do so again.
@@ -229,7 +213,7 @@ impl Founded {
         from: PartnerKey,
         to: PartnerKey,
     ) {
-        let [known, exposed] = [from, to].map(|partner| self.exposed_copies.get(&partner));
+        let [known, exposed] = [from, to].map(|partner| self.history.exposed_copies.get(&partner));
         if let Some(&copy) = exposed.filter(|copy| Some(task) <= copy.last_task && copy.is_news_after(known))
         {
             self.stop_for_copy(task, copy.noticed_at);
@@ -239,10 +223,10 @@ impl Founded {
     /// An operator who drops reports for an old copy confirms it. The tasks of partners that could not tell have lost as much.
     fn stop_all_others(&mut self, copy: ExposedCopy) {
         let unaware = self.metadata.partners.iter().filter(|(key, partner)| {
-            partner.showed_restore_at.is_none() && copy.is_news_after(self.exposed_copies.get(key))
+            partner.showed_restore_at.is_none() && copy.is_news_after(self.history.exposed_copies.get(key))
         });
         for partner in Vec::from_iter(unaware.map(|(&key, _)| key)) {
-            self.exposed_copies.insert(partner, copy);
+            self.history.exposed_copies.insert(partner, copy);
             self.await_time_of(partner);
             let older = self.tasks_of(partner).into_iter().filter(|&task| Some(task) <= copy.last_task);
             older.for_each(|task| self.stop_for_copy(task, copy.noticed_at));
@@ -255,7 +239,7 @@ impl Founded {
         let noticed_at = self.change_task(task).handshake.restores.recovery_noticed_at.take();
         let time = noticed_at.max(shown_at)?;
         if shown_at.is_some() {
-            self.skip_numbers(task, time.plus(TaskSettings::MAX_LEAD_SECS));
+            self.collection.skip_numbers(&self.metadata, task, time.plus(TaskSettings::MAX_LEAD_SECS));
         }
         if !expires {
             return None;
@@ -264,7 +248,7 @@ impl Founded {
             dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
             dap => self.drop_before(task, dap.bucket_of(time.plus(TaskSettings::MAX_LEAD_SECS)).next()),
         }
-        let exposed = self.exposed_copies.get(&self.metadata.tasks[&task].partner);
+        let exposed = self.history.exposed_copies.get(&self.metadata.tasks[&task].partner);
         exposed.copied().filter(|copy| copy.noticed_at == time)
     }
 }

@@ -50,7 +50,7 @@ struct Epoch {
 pub struct Timeline {
     /// Tells it from another cluster's that has run the same task.
     cluster: [u8; 8],
-    pub(in crate::control) era: Era,
+    pub(super) era: Era,
     /// How many epochs came before those that are kept.
     dropped: u64,
     epochs: Vec<Epoch>,
@@ -104,12 +104,12 @@ impl Timeline {
         }
     }
 
-    pub(in crate::control) fn beat(&mut self) {
+    pub(super) fn beat(&mut self) {
         self.epochs.last_mut().into_iter().for_each(|epoch| epoch.beats += 1);
     }
 
     /// Records how many lanes an era begins with, in an epoch whose ID is the era's number. The last epoch then goes on.
-    pub(in crate::control) fn begin_era(&mut self, era: u16, lanes: usize, early: &mut EarlyEpochs) {
+    pub(super) fn begin_era(&mut self, era: u16, lanes: usize, early: &mut EarlyEpochs) {
         let Some(&last) = self.epochs.last() else { return };
         for id in [u64::from(era).to_le_bytes(), last.id] {
             self.note_lanes(lanes);

@@ -1,6 +1,6 @@
 //! Sums and counts, as version 2 stores them in lanes and shards.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use crypto::BatchAggregation;
 use dap::{Bucket, Time};
@@ -8,7 +8,7 @@ use serde::Deserialize;
 
 use crate::{
     Closed, Format, TaskKey,
-    aggregates::{Account, Counts, TaskAggregates},
+    aggregates::{Account, Counts},
     format::v5::aggregates::AggregatesV5,
     refusals::Refusals,
 };
@@ -29,9 +29,9 @@ pub(crate) struct TaskAggregatesV2 {
 
 impl From<AggregatesV2> for AggregatesV5 {
     fn from(AggregatesV2 { format, tasks, watermark, refusals }: AggregatesV2) -> Self {
-        let account = |(bucket, (counts, aggregation))| (bucket, Arc::new(Account { counts, aggregation }));
+        let account = |(bucket, (counts, aggregation))| (bucket, Account { counts, aggregation });
         let of_task = |(task, TaskAggregatesV2 { closed, accounts })| {
-            (task, Arc::new(TaskAggregates { closed, accounts: accounts.into_iter().map(account).collect() }))
+            (task, (closed, accounts.into_iter().map(account).collect()))
         };
         Self {
             format,

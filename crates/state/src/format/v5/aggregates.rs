@@ -1,13 +1,12 @@
 //! Sums and counts, as versions 3 to 5 store them in lanes and shards. They have no archive.
 
-use std::{collections::BTreeMap, sync::Arc};
-
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Format, TaskKey,
-    aggregates::{Aggregates, TaskAggregates},
+    Format,
+    aggregates::Aggregates,
+    books::Books,
     refusals::Refusals,
     shard::{Cohorts, Retention},
 };
@@ -15,7 +14,7 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AggregatesV5 {
     pub format: Format,
-    pub tasks: BTreeMap<TaskKey, Arc<TaskAggregates>>,
+    pub tasks: Books,
     pub watermark: Option<Time>,
     pub refusals: Refusals,
     pub cohorts: Cohorts,

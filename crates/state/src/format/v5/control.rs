@@ -1,13 +1,18 @@
 //! Control, as version 5 stores it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow::Owned,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use dap::{Bucket, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     NodeId, TaskKey,
+    archive::Archive,
     control::{Batch, Batches, Bearer, ClusterMetadata, Founded, TokenHash, Try},
+    format::Stored,
 };
 
 /// The metadata names its own layout.
@@ -25,44 +30,47 @@ pub struct ControlV5 {
     pub(crate) index: u64,
 }
 
-impl From<Founded> for ControlV5 {
-    fn from(mut live: Founded) -> Self {
-        let results =
-            live.results(None, true).map(|(task, it)| ((task, it.request.batch), Batch::Finished(it)));
-        let results = Vec::from_iter(results);
-        live.batches.batches.extend(results);
+impl From<&Founded> for ControlV5 {
+    fn from(state: &Founded) -> Self {
+        let live = state.stored();
+        let results = live.archive.results(None, true);
+        let mut batches = live.batches.into_owned();
+        batches.batches.extend(results.map(|(task, it)| ((task, it.request.batch), Batch::Finished(it))));
         Self {
-            metadata: live.metadata,
-            batches: live.batches,
-            invitations: live.invitations,
-            rotated_at: live.rotated_at,
-            retried: live.retried,
-            last_pause_orders: live.last_pause_orders,
-            key_holders: live.key_holders,
-            holds: live.holds,
-            index: live.index,
+            metadata: state.metadata.clone(),
+            batches,
+            invitations: live.invitations.into_owned(),
+            rotated_at: live.rotated_at.into_owned(),
+            retried: live.retried.into_owned(),
+            last_pause_orders: live.last_pause_orders.into_owned(),
+            key_holders: live.key_holders.into_owned(),
+            holds: live.holds.into_owned(),
+            index: *live.index,
         }
     }
 }
 
 impl From<ControlV5> for Founded {
-    fn from(stored: ControlV5) -> Self {
-        let mut live = Self {
-            batches: stored.batches,
-            invitations: stored.invitations,
-            rotated_at: stored.rotated_at,
-            retried: stored.retried,
-            last_pause_orders: stored.last_pause_orders,
-            key_holders: stored.key_holders,
-            holds: stored.holds,
-            ..Self::new(stored.metadata, stored.index)
-        };
-        for (key, batch) in std::mem::take(&mut live.batches.batches) {
+    fn from(mut stored: ControlV5) -> Self {
+        let mut archive = Archive::default();
+        for (key, batch) in std::mem::take(&mut stored.batches.batches) {
             match batch {
-                Batch::Finished(result) => live.store_result(key.0, result.request, Some(result.body)),
-                batch => _ = live.batches.batches.insert(key, batch),
+                Batch::Finished(result) => archive.put_result(key.0, result.request, Some(result.body), 0),
+                batch => _ = stored.batches.batches.insert(key, batch),
             }
         }
-        live
+        let rest = Stored {
+            archive: Owned(archive),
+            batches: Owned(stored.batches),
+            invitations: Owned(stored.invitations),
+            rotated_at: Owned(stored.rotated_at),
+            retried: Owned(stored.retried),
+            last_pause_orders: Owned(stored.last_pause_orders),
+            key_holders: Owned(stored.key_holders),
+            holds: Owned(stored.holds),
+            index: Owned(stored.index),
+            ..Stored::default()
+        };
+        Self::new(stored.metadata, rest)
     }
 }

@@ -1,13 +1,12 @@
 //! Sums and counts, as versions 6 and 7 store them in lanes and shards.
 
-use std::{collections::BTreeMap, sync::Arc};
-
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Format, TaskKey,
-    aggregates::{Aggregates, TaskAggregates},
+    Format,
+    aggregates::Aggregates,
+    books::Books,
     past::Past,
     refusals::Refusals,
     shard::{Cohorts, Retention},
@@ -20,7 +19,7 @@ pub struct AccountsV6(pub(crate) AggregatesV6, pub(crate) Retention);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AggregatesV6 {
     format: Format,
-    tasks: BTreeMap<TaskKey, Arc<TaskAggregates>>,
+    tasks: Books,
     watermark: Option<Time>,
     refusals: Refusals,
     cohorts: Cohorts,

@@ -6,6 +6,7 @@
 use std::collections::HashSet;
 
 use super::policy::*;
+use crate::leader::aggregation::failure::{Objection, Wait};
 
 /// What the Helper has under the job's name. The first to arrive stays.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -19,7 +19,7 @@
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
-use dap::Reason;
+use crate::leader::aggregation::failure::{Objection, Wait};
 
 /// From this many failures on, a job that gets no answer is compared with a test job. If only real jobs fail, a lane so
 /// opens one more in about 25 s.
@@ -87,25 +87,6 @@ pub(super) enum Change {
     Remake,
 }
 
-/// Why a job stays as it is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(in super::super) enum Wait {
-    /// Nothing shows that the fault is this job's.
-    Outage,
-    /// Its reply has no right receipt, and an inquiry gave no verdicts.
-    Unvouched,
-    /// It gets no answer, though a test job does.
-    FailsAlone,
-    /// Its reply has answers that cannot be right.
-    WrongReply,
-    /// Its one report is refused, and is not yet given up.
-    RefusedAlone,
-    /// A change would help, but the Helper may have counted it.
-    NoProof(Objection),
-    /// It is refused, though the Helper has a job with its ID.
-    Arrived,
-}
-
 /// What came of an [`Action`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Event {
@@ -149,23 +130,6 @@ pub(super) enum Reply {
         has_receipt: bool,
         is_sound: bool,
     },
-}
-
-/// What is said to be wrong with a job's body.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(in super::super) enum Objection {
-    Invalid,
-    TooLarge,
-}
-
-impl Objection {
-    /// What the ledger says of a report that is given up for this.
-    pub(super) fn reason(self) -> Reason {
-        match self {
-            Self::Invalid => Reason::InvalidMessage,
-            Self::TooLarge => Reason::ReportDropped,
-        }
-    }
 }
 
 /// What a splitsum Helper vouches for.

@@ -21,10 +21,13 @@ use state::{
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    core::alarms::{AlarmKind, Trouble},
+    core::{
+        alarms::{AlarmKind, Trouble},
+        holders::Holder,
+    },
     failure_watch::FailureWatch,
     leader::{aggregation::attempt::JobContext, peer::client::PeerError},
-    limits::{job_memory::Holder, patience::Patience, window::Window},
+    limits::{patience::Patience, window::Window},
     wire::{
         agreement::{MAX_BODY_BYTES, Question},
         bundle::{Answers, Bundle, BundledJob, JobAnswer},

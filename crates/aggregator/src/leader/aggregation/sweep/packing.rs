@@ -9,7 +9,7 @@ use state::{
     lane::{Job, SpanPage, Stretch},
 };
 
-use super::timing::wait_factor;
+use super::{reading::Note, timing::wait_factor};
 use crate::{
     core::metadata::{KnownTask, MetadataCache},
     leader::aggregation::{delivery::GATED_ENCODING, held::latest_bucket, job_size::LONG_REPORT_BYTES},
@@ -17,7 +17,7 @@ use crate::{
     wire::bundle::MAX_JOBS,
 };
 
-/// A task with more reports than this in one span is busy, and worth jobs of its own. It [grows](wait_factor) as the wait does.
+/// A task with more reports than this in one span is busy, and worth jobs of its own. It [grows](is_busy) with their length.
 const BUSY_REPORTS: u64 = 512;
 /// So is one with this much of [long](LONG_REPORT_BYTES) reports, whose jobs must be larger than a load.
 const BUSY_BYTES: u64 = 512 << 10;
@@ -34,6 +34,8 @@ pub(super) struct Parcel {
     pub stretches: Vec<Stretch>,
     /// The job, if an earlier shipment has made it.
     pub open: Option<Box<(JobId, Job)>>,
+    /// What earlier readings have seen of its sections.
+    pub notes: Vec<Note>,
 }
 
 /// What one shipment takes to one partner.
@@ -58,11 +60,11 @@ pub(crate) fn may_bundle(task: &KnownTask) -> bool {
         && !(standing.is_paused || handshake.awaits_helper || handshake.helper_differs)
 }
 
-/// Whether a task with so many reports in one span is busy. What a job costs besides its reports grows with their length, so it is
-/// their rate that counts.
+/// Whether a task with so many reports in one span is busy. What a job costs besides its reports grows with their length, so they
+/// wait longer. And a task's own jobs read its entries once more, and keep memory from sweeps, so longer ones must also come faster.
 fn is_busy(count: u64, bytes: u64) -> bool {
     let report_bytes = bytes / count.max(1);
-    count > BUSY_REPORTS * wait_factor(report_bytes)
+    count > BUSY_REPORTS * wait_factor(report_bytes).pow(2)
         || report_bytes >= LONG_REPORT_BYTES && bytes > BUSY_BYTES
 }
 
@@ -86,8 +88,14 @@ impl Loads {
             task: job.task,
             stretches: job.stretches.clone(),
             open: Some((id, job).into()),
+            notes: Vec::new(),
         });
-        let new = runs.into_iter().map(|(task, stretches)| Parcel { task, stretches, open: None });
+        let new = runs.into_iter().map(|(task, stretches)| Parcel {
+            task,
+            stretches,
+            open: None,
+            notes: Vec::new(),
+        });
         let parcels = open.chain(new).filter(|parcel| !parcel.stretches.is_empty());
         parcels.filter_map(|parcel| self.add(cache, parcel).err()).collect()
     }
@@ -130,7 +138,7 @@ impl Parcel {
         let (mut jobs, mut room) = (Vec::new(), 0);
         for stretch in self.stretches {
             if room == 0 {
-                jobs.push(Self { task: self.task, stretches: Vec::new(), open: None });
+                jobs.push(Self { task: self.task, stretches: Vec::new(), open: None, notes: Vec::new() });
                 room = FULL_BYTES;
             }
             room = room.saturating_sub(weight_of(&stretch));

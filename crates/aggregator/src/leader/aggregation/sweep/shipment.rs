@@ -24,7 +24,9 @@ use crate::{
     error::TransientError,
     leader::{
         aggregation::{
-            attempt::{Attempt, Failure},
+            attempt::Attempt,
+            course::OwnSend,
+            failure::Failure,
             keyless,
             prepare::{LoadedJob, PreparedJob, Unprepared, Verdicts, read_verdicts},
             retry::RetryPolicy,
@@ -139,7 +141,7 @@ impl Shipment {
     async fn open(
         &self,
         cache: &MetadataCache,
-        Parcel { task: key, stretches, open }: Parcel,
+        Parcel { task: key, stretches, open, .. }: Parcel,
         reports: Option<Reports>,
     ) -> Result<Option<(Attempt, Unprepared)>, TransientError> {
         let Sweeper { context, lane, .. } = &*self.sweeper;
@@ -167,7 +169,7 @@ impl Shipment {
         };
         attempt.check_resets(task).await?;
         let loaded = match open {
-            None => attempt.create(task, stretches, reports, heads, true, true).await?,
+            None => attempt.create(task, stretches, reports, heads, OwnSend::Counted).await?,
             Some(open) => {
                 let cache = attempt.cache_for(&heads).await?;
                 let is_open = context.lanes.propose(*lane, &Resend(attempt.id)).await?;

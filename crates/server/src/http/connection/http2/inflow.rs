@@ -116,7 +116,7 @@ impl Inflow {
 impl Arriving {
     pub(super) fn begin(key: usize, head: Head, turn: &mut Turn<'_>) -> Box<Self> {
         let declared = head.declared;
-        let exchange = Exchange::begin(StreamKey(key), head.into_parts(), declared, turn.now, turn.service);
+        let exchange = Exchange::begin(StreamKey(key), head.into_parts(), declared, turn);
         Box::new(Self { exchange, declared, flow_bytes: 0, released: 0 })
     }
 

@@ -9,8 +9,7 @@ use crate::{control::Founded, message::requests};
 const THREE_OR_FIVE: &str = "a cluster keeps 3 or 5 copies";
 
 requests! {
-    since V6;
-    Command SetCopies => bool;
+    V6 Command SetCopies => bool;
 }
 
 /// The number of voters in each group. It is written as a figure, and displayed as a word.

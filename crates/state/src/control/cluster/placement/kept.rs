@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{Group, Placement, Stage};
 use crate::{
     GroupId, GroupKind, NodeId,
-    control::{Batch, ClusterMetadata, Founded},
+    control::{ClusterMetadata, Founded},
 };
 
 impl Founded {
@@ -39,11 +39,7 @@ impl Founded {
             } else if id.kind() == GroupKind::Lane && !own.scrapped.contains(&id) {
                 self.keep_group(id, nodes);
                 // The recovered log may hold a seal that was never committed, and that this lane therefore never heard of.
-                for batch in self.batches.batches.values_mut() {
-                    if let Batch::Sealed { lanes, .. } | Batch::Asked { lanes, .. } = batch {
-                        lanes.push(id);
-                    }
-                }
+                self.collection.add_lane(id);
             }
         }
     }

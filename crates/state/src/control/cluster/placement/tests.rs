@@ -458,10 +458,12 @@ fn a_control_that_was_recovered_reads_the_lanes_that_it_keeps_for_a_batch_that_i
     let sealed =
         |cluster: &Cluster| Batch::Sealed { lanes: cluster.placement().lanes().collect(), failure: None };
     let (key, batch) = ((TaskKey(1), Interval::of(Bucket(1))), sealed(&recovered));
-    recovered.state.batches.batches.insert(key, batch);
+    let mut stored = recovered.state.stored();
+    stored.batches.to_mut().batches.insert(key, batch);
+    recovered.state = Founded::new(recovered.state.metadata.clone(), stored);
     // `recover` may be run twice.
     (0..2).for_each(|_| recovered.state.keep_members(found_running(&mut later)));
-    assert_eq!(recovered.state.batches.batches[&key], sealed(&later));
+    assert_eq!(recovered.state.stored().batches.batches[&key], sealed(&later));
 }
 
 #[test]

@@ -10,7 +10,10 @@ use state::{
     control::{ClusterMetadata, DateEra},
 };
 
-use crate::{backups::surely_passed, core::Core, error::TransientError};
+use crate::{
+    core::{Core, clock::Proven},
+    error::TransientError,
+};
 
 /// How long control's replicas have to say how often it has been recovered.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -18,7 +21,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const USUAL_GAP_SECS: u64 = 2 * 86_400;
 
 /// The era that control should be in, if `metadata` is of an earlier one.
-pub(super) async fn due(core: &Core, metadata: &ClusterMetadata) -> Result<Option<u16>, TransientError> {
+pub(crate) async fn due(core: &Core, metadata: &ClusterMetadata) -> Result<Option<u16>, TransientError> {
     let recoveries = core.env.groups.recoveries(GroupId::CONTROL, ANSWER_WITHIN).await;
     let era = recoveries.ok_or(TransientError::Busy("too few of control's voters answer"))?
         + metadata.losses.first_era;
@@ -26,7 +29,7 @@ pub(super) async fn due(core: &Core, metadata: &ClusterMetadata) -> Result<Optio
 }
 
 /// Dates control's era, if it awaits that. Until control has three voters, cluster time is the founder's clock alone.
-pub(super) async fn date(core: &Core, metadata: &ClusterMetadata) -> Result<(), TransientError> {
+pub(crate) async fn date(core: &Core, metadata: &ClusterMetadata) -> Result<(), TransientError> {
     if metadata.is_era_undated() && metadata.placement.serves(GroupId::CONTROL) {
         let now = core.undisputed_time().await?.ok_or(TransientError::Busy("the clocks disagree"))?;
         if may_be_far_ahead(core, metadata) {
@@ -44,16 +47,16 @@ pub(super) async fn date(core: &Core, metadata: &ClusterMetadata) -> Result<(), 
 pub(crate) fn may_be_far_ahead(core: &Core, metadata: &ClusterMetadata) -> bool {
     match metadata.losses.restored.filter(|it| it.at.is_none()) {
         Some(it) => is_far_beyond(core, Some(it.backed_up_at.max(it.lost_at.unwrap_or_default()))),
-        None => metadata.is_era_undated() && is_far_beyond(core, surely_passed(core)),
+        None => metadata.is_era_undated() && is_far_beyond(core, core.surely_passed().map(Proven::time)),
     }
 }
 
 /// The date for the recovery of a lane or a shard. It waits as [an era's](may_be_far_ahead) does.
 pub(crate) fn date_of_recovery(core: &Core) -> Result<Time, TransientError> {
-    if is_far_beyond(core, surely_passed(core)) {
+    if is_far_beyond(core, core.surely_passed().map(Proven::time)) {
         return Err(TransientError::Busy("the clocks may be ahead"));
     }
-    Ok(core.time_bounds()?.trusted)
+    Ok(core.time_bounds()?.trusted.0)
 }
 
 fn is_far_beyond(core: &Core, known: Option<Time>) -> bool {
