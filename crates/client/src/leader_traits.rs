@@ -15,6 +15,8 @@ pub struct LeaderTraits {
     pub expire_after_secs: Option<u64>,
     /// The task was added at this time or later, by its operator's clocks. Files of release 0.7.0 and earlier do not say.
     pub added_at: Option<dap::Time>,
+    /// The task takes no uploads from this time on. Only `task apply` of release 0.9.0 or later says so.
+    pub ends_at: Option<dap::Time>,
     /// How old a report may be when it is uploaded. Only a file with slices says.
     pub max_report_age_secs: Option<u64>,
 }

@@ -25,6 +25,9 @@ pub struct SliceList {
     /// The `added_at` of each slice that was added in a later bucket than the first.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     added_later: BTreeMap<String, Time>,
+    /// The end of each slice that has one, unless that is the file's `ends_at`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    ending_earlier: BTreeMap<String, Time>,
     /// It guards against accidents. Other parameters would give IDs that no operator has, and every report would be refused.
     checksum: u32,
 }
@@ -81,7 +84,9 @@ impl PublicFile {
             return Ok(Self { task: from_task_file(json)?, members, traits, list: None });
         }
         let list: SliceList = from_task_file(json)?;
-        members.retain(|key, _| !matches!(&**key, "version" | "public_by" | "added_later" | "checksum"));
+        members.retain(|key, _| {
+            !matches!(&**key, "version" | "public_by" | "added_later" | "ending_earlier" | "checksum")
+        });
         members.insert("id".into(), TaskId([0; 32]).to_string().into());
         let task: Task = from_task_file(Value::from(members.clone()).to_string().as_bytes())?;
         task.check().map_err(Error::input)?;
@@ -145,6 +150,22 @@ impl PublicFile {
         alike.filter_map(|(key, salt)| self.slice(key, salt)).find(|slice| slice.task().id == id)
     }
 
+    /// The members that say when its slices end, given the ID and the end of tasks. There are none if it says so already.
+    pub fn members_for_ends(&self, ends: &BTreeMap<SliceName, (TaskId, Time)>) -> Option<Map<String, Value>> {
+        let end = |slice: &Slice<'_>| {
+            let told = ends.get(&slice.name).filter(|&&(id, _)| slice.may_have(id));
+            told.map(|&(_, end)| end).or(slice.traits().ends_at)
+        };
+        if self.slices().all(|slice| end(&slice) == slice.traits().ends_at) {
+            return None;
+        }
+        let last = self.slices().try_fold(Time(0), |last, slice| Some(last.max(end(&slice)?)));
+        let earlier = self.slices().filter(|slice| end(slice) != last);
+        let earlier = Map::from_iter(earlier.filter_map(|it| Some((it.name.key(), end(&it)?.0.into()))));
+        let earlier = self.is_sliced().then(|| ("ending_earlier".into(), earlier.into()));
+        Some(last.map(|end| ("ends_at".into(), end.0.into())).into_iter().chain(earlier).collect())
+    }
+
     fn slice(&self, key: &str, salt: &Opaque) -> Option<Slice<'_>> {
         let name = self.name().with_key(key).filter(|name| name.to_string().len() <= Task::MAX_NAME_BYTES)?;
         Some(Slice { file: self, name, salt: Some(salt.0[..].try_into().ok()?) })
@@ -169,10 +190,15 @@ impl Slice<'_> {
         self.salt.map_or(self.file.task.id == id, |salt| id.salt() == Some(salt))
     }
 
-    /// What the file says of the Leader, and of when this slice was added.
+    /// What the file says of the Leader, and of when this slice was added and ends.
     pub fn traits(&self) -> LeaderTraits {
-        let later = self.file.list.as_ref().and_then(|list| list.added_later.get(&self.name.key()).copied());
-        LeaderTraits { added_at: later.or(self.file.traits.added_at), ..self.file.traits }
+        let (shared, key) = (self.file.traits, self.name.key());
+        let Some(list) = &self.file.list else { return shared };
+        LeaderTraits {
+            added_at: list.added_later.get(&key).copied().or(shared.added_at),
+            ends_at: list.ending_earlier.get(&key).copied().or(shared.ends_at),
+            ..shared
+        }
     }
 
     /// The public file that it would have by itself, for [`Client::from_json`](crate::Client::from_json), a collector, or
@@ -180,7 +206,9 @@ impl Slice<'_> {
     pub fn to_json(&self) -> String {
         let (Task { id, name, .. }, mut members) = (self.task(), self.file.members.clone());
         members.extend([("id".into(), id.to_string().into()), ("name".into(), name.into())]);
-        members.extend(self.traits().added_at.map(|at| ("added_at".into(), at.0.into())));
+        let LeaderTraits { added_at, ends_at, .. } = self.traits();
+        members.extend(added_at.map(|at| ("added_at".into(), at.0.into())));
+        members.extend(ends_at.map(|at| ("ends_at".into(), at.0.into())));
         Value::from(members).to_string()
     }
 }

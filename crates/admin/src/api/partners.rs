@@ -120,6 +120,8 @@ pub struct PartnerTask {
     pub has_ended: bool,
     /// How long it is until the earlier of those ends, by cluster time.
     pub ends_in_secs: Option<u64>,
+    /// When that end is, or was. A node of 0.8.0 does not say.
+    pub ends_at: Option<Time>,
     /// How long each of its results is kept, unless that is for good.
     pub keep_results_secs: Option<u64>,
     /// See [`TaskInfo::added_at`](super::TaskInfo::added_at).

@@ -261,7 +261,9 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
     for names in [&mut report.launched, &mut report.ending, &mut report.keeping] {
         names.retain(|name| taken.contains(name));
     }
-    let tasks = run.tasks().await?.into_values().filter(|it| listed.contains(&it.name));
+    let tasks = run.tasks().await?;
+    super::ends::publish(&plan.out, tasks.values())?;
+    let tasks = tasks.into_values().filter(|it| listed.contains(&it.name));
     report.starts = tasks.filter_map(|it| Some((it.name, it.starts_at?))).collect();
     Ok(report)
 }

@@ -10,6 +10,7 @@
 
 mod apply;
 mod collector;
+mod ends;
 mod import;
 mod invitation;
 mod key_file;

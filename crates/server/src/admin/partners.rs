@@ -238,6 +238,7 @@ impl Session<'_> {
             keep_results_secs: record.keep_results_secs,
             max_report_age_secs: record.settings.max_report_age_secs,
             ends_in_secs: record.first_end().map(|end| end.minus(now.0).0),
+            ends_at: record.first_end(),
             added_at: self.cache.metadata.task_added_at(key),
             starts_at: record.starts_at.max(record.standing.helper_starts_at).filter(|&start| start > now),
             collector: Some(collector_fingerprint(&record.settings.collector)),
