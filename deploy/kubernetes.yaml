@@ -75,7 +75,7 @@ spec:
       containers:
         - name: splitsum
           # Build it from the Dockerfile, and name your own registry here.
-          image: splitsum:0.8.0
+          image: splitsum:0.9.0
           args:
             - start
             - --secrets=/etc/splitsum/secrets

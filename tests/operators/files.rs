@@ -112,9 +112,9 @@ fn a_meaning_that_cannot_work_is_refused_with_its_key_and_cause() {
         (&format!("rate = true\npublic_by = {{ a = {many}, b = {many} }}"), "it makes 10201 slices"),
         (
             &format!(
-                "buckets = [1]\npublic_by = {{ a = {many}, b = ['1', '2', '3', '4', '5', '6', '7', '8', '9', '10'] }}"
+                "buckets = [1]\npublic_by = {{ a = {many}, b = ['1', '2', '3', '4', '5', '6', '7', '8'] }}"
             ),
-            "1010 slices it can be at most",
+            "808 slices it can be at most",
         ),
         ("rate = true\nby = { os = [] }", "by: os has no labels"),
         ("rate = true\nby = { 'a=b' = ['c'] }", "only letters"),

@@ -2,8 +2,8 @@
 # Builds the last release from this repository's history, under the absolute folder $1, and prints its binary's path.
 set -euo pipefail
 
-# The commit of release 0.7.0.
-RELEASE=f3045f90
+# The commit of release 0.8.0.
+RELEASE=326bf794
 
 mkdir -p "$1/$RELEASE"
 git -C "$(dirname "$0")/../.." archive "$RELEASE" | tar -x -C "$1/$RELEASE"

@@ -45,7 +45,7 @@ impl Terms {
         let checked = if launch_policy.takes_older_tasks {
             policy.check_whole(settings)
         } else {
-            policy.check(settings)
+            policy.check(settings, state::Format::LATEST)
         };
         checked.map_err(|cause| anyhow!("{cause}; see `splitsum task policy`"))?;
         ensure!(

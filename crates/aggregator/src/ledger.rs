@@ -153,7 +153,7 @@ async fn forgotten_batches(
     task: &KnownTask,
     first: Option<Bucket>,
 ) -> Result<BTreeMap<Bucket, Bucket>, TransientError> {
-    let (mut batches, mut next) = (BTreeMap::new(), first.filter(|_| core.can(Capability::Format8)));
+    let (mut batches, mut next) = (BTreeMap::new(), first.filter(|_| core.can(Capability::Format9)));
     while let Some(from) = next.filter(|&from| from < task.closed.remembers_from()) {
         let page = core.read(GroupId::CONTROL, &ListReleasesOf { task: task.key, from }).await?;
         next = page.last().map(|last| last.0.batch.end);

@@ -71,7 +71,7 @@ fn main() {
     let most = millions.parse::<u64>().expect("a number") * 1_000_000;
 
     let mut first = control(Role::Helper, 1);
-    raise(&mut first, Format::V8);
+    raise(&mut first, Format::V9);
     let mut settings = metadata(&first).tasks[&TASK].settings.clone();
     settings.task.options.batch_size = is_selected.then_some(1);
     settings.expire_after_secs = 90 * 86_400;
@@ -83,7 +83,7 @@ fn main() {
         control.run(&PutTask { settings, software: Software::Splitsum, how: Put::Add }).unwrap()
     }));
     let mut shard = Group::open(GroupKind::Shard, None);
-    shard.apply(Switch.encode_for(Format::V8));
+    shard.apply(Switch.encode_for(Format::V9));
 
     let (began, mut count, mut shown, mut samples) = (Instant::now(), 0_u64, 0, Vec::new());
     println!("batches  days  seconds  resident MB  control's state KB  the shard's KB");

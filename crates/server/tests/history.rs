@@ -500,10 +500,10 @@ fn sums_cool_only_from_format_8_on_and_then_with_the_earlier_ones() {
     shard.assert_totals();
 }
 
-/// A control of format 8, with a second task that has this `batch_size`.
+/// A control of format 9, with a second task that has this `batch_size`.
 fn control_with_sized_task(role: Role, batch_size: u64) -> (Control, state::TaskKey) {
     let mut control = control(role, 1);
-    raise(&mut control, Format::V8);
+    raise(&mut control, Format::V9);
     let metadata = metadata(&control);
     let record = &metadata.tasks[&TASK];
     let mut settings =
@@ -592,15 +592,15 @@ fn among_many_tasks_each_keeps_only_its_share_of_the_jobs_that_were_answered_hou
 
 #[test]
 fn controls_state_does_not_grow_with_the_gaps_between_a_tasks_batches() {
-    let mut pair = Pair::control(Format::V8);
+    let mut pair = Pair::control(Format::V9);
     (0..2000).for_each(|number| _ = pair.run(&result(2 * number, 1)).unwrap());
     assert!(pair.checkpoint().unwrap().state.len() < 10_000, "each gap stays in memory");
 }
 
 #[test]
 fn months_of_irregular_gaps_leave_a_tasks_record_no_larger_and_every_old_batch_keeps_its_result() {
-    let (mut pair, mut shard) = (Pair::control(Format::V8), shard());
-    shard.apply(Switch.encode_for(Format::V8)).unwrap();
+    let (mut pair, mut shard) = (Pair::control(Format::V9), shard());
+    shard.apply(Switch.encode_for(Format::V9)).unwrap();
     let has_result = |number: u64| (number * number / 7).count_ones().is_multiple_of(2);
     let (mut sizes, numbers) = (Vec::new(), 0..1800);
     for number in numbers.clone() {
@@ -623,7 +623,7 @@ fn months_of_irregular_gaps_leave_a_tasks_record_no_larger_and_every_old_batch_k
     pair.checkpoint().unwrap();
     pair.restart().unwrap();
     let mut restored = unstarted(Role::Helper);
-    raise(&mut restored, Format::V8);
+    raise(&mut restored, Format::V9);
     restored.run(&Restore::Piece(pair.ask(&ReadSnapshot { now: NOW }).unwrap().1)).unwrap();
     restored.run(&Restore::Adopt { lost_at: None }).unwrap();
     restored.run(&Restore::Results(pair.ask(&ListResults { after: None, with_bodies: true }))).unwrap();

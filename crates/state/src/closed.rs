@@ -32,7 +32,7 @@ const ONE_RESET: u64 = 1 << 56;
 /// A bucket only ever moves forward: from open to sealed to collected, or from either of the first two to
 /// expired.
 ///
-/// From format 8 on, buckets that were collected long ago are *forgotten*, and then look expired here. Only control's archive has
+/// From format 9 on, buckets that were collected long ago are *forgotten*, and then look expired here. Only control's archive has
 /// the releases before [`Self::remembers_from`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Closed {
@@ -163,17 +163,17 @@ impl Closed {
     }
 
     /// Takes a later revision. That holds all that this one does, unless control has been recovered and has forgotten
-    /// some of it. No bucket opens again even then, since its sums may be gone. From format 8 on, an old one may turn expired.
+    /// some of it. No bucket opens again even then, since its sums may be gone. From format 9 on, an old one may turn expired.
     pub(crate) fn advanced_to(&self, mut later: Self, format: Format) -> Self {
         later.expired_before = later.expired_before.max(self.expired_before);
-        let edge = if format.has(Capability::Format8) { later.expired_before } else { Bucket(0) };
+        let edge = if format.has(Capability::Format9) { later.expired_before } else { Bucket(0) };
         later.sealed.add(self.sealed.intervals().filter(|it| it.end > edge));
         later.collected.add(self.collected.intervals().filter(|it| it.end > edge));
         later.share();
         later
     }
 
-    /// Forgets the batches that had expired before `edge`, but for the last, and keeps many gaps as bits. It needs format 8.
+    /// Forgets the batches that had expired before `edge`, but for the last, and keeps many gaps as bits. It needs format 9.
     pub(crate) fn pack(&mut self, edge: Bucket) {
         let edge = edge.min(self.expired_before);
         self.sealed.pack(edge);
@@ -195,10 +195,7 @@ impl Closed {
 
     pub(crate) fn collect(&mut self, interval: Interval) {
         self.seal(interval);
-        // A recalled release may be older than forgotten ones, which it must not make look remembered.
-        if interval.end > self.remembers_from() {
-            self.collected.insert(interval.range());
-        }
+        self.collected.insert(interval.range());
     }
 
     pub(crate) fn expire_before(&mut self, bucket: Bucket) {
@@ -234,7 +231,7 @@ mod tests {
         held.collect(Interval::of(Bucket(1)));
         recovered.skip_revisions(100);
         recovered.seal(Interval::of(Bucket(2)));
-        let held = held.advanced_to(recovered, Format::V8);
+        let held = held.advanced_to(recovered, Format::V9);
         assert_eq!([1, 2].map(|at| held.state(Bucket(at))), [BucketState::Collected, BucketState::Sealed]);
     }
 

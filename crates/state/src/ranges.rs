@@ -19,7 +19,7 @@ const BITS_OVERHEAD: u64 = 3;
 pub(crate) enum Ranges {
     /// The start and the end of each range. No two touch.
     List(Box<[(Bucket, Bucket)]>),
-    /// Only [`Ranges::pack`] turns a list into this. Builds before format 8 cannot read it.
+    /// Only [`Ranges::pack`] turns a list into this. Builds before format 9 cannot read it.
     Bits(Arc<Bits>),
 }
 

@@ -123,12 +123,8 @@ fn every_reply_and_checkpoint_is_the_releases() {
         (FORMAT_5, 86),
         (FORMAT_6, 164),
         (FORMAT_7, 165),
+        (FORMAT_8, 188),
     ]);
-}
-
-#[test]
-fn every_reply_and_checkpoint_of_the_latest_format_is_as_recorded() {
-    replay_all(&[(FORMAT_8, 188)]);
 }
 
 fn replay_all(transcripts: &[(&'static [u8], usize)]) {
@@ -164,7 +160,7 @@ fn trailing_bytes_and_unknown_formats_are_refused_as_unsupported() {
     empty_shard().apply(1, &close).unwrap();
     for (command, cause) in [
         ([&close[..], &[0]].concat(), "follow the last known field"),
-        ([&[9], &close[1..]].concat(), "state format 9"),
+        ([&[10], &close[1..]].concat(), "state format 10"),
         ([&[2], &close[1..]].concat(), "request 1 of format 2 is unknown"),
         (Raise { marked: Default::default() }.encode(), "is unknown"),
     ] {

@@ -110,4 +110,6 @@ capabilities! {
     DatedRecoveries: V7,
     /// All that release 0.8.0 stores or sends beyond 0.7.0.
     Format8: V8,
+    /// All that release 0.9.0 stores or sends beyond 0.8.0.
+    Format9: V9,
 }

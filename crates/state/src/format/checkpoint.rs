@@ -25,7 +25,7 @@ pub fn save(state: &impl Checkpoint) -> Vec<u8> {
         }
         Format::V6 => encode_as(Format::V6, &state.to_v6()),
         Format::V7 => encode_as(Format::V7, &state.to_v7()),
-        Format::V8 => encode_as(Format::V8, state),
+        format @ (Format::V8 | Format::V9) => encode_as(format, state),
     }
 }
 
@@ -52,12 +52,12 @@ pub fn load<T: Checkpoint>(bytes: &[u8]) -> io::Result<T> {
         (Format::V5, rest) => return decode(rest).map(T::from_v5),
         (Format::V6, rest) => return decode(rest).map(T::from_v6),
         (Format::V7, rest) => return decode(rest).map(T::from_v7),
-        (Format::V8, rest) => return decode(rest),
+        (Format::V8 | Format::V9, rest) => return decode(rest),
     };
     v4.map(T::v4_to_v5).map(T::from_v5)
 }
 
-/// A state with a layout for each version. That of the latest is its own fields.
+/// A state with a layout for each version. That of versions 8 and 9 is its own fields.
 pub trait Checkpoint: Serialize + DeserializeOwned {
     /// Its layout in version 1.
     type V1: DeserializeOwned;

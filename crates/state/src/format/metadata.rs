@@ -33,7 +33,7 @@ impl Serialize for ClusterMetadata {
             }
             Format::V6 => (0_u64, 0_u64, Format::V6, MetadataV6::from(self.clone())).serialize(to),
             Format::V7 => (0_u64, 0_u64, Format::V7, MetadataV7::from(self.clone())).serialize(to),
-            Format::V8 => (0_u64, 0_u64, Format::V8, LatestRef(self)).serialize(to),
+            format @ (Format::V8 | Format::V9) => (0_u64, 0_u64, format, LatestRef(self)).serialize(to),
         }
     }
 }
@@ -67,7 +67,7 @@ impl<'de> Visitor<'de> for AnyLayout {
             Format::V5 => next::<MetadataV5, _>(&mut parts).map(Into::into),
             Format::V6 => next::<MetadataV6, _>(&mut parts).map(Into::into),
             Format::V7 => next::<MetadataV7, _>(&mut parts).map(Into::into),
-            Format::V8 => next(&mut parts).map(|Latest(metadata)| metadata),
+            Format::V8 | Format::V9 => next(&mut parts).map(|Latest(metadata)| metadata),
         }
     }
 }

@@ -51,18 +51,20 @@ pub enum Format {
     V6 = 6,
     /// That of release 0.7.0.
     V7 = 7,
-    /// What this build adds.
+    /// That of release 0.8.0.
     V8 = 8,
+    /// What this build adds.
+    V9 = 9,
 }
 
 impl Format {
     /// The newest version that this build reads.
-    pub const LATEST: Self = Self::V8;
+    pub const LATEST: Self = Self::V9;
     /// The last release's version.
-    pub const PREVIOUS: Self = Self::V7;
+    pub const PREVIOUS: Self = Self::V8;
     /// Every version, the oldest first.
-    pub const ALL: [Self; 8] =
-        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6, Self::V7, Self::V8];
+    pub const ALL: [Self; 9] =
+        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6, Self::V7, Self::V8, Self::V9];
 
     /// Whether a cluster or a group at this version has `capability`.
     pub fn has(self, capability: Capability) -> bool {

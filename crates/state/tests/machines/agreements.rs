@@ -249,7 +249,7 @@ fn only_under_an_agreement_does_a_leader_end_a_task_unasked() {
 fn launch_slice(control: &mut Control, partner: u8, id: u8, name: &str, has_age: bool) -> Result<(), String> {
     launch(control, partner, id, |it| {
         (it.task.name, it.task.vdaf, it.task.time_precision_secs) = (name.into(), Vdaf::Count, 1);
-        (it.max_report_age_secs, it.expire_after_secs) = (60_000 * u64::from(has_age), 1_000_000);
+        (it.max_report_age_secs, it.expire_after_secs) = (46_000 * u64::from(has_age), 1_000_000);
     })
 }
 

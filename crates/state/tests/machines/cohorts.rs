@@ -86,7 +86,7 @@ fn from_format_5_on_a_collected_batchs_ids_stay_until_they_expire() {
 fn an_id_is_called_unclaimed_only_while_its_collected_buckets_ids_are_all_remembered() {
     let (control, shard) = (&mut control(Role::Leader, 1), &mut empty());
     let ask = |shard: &Shard<Memory>, bucket| shard.ask(&ReadUnclaimed(TASK, bucket, vec![1, 2, 3]));
-    shard.apply(1, &Switch.encode_for(Format::V8)).unwrap();
+    shard.apply(1, &Switch.encode_for(Format::V9)).unwrap();
     // The two buckets share a cohort, which therefore outlives the first one's collection.
     shard.run(&Claims::from_iter([(TASK, BUCKET, with_expiry(1, 1, 0)), (TASK, NEXT, with_expiry(2, 1, 0))]));
     assert_eq!(ask(shard, BUCKET), None);
@@ -97,7 +97,7 @@ fn an_id_is_called_unclaimed_only_while_its_collected_buckets_ids_are_all_rememb
 
     // A restored shard knows of the collection, but has none of its IDs.
     let restored = &mut empty();
-    restored.apply(1, &Switch.encode_for(Format::V8)).unwrap();
+    restored.apply(1, &Switch.encode_for(Format::V9)).unwrap();
     restored.run(&decisions(control));
     // So it is once a busy shard has let the first cohort go.
     shard.ids.forget(&[Minute::of_cohort(0).unwrap()..Minute::of_cohort(1).unwrap()]);

@@ -39,10 +39,10 @@ fn the_default_age_is_a_week_or_the_most_whole_buckets_that_pass() {
     let histogram = |length| Vdaf::Histogram { length, chunk_length: 8 };
     let cases = [
         (Vdaf::Count, 5, TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS),
-        (Vdaf::Count, 1, 159_699),
+        (Vdaf::Count, 1, 124_699),
         (histogram(64), 1, 30_949),
         (histogram(64), 7, 218_449),
-        (histogram(65), 1, 159_699),
+        (histogram(65), 1, 124_699),
         (histogram(100_000), 3600, TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS),
         (histogram(100_000), 600, 639 * 600),
     ];
@@ -64,14 +64,4 @@ fn the_default_age_is_a_week_or_the_most_whole_buckets_that_pass() {
             "a task that is held goes on"
         );
     }
-}
-
-#[test]
-fn eight_hundred_hourly_slices_with_sums_of_6_kb_take_a_week_of_late_reports() {
-    let held = metadata(&control(Role::Leader, 1));
-    let task = held.settings_of(&held.tasks[&TASK]).task;
-    let task =
-        Task { vdaf: Vdaf::Histogram { length: 400, chunk_length: 20 }, time_precision_secs: 3600, ..task };
-    let fits = |hours: u64| Slices::of(800, &task, hours * 3600).check_sums().is_ok();
-    assert_eq!([7 * 24, 199, 200].map(fits), [true, true, false]);
 }

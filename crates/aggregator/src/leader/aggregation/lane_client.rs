@@ -102,7 +102,7 @@ impl LaneClient {
         counts_send: bool,
     ) -> Result<Option<Job>, TransientError> {
         let take_back = (!counts_send).then_some(NoteRefusal { id: command.id, may_have_acted: false });
-        if excess.is_empty() || !self.core.can(Capability::Format8) {
+        if excess.is_empty() || !self.core.can(Capability::Format9) {
             return self.propose_before(lane, &command, take_back).await;
         }
         self.propose_before(lane, &CreateJobWithExcess(command, excess), take_back).await

@@ -23,7 +23,7 @@ pub async fn uncounted(
     let task = cache.task_by_key(task).ok_or(TransientError::Starting)?;
     let (now, mut answers) = (core.time_bounds()?.likely, vec![false; ids.len()]);
     let is_wild = date > now.plus(TaskSettings::MAX_LEAD_SECS);
-    if is_wild || !core.can(Capability::Format8) || task.dap().is_leader_selected() || has_ended(task, now) {
+    if is_wild || !core.can(Capability::Format9) || task.dap().is_leader_selected() || has_ended(task, now) {
         return Ok(answers);
     }
     // A repair can change the task's ages. A bucket's IDs then expire at two times, and its marker may outlast some of them.

@@ -127,7 +127,7 @@ impl Limits {
         // A task that is only moving to this partner can no longer change its groups.
         match cluster.format.has(Capability::Format8) && !is_held && !cluster.launch_policy.takes_older_tasks
         {
-            true => policy.check(settings)?,
+            true => policy.check(settings, cluster.format)?,
             false => policy.check_whole(settings)?,
         }
         let (most, report_bytes) = (self.max_report_bytes, shape_of(&settings.task)?.report_bytes());

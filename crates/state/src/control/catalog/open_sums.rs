@@ -13,9 +13,8 @@ use crate::{Capability, Format, cold::SHORT_SUM_BYTES, control::TaskSettings};
 const MAX_OPEN_SUMS_BYTES: u64 = 32_000_000;
 /// This many bytes of sums that can cool count as one in memory, which makes the limit a gigabyte of disk.
 const DISK_PER_MEMORY: u64 = 32;
-/// However short its sum is, a bucket takes about 256 bytes, with its counts, its checksum and its place in a map. So this many take
-/// 41 MB. They are enough for a week of hours of 800 slices.
-const MAX_OPEN_BUCKETS: u64 = 160_000;
+/// About what a bucket takes however short its sum is, with its counts, its checksum and its place in a map.
+const LEAST_BUCKET_BYTES: u64 = 256;
 /// Earlier releases took tasks of this length with any ages.
 const ONCE_UNLIMITED_LENGTH: u32 = 10_000;
 
@@ -27,7 +26,7 @@ fn sum_bytes(task: &Task, format: Format) -> u64 {
 }
 
 fn bucket_bytes(task: &Task, format: Format) -> u64 {
-    sum_bytes(task, format).max(MAX_OPEN_SUMS_BYTES / MAX_OPEN_BUCKETS)
+    sum_bytes(task, format).max(LEAST_BUCKET_BYTES)
 }
 
 /// What the open buckets take, at `each` bytes for one.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 use crate::control::{Declined, Founded, TaskSettings};
-use crate::{format::StoredLayout, message::requests};
+use crate::{Capability, Format, format::StoredLayout, message::requests};
 
 const DAY_SECS: u64 = 86_400;
 /// The largest epsilon whose noise is taken to hide a group's members, whatever the policy allows. A task may ask for up to
@@ -48,13 +48,13 @@ impl Policy {
         self.min_batch_size.unwrap_or(Self::DEFAULT_FLOOR)
     }
 
-    /// Refuses a task that is outside these limits.
-    pub fn check(&self, settings: &TaskSettings) -> Result<(), Declined> {
+    /// Refuses a task that is outside these limits, by the rules of `format`.
+    pub fn check(&self, settings: &TaskSettings, format: Format) -> Result<(), Declined> {
         let task = &settings.task;
         self.check_whole(settings).and_then(|()| self.check_groups(task))?;
         let has_groups = task.options.meaning.as_ref().is_some_and(|meaning| meaning.groups() > 1);
         Declined::unless(
-            !has_groups || matches!(task.vdaf, Vdaf::Histogram { .. }),
+            !has_groups || matches!(task.vdaf, Vdaf::Histogram { .. }) || !format.has(Capability::Format9),
             "by: with mean, a dishonest client's one report could count in every group, so the Helper takes no new task with \
              both: use public_by, or buckets in place of mean",
         )

@@ -557,7 +557,7 @@ impl Founded {
         self.collection.store_result(task, result.request, Some(result.body.clone()));
         self.collection.batches.dismiss(task, interval, JobState::Answered);
         self.change_task(task).closed.collect(interval);
-        if self.metadata.format.has(Capability::Format8) {
+        if self.metadata.format.has(Capability::Format9) {
             let long_ago = self.metadata.watermark.unwrap_or_default().minus(REMEMBERED_SECS);
             let edge = self.metadata.tasks[&task].settings.expired_before(long_ago);
             self.change_task(task).closed.pack(edge);

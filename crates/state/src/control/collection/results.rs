@@ -267,7 +267,7 @@ impl Founded {
         let now = self.collection.ages.secs;
         self.collection.ages.secs = age.min(now);
         let interval = result.request.batch;
-        let may_forget = self.metadata.format.has(Capability::Format8);
+        let may_forget = self.metadata.format.has(Capability::Format9);
         let is_known = self.metadata.deleted.contains_key(&task)
             || self.metadata.tasks.get(&task).is_some_and(|TaskRecord { closed, .. }| {
                 closed.any_collected(interval) || may_forget && interval.end <= closed.remembers_from()

@@ -1,5 +1,5 @@
 //! The [selected batches](super::selection) that have been collected or have ended, which control keeps in its [archive](crate::archive) from
-//! format 8 on. So neither its memory nor the work for a new batch grows with them.
+//! format 9 on. So neither its memory nor the work for a new batch grows with them.
 //!
 //! Each is a row under its number, and an empty one under the hash of each of its names: its ID, and its collector's key.
 
@@ -68,7 +68,7 @@ impl Collection {
 
     /// Moves the batches there that will not change again, but for the latest.
     pub(super) fn archive_final_batches(&mut self, metadata: &ClusterMetadata, task: TaskKey) -> Option<()> {
-        let record = metadata.tasks.get(&task).filter(|_| metadata.format.has(Capability::Format8))?;
+        let record = metadata.tasks.get(&task).filter(|_| metadata.format.has(Capability::Format9))?;
         let Selection { batches, filling, .. } = self.selections.get_mut(&task)?;
         let (&latest, _) = batches.last_key_value()?;
         let is_final = |number: &BatchNumber, batch: &mut Selected| {

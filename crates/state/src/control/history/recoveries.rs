@@ -103,7 +103,13 @@ impl Founded {
                 && (dap.is_leader_selected() || request.batch.start <= last);
             if may_have_been_released && !self.collection.has_released(&self.metadata, task, request.batch) {
                 self.collection.store_result(task, request, None);
-                self.change_task(task).closed.collect(request.batch);
+                let may_forget = self.metadata.format.has(Capability::Format9);
+                let closed = &mut self.change_task(task).closed;
+                // It may be older than forgotten releases, which it must not make look remembered.
+                match may_forget && request.batch.end <= closed.remembers_from() {
+                    true => closed.seal(request.batch),
+                    false => closed.collect(request.batch),
+                }
             }
         }
     }
