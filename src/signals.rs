@@ -38,14 +38,6 @@ pub(crate) fn take_over(kinds: &[SignalKind]) {
     }
 }
 
-/// Sets `flag` on each signal that ends [`interruptible`] work.
-pub(crate) fn note_ending(flag: &Arc<AtomicBool>) -> Result<()> {
-    for kind in ENDING.into_iter().filter(|&kind| !is_ignored(kind)) {
-        signal_hook::flag::register(kind.as_raw_value(), flag.clone())?;
-    }
-    Ok(())
-}
-
 /// Does `work`, or drops it and fails when the process is told to end.
 pub(crate) async fn interruptible<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     let mut kinds = vec![(SignalKind::interrupt(), "interrupted"), (SignalKind::terminate(), "terminated")];

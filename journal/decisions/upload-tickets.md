@@ -110,3 +110,21 @@ ends it for good. `refused-file-blocks-every-longer-one` now demands that refusa
 `new-ticket-repeats-an-unfinished-upload` give the command the same facts: an unfinished plain upload, a ticket that does not exist, and
 its file. One must be sent and the other must not. Refusing only equal lines would pass the first, and would count a grown or corrected
 retry twice. So the user says it, and the manual's command now has `--new`.
+
+## Every run is told
+Everything above guesses, for a run with neither option, from the tickets that failures have left. A success leaves none. So a retry of a
+run that succeeded unseen counted twice (150 became 300), and one old failure could get every later ticket refused. Fifteen cases had
+each added a rule to the comparison.
+
+| Option | Verdict |
+|---|---|
+| Keep a record of each success | Equal lines are usual: a count's lines are all `1`. It would refuse new events, or need one more guess. |
+| Derive report IDs from the input | Equal batches would count once, and IDs would depend on measurements. |
+| Refuse a run that has neither `--ticket` nor `--new` | Chosen. Nothing is compared, and about 500 lines go. |
+
+**What it costs.** `upload TASK 850` needs `--new`, so a script that names neither option stops, with a message, until it does. A script that gets its
+tickets between a failure and that batch's retry is no longer stopped: the upgrade step says to finish such uploads first. A ticket that
+0.8.0 has refused for that reason stays refused. The advice for a grown file names only the old lines.
+
+The cases of the comparison went with it. `killed-upload-counts-twice --plain`, `orphaned-upload-counts-twice --late` and
+`old-failure-refuses-every-ticket` were expected to fail, and now pass.

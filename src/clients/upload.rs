@@ -1,6 +1,5 @@
 //! `splitsum upload`: a client for any DAP server.
 
-mod added;
 mod input;
 mod lines;
 mod measurement;
@@ -11,13 +10,12 @@ mod steady;
 mod stream;
 mod tally;
 mod ticket;
-mod unnamed;
 mod value;
 
 use std::{path::PathBuf, time::Duration};
 
 use admin::files::{self, Access};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::{Client, Relay, SavedKeys};
 use dap::{Task, Time};
 
@@ -28,7 +26,7 @@ use crate::{
     times,
 };
 
-/// Upload measurements, one report each. With --ticket it can be run again, and each line counts once.
+/// Upload measurements, one report each. It needs --ticket, with which it can be run again, or else --new.
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
@@ -53,7 +51,7 @@ pub(crate) struct Args {
     /// The file that stands for this upload, which the first run makes. All runs under it together count each line once
     #[arg(long, value_name = "FILE")]
     ticket: Option<PathBuf>,
-    /// This is a new upload, even if an unfinished one has the same measurements. A ticket that has begun overrides it
+    /// These events are new, and the command is run only once: a second run counts them again, unless it has a ticket
     #[arg(long)]
     new: bool,
     /// How long a request is sent again while it has no outcome, and another run under the ticket is awaited
@@ -87,6 +85,12 @@ fn typed_time(text: &str) -> Result<(Time, String), String> {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
+    ensure!(
+        args.new || args.ticket.is_some(),
+        "nothing was sent, since these lines would count twice if this is a retry\nfor a job that may be run again, add \
+         `--ticket FILE`, with a file of its own for each batch\nto finish an earlier upload, add the `--ticket` that it \
+         printed\nfor events that are sent only once, add `--new`"
+    );
     let labels = state::labels(&args.source.public_by);
     // The same labels choose another slice once one of them has been listed or dropped.
     let began = args.ticket.as_deref().and_then(|path| ticket::slice_begun(path, &labels));
@@ -112,18 +116,19 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     asked.public_by = labels;
     let mut cache = KeyCache::open(&args, client.task())?;
     let client = cache.restore(client);
-    let what = (client.task(), &input);
     let mut ticket = match &args.ticket {
-        Some(path) => {
-            let mut ticket = Ticket::named(path, asked, what, args.timeout).await?;
-            // A user who has no home folder has no uploads in it.
-            if let (Ok(root), false) = (args.state.folder(&args.source), args.new) {
-                unnamed::check_named(&root, &mut ticket, what).await?;
-            }
-            ticket
+        Some(path) => Ticket::named(path, asked, (client.task(), &input), args.timeout).await?,
+        None => {
+            // Nobody knows of this ticket yet, so a run that ends while it waits for the keys must not leave one.
+            cache.fetch(&client, args.relay.is_some()).await?;
+            Ticket::own(&args.state.folder(&args.source)?, asked)?
         }
-        None => unnamed::begin(&args.state.folder(&args.source)?, asked, what, args.new).await?,
     };
+    ensure!(
+        args.new || !(ticket.state.is_unsent && ticket.state.may_be_retry),
+        "nothing was sent, since an earlier run under this ticket met another upload of these lines\nif this is its retry, \
+         use that upload's ticket, and otherwise add `--new`"
+    );
     let (origin, left, mut total) =
         (ticket.state.origin, &ticket.state.lines_left(), ticket.state.digest.count);
     if ticket.is_resumed {
@@ -133,18 +138,10 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     if total == 0 {
         return Tally::new(left, total, ticket, args.json).finish();
     }
-    let prepared = async {
-        if args.relay.is_some() {
-            // The Leader can delay any later reply until this run is killed, and the next would ask it for this key again.
-            client.fetch_gateway_key().await?;
-            cache.save(&client).await;
-        }
-        client.sharder().await?;
-        ticket.begin()
-    };
-    let prepared = prepared.await;
-    cache.save(&client).await;
-    prepared.inspect_err(|_| ticket.note_unsent())?;
+    if ticket.is_named {
+        cache.fetch(&client, args.relay.is_some()).await?;
+    }
+    ticket.begin().inspect_err(|_| ticket.note_unsent())?;
     if !ticket.is_named {
         say!("if killed, {}", ticket.run_again());
     }
@@ -190,6 +187,18 @@ impl KeyCache {
     /// Gives `client` the keys that were saved.
     fn restore(&self, client: Client) -> Client {
         self.found.clone().into_iter().fold(client, Client::with_saved_keys)
+    }
+
+    /// Has the client fetch the keys that it lacks, and saves those that it gets.
+    async fn fetch(&mut self, client: &Client, is_relayed: bool) -> Result<()> {
+        if is_relayed {
+            // The Leader can delay any later reply until this run is killed, and the next would ask it for this key again.
+            client.fetch_gateway_key().await?;
+            self.save(client).await;
+        }
+        let fetched = client.sharder().await;
+        self.save(client).await;
+        Ok(fetched.map(drop)?)
     }
 
     /// Saves the client's keys, if they have changed.

@@ -79,6 +79,10 @@ pub fn address_of(url: &str) -> SocketAddr {
 pub fn command(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(SPLITSUM);
     command.args(line.split(' ')).current_dir(dir).env_remove("SPLITSUM_PROFILE");
+    // An upload is new, unless its test says what it is.
+    if line.starts_with("upload ") && !line.contains(" --ticket") && !line.contains(" --new") {
+        command.arg("--new");
+    }
     command.env("XDG_CACHE_HOME", dir.join("cache")).env("XDG_STATE_HOME", dir.join("client-state"));
     command
 }

@@ -125,3 +125,18 @@ async fn the_shortest_upload_says_how_to_resume_and_a_full_output_does_not_fail_
     fails(clusters.dir(), &format!("{line} {}", said.split('`').nth(1).unwrap()), &["it succeeded"]).await;
     assert_eq!(clusters.collect("a").await.count, 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_that_gets_no_key_leaves_no_ticket_and_one_that_is_not_told_what_it_is_sends_nothing() {
+    let clusters = Clusters::start(&serving(&task("a", 18))).await;
+    let mut untold = std::process::Command::new(SPLITSUM);
+    untold.args(["upload", "--dir", ".", "a", "0"]).current_dir(clusters.dir());
+    let said = String::from_utf8(crate::common::output(untold).await.stderr).unwrap();
+    assert!(said.contains("`--ticket FILE`") && said.contains("`--new`"), "{said}");
+    let admin = clusters.local.operator(Role::Leader).admin().unwrap();
+    assert!(admin.call(&Ledger { task: "a".into() }).await.unwrap().is_empty());
+
+    try_join_all(clusters.local.helper.nodes.iter().map(LocalNode::kill)).await.unwrap();
+    fails(clusters.dir(), "upload --dir . a 0 --new --timeout 1s --state state", &["the Helper's key"]).await;
+    assert!(!clusters.dir().join("state").exists());
+}

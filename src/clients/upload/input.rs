@@ -84,12 +84,6 @@ impl Input {
         Self { values, ..self }
     }
 
-    /// The path of its file, if it is one, in quotes and with no symbolic link in it.
-    pub(super) fn real_path(&self) -> Option<String> {
-        let Supply::File(path) = &self.supply else { return None };
-        std::fs::canonicalize(path).ok().map(|path| format!("{path:?}"))
-    }
-
     /// Checks the first measurements on the `selected` lines, up to `most`, and hashes them.
     pub(super) fn digest(&self, vdaf: &Vdaf, selected: &Lines, most: u64) -> Result<Digest> {
         let (mut hasher, mut count, mut last_line) = (BufWriter::new(blake3::Hasher::new()), 0, 0);

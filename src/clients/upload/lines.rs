@@ -21,10 +21,6 @@ impl Lines {
         self.0.is_empty()
     }
 
-    pub(super) fn overlaps(&self, others: &Self) -> bool {
-        self.0.iter().any(|range| others.0.overlaps(range))
-    }
-
     /// Those that are not after `last`.
     pub(super) fn up_to(&self, last: u64) -> Self {
         let mut lines = Self::default();

@@ -13,11 +13,6 @@ use super::input::{Input, Supply};
 /// The length of a shelf's name.
 const SHELF_CHARS: usize = 2;
 
-/// Whether this entry of `uploads` may hold such files.
-pub(super) fn is_shelf(path: &Path) -> bool {
-    path.file_name().is_some_and(|name| name.len() == SHELF_CHARS) && path.is_dir()
-}
-
 /// Whether a file has a name of that form.
 pub(super) fn is_name(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();

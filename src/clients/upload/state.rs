@@ -32,20 +32,12 @@ pub(super) struct State {
     /// The lines that need not be sent again.
     #[serde(with = "As::<Option<DisplayFromStr>>")]
     pub accepted: Option<Lines>,
-    /// Whether every other line has been refused for good.
-    pub is_settled: bool,
     #[serde(default)]
     pub task: Option<Destination>,
     /// Whether it is certain that no run has stored a line.
     #[serde(default)]
     pub is_unsent: bool,
-    /// Whether a run that named the ticket has seen every line accepted.
-    #[serde(default)]
-    pub is_finished: bool,
-    /// See [`Input::real_path`].
-    #[serde(default)]
-    real_path: Option<String>,
-    /// Whether a run under this ticket was refused, since it could have been the retry of an upload that had none.
+    /// Whether release 0.8.0 refused a run under this ticket, since it could have been the retry of an upload that had none.
     #[serde(default)]
     pub may_be_retry: bool,
     /// The labels that were given. The slice that they choose depends on the public file.
@@ -79,11 +71,8 @@ impl State {
             selected,
             digest,
             accepted: None,
-            is_settled: false,
             task: Some(Destination { id: task.id, parameters }),
             is_unsent: true,
-            is_finished: false,
-            real_path: input.real_path(),
             may_be_retry: false,
             public_by: Labels::new(),
         })
@@ -95,7 +84,7 @@ impl State {
     }
 
     /// Whether it is known to be for another task or slice than this one.
-    pub(super) fn is_elsewhere(&self, task: &Task) -> bool {
+    fn is_elsewhere(&self, task: &Task) -> bool {
         self.task.as_ref().is_some_and(|it| it.id != task.id)
     }
 
@@ -127,35 +116,13 @@ impl State {
             "it is for another time, {}",
             print::time(self.origin.at)
         );
-        Ok(Self { task: asked.task.clone(), ..self.clone() })
-    }
-
-    /// Whether lines of this upload could count again if `asked` were sent as a new one. Neither the input's name nor the
-    /// time shows that they cannot, since a retry may read a longer copy, and work its time out afresh. Nor do other
-    /// measurements in the same file, since a line may have been corrected, or have been half written.
-    pub(super) fn may_be_repeated_by(&self, asked: &Self, task: &Task, input: &Input) -> bool {
-        if self.is_unsent || self.is_finished {
-            return false;
-        }
-        let has_same_file = self.real_path.is_some() && self.real_path == asked.real_path;
-        let overlaps = self.lines().overlaps(&asked.selected);
-        self.digest == asked.digest || overlaps && (has_same_file || self.is_in(task, input))
-    }
-
-    /// Whether `asked` could be the retry of this upload after its failure, with corrected lines. Those need share nothing with
-    /// the first ones. That holds even if every line was refused for good, since an earlier try may have stored any of them.
-    pub(super) fn may_be_corrected_by(&self, asked: &Self) -> bool {
-        !(self.is_unsent || self.is_finished) && self.lines().overlaps(&asked.selected)
+        // The first run's lines may include some that were empty then, and that this run has not checked.
+        Ok(Self { task: asked.task.clone(), selected: asked.selected.clone(), ..self.clone() })
     }
 
     /// Whether `input` has this upload's measurements, on their lines.
     pub(super) fn is_in(&self, task: &Task, input: &Input) -> bool {
         input.digest(&task.vdaf, &self.selected, self.digest.count).is_ok_and(|it| it == self.digest)
-    }
-
-    /// Whether `asked` has the same measurements, and the same bucket or the same words for its time.
-    pub(super) fn is_like(&self, asked: &Self, task: &Task) -> bool {
-        self.digest == asked.digest && self.has_time_of(asked, task)
     }
 
     /// The lines that no run is known to have had accepted.
@@ -250,33 +217,9 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn any_lines_may_correct_an_upload_that_may_have_stored_some_and_has_not_finished() {
-        let (open, unsent) = (begun("11", 5, NOW), asked("11", 5, NOW).1);
-        let finished = State { is_finished: true, ..open.clone() };
-        let new = asked("0", 9, "32400").1;
-        assert_eq!([open, unsent, finished].map(|it| it.may_be_corrected_by(&new)), [true, false, false]);
-    }
-
-    #[test]
-    fn any_input_that_begins_with_an_unfinished_uploads_lines_may_repeat_it() {
-        let open = begun("11", 5, NOW);
-        let partly = State { accepted: "1".parse().ok(), ..open.clone() };
-        let finished = State { is_finished: true, ..partly.clone() };
-        for (digits, hour, typed, expected) in [
-            ("11", 6, NOW, [true, true, false]),
-            ("11", 6, "21600", [true, true, false]),
-            ("111", 5, NOW, [true, true, false]),
-            ("101", 5, NOW, [false; 3]),
-            ("1", 5, NOW, [false; 3]),
-        ] {
-            let (input, new) = asked(digits, hour, typed);
-            let found = [&open, &partly, &finished].map(|it| it.may_be_repeated_by(&new, &task(), &input));
-            assert_eq!(found, expected, "{digits} {typed}");
-        }
-        for (lines, expected) in [("2-", true), ("3-", false)] {
-            let input = asked("111", 5, NOW).0;
-            let new = State::new(&task(), &input, lines.parse().unwrap(), (Time(0), NOW.into())).unwrap();
-            assert_eq!(open.may_be_repeated_by(&new, &task(), &input), expected, "{lines}");
-        }
+    fn a_retry_sends_no_line_that_it_leaves_out_though_the_first_run_selected_it() {
+        let (first, (input, _)) = (begun("1 1", 5, NOW), asked("111", 5, NOW));
+        let retry = State::new(&task(), &input, "1,3".parse().unwrap(), (Time(0), NOW.into())).unwrap();
+        assert_eq!(first.continued_by(&retry, &task()).unwrap().lines_left().to_string(), "1,3");
     }
 }

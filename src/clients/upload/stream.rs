@@ -22,7 +22,7 @@ use super::{
     resume::Origin,
     tally::{Tally, leaves_line_open},
 };
-use crate::signals::{self, interruptible};
+use crate::signals::interruptible;
 
 /// The most chunks that are under way at once.
 const CHUNKS_AT_ONCE: usize = 8;
@@ -50,14 +50,7 @@ pub(super) async fn upload(
     let mut window = 1;
     let mut stop = None;
     let mut is_interrupted = false;
-    // The flag also catches a signal that comes after this loop.
-    let is_told_to_stop = tally.is_told_to_stop.clone();
-    let next_signal = || {
-        interruptible(async {
-            signals::note_ending(&is_told_to_stop)?;
-            pending::<Result<()>>().await
-        })
-    };
+    let next_signal = || interruptible(pending::<Result<()>>());
     let mut signal = pin!(next_signal());
     loop {
         while stop.is_none() && unreadable.is_none() && chunks.len() < window {

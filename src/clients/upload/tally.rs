@@ -2,10 +2,6 @@
 
 use std::{
     io::{BufWriter, Stdout, Write, stdout},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
     time::{Duration, Instant},
 };
 
@@ -46,8 +42,6 @@ pub(super) struct Tally<'a> {
     /// Where each outcome is printed at once, with `--json`.
     json: Option<BufWriter<Stdout>>,
     bar: ProgressBar,
-    /// Whether the process has had a signal to end.
-    pub is_told_to_stop: Arc<AtomicBool>,
 }
 
 impl<'a> Tally<'a> {
@@ -69,7 +63,6 @@ impl<'a> Tally<'a> {
             first_failure: None,
             json: json.then(|| BufWriter::new(stdout())),
             bar: bar.with_finish(ProgressFinish::AndClear),
-            is_told_to_stop: Arc::default(),
         }
     }
 
@@ -144,7 +137,7 @@ impl<'a> Tally<'a> {
         self.first_failure.get_or_insert((self.settled + 1, error));
     }
 
-    /// Prints the summary, and saves what another run needs to know. A success may end the process.
+    /// Prints the summary, and saves what another run needs to know.
     pub(super) fn finish(mut self) -> Result<()> {
         self.bar.finish_and_clear();
         let mut summary = format!("{} of {} reports accepted", self.accepted, self.total);
@@ -160,7 +153,14 @@ impl<'a> Tally<'a> {
         if let Err(error) = printed {
             say!("warning: cannot write to standard output: {error}\n{summary}");
         }
-        let Some((line, error)) = &self.first_failure else { return self.succeed() };
+        let Some((line, error)) = &self.first_failure else {
+            if !self.ticket.is_named {
+                _ = self.ticket.delete().inspect_err(|error| say!("warning: {error:#}"));
+            } else if self.total > 0 {
+                self.save();
+            }
+            return Ok(());
+        };
         let mut text = format!("{} failed; the first was number {line}: {error}", self.total - self.accepted);
         if !self.refused.is_empty() {
             text += &format!("\nrefused: lines {}", self.refused);
@@ -179,31 +179,7 @@ impl<'a> Tally<'a> {
         if !self.left.is_empty() {
             text += &format!("\nto send the rest, {}", self.ticket.run_again());
         }
-        self.ticket.state.is_settled = self.left.is_empty();
         self.save();
         bail!(text)
-    }
-
-    fn succeed(mut self) -> Result<()> {
-        if self.ticket.is_named {
-            if !std::mem::replace(&mut self.ticket.state.is_finished, true) {
-                self.save();
-            }
-            self.ticket.set_aside();
-            return Ok(());
-        }
-        // Whoever has stopped it takes it for a failure, and a retry without its ticket would be a new upload.
-        if self.is_told_to_stop.load(SeqCst) {
-            self.save();
-            bail!(
-                "it was told to stop, though every line was accepted: to finish it, which sends nothing, {}",
-                self.ticket.run_again()
-            );
-        }
-        if let Err(error) = self.ticket.delete() {
-            say!("warning: the next upload of these lines will need --new: {error:#}");
-        }
-        // For the same reason, as little as possible comes between the deletion and the exit.
-        signal_hook::low_level::exit(0)
     }
 }

@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File, Permissions, TryLockError},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -16,7 +16,6 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use dap::{Task, TaskId};
 
 use super::{
-    added,
     input::Input,
     released,
     state::{Labels, State},
@@ -24,8 +23,8 @@ use super::{
 use crate::print::say;
 
 /// The extension of a ticket that `upload` has made for itself.
-pub(super) const OWN_EXTENSION: &str = "unfinished-upload";
-/// What is added to that name once a run that named it has succeeded. Every run without a ticket reads the others.
+const OWN_EXTENSION: &str = "unfinished-upload";
+/// What release 0.8.0 added to that name once a run that named it had succeeded.
 const FINISHED_EXTENSION: &str = "finished";
 /// How each state begins.
 const START: &str = r#"{"origin":"#;
@@ -98,17 +97,18 @@ impl Ticket {
                 if saved.is_in(task, input) {
                     text += &format!("\nto finish them, add `--lines {lines}`");
                 }
-                text += &added::advice((path, &saved), &asked, (task, input)).unwrap_or_default();
             }
             anyhow!("{text}\na new upload needs a new ticket")
         })?;
         Ok(Self { path: path.into(), file, is_resumed: !state.is_unsent, state, is_named: true })
     }
 
-    /// Makes a ticket in `folder`, for a run that has named none.
-    pub(super) fn own(folder: &Path, asked: State) -> Result<Self> {
+    /// Makes a ticket under the folder `root`, for a run that has named none.
+    pub(super) fn own(root: &Path, asked: State) -> Result<Self> {
+        let folder = std::path::absolute(root.join("uploads"))?;
         let path = folder.join(format!("{:016x}.{OWN_EXTENSION}", rand::random::<u64>()));
-        let file = options().create_new(true).open(&path);
+        let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        let file = made.and_then(|()| options().create_new(true).open(&path));
         let file = file.with_context(|| format!("cannot write {}: give another --state", path.display()))?;
         file.lock()?;
         Self::fill(&path, file, asked, false).inspect_err(|_| _ = fs::remove_file(&path))
@@ -166,17 +166,10 @@ impl Ticket {
         _ = if self.is_named { self.save() } else { self.delete() };
     }
 
-    /// Deletes a ticket of `upload`'s own. If a loss of power brings it back, the next run only asks what it is.
+    /// Deletes a ticket of `upload`'s own. A loss of power may bring it back, which does no harm.
     pub(super) fn delete(&self) -> Result<()> {
         assert!(!self.is_named, "a ticket that the user has named is never deleted");
         fs::remove_file(&self.path).with_context(|| format!("cannot delete {}", self.path.display()))
-    }
-
-    /// Moves a finished ticket of `upload`'s own out of the way of other uploads. Its old path still finds it.
-    pub(super) fn set_aside(&self) {
-        if let (true, Ok(path)) = (is_own(&self.path), self.path.canonicalize()) {
-            _ = fs::rename(&path, finished(&path));
-        }
     }
 
     /// The words for a run that carries on this upload.
@@ -184,7 +177,8 @@ impl Ticket {
         if self.is_named {
             "run it again".into()
         } else {
-            format!("run it again with {}", option(&self.path))
+            let path = self.path.to_string_lossy();
+            format!("run it again with `--ticket {}`", shlex::try_quote(&path).expect("a path has no zero byte"))
         }
     }
 }
@@ -204,30 +198,20 @@ pub(super) fn slice_begun(path: &Path, labels: &Labels) -> Option<TaskId> {
     (state.has_labels(labels) && !state.is_unsent).then_some(state.task?.id)
 }
 
-/// Where a ticket of `upload`'s own is once it has been set aside.
+/// Where release 0.8.0 put a finished ticket of its own.
 fn finished(path: &Path) -> PathBuf {
     target(path).with_added_extension(FINISHED_EXTENSION)
 }
 
 /// Whether `path` is, or links to, a ticket that `upload` of any release has made for itself.
-pub(super) fn is_own(path: &Path) -> bool {
+fn is_own(path: &Path) -> bool {
     let path = target(path);
     path.extension().is_some_and(|it| it == OWN_EXTENSION) || released::is_name(&path)
 }
 
 /// What a symbolic link points at, even if that is gone, or else `path` itself.
-pub(super) fn target(path: &Path) -> PathBuf {
+fn target(path: &Path) -> PathBuf {
     fs::read_link(path).map_or_else(|_| path.into(), |target| path.with_file_name("").join(target))
-}
-
-/// The option that names the ticket at `path`.
-pub(super) fn option(path: &Path) -> String {
-    format!("`--ticket {}`", quoted(path))
-}
-
-/// A path as a shell needs it.
-pub(super) fn quoted(path: &Path) -> String {
-    shlex::try_quote(&path.to_string_lossy()).expect("a path has no zero byte").into()
 }
 
 fn options() -> fs::OpenOptions {
@@ -237,7 +221,7 @@ fn options() -> fs::OpenOptions {
 }
 
 /// Takes a ticket's lock, unless a run has it.
-pub(super) fn try_lock(file: &File) -> io::Result<bool> {
+fn try_lock(file: &File) -> io::Result<bool> {
     match file.try_lock() {
         Err(TryLockError::WouldBlock) => Ok(false),
         locked => Ok(locked.map(|()| true)?),
@@ -261,7 +245,7 @@ async fn wait_for_lock(file: &File, path: &Path, patience: Duration) -> Result<(
 }
 
 /// The last whole state. There is none if no run has written one, and then nothing has been sent.
-pub(super) fn read(mut file: &File, path: &Path) -> Result<Option<State>> {
+fn read(mut file: &File, path: &Path) -> Result<Option<State>> {
     let mut bytes = Vec::new();
     io::copy(&mut file, &mut bytes).with_context(|| format!("cannot read {}", path.display()))?;
     let text = String::from_utf8_lossy(&bytes);
@@ -328,11 +312,11 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_ticket_that_has_been_set_aside_is_found_under_its_old_path() {
+    async fn a_ticket_that_0_8_0_has_set_aside_is_found_under_its_old_path() {
         let folder = tempfile::tempdir().unwrap();
         let mut first = Ticket::own(folder.path(), asked("10", 5, NOW).1).unwrap();
         first.begin().unwrap();
-        first.set_aside();
+        fs::rename(&first.path, finished(&first.path)).unwrap();
         let (path, origin) = (first.path.clone(), first.state.origin);
         drop(first);
         assert!(!path.exists() && open(&path).await.unwrap().state.origin == origin);
@@ -350,5 +334,38 @@ mod tests {
             assert!(open(&path).await.err().unwrap().to_string().contains("its upload has ended"));
         }
         assert!(open(&folder.path().join("2027.01.jsonl")).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn the_unfinished_uploads_of_0_7_0_are_tickets_for_their_own_task_alone() {
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/uploads-of-0.7.0");
+        let root = tempfile::tempdir().unwrap();
+        let task: Task = files::read_json(&fixture.join("t.task.json")).unwrap();
+        let other = Task { id: TaskId([2; 32]), ..task.clone() };
+        let words = |value: &str| vec![value.to_string(); 5];
+        let mut piped = Input::of_arguments(&words("2"));
+        piped.supply = super::super::input::Supply::Stream;
+        let inputs = [Input::open(&fixture.join("values")).unwrap(), piped, Input::of_arguments(&words("3"))];
+        let shelves = fs::read_dir(fixture.join("uploads")).unwrap();
+        let files = shelves.flat_map(|shelf| fs::read_dir(shelf.unwrap().path()).unwrap());
+        let mut resumed = Vec::new();
+        for file in files.map(Result::unwrap).filter(|it| released::is_name(&it.path())) {
+            let (path, saved) = (root.path().join(file.file_name()), fs::read_to_string(file.path()).unwrap());
+            fs::write(&path, &saved).unwrap();
+            for (number, input) in inputs.iter().enumerate() {
+                let open = async |task| {
+                    let asked = State::new(task, input, "1-".parse().unwrap(), (dap::Time(0), "2h ago".into()));
+                    Ticket::named(&path, asked.unwrap(), (task, input), Duration::ZERO).await
+                };
+                assert!(open(&other).await.is_err());
+                if let Ok(ticket) = open(&task).await {
+                    assert!(ticket.is_resumed && saved.contains(&format!("\"{}\"", ticket.state.origin)));
+                    assert_eq!(ticket.state.lines_left().to_string(), "2-5");
+                    resumed.push(number);
+                }
+            }
+        }
+        resumed.sort();
+        assert_eq!(resumed, [0, 1, 2]);
     }
 }

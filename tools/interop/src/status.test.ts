@@ -31,7 +31,7 @@ test("a token that only reads shows the page, all but the test of the Helper", a
 test("the page shows nodes, rates, the Helper and the ledger, and a name with markup as text", async () => {
   const fleet = ["fleet", "--dir", localDir, MARKUP, "--rate", "500", "--seconds", "4"];
   splitsum(...fleet, "--at", "3h ago", "--invalid", "0.1", "--repeated", "0.05");
-  splitsum("upload", "--dir", localDir, MARKUP, "--at", "2h ago", ...Array(700).fill("3"));
+  splitsum("upload", "--new", "--dir", localDir, MARKUP, "--at", "2h ago", ...Array(700).fill("3"));
   const { page, token, faults } = await open(local.leader);
   await signIn(page, token);
   await shows(page, "#verdict", /^Healthy$/);
@@ -120,7 +120,7 @@ test("the pages say when the Helper's nodes stop, and name the task in the alarm
   assert.doesNotMatch(await helper.page.locator("#problems").innerText(), /hears of no new task/);
   await photograph(helper.page, "lost-majority");
   // The last node still gives clients its key.
-  splitsum("upload", "--dir", localDir, MARKUP, "3");
+  splitsum("upload", "--new", "--dir", localDir, MARKUP, "3");
   process.kill(first);
   await shows(helper.page, "#verdict", /^No answer$/);
   assert.match(await helper.page.title(), /^! /);
