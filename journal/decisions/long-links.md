@@ -45,7 +45,7 @@ for its first entry, and every later request on the link would wait behind that 
 **Hedges.** They were already limited to a tenth of the bytes, so they alone could not have doubled the traffic. But a hedge that wins
 begins a detour, which sends *all* entries to the other lane. With two nodes left, that lane's leader is across the same link, and
 sends each entry back over it. Now an entry is hedged only once its lane has answered nothing for the usual delay, or has answered a
-later entry. A lane that is steadily too slow for its load is thus left to the [verdict on sick nodes](../../docs/internals/replication.md#sick-nodes).
+later entry. A lane that is steadily too slow for its load is thus left to the [verdict on sick nodes](../../docs/internals/replication.md#degraded-nodes).
 
 ## What it costs in one region
 
