@@ -103,10 +103,10 @@ async fn a_node_refuses_data_of_a_newer_format_and_leaves_it_alone() {
         let path = stored.dir().join("leader/l1/data").join(file);
         let mut bytes = fs::read(&path).unwrap();
         let (contents, checksum) = bytes.split_last_chunk_mut().unwrap();
-        contents[0] = 9;
+        contents[0] = 10;
         *checksum = crc_fast::crc32_iscsi(contents).to_le_bytes();
         fs::write(&path, &bytes).unwrap();
-        let parts = [file, "is in format 9", "reads format 8", "upgrade"];
+        let parts = [file, "is in format 10", "reads format 9", "upgrade"];
         fails(stored.dir(), "node --config leader/l1/node.toml", &parts).await;
         assert_eq!(fs::read(path).unwrap(), bytes);
     }

@@ -178,7 +178,10 @@ impl Ticket {
             "run it again".into()
         } else {
             let path = self.path.to_string_lossy();
-            format!("run it again with `--ticket {}`", shlex::try_quote(&path).expect("a path has no zero byte"))
+            format!(
+                "run it again with `--ticket {}`",
+                shlex::try_quote(&path).expect("a path has no zero byte")
+            )
         }
     }
 }
@@ -350,11 +353,13 @@ mod tests {
         let files = shelves.flat_map(|shelf| fs::read_dir(shelf.unwrap().path()).unwrap());
         let mut resumed = Vec::new();
         for file in files.map(Result::unwrap).filter(|it| released::is_name(&it.path())) {
-            let (path, saved) = (root.path().join(file.file_name()), fs::read_to_string(file.path()).unwrap());
+            let (path, saved) =
+                (root.path().join(file.file_name()), fs::read_to_string(file.path()).unwrap());
             fs::write(&path, &saved).unwrap();
             for (number, input) in inputs.iter().enumerate() {
                 let open = async |task| {
-                    let asked = State::new(task, input, "1-".parse().unwrap(), (dap::Time(0), "2h ago".into()));
+                    let asked =
+                        State::new(task, input, "1-".parse().unwrap(), (dap::Time(0), "2h ago".into()));
                     Ticket::named(&path, asked.unwrap(), (task, input), Duration::ZERO).await
                 };
                 assert!(open(&other).await.is_err());
