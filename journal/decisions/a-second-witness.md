@@ -14,7 +14,7 @@ and cut it off. In a hosts test it went from "shared kept lost" to "shared kept 
 
 A fork needs a voter that has heard nothing from the machine since its snapshot, or else the [counts](../bugs/recovery/machine-snapshot-undoes-commits.md) expose it.
 So the lost entries are committed while that voter is away. The leader then asks the other voters to witness each proposal, and answers after the first has.
-A follower refuses an entry that it has not synced.
+A follower refuses an entry that it has not synced, or whose [commit it could not yet judge by](../bugs/replication/second-witness-of-a-deposed-leader.md).
 
 **Cost.** None in a whole group. Otherwise one small call to each voter for each proposal. The follower's sync runs beside the leader's own, and is shared with
 whatever else that node witnesses. This was not timed.

@@ -57,8 +57,8 @@ So excusing cuts outages to between a seventh and two fifths where nodes reboot,
 ## What still waits
 A reboot within 30 s of the first fault, a reboot of both others at once, and a group with a full disk beside the silent voter, which excuses nobody.
 
-The recall rests on "empty" meaning that a replica recovers before it takes part again, as recoveries already do. A disk that is unmounted for one start and then comes back beside its mark breaks that,
-until a leader reaches it. A commit could be lost only if the other voter were restored whole in that moment.
+The recall rests on "empty" meaning that a replica recovers before it takes part again, as recoveries already do. A disk that was unmounted for one start and then came back beside its mark broke that,
+for longer than was thought here. So [the mark is now voided](../bugs/replication/start-without-its-disk-keeps-the-marks.md).
 
 ## Wrong guesses
 - That demotion would serve five copies too. It would have quietly cut their durability to that of three.

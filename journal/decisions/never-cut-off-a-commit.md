@@ -23,11 +23,12 @@ code showed five faults in that before any of it was built.
 `recover` refuses a replica if another holds more. The two sides of a fork are not compared, so either can be chosen. Within one side,
 the furthest log must still be.
 
-**No false alarm.** A leader has every entry that was committed in its term or before, so only logs of such terms are judged. `recover`
+**False alarms.** A leader has every entry that was committed in its term or before. Release 0.8.0 took that for the term that wrote the entry, and
+so [halted sound groups](../bugs/replication/deposed-leader-halts-a-sound-group.md). Only a leader of the replica's own term or later is judged. `recover`
 raises the term by 2^20, and nothing from before such a leap is held against what follows it. A rebuilt replica has a new identity, and so
 nothing in the witness. In the recovery model, any halt now counts as a broken promise in every search within the fault model.
 
-**One false alarm was missed,** and a model-made test found it. Two nodes that are each forced without knowing of the other both leap
+**Another was missed,** and a model-made test found it. Two nodes that are each forced without knowing of the other both leap
 once. When the first came back empty, its witness was held against the second, and the cluster halted for a history that the operator
 had already given up (`emptied-node-halts-a-recovered-cluster`). So was its replica, if both had leapt equally often.
 

@@ -22,7 +22,7 @@ same term twice, with a different voter each time. Or it is resumed from memory,
 
 **Each term names two voters,** neighbours in a ring, and nobody wins it without both. One of them is not the restored machine, so two
 majorities that share only that machine never win the same term. Every majority has such a pair, so a candidate skips at most a few terms.
-The rule only withholds votes from Raft, on the candidate's side. No message or file changes, and voters of release 0.7.0 need know nothing.
+The rule works on the candidate's side, which tells Raft that a voter has refused, and has voted for nobody. No message or file changes, and voters of release 0.7.0 need know nothing.
 
 **A leader that has stood still for 2 s gives up its term.** A resumed machine has its uptime put back, or it has not. In the first case
 [the returning node notices](../bugs/recovery/machine-snapshot-undoes-commits.md), and nothing is lost. In the second, its own clock shows the gap.
@@ -42,12 +42,12 @@ The limit is also 2 s with a short tick, where it had been 20 ticks.
 
 ## What it costs
 
-The first build stored the term that it skipped over, which was one more sync for two elections in three. A vote for nobody promises nothing,
-so Raft now keeps that in memory. Terms rise about twice as fast, and no longer count elections. So `elections-on-slow-disks` counts the terms
+A candidate stores the term that it skips over, which is one more write for two elections in three. Release 0.8.0 left that out, since a vote for
+nobody promises nothing, and so [lost acknowledged entries](../bugs/replication/skipped-term-acknowledges-unsynced-entries.md). Terms rise about twice as fast, and no longer count elections. So `elections-on-slow-disks` counts the terms
 in which some node asked for a vote, with the same limit of four.
 
 Time until the next commit, in ms, as the median and range of five. Both builds ran at once on a machine with five times more work than cores,
-and the new one still had the extra sync.
+and the new one had the extra write.
 
 | The leader is | Before | After |
 |---|---|---|

@@ -8,6 +8,9 @@
 //! The mark is raised before any vote or acknowledgement that depends on it, and is absent while the replica
 //! is recovering. It is never synced. So its checksum covers the kernel's boot ID, in case its folder does
 //! outlive a reboot.
+//!
+//! Other members take a node's "empty" to mean that the replica will recover before it takes part again. So a node *voids* the mark
+//! before it says that. The files may turn up again, as when a volume was not mounted, and a void mark still shows what they lack.
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice};
@@ -17,7 +20,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::Storage;
-use crate::disk::files::{checksum, decode, encode};
+use crate::disk::files::{at, checksum, decode, encode};
 use crate::raft::{LogId, ReplicaId, Vote};
 
 const MARK_VERSION: u8 = 1;
@@ -37,6 +40,8 @@ pub(crate) struct Mark {
     /// The last entry that the replica knew to be committed. A mark that ends before this field is padded with
     /// zeros, which read as `None`.
     pub committed: Option<LogId>,
+    /// Whether the node may since have said that it has no such replica. Padding reads as false.
+    pub is_void: bool,
 }
 
 impl Mark {
@@ -46,6 +51,17 @@ impl Mark {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             bytes => Ok(Self::decode(&bytes?, &BOOT)),
         }
+    }
+
+    /// Voids the mark at `path`, if there is one. Its replica must not be open.
+    pub(crate) fn void(storage: &dyn Storage, path: &Path) -> io::Result<()> {
+        let void = || match Self::read(path)? {
+            Some(mark) => {
+                Self { is_void: true, ..mark }.write(storage, &File::options().write(true).open(path)?)
+            }
+            None => Ok(()),
+        };
+        void().map_err(|error| at(path, error))
     }
 
     /// Overwrites the mark with one small write in place, which a killed process makes wholly or not at all.
@@ -75,7 +91,7 @@ mod tests {
     fn a_mark_that_outlives_a_reboot_is_as_good_as_none() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let id = ReplicaId::fresh(crate::api::NodeId(1));
-        Mark { id, vote: None, synced: None, committed: None }
+        Mark { id, vote: None, synced: None, committed: None, is_void: false }
             .write(&crate::disk::Kernel, file.as_file())
             .unwrap();
         assert!(!BOOT.is_empty() && Mark::read(file.path()).unwrap().is_some());

@@ -138,6 +138,11 @@ impl Terms {
         self.starts[..self.count_through(index)].last().map(term_of)
     }
 
+    /// The index at which the first term after this one starts, if one does.
+    pub(super) fn end_of(&self, term: u64) -> Option<u64> {
+        self.starts.iter().find(|start| term_of(start) > term).map(|start| start.index)
+    }
+
     /// How many terms start at or before `index`.
     fn count_through(&self, index: u64) -> usize {
         self.starts.partition_point(|start| start.index <= index)

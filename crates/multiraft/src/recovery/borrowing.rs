@@ -4,9 +4,10 @@
 //! others would wait for it for good. Instead they fetch its end, before their Raft starts, and one of them then leads.
 //! One that is behind the start of that log first fetches the snapshot that it starts from.
 //!
-//! Every log is the start of some leader's. One that ends later than the borrower's therefore holds every entry of the borrower's
-//! that can have been committed, and the borrower ends up with a log that it could have been sent. It acknowledges nothing.
-//! `tests/recovery_model` checks this.
+//! Every log is the start of some leader's, so the borrower ends up with a log that it could have been sent. It acknowledges nothing.
+//! But that leader may have been deposed, and a later one may have committed entries of the borrower's that the loan would cut off.
+//! The later one's quorum keeps those. A borrower that knows of the commit may have applied it, so it refuses the loan. That is no
+//! proof of a [`fork`], unless the lender's commits differ too. `tests/recovery_model` checks this.
 
 use std::io;
 
@@ -38,7 +39,7 @@ struct Loan {
 }
 
 /// Copies what `lenders` that cannot stand have beyond this log, until that reaches `target`. Raft must not run.
-pub(super) async fn borrow(
+pub(crate) async fn borrow(
     context: &Context,
     replica: &Replica,
     target: Option<LogId>,
@@ -101,17 +102,17 @@ async fn ask(context: &Context, replica: &Replica, lender: NodeId, after: Option
     let call = context.net.call(lender, ConnectionClass::Entries, request);
     let reply = tokio::time::timeout(LOAN_TICKS * context.timing.tick, call).await.ok()?.ok()?;
     let (end, append): (LogId, Append) = decode_reply(&reply).ok()?;
-    replica.check_log(lender, term_of(&end), append.names()).ok()?;
-    let AppendEntriesRequest { prev_log_id: previous, entries, .. } = append.join(reply.blobs).ok()?;
+    if replica.log.history().is_some_and(|own| own.is_contradicted_by(term_of(&end), append.names())) {
+        fork::compare_commits(context, replica, lender).await;
+        return None;
+    }
+    let AppendEntriesRequest { vote, prev_log_id: previous, entries, .. } = append.join(reply.blobs).ok()?;
     let continues = replica.log.write(move |store| Ok(reaches(store, previous))).await.ok()?;
-    let is_further = Some(end) > replica.log.position().last && term_of(&end) <= replica.term();
+    let is_further = Some(end) > replica.log.position().last && vote.leader_id.term <= replica.term();
     let snapshot = previous.filter(|_| !continues && previous > committed);
     let is_of_use = snapshot.is_some() || continues && !entries.is_empty();
-    (is_of_use && is_further && context.disk.space.takes_bodies()).then_some(Loan {
-        previous,
-        snapshot,
-        entries,
-    })
+    (is_of_use && is_further && replica.fork().is_none() && context.disk.space.takes_bodies())
+        .then_some(Loan { previous, snapshot, entries })
 }
 
 /// The lender's side. It gives the entries that follow `after` or, if its log lacks that one, those that follow the later of

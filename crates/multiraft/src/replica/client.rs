@@ -1,7 +1,6 @@
 //! Sends one group's Raft messages to one of its other replicas.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -22,6 +21,7 @@ use super::ballots::{Ballots, Round};
 use super::comparison::Trust;
 use super::incarnations::Incarnations;
 use super::pauses::Pauses;
+use super::second_witness::Wholeness;
 use super::standby::Standby;
 use crate::api::GroupId;
 use crate::checkpoint::Verifier;
@@ -47,7 +47,7 @@ pub(crate) struct Network {
     pub recall: Arc<Recall>,
     pub ballots: Arc<Ballots>,
     pub pauses: Arc<Pauses>,
-    pub is_whole: Arc<AtomicBool>,
+    pub wholeness: Arc<Wholeness>,
     pub rollbacks: Arc<Rollbacks>,
     pub rolled_back: CancellationToken,
     /// Raft has been asked to purge the entries before this index.
@@ -87,7 +87,7 @@ impl Client {
             return Err(Refusal::NotSent);
         }
         let request = Request::Raft { group: self.network.group, to: self.target, message };
-        let (known, is_whole) = (self.network.incarnations.known(), self.network.is_whole.load(Relaxed));
+        let (known, is_whole) = (self.network.incarnations.known(), self.network.wholeness.holds(log));
         let reply = slot.send(Packet::new(&(request, &*known, is_whole), blobs));
         let (incarnations, log) = (self.network.incarnations.clone(), self.network.log.clone());
         Ok(async move {

@@ -26,7 +26,7 @@ use crate::disk::{Disk, files};
 use crate::log::{History, Terms};
 use crate::message::{RaftMessage, Refusal, Request, SnapshotStep, decode_reply, next_blob, reply, to_blob};
 use crate::net::{ConnectionClass, Packet};
-use crate::raft::{LogId, Types, Vote};
+use crate::raft::{LogId, Types, Vote, log_id, term_of};
 
 /// The most data in one message.
 const CHUNK_BYTES: usize = 1 << 20;
@@ -166,6 +166,8 @@ pub(crate) async fn receive(
                 replica.has_inherited.notify_one();
             }
             drop(replica.log.write(move |store| store.learn_terms(&theirs.terms)));
+            // An answer with the leader's own vote is a success.
+            replica.vouch_for(installed.as_ref().is_ok_and(|it| it.vote == vote).then_some(theirs.last))?;
             return Ok(reply(installed.map_err(|_| Refusal::Unavailable)));
         }
     };
@@ -173,15 +175,15 @@ pub(crate) async fn receive(
     Ok(reply(Ok(())))
 }
 
-/// Has Raft cut off the entry that stands in the place of a snapshot's `last`, as it would for the leader's next append.
+/// Has Raft cut off the entries that cannot come before a snapshot's `last`, as it would for the leader's next append.
 ///
 /// Left to the snapshot, Raft would cut back to the last commit that it knows of. After a restart that is the newest checkpoint, so
-/// committed entries would go before the snapshot is in place.
+/// committed entries would go before the snapshot is in place. And it does not expect a shorter log to end in a later term.
 async fn cut_off_conflict(replica: &Replica, raft: &Raft, vote: Vote, last: LogId) -> Result<(), Refusal> {
-    let own = replica.log.read(last.index..last.index + 1, 0).await.map_err(|_| Refusal::Unavailable)?;
-    if own.first().is_some_and(|entry| entry.log_id != last) {
-        let append =
-            AppendEntriesRequest { vote, prev_log_id: Some(last), entries: Vec::new(), leader_commit: None };
+    let conflict = replica.log.write(move |store| Ok(store.first_conflict_with(last))).await;
+    if let Some(index) = conflict.map_err(|_| Refusal::Unavailable)? {
+        let prev_log_id = Some(log_id(term_of(&last), index));
+        let append = AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit: None };
         _ = raft.append_entries(append).await.map_err(|_| Refusal::Unavailable)?;
     }
     Ok(())

@@ -96,6 +96,75 @@ fn an_excused_voter_is_recalled_when_another_has_lost_its_disk() {
     }
 }
 
+/// Node 2 says "empty" while `hide` keeps it from its files, so node 1 recalls node 3, and commits with it alone. Node 3 goes down
+/// again, node 1 comes back from an old copy, and node 2 has its files again, and whatever its marks have become.
+fn assert_recovers_after_saying_empty(hide: fn(&Config), reveal: fn(&Config)) {
+    let (mut rig, mut history) = without_node_3();
+    until("node 2 has it", || rig.read_stale(2).is_some_and(|state| history.explains(&state)));
+    [1, 2].into_iter().for_each(|node| rig.kill(node));
+    [1, 2].into_iter().for_each(|node| rig.back_up(node));
+    hide(&rig.configs[&2]);
+    // Otherwise node 2 would be rebuilt at once.
+    rig.directory.groups.insert(GROUP, [1, 3].map(NodeId).into());
+    [1, 2, 3].into_iter().for_each(|node| rig.start(node));
+    rig.publish();
+    rig.read(1);
+    rig.kill(2);
+    history.commit(&rig, 1, "recalled", &[]);
+    rig.kill(3);
+    reveal(&rig.configs[&2]);
+    rig.restore(2);
+    rig.restore_whole(1);
+    rig.start(2);
+    rig.place(&[1, 2, 3]);
+    assert!(rig.try_read(1, 2 * A_WHILE).is_err(), "the two go on without node 3");
+    rig.start(3);
+    assert!(history.explains(&rig.read(1)));
+}
+
+#[test]
+fn a_voter_that_was_once_started_without_its_disk_recovers_when_it_has_it_again() {
+    assert_recovers_after_saying_empty(|node| std::fs::remove_dir_all(&node.data_dir).unwrap(), |_| {});
+}
+
+#[test]
+fn so_does_one_whose_files_once_failed_to_open() {
+    assert_recovers_after_saying_empty(
+        |node| flip_byte(&node.data_dir.join(format!("groups/{GROUP}/meta")), 20),
+        |_| {},
+    );
+}
+
+/// A known issue: the two see just what they would if the stand-in had never run.
+#[test]
+#[should_panic = "the two go on without node 3"]
+fn so_does_one_for_which_an_empty_machine_has_once_stood_in() {
+    assert_recovers_after_saying_empty(
+        |node| {
+            std::fs::remove_dir_all(&node.data_dir).unwrap();
+            std::fs::rename(&node.mark_dir, node.mark_dir.with_extension("home")).unwrap();
+        },
+        |node| {
+            std::fs::remove_dir_all(&node.mark_dir).unwrap();
+            std::fs::rename(node.mark_dir.with_extension("home"), &node.mark_dir).unwrap();
+        },
+    );
+}
+
+#[test]
+fn a_sole_voter_goes_on_after_a_start_without_its_disk() {
+    let mut rig = Rig::new(1, timing()).grow(&[1]);
+    rig.propose(1, "kept");
+    rig.stop(1);
+    rig.back_up(1);
+    std::fs::remove_dir_all(&rig.configs[&1].data_dir).unwrap();
+    rig.start(1);
+    rig.stop(1);
+    rig.restore(1);
+    rig.start(1);
+    assert_eq!(rig.read(1), "kept");
+}
+
 #[test]
 fn an_excused_voter_can_be_replaced() {
     let mut rig = Rig::grown(4, excusing());

@@ -209,6 +209,7 @@ fn a_damaged_vote_or_checkpoint_has_the_replica_rebuilt() {
 fn damaged_files_stay_while_no_quorum_can_replace_them() {
     let mut rig = Rig::grown(3, timing());
     rig.propose(1, "kept");
+    let identity = identity_of(&rig, 3);
     (2..=3).for_each(|node| rig.kill(node));
     flip_byte(&rig.group_dir(3).join("meta"), 9);
     rig.start(3);
@@ -216,7 +217,14 @@ fn damaged_files_stay_while_no_quorum_can_replace_them() {
     flip_byte(&rig.group_dir(3).join("meta"), 9);
     rig.kill(3);
     rig.start(3);
+    until("it recovers, as it has said that it is empty", || {
+        rig.status(3).is_some_and(|it| it.waits_for == [NodeId(2)])
+    });
+    rig.start(2);
+    rig.await_voters(&[1, 2, 3]);
+    rig.kill(2);
     assert!(rig.read(3).starts_with("kept"));
+    assert_eq!(identity_of(&rig, 3), identity);
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod absence;
 mod access;
 mod basics;
 mod catching_up;
+mod clients;
 mod compaction;
 mod disks;
 mod forks;

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 pub use multiraft::{Config, Directory, Entry, Error, GroupId, Host, NodeId, ReplicaStatus, Timing};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 pub(crate) use splitsum_multiraft as multiraft;
@@ -46,6 +47,16 @@ impl Authority {
 
 type Cuts = BTreeSet<(u32, u32)>;
 
+/// What the relays do to the traffic between pairs of nodes.
+#[derive(Default)]
+struct Links {
+    cuts: Cuts,
+    narrows: Cuts,
+    stalls: Cuts,
+    delay: Duration,
+    dial_jitter: Duration,
+}
+
 pub struct Rig {
     running: BTreeMap<u32, (Host, Runtime)>,
     pub runtime: Runtime,
@@ -54,9 +65,9 @@ pub struct Rig {
     pub directory: Directory,
     /// The format version with which each node marks its directory. From 4 on it has a shared log.
     format: u8,
-    cuts: watch::Sender<Cuts>,
-    narrows: watch::Sender<Cuts>,
-    delay: watch::Sender<Duration>,
+    /// Starts a host.
+    pub launch: Box<dyn Fn(Config) -> BoxFuture<'static, io::Result<Host>> + Send + Sync>,
+    links: watch::Sender<Links>,
     pub root: tempfile::TempDir,
 }
 
@@ -81,9 +92,8 @@ impl Rig {
             // Like control, the group has to heal with no fresh directory.
             directory: Directory { source: Some(GROUP), ..Directory::default() },
             format: 6,
-            cuts: watch::Sender::default(),
-            narrows: watch::Sender::default(),
-            delay: watch::Sender::default(),
+            launch: Box::new(|config| Box::pin(Host::start(config, Arc::new(Diaries)))),
+            links: watch::Sender::default(),
             root: tempfile::tempdir().unwrap(),
         };
         // A loopback address of its own keeps others off a stopped node's port.
@@ -93,14 +103,7 @@ impl Rig {
         for (node, relay, own) in sockets {
             let address = relay.local_addr().unwrap().to_string();
             let listen = own.local_addr().unwrap();
-            rig.runtime.spawn(run_relay(
-                relay,
-                node,
-                listen,
-                rig.cuts.subscribe(),
-                rig.narrows.subscribe(),
-                rig.delay.subscribe(),
-            ));
+            rig.runtime.spawn(run_relay(relay, node, listen, rig.links.subscribe()));
             rig.directory.nodes.insert(NodeId(node), address.clone());
             let (cert_pem, key_pem) = rig.authority.issue(multiraft::node_name(NodeId(node)));
             let config = Config {
@@ -126,26 +129,27 @@ impl Rig {
 
     /// All nodes running, and the group grown to 1, 2 and 3, with 1 leading.
     pub fn grown(nodes: u32, timing: Timing) -> Self {
-        Self::grow(Self::new(nodes, timing))
+        Self::new(nodes, timing).grow(&[1, 2, 3])
     }
 
     /// The same with no shared log, for a test that must find each entry in its group's own segments.
     pub fn grown_unshared(nodes: u32, timing: Timing) -> Self {
-        Self::grow(Self { format: 3, ..Self::new(nodes, timing) })
+        Self { format: 3, ..Self::new(nodes, timing) }.grow(&[1, 2, 3])
     }
 
-    fn grow(mut rig: Self) -> Self {
-        (1..=rig.configs.len() as u32).for_each(|node| rig.start(node));
-        rig.on(1, |host| async move { host.found(GROUP).await }).unwrap();
-        rig.place(&[1, 2, 3]);
-        rig.await_voters(&[1, 2, 3]);
-        rig.await_leader(1);
-        rig
+    /// Starts all nodes, and grows the group from node 1 to these voters.
+    pub fn grow(mut self, voters: &[u32]) -> Self {
+        (1..=self.configs.len() as u32).for_each(|node| self.start(node));
+        self.on(1, |host| async move { host.found(GROUP).await }).unwrap();
+        self.place(voters);
+        self.await_voters(voters);
+        self.await_leader(1);
+        self
     }
 
     pub fn try_start(&mut self, node: u32) -> io::Result<()> {
         let runtime = runtime();
-        let host = runtime.block_on(Host::start(self.configs[&node].clone(), Arc::new(Diaries)))?;
+        let host = runtime.block_on((self.launch)(self.configs[&node].clone()))?;
         runtime.block_on(host.mark_format(self.format))?;
         self.running.insert(node, (host, runtime));
         Ok(())
@@ -184,22 +188,34 @@ impl Rig {
 
     /// Nothing passes between the two nodes of any of these pairs. An empty list heals.
     pub fn cut(&self, pairs: &[(u32, u32)]) {
-        self.cuts.send_replace(pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect());
+        self.links.send_modify(|links| links.cuts = both_ways(pairs));
     }
 
     /// The first node of each pair cannot call the second, but answers its calls.
     pub fn cut_calls(&self, pairs: &[(u32, u32)]) {
-        self.cuts.send_replace(pairs.iter().copied().collect());
+        self.links.send_modify(|links| links.cuts = pairs.iter().copied().collect());
     }
 
     /// A connection between the two nodes of any of these pairs hangs in its first large request, as if large packets were dropped.
     pub fn cut_large_calls(&self, pairs: &[(u32, u32)]) {
-        self.narrows.send_replace(pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect());
+        self.links.send_modify(|links| links.narrows = both_ways(pairs));
+    }
+
+    /// What the first node of each pair sends to the second, calls and replies alike, waits until the pair is no longer listed.
+    #[allow(dead_code, reason = "only the crate's own tests use it")]
+    pub fn stall(&self, pairs: &[(u32, u32)]) {
+        self.links.send_modify(|links| links.stalls = pairs.iter().copied().collect());
     }
 
     /// Every reply between nodes is held up for this long.
     pub fn delay(&self, delay: Duration) {
-        self.delay.send_replace(delay);
+        self.links.send_modify(|links| links.delay = delay);
+    }
+
+    /// Each new connection takes a random time to be made, up to this long. So one may overtake another.
+    #[allow(dead_code, reason = "only the crate's own tests use it")]
+    pub fn jitter_dials(&self, most: Duration) {
+        self.links.send_modify(|links| links.dial_jitter = most);
     }
 
     pub fn place(&mut self, voters: &[u32]) {
@@ -346,6 +362,10 @@ impl Rig {
     }
 }
 
+fn both_ways(pairs: &[(u32, u32)]) -> Cuts {
+    pairs.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).collect()
+}
+
 fn text(bytes: Bytes) -> String {
     String::from_utf8(bytes.to_vec()).unwrap()
 }
@@ -386,21 +406,22 @@ pub fn flip_byte(path: &Path, offset: usize) {
     fs::write(path, bytes).unwrap();
 }
 
-async fn run_relay(
-    listener: TcpListener,
-    node: u32,
-    target: SocketAddr,
-    cuts: watch::Receiver<Cuts>,
-    narrows: watch::Receiver<Cuts>,
-    delay: watch::Receiver<Duration>,
-) {
+async fn run_relay(listener: TcpListener, node: u32, target: SocketAddr, links: watch::Receiver<Links>) {
     while let Ok((mut caller, _)) = listener.accept().await {
-        let (mut cuts, mut narrows, delay) = (cuts.clone(), narrows.clone(), delay.clone());
+        let links = links.clone();
         tokio::spawn(async move {
+            let wait_until = |holds: Box<dyn Fn(&Links) -> bool + Send>| {
+                let mut links = links.clone();
+                async move { _ = links.wait_for(holds).await }
+            };
             // A node's first 16 bytes end with its ID.
             let mut preamble = [0; 16];
             caller.read_exact(&mut preamble).await?;
             let pair = (u32::from_le_bytes(*preamble.last_chunk().unwrap()), node);
+            let jitter = links.borrow().dial_jitter;
+            if !jitter.is_zero() {
+                tokio::time::sleep(jitter.mul_f64(rand::random())).await;
+            }
             let mut callee = TcpStream::connect(target).await?;
             caller.set_nodelay(true)?;
             callee.set_nodelay(true)?;
@@ -409,9 +430,10 @@ async fn run_relay(
             let there = async {
                 let mut bytes = vec![0; 8 << 10];
                 while let length @ 1.. = calls.read(&mut bytes).await? {
-                    if length == bytes.len() {
-                        _ = narrows.wait_for(|narrows| !narrows.contains(&pair)).await;
-                    }
+                    let is_large = length == bytes.len();
+                    let waits =
+                        move |it: &Links| it.stalls.contains(&pair) || is_large && it.narrows.contains(&pair);
+                    wait_until(Box::new(move |it| !waits(it))).await;
                     to_callee.write_all(&bytes[..length]).await?;
                 }
                 to_callee.shutdown().await
@@ -421,7 +443,7 @@ async fn run_relay(
             let read = async {
                 let (hold, mut bytes) = (hold, vec![0; 8 << 10]);
                 while let length @ 1.. = replies.read(&mut bytes).await? {
-                    let due = Instant::now() + *delay.borrow();
+                    let due = Instant::now() + links.borrow().delay;
                     _ = hold.send((due, bytes[..length].to_vec())).await;
                 }
                 Ok(())
@@ -431,17 +453,18 @@ async fn run_relay(
                     if due > Instant::now() {
                         tokio::time::sleep_until(due.into()).await;
                     }
+                    wait_until(Box::new(move |it| !it.stalls.contains(&(node, pair.0)))).await;
                     to_caller.write_all(&bytes).await?;
                 }
                 to_caller.shutdown().await
             };
             tokio::select! {
                 biased;
-                _ = cuts.wait_for(|cuts| cuts.contains(&pair)) => {}
+                () = wait_until(Box::new(move |it| it.cuts.contains(&pair))) => {}
                 ended = futures::future::try_join3(there, read, back) => return ended.map(drop),
             }
             // A cut is silent.
-            _ = cuts.wait_for(|cuts| !cuts.contains(&pair)).await;
+            wait_until(Box::new(move |it| !it.cuts.contains(&pair))).await;
             Ok(())
         });
     }

@@ -1,81 +1,28 @@
 //! Random faults under load, judged afterwards by what the clients were told.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::clients::Clients;
 use crate::rig::*;
 
 const NODES: u32 = 4;
 
-#[derive(Clone, Default)]
-struct History {
-    sent: usize,
-    /// The index of each entry that was acknowledged.
-    committed: BTreeMap<usize, u64>,
-    refused: BTreeSet<usize>,
-    /// The latest entry acknowledged before each read began, and how many entries that read saw, ending with which.
-    reads: Vec<(Option<usize>, usize, Option<usize>)>,
-    latest: Option<usize>,
-}
-
 struct Storm {
     rig: Rig,
-    history: Arc<Mutex<History>>,
+    clients: Clients,
     random: StdRng,
     voters: Vec<u32>,
-}
-
-fn parse(heads: &[u8]) -> Vec<usize> {
-    str::from_utf8(heads).unwrap().split_whitespace().map(|head| head.parse().unwrap()).collect()
-}
-
-async fn client(host: Host, history: Arc<Mutex<History>>) {
-    let timeout = Duration::from_millis(300);
-    loop {
-        let number = {
-            let mut history = history.lock();
-            history.sent += 1;
-            history.sent
-        };
-        let entry = Entry { head: number.to_string().into(), body: vec![7; number * 7919 % 20_000].into() };
-        match host.propose(GROUP, entry, timeout).await {
-            Ok(index) => {
-                let mut history = history.lock();
-                history.committed.insert(number, parse(&index)[0] as u64);
-                history.latest = Some(number);
-            }
-            Err(Error::Refused(_)) => _ = history.lock().refused.insert(number),
-            Err(Error::Unknown(_)) => {}
-        }
-        let latest = history.lock().latest;
-        if number % 8 == 0
-            && let Ok(heads) = host.read(GROUP, Default::default(), timeout).await
-        {
-            let heads = parse(&heads);
-            history.lock().reads.push((latest, heads.len(), heads.last().copied()));
-        }
-        tokio::time::sleep(Duration::from_millis(5)).await;
-    }
 }
 
 impl Storm {
     fn start(&mut self, node: u32) {
         self.rig.start(node);
         self.rig.publish();
-        self.load(node);
-    }
-
-    fn load(&self, node: u32) {
-        let history = self.history.clone();
-        self.rig.on(node, |host| async {
-            (0..2).for_each(move |_| _ = tokio::spawn(client(host.clone(), history.clone())))
-        });
+        self.clients.load(&self.rig, node);
     }
 
     fn linger(&mut self) {
@@ -157,7 +104,7 @@ impl Storm {
     fn await_repair(&self) {
         let mut voters = self.voters.clone();
         voters.sort();
-        let reached = self.history.lock().committed.values().max().copied().unwrap_or(0);
+        let reached = self.clients.reached();
         let is_past = |&node: &u32| self.rig.status(node).is_some_and(|status| status.applied > reached);
         until("every voter applies new entries", || voters.iter().all(is_past));
         self.rig.await_voters(&voters);
@@ -172,37 +119,6 @@ impl Storm {
             until("no voter is absent", || applied().min() > furthest);
         }
     }
-
-    fn judge(self) {
-        let history = self.history.lock().clone();
-        let log = parse(self.rig.read(1).as_bytes());
-        let place: BTreeMap<usize, usize> = log.iter().zip(0..).map(|(number, at)| (*number, at)).collect();
-        assert_eq!(place.len(), log.len(), "an entry was applied twice");
-        assert!(
-            history.refused.iter().all(|number| !place.contains_key(number)),
-            "a refused entry was applied"
-        );
-        let mut by_index: Vec<_> =
-            history.committed.iter().map(|(number, index)| (index, place.get(number))).collect();
-        by_index.sort();
-        assert!(by_index.iter().all(|(_, place)| place.is_some()), "an acknowledged entry was lost");
-        assert!(by_index.is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1), "the log's order changed");
-        for (acknowledged, length, last) in &history.reads {
-            assert_eq!(log[..*length].last(), last.as_ref(), "a read saw another history");
-            assert!(acknowledged.is_none_or(|number| place[&number] < *length), "a read was stale");
-        }
-        for &node in &self.voters {
-            let heads = || self.rig.read_stale(node).map(|heads| parse(heads.as_bytes()));
-            until("every replica holds that log", || heads().is_some_and(|heads| heads.starts_with(&log)));
-        }
-        assert!(!history.committed.is_empty() && !history.reads.is_empty());
-        println!(
-            "{} sent, {} committed, {} refused",
-            history.sent,
-            history.committed.len(),
-            history.refused.len()
-        );
-    }
 }
 
 fn run(seed: u64, faults: u32) {
@@ -212,14 +128,14 @@ fn run(seed: u64, faults: u32) {
 fn run_with(timing: Timing, fault: fn(&mut Storm), seed: u64, faults: u32) {
     println!("seed {seed}");
     let rig = Rig::grown(NODES, timing);
-    let mut storm =
-        Storm { rig, history: Arc::default(), random: StdRng::seed_from_u64(seed), voters: vec![1, 2, 3] };
-    (1..=NODES).for_each(|node| storm.load(node));
+    let clients = Clients::new(Duration::from_millis(300), drop);
+    let mut storm = Storm { rig, clients, random: StdRng::seed_from_u64(seed), voters: vec![1, 2, 3] };
+    (1..=NODES).for_each(|node| storm.clients.load(&storm.rig, node));
     for _ in 0..faults {
         fault(&mut storm);
         storm.await_repair();
     }
-    storm.judge();
+    storm.clients.judge(&storm.rig, &storm.voters);
 }
 
 #[test]

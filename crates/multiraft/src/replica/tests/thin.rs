@@ -1,17 +1,9 @@
-//! Running hosts whose logs hold [thin](crate::thin) entries. These tests are inside the crate, since no proposal can make one.
-
-#[allow(dead_code, unreachable_pub)]
-#[path = "../../tests/hosts/machine.rs"]
-mod machine;
-#[allow(dead_code, unreachable_pub)]
-#[path = "../../tests/hosts/rig.rs"]
-mod rig;
+//! Running hosts whose logs hold [thin](crate::thin) entries, which no proposal can make.
 
 use std::io::ErrorKind;
 use std::time::Duration;
 
-use rig::*;
-
+use super::rig::*;
 use crate::message::{Append, decode_reply};
 use crate::recovery::borrowing::lend;
 
