@@ -15,7 +15,7 @@ impl System {
         }
         for from in self.ids().filter(|&from| self[from].status != Status::Empty) {
             let lent = &self[from].disk.log;
-            if lent.position() > own.log.position() && lent.position().term <= own.vote.term {
+            if lent.position() > own.log.position() && self[from].disk.vote.term <= own.vote.term {
                 steps.extend((lent.common(&own.log) + 1..=lent.len()).map(|len| Step::Borrow {
                     from,
                     to: id,
@@ -27,7 +27,7 @@ impl System {
 
     pub fn borrow(&mut self, rules: Rules, from: Id, to: Id, len: u8) {
         let log = self[from].disk.log.prefix(len);
-        if self.halts_for(rules, to, self[from].disk.log.position().term, &log) {
+        if self.refuses_loan(rules, to, from, &log) {
             return;
         }
         (self[to].disk.log, self[to].disk.synced) = (log, len);

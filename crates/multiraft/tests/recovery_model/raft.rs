@@ -1,7 +1,8 @@
 //! Raft as `openraft` 0.10.2 runs it, with one leader a term.
 //!
 //! A leader sends entries before it has synced them, and counts itself only once it has. A membership is in
-//! force as soon as it is in the log. Pre-votes and leases only ever withhold a step, so they are left out.
+//! force as soon as it is in the log. Leases only ever withhold a step, so they are left out. So are pre-votes, but for
+//! the vote for nobody to which one may lead.
 //!
 //! A log here stands for a snapshot and the entries after it. Installing a snapshot is an acknowledged
 //! `Append` of a committed prefix: a follower whose log holds that prefix keeps its log, and any other
@@ -24,7 +25,7 @@ impl System {
             steps.push(Step::DeliverStray(id));
         }
         if self.may_stand(rules, id) {
-            steps.push(Step::Stand(id));
+            steps.extend([Step::Stand(id), Step::Skip(id)]);
         }
         let membership = replica.membership();
         match replica.role {
@@ -65,7 +66,7 @@ impl System {
         let follower = &self[to].disk;
         let common = leader.log.common(&follower.log);
         if follower.vote.term > leader.vote.term {
-            return steps.push(Step::Append { from, to, len: common, ack: false });
+            return steps.push(Step::Append { from, to, len: leader.log.len(), ack: false });
         }
         if follower.vote != leader.vote || matched < common {
             steps.push(Step::Append { from, to, len: common, ack: true });
@@ -173,7 +174,9 @@ impl System {
         }
         if ack {
             let follower = &mut self[to];
-            follower.disk.synced = follower.disk.synced.max(len);
+            if rules.has(Clause::SyncBeforeAck) {
+                follower.disk.synced = follower.disk.synced.max(len);
+            }
             follower.raise_mark();
             if let Role::Leader { matched } = &mut self[from].role {
                 matched[usize::from(to)] = matched[usize::from(to)].max(len);
@@ -235,6 +238,8 @@ impl System {
             self.commits_conflict = true;
         } else {
             self.committed = self[id].disk.log.prefix(len);
+            let term = self[id].disk.vote.term;
+            self.commit_terms.resize(len.into(), term);
         }
     }
 }

@@ -103,7 +103,15 @@ pub enum Clause {
     RecoverBehindWitness,
     /// A replica halts rather than take a log that contradicts its witness.
     HaltForFork,
-    /// Any quorum elects, as under release 0.7.0. Off: only one with the two voters that the term names, which just withholds steps.
+    /// It judges no leader whose term is before its own. Off: none whose term is before that of the witnessed entry.
+    SpareDeposedLeaders,
+    /// A loan that contradicts its witness is only refused, unless the lender's witness contradicts it too.
+    SpareLenders,
+    /// A replica witnesses a commit only once it has reached the term that made it.
+    WitnessOnlyInTerm,
+    /// A follower acknowledges only what it has synced.
+    SyncBeforeAck,
+    /// Any quorum elects, as under release 0.7.0. Off: only one with the two voters that the term names.
     AnyQuorumElects,
     /// Raft's messages are refused between a superseded incarnation and a replica that knows it to be one.
     RefuseSuperseded,

@@ -43,6 +43,7 @@ impl Promise {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Budget {
     pub elections: u8,
+    pub skips: u8,
     pub writes: u8,
     pub changes: u8,
     pub restarts: u8,
@@ -63,6 +64,7 @@ pub struct Budget {
 impl Budget {
     pub const NOTHING: Self = Self {
         elections: 0,
+        skips: 0,
         writes: 0,
         changes: 0,
         restarts: 0,
@@ -82,6 +84,7 @@ impl Budget {
     /// For random walks.
     pub const AMPLE: Self = Self {
         elections: 12,
+        skips: 0,
         writes: 8,
         changes: 14,
         restarts: 8,
@@ -102,6 +105,7 @@ impl Budget {
     fn allowance(&mut self, step: Step) -> Option<&mut u8> {
         Some(match step {
             Step::Stand(_) => &mut self.elections,
+            Step::Skip(_) => &mut self.skips,
             Step::Write(_) => &mut self.writes,
             Step::Change(..) => &mut self.changes,
             Step::Restart { restore: false, .. } => &mut self.restarts,
@@ -113,7 +117,7 @@ impl Budget {
             Step::DeliverStray(_) => &mut self.strays,
             Step::Remove(_) => &mut self.removals,
             Step::Borrow { .. } => &mut self.loans,
-            Step::Witness(_) => &mut self.witnesses,
+            Step::Witness(_) | Step::WitnessPart { .. } => &mut self.witnesses,
             Step::MoveAway(_) => &mut self.moves,
             Step::Note { .. } => &mut self.notes,
             Step::Mislay(_) => &mut self.mislayings,
@@ -280,6 +284,7 @@ impl Spell {
         let (kind, weight, replicas): (u8, u64, &[Id]) = match step {
             Step::Stand(id) if system.ids().any(|id| system[id].leads()) => (0, 3, &[id]),
             Step::Stand(id) => (0, 10, &[id]),
+            Step::Skip(id) => (0, 3, &[id]),
             Step::RequestVote { from, to } => (1, 100, &[from, to]),
             Step::Lead(id) => (2, 100, &[id]),
             Step::Write(id) => (3, 15, &[id]),
@@ -307,7 +312,7 @@ impl Spell {
             Step::Remove(_) => (18, 2, &[]),
             Step::HearOfRemoval(id) => (19, 20, &[id]),
             Step::Borrow { to, .. } => (20, 50, &[to]),
-            Step::Witness(_) => (21, 10, &[]),
+            Step::Witness(_) | Step::WitnessPart { .. } => (21, 10, &[]),
             Step::MoveAway(_) | Step::ComeHome(_) => (22, 4, &[]),
             Step::Note { by, presence: Presence::Excused, .. } => (23, 200, &[by]),
             Step::Note { by, .. } => (23, 20, &[by]),

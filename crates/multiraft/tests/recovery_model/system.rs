@@ -98,6 +98,8 @@ pub struct System {
     /// `Clause::OneOfThreeRemembers`.
     pub forgetful: Set,
     pub committed: Log,
+    /// The term that committed each of those entries.
+    pub commit_terms: Vec<u8>,
     /// One bit for each term that has had a leader.
     pub terms_led: u64,
     pub term_led_twice: bool,
@@ -108,6 +110,8 @@ pub struct System {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     Stand(Id),
+    /// It votes for nobody in the next term, whose two named voters do not both back it.
+    Skip(Id),
     RequestVote {
         from: Id,
         to: Id,
@@ -149,7 +153,12 @@ pub enum Step {
     Wipe(Id),
     Remove(Id),
     HearOfRemoval(Id),
+    /// Its witness records all that it can know to be committed.
     Witness(Id),
+    WitnessPart {
+        id: Id,
+        len: u8,
+    },
     /// It stops, and starts on another machine from a copy of its disk.
     MoveAway(Id),
     /// It stops there, and starts on the disk and the mark that it left behind.
@@ -184,7 +193,7 @@ impl System {
         if voters > 1 {
             system.record = (log.position(), membership);
         }
-        system.committed = log;
+        (system.committed, system.commit_terms) = (log, vec![1]);
         system
     }
 
@@ -227,6 +236,9 @@ impl System {
         self.pass_on_incarnations(rules, step);
         match step {
             Step::Stand(id) => self.stand(id),
+            Step::Skip(id) => {
+                self.adopt(id, Vote { term: self[id].disk.vote.term + 1, choice: Choice::Nobody })
+            }
             Step::RequestVote { from, to } => self.request_vote(rules, from, to),
             Step::Lead(id) => self.lead(id),
             Step::Write(id) => self.write(id, None),
@@ -246,7 +258,8 @@ impl System {
             Step::Wipe(id) => self.wipe(rules, id),
             Step::Remove(id) => self.remove(rules, id),
             Step::HearOfRemoval(id) => self.hear_of_removal(rules, id),
-            Step::Witness(id) => self.write_witness(rules, id),
+            Step::Witness(id) => self.write_witness(id, self.witnessed(rules, id)),
+            Step::WitnessPart { id, len } => self.write_witness(id, self[id].disk.log.position_at(len)),
             Step::MoveAway(id) => self.move_away(rules, id),
             Step::ComeHome(id) => self.come_home(rules, id),
             Step::Note { by, of, presence } => self.note(by, of, presence),

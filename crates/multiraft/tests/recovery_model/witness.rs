@@ -11,9 +11,15 @@ impl System {
     /// The witness is written at any time, so it lags by any amount. Beyond the fault model, any disk may be restored at a
     /// reboot while some witness tells of the last commit.
     pub fn witness_steps(&self, rules: Rules, id: Id, steps: &mut Vec<Step>) {
-        if self.witnessed(rules, id) > self[id].witness {
+        let most = self.witnessed(rules, id);
+        if most > self[id].witness {
             steps.push(Witness(id));
         }
+        // A replica may have heard of only a part of a commit. What matters is a part that ends in an earlier term.
+        let log = &self[id].disk.log;
+        let ends_a_term = |&len: &u8| log.position_at(len).term < log.position_at(len + 1).term;
+        let parts = (1..most.len).filter(ends_a_term).filter(|&len| log.position_at(len) > self[id].witness);
+        steps.extend(parts.map(|len| Step::WitnessPart { id, len }));
         let is_witnessed = || self.replicas.iter().any(|it| it.witness >= self.committed.position());
         if !rules.has(Clause::OneBadDisk) && (is_witnessed() || !rules.has(Clause::WitnessBeforeAnswer)) {
             steps.push(Step::Restart { id, reboot: true, restore: true });
@@ -22,8 +28,9 @@ impl System {
 
     pub fn witnessed(&self, rules: Rules, id: Id) -> Position {
         let disk = &self[id].disk;
-        let known =
-            if rules.has(Clause::WitnessOnlyCommits) { self.known_committed(id) } else { disk.synced };
+        let is_due = |&term: &u8| term <= disk.vote.term || !rules.has(Clause::WitnessOnlyInTerm);
+        let told = self.known_committed(id).min(self.commit_terms.partition_point(is_due) as u8);
+        let known = if rules.has(Clause::WitnessOnlyCommits) { told } else { disk.synced };
         disk.log.position_at(known)
     }
 
@@ -36,8 +43,8 @@ impl System {
         })
     }
 
-    pub fn write_witness(&mut self, rules: Rules, id: Id) {
-        self[id].witness = self.witnessed(rules, id);
+    pub fn write_witness(&mut self, id: Id, commit: Position) {
+        self[id].witness = commit;
         let synced = self[id].witness.min(self[id].disk.synced_position());
         self[id].witnessed_sync = self[id].witnessed_sync.max(synced);
     }
