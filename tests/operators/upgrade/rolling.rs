@@ -13,7 +13,7 @@ use std::{
 
 use admin::{api, status::Status};
 use dap::{Interval, Role, Time};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use lab::{
     fleet::{Fleet, Mode, Plan, Summary, When},
     local::{Local, LocalNode, Operator},
@@ -274,14 +274,8 @@ fn a_move_that_began_before_the_upgrade_is_called_off_without_a_loss() {
 
 #[test]
 #[ignore = "builds the last release, and takes two minutes"]
-fn a_move_of_the_last_release_holds_and_its_leaders_can_be_handed_the_task() {
+fn a_move_of_0_7_0_holds_and_its_leaders_can_be_handed_the_task() {
     assert_case_passes("move-outlasts-an-upgrade", "released");
-}
-
-#[test]
-#[ignore = "builds the last release, and takes a minute"]
-fn a_task_still_moves_at_a_helper_of_the_last_release() {
-    assert_case_passes("move-outlasts-an-upgrade", "--leaders");
 }
 
 #[test]
@@ -302,12 +296,6 @@ fn a_task_that_is_over_the_limit_on_open_sums_goes_on_after_an_upgrade() {
     assert_case_passes("proposal-skips-the-limit-on-sums", "released");
 }
 
-#[test]
-#[ignore = "builds the last release, and takes minutes"]
-fn a_held_leader_stores_no_mark_that_the_last_release_cannot_read() {
-    assert_case_passes("marked-result-breaks-a-held-leader", "released");
-}
-
 /// Runs a script of `tests/cases`, in a mode that needs the last release.
 fn assert_case_passes(name: &str, mode: &str) {
     let mut run = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cases/run"));
@@ -320,14 +308,15 @@ fn assert_case_passes(name: &str, mode: &str) {
 #[ignore = "builds the last release, and uploads half a million reports"]
 async fn a_ledger_that_is_too_long_for_one_reply_is_read_whole() {
     const ROWS: u64 = 600_000;
-    // No new task may have so many buckets open at once, but one from the last release keeps them.
-    let upgrade = Upgrade::with_tasks(&crate::sum_task("sums", 18).replace("\"1h\"", "\"1s\""));
-    let clusters = &upgrade.clusters;
-    for side in [&clusters.local.leader, &clusters.local.helper] {
-        for node in &side.nodes {
-            upgrade.restart(side, node, Build::Current).await;
-        }
-    }
+    // No new task may have so many buckets open at once, but one from release 0.7.0 keeps them.
+    let task = crate::sum_task("sums", 18).replace("\"1h\"", "\"1s\"");
+    let clusters = &Upgrade::with_tasks(RELEASED.with_file_name("splitsum-0.7.0"), &task).clusters;
+    let sides = [&clusters.local.leader, &clusters.local.helper];
+    let nodes = || sides.iter().flat_map(|side| &side.nodes);
+    try_join_all(nodes().map(LocalNode::stop)).await.unwrap();
+    try_join_all(nodes().map(|node| node.start(SPLITSUM.as_ref()))).await.unwrap();
+    let http = common::http(&clusters.local);
+    try_join_all(nodes().map(|node| node.ready(&http))).await.unwrap();
     let client = clusters.local.client("sums").unwrap();
     let sharder = crypto::Sharder::for_keys(client.task(), client.sharder().await.unwrap().keys()).unwrap();
     let now = client::now();
@@ -357,11 +346,11 @@ impl Upgrade {
         let tasks = String::from_iter(tasks.map(|(name, dap, vdaf)| {
             format!("[[task]]\nname = '{name}'\ndap = {dap}\nvdaf = {{ type = {vdaf} }}\n{rest}")
         }));
-        Self::with_tasks(&tasks)
+        Self::with_tasks(RELEASED.clone(), &tasks)
     }
 
-    fn with_tasks(tasks: &str) -> Self {
-        let (released, folder) = (RELEASED.clone(), tempfile::tempdir().unwrap());
+    fn with_tasks(released: PathBuf, tasks: &str) -> Self {
+        let folder = tempfile::tempdir().unwrap();
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, tasks).unwrap();
         let mut up = Command::new(&released);

@@ -127,15 +127,6 @@ mod tests {
         assert!(read_by_v6.contains(&key(0, 0)) && read_by_v6.contains(&key(u8::MAX, 0)));
     }
 
-    /// A known issue. A Helper of 0.6.0 reads no more, so it never tells of an older key's loss.
-    #[test]
-    #[should_panic = "it is not asked about the oldest"]
-    fn a_helper_that_reads_16_names_is_asked_about_every_key() {
-        let known = (0..=16).fold(Vec::new(), |known, id| revise(&known, &[key(id, 0)], |_| false, Time(1)));
-        let read = &names_to_ask(&known)[..16];
-        assert!(known.iter().all(|key| read.contains(&key.name)), "it is not asked about the oldest");
-    }
-
     #[test]
     fn every_key_of_a_full_cluster_is_remembered_when_it_is_lost_and_ids_stay_free_for_new_ones() {
         let mut known =

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use dap::{Draft, Interval, Problem};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use state::{Commands, Format, GroupId, Queries, aggregates::Close, control::WithdrawTask};
+use state::{Commands, GroupId, Queries, aggregates::Close, control::WithdrawTask};
 use tokio::time::{Instant, sleep};
 
 use crate::{bundles::answers, harness::*};
@@ -50,9 +50,9 @@ fn each_is_exact_though_both_leaders_of_control_crash_meanwhile() {
     }
 }
 
-/// The tasks of one agreement, each with a full batch. With the `format` of the last release, the Helper answers as that would.
-fn agreed_round(format: Format, story: impl AsyncFnOnce(&Arc<Sim>, &[Arc<TaskInfo>], Interval)) {
-    scenario(Setup { format, ..Setup::new([]) }, async |sim| {
+/// The tasks of one agreement, each with a full batch.
+fn agreed_round(story: impl AsyncFnOnce(&Arc<Sim>, &[Arc<TaskInfo>], Interval)) {
+    scenario(Setup::new([]), async |sim| {
         let specs = DRAFTS.map(|draft| TaskSpec { min_batch_size: 2, ..TaskSpec::new(draft) });
         let tasks = sim.launch_among(&Vec::from_iter(specs.into_iter().cycle().take(AGREED_TASKS)), 0).await;
         let (time, batch) = sim.past(&tasks[0]);
@@ -93,7 +93,7 @@ fn watch_shares(sim: &Sim, wave: fn() -> Act) -> Arc<Mutex<[usize; 2]>> {
 
 #[test]
 fn a_helper_that_has_said_so_gives_a_rounds_shares_in_a_few_requests_and_a_single_one_alike() {
-    agreed_round(Format::LATEST, async |sim, tasks, batch| {
+    agreed_round(async |sim, tasks, batch| {
         let counts = watch_shares(sim, || Act::Pass);
         collect_all(sim, &tasks[..1], batch).await;
         assert_eq!(*counts.lock(), [1, 0]);
@@ -108,27 +108,10 @@ fn a_helper_that_has_said_so_gives_a_rounds_shares_in_a_few_requests_and_a_singl
 }
 
 #[test]
-fn a_helper_that_has_not_said_so_is_asked_for_each_share_until_it_has() {
-    agreed_round(Format::PREVIOUS, async |sim, tasks, batch| {
-        let (counts, (first, rest)) = (watch_shares(sim, || Act::Pass), tasks.split_at(10));
-        sim.leader.raise_format().await;
-        collect_all(sim, first, batch).await;
-        assert_eq!(*counts.lock(), [0, first.len()]);
-        sim.helper.raise_format().await;
-        // The Helper says so when it is next asked about a task, which a seal brings about.
-        collect_all(sim, &rest[..1], batch).await;
-        sleep(secs(3)).await;
-        let [_, alone] = *counts.lock();
-        collect_all(sim, &rest[1..], batch).await;
-        assert_eq!(counts.lock()[1], alone);
-    });
-}
-
-#[test]
 fn each_batch_asks_by_itself_if_its_wave_is_refused_lost_or_damaged() {
     let damage = || Act::Rewrite(Box::new(|body| body.slice(1..)));
     for fate in [|| Act::Refuse(Problem::plain(413, "no")), || Act::LoseReply, damage] as [fn() -> Act; 3] {
-        agreed_round(Format::LATEST, async |sim, tasks, batch| {
+        agreed_round(async |sim, tasks, batch| {
             let counts = watch_shares(sim, fate);
             collect_all(sim, tasks, batch).await;
             assert_eq!(counts.lock()[1], tasks.len());
@@ -138,7 +121,7 @@ fn each_batch_asks_by_itself_if_its_wave_is_refused_lost_or_damaged() {
 
 #[test]
 fn a_batch_that_the_helper_refuses_delays_no_other_of_its_wave() {
-    agreed_round(Format::LATEST, async |sim, tasks, batch| {
+    agreed_round(async |sim, tasks, batch| {
         let (stuck, others) = tasks.split_first().unwrap();
         sim.helper.order(&WithdrawTask { task: stuck.key, now: sim.helper.time() }).await.unwrap();
         sim.history.record.lock().helper_expired_before.insert(stuck.key, batch.end);
@@ -152,7 +135,7 @@ fn a_batch_that_the_helper_refuses_delays_no_other_of_its_wave() {
 #[test]
 fn a_round_takes_only_seconds_longer_if_its_driver_crashes_or_a_helpers_node_hangs() {
     for (millis, is_drivers) in [300, 800, 1100, 1400].into_iter().flat_map(|it| [(it, true), (it, false)]) {
-        agreed_round(Format::LATEST, async |sim, tasks, batch| {
+        agreed_round(async |sim, tasks, batch| {
             let strike = async {
                 sleep(Duration::from_millis(millis)).await;
                 match is_drivers {
@@ -169,7 +152,7 @@ fn a_round_takes_only_seconds_longer_if_its_driver_crashes_or_a_helpers_node_han
 
 #[test]
 fn a_helper_gives_no_share_of_another_partners_task() {
-    agreed_round(Format::LATEST, async |sim, tasks, batch| {
+    agreed_round(async |sim, tasks, batch| {
         let own = sim.helper.metadata().partner_named("p").unwrap().1.agreement.clone().unwrap();
         let (stranger, caught) = (sim.agree("q", LIMITS).await, Arc::new(Mutex::new(None)));
         let catch = caught.clone();

@@ -448,24 +448,3 @@ fn a_release_that_a_recovered_leader_has_forgotten_is_lost_whole_if_it_differs()
         assert!(!sim.leader.has_alarm(AlarmKind::BatchRefused));
     });
 }
-
-#[test]
-fn a_leader_below_format_8_keeps_a_marked_batch_waiting() {
-    let mut spec = TaskSpec::new(Draft::V18);
-    long_buckets(&mut spec);
-    scenario(Setup { format: state::Format::V7, ..Setup::new([spec]) }, async |sim| {
-        let task = &sim.task(0);
-        sim.helper.raise_format().await;
-        let (time, batch) = sim.past(task);
-        counted(sim, task, time, 4).await;
-        recover(&sim.helper, &lengths(&sim.helper, GroupKind::Shard)).await;
-        let mut job = sim.collection(task, batch);
-        until("the operator is called", async || {
-            assert!(sim.poll(&mut job).await.is_none());
-            sim.leader.has_alarm(AlarmKind::BatchRefused)
-        })
-        .await;
-        sim.leader.raise_format().await;
-        assert_eq!(result(sim, task, batch).await, (4, true));
-    });
-}
