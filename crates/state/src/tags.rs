@@ -215,7 +215,6 @@ pub(crate) enum Tag {
     ReadWaiting = 217,
     GateJob = 218,
     HoldUploads = 219,
-    CreateJobWithExcess = 220,
     ReadRenewals = 223,
     ListEndedBatches = 224,
     CommitWithSizes = 225,

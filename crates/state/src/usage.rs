@@ -38,10 +38,11 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    /// The bytes of the `billed` reports. One that is not among these has `usual_bytes`. So has one of these that is not billed, since a
-    /// duplicate's [excess](crate::lane::CreateJobWithExcess) has been taken off.
-    pub fn bill(self, billed: u64, usual_bytes: u64) -> u64 {
-        (self.bytes + billed * usual_bytes).saturating_sub(self.reports * usual_bytes)
+    /// The bytes of `billed` of the `stored` reports, which include these. The others that are stored have `usual_bytes` each.
+    /// Those that are left out count as of the mean size.
+    pub fn bill(self, billed: u64, stored: u64, usual_bytes: u64) -> u64 {
+        let all = self.bytes + stored.saturating_sub(self.reports) * usual_bytes;
+        (u128::from(all) * u128::from(billed) / u128::from(stored.max(1))) as u64
     }
 }
 
@@ -56,14 +57,6 @@ impl ByBucket<Sizes> {
         let sizes = self.get_or_default(task, bucket);
         *sizes = [*sizes, more].into_iter().sum();
     }
-
-    /// Takes bytes off a bucket whose sizes have not been archived.
-    pub(crate) fn take_off(&mut self, task: TaskKey, bucket: Bucket, bytes: i64) {
-        if self.get(task, bucket).is_some() {
-            let sizes = self.get_or_default(task, bucket);
-            sizes.bytes = sizes.bytes.saturating_sub_signed(bytes);
-        }
-    }
 }
 
 #[cfg(test)]
@@ -71,9 +64,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reports_that_were_not_measured_and_duplicates_have_the_usual_size() {
+    fn reports_that_were_not_measured_have_the_usual_size_and_duplicates_the_mean() {
         let measured = Sizes { reports: 2, bytes: 700 };
-        assert_eq!([5, 4, 1].map(|billed| measured.bill(billed, 100)), [1000, 900, 600]);
-        assert_eq!(Sizes::default().bill(0, 100), 0);
+        assert_eq!([5, 4].map(|billed| measured.bill(billed, 5, 100)), [1000, 800]);
+        assert_eq!(Sizes::default().bill(0, 0, 100), 0);
     }
 }

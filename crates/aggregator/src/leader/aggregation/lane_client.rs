@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use dap::{Bucket, JobId, Time};
+use dap::{JobId, Time};
 use futures::future::try_join_all;
 use state::{
-    Capability, Command, GroupId, Several, Stamped, TaskKey,
+    Command, GroupId, Several, Stamped, TaskKey,
     lane::{
-        CreateJob, CreateJobWithExcess, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldestMany,
-        ReadPending, ReadWork, Source, TaskWork, Waiting, WaiveProof, WriteOff,
+        CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldestMany, ReadPending, ReadWork, Source,
+        TaskWork, Waiting, WaiveProof, WriteOff,
     },
 };
 
@@ -93,19 +93,15 @@ impl LaneClient {
         self.core.read_stale(lane, &ReadOldestMany(count)).await
     }
 
-    /// Makes a job. The lane counts its first send only with `counts_send`. For `excess`, see [`CreateJobWithExcess`].
+    /// Makes a job. The lane counts its first send only with `counts_send`.
     pub(super) async fn create_job(
         &self,
         lane: GroupId,
-        command: CreateJob,
-        excess: BTreeMap<Bucket, i64>,
+        command: &CreateJob,
         counts_send: bool,
     ) -> Result<Option<Job>, TransientError> {
         let take_back = (!counts_send).then_some(NoteRefusal { id: command.id, may_have_acted: false });
-        if excess.is_empty() || !self.core.can(Capability::Format9) {
-            return self.propose_before(lane, &command, take_back).await;
-        }
-        self.propose_before(lane, &CreateJobWithExcess(command, excess), take_back).await
+        self.propose_before(lane, command, take_back).await
     }
 
     /// Puts `command` and any `refusal` in one entry, so that no crash can part them. A refusal is not safe to
