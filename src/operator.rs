@@ -6,6 +6,7 @@
 pub(crate) mod backup;
 pub(crate) mod key;
 pub(crate) mod ledger;
+mod meant;
 pub(crate) mod member;
 pub(crate) mod partner;
 pub(crate) mod records;

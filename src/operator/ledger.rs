@@ -10,7 +10,7 @@ use admin::{
 use anyhow::Result;
 use dap::{Role, Time};
 
-use super::task::slices::{Effect, Meant, tables};
+use super::meant::{Effect, Meant, tables};
 use crate::{operator::Operator, print};
 
 /// How many rows are asked for at a time. They fill about a third of the largest reply.

@@ -7,7 +7,6 @@ mod hand_over;
 mod manage;
 mod ping;
 mod public_url;
-pub(super) mod slices;
 
 use std::{
     collections::{BTreeSet, HashMap},

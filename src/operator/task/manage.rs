@@ -7,11 +7,14 @@ use anyhow::{Result, bail, ensure};
 use dap::{JobId, Secret, Time};
 use state::control::{Software, StartTask};
 
-use super::{
-    read_authority, show,
-    slices::{Effect, Meant, tables},
+use super::{read_authority, show};
+use crate::{
+    operator::{
+        Operator,
+        meant::{Effect, Meant, tables},
+    },
+    print, times,
 };
-use crate::{operator::Operator, print, times};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {

@@ -52,7 +52,7 @@ impl Meant {
             BTreeSet::from_iter(tasks.iter().map(|it| (&it.partner, dap::SliceName::of(&it.task.name).name)));
         let names = BTreeSet::from_iter(tasks.iter().map(|it| &it.task.name));
         if owners.len() > 1 || names.len() < tasks.len() {
-            let id = super::find(&tasks, word)?.map(|it| it.task.id);
+            let id = super::task::find(&tasks, word)?.map(|it| it.task.id);
             tasks.retain(|it| Some(it.task.id) == id);
         }
         if effect == Effect::Lasts {
