@@ -5,7 +5,11 @@ use std::path::PathBuf;
 use admin::backup::{self, End, PrivateKey, PublicKey, Summary};
 use anyhow::{Context, Result};
 
-use crate::{operator::Operator, print};
+use super::{
+    Operator,
+    meant::{Effect, Meant},
+};
+use crate::print;
 
 /// Save what a cluster cannot make again: its keys, authority, tasks and results. `splitsum restore` reads it.
 #[derive(clap::Args)]
@@ -54,8 +58,11 @@ pub(crate) async fn run(Args { operator, command, file, to, allow_early }: Args)
     match command {
         None => {
             let (file, to) = file.zip(to).context("give a file and --to")?;
-            let summary =
-                backup::write(&operator.admin()?, &file, &PublicKey::read(&to)?, allow_early).await?;
+            let (admin, mut early) = (operator.admin()?, Vec::new());
+            for word in &allow_early {
+                early.extend(Meant::find(&admin, word, Effect::Lasts).await?.ids);
+            }
+            let summary = backup::write(&admin, &file, &PublicKey::read(&to)?, &early).await?;
             operator.report(&summary, |summary| format!("Wrote {}, {}", file.display(), describe(summary)))
         }
         Some(Command::Keygen { file }) => {

@@ -10,7 +10,10 @@ use clap::builder::BoolishValueParser;
 use dap::{Aead, Kem, KeyKind};
 use serde_json::json;
 
-use super::{CommandGroup, Operator};
+use super::{
+    CommandGroup, Operator,
+    meant::{Effect, Meant},
+};
 use crate::print;
 
 pub(crate) type Args = CommandGroup<Command>;
@@ -135,7 +138,9 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             }
         }
         Command::Abandon { task } => {
-            let ids = operator.admin()?.call(&api::AbandonKeys { task }).await?;
+            let admin = operator.admin()?;
+            let task = Meant::find(&admin, &task, Effect::Changes).await?.any_of_one_link().await?;
+            let ids = admin.call(&api::AbandonKeys { task: task.to_string() }).await?;
             return operator.report(&json!({ "abandoned": ids }), |_| {
                 ids.iter()
                     .map(|id| format!("reports for the Helper's key {id} no longer wait"))

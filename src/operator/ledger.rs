@@ -33,7 +33,17 @@ pub(crate) async fn run(Args { operator, task, from }: Args) -> Result<()> {
     let admin = operator.admin()?;
     let rows = async {
         let meant = Meant::find(&admin, &task, Effect::Reads).await?;
-        meant.rows(async |task| read_rows(&admin, &task, from.unwrap_or_default()).await).await
+        let page = |task, from| LedgerPage { task, from, rows: Some(PAGE_ROWS) };
+        let mut ledgers = meant.each(|task| page(task, from.unwrap_or_default())).await?;
+        for (id, rows) in meant.ids.iter().zip(&mut ledgers) {
+            let mut latest = rows.len();
+            while latest == PAGE_ROWS {
+                let more = admin.call(&page(id.to_string(), rows[rows.len() - 1].start.plus(1))).await?;
+                latest = more.len();
+                rows.extend(more);
+            }
+        }
+        Ok(meant.rows(ledgers))
     };
     let (rows, gaps) = tokio::try_join!(rows, find_gaps(&admin))?;
     if !gaps.is_empty() {
@@ -68,19 +78,6 @@ fn batches(rows: &[&LedgerRow]) -> Option<String> {
         [batch.0.to_string(), format!("{state:?}").to_lowercase(), count.to_string(), print::time(start)]
     });
     (!batches.is_empty()).then(|| print::table(["batch", "state", "aggregated", "from"], cells))
-}
-
-async fn read_rows(admin: &Admin, task: &str, from: Time) -> Result<Vec<LedgerRow>> {
-    let mut rows = Vec::<LedgerRow>::new();
-    loop {
-        let from = rows.last().map_or(from, |last| last.start.plus(1));
-        let page = admin.call(&LedgerPage { task: task.into(), from, rows: Some(PAGE_ROWS) }).await?;
-        let is_last = page.len() < PAGE_ROWS;
-        rows.extend(page);
-        if is_last {
-            return Ok(rows);
-        }
-    }
 }
 
 /// Why a Leader's ledger may lack refusals. Each node counts its own in memory, until it can write them.

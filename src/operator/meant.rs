@@ -1,19 +1,20 @@
-//! Commands whose word for a task takes in several: its slices, and its versions.
+//! What a command's word for a task means: the slices and versions of one partner's task.
+//!
+//! Every command that takes such a word resolves it here, and then names tasks only by their IDs. A name may pass to another
+//! task while a call is on its way.
 
-use std::collections::BTreeSet;
-
-use admin::{Admin, api, setup::task_name};
-use anyhow::{Result, bail};
-use dap::{Role, TaskId};
-use futures::{StreamExt, stream};
+use admin::{
+    Admin,
+    api::{self, Call, TaskFilter, TaskInfo},
+    setup::task_name,
+};
+use anyhow::{Result, bail, ensure};
+use dap::{Role, TaskId, Time};
 use serde::Serialize;
-
-/// How many slices have a call under way at once.
-const CALLS_AT_ONCE: usize = 32;
 
 /// What a command does to its tasks.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Effect {
+pub(super) enum Effect {
     /// Nothing. It takes in every version.
     Reads,
     /// Something that can be undone. It takes in every version.
@@ -23,123 +24,122 @@ pub(crate) enum Effect {
 }
 
 /// The tasks that a command's word means.
-pub(crate) struct Meant {
-    word: String,
-    /// The ID and name of each. If there is none, the cluster refuses the word itself, and says why.
-    tasks: Vec<(TaskId, String)>,
-    /// Their partner, if this cluster is their Leader.
-    helper: Option<String>,
+pub(super) struct Meant<'a> {
+    admin: &'a Admin,
+    pub word: &'a str,
+    /// There is at least one.
+    pub ids: Vec<TaskId>,
+    /// The same tasks, without their meanings. There is none if the word is an ID that the cluster does not list, such as a
+    /// withdrawn task's.
+    pub tasks: Vec<TaskInfo>,
+    role: Role,
+    time: Option<Time>,
 }
 
 /// A row of a reply, with its task's name if there are several.
 #[derive(Serialize)]
-pub(crate) struct Whose<T> {
+pub(super) struct Whose<T> {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub task: Option<String>,
     #[serde(flatten)]
     pub row: T,
 }
 
-impl Meant {
-    pub(crate) async fn find(admin: &Admin, word: &str, effect: Effect) -> Result<Self> {
-        let filter = api::TaskFilter::word(word);
-        let api::Cluster { mut tasks, role, .. } = match effect {
+impl<'a> Meant<'a> {
+    pub(super) async fn find(admin: &'a Admin, word: &'a str, effect: Effect) -> Result<Self> {
+        let filter = TaskFilter::word(word).brief();
+        let api::Cluster { mut tasks, role, time, fresh, .. } = match effect {
             Effect::Reads => admin.describe_even_in_an_outage(filter).await?,
             _ => admin.describe(filter).await?,
         };
-        // Names and partners that only look alike to the filter are for `find` to choose among, or to refuse.
-        let owners =
-            BTreeSet::from_iter(tasks.iter().map(|it| (&it.partner, dap::SliceName::of(&it.task.name).name)));
-        let names = BTreeSet::from_iter(tasks.iter().map(|it| &it.task.name));
-        if owners.len() > 1 || names.len() < tasks.len() {
-            let id = super::task::find(&tasks, word)?.map(|it| it.task.id);
-            tasks.retain(|it| Some(it.task.id) == id);
-        }
+        let meant = task_name::select(word, &tasks, |it| (&it.task, it.partner.as_deref()))?;
         if effect == Effect::Lasts {
-            task_name::check_one_version(word, tasks.iter().map(|it| &*it.task.name))?;
+            task_name::check_one_version(word, meant.iter().map(|it| &*it.task.name))?;
         }
-        Ok(Self {
-            word: word.into(),
-            helper: tasks.first().and_then(|it| it.partner.clone()).filter(|_| role == Role::Leader),
-            tasks: tasks.into_iter().map(|it| (it.task.id, it.task.name)).collect(),
-        })
-    }
-
-    /// The same, but even a single task is called by its ID. Its name may pass to another while a call is on its way.
-    pub(super) fn by_id(self) -> Self {
-        match &self.tasks[..] {
-            [(id, _)] => Self { word: id.to_string(), ..self },
-            _ => self,
+        let mut ids = Vec::from_iter(meant.iter().map(|it| it.task.id));
+        if let Ok(id) = word.parse()
+            && (ids.is_empty() || ids == [id])
+        {
+            // Another task may have that ID as its name.
+            tasks.retain(|it| it.task.id == id);
+            ids = vec![id];
+        } else if ids.is_empty() {
+            ensure!(fresh, api::NO_CONTROL);
+            let others = admin.describe(TaskFilter::first(TaskFilter::USUAL_LIMIT).brief()).await?.tasks;
+            bail!(task_name::unknown(word, others.iter().map(|it| &*it.task.name)));
         }
+        Ok(Self { admin, word, ids, tasks, role, time })
     }
 
-    /// The word, or after [`Self::by_id`] the ID of a single task.
-    pub(super) fn word(&self) -> &str {
-        &self.word
+    /// The same for a command that only one of the operators has.
+    pub(super) fn at(self, role: Role) -> Result<Self> {
+        ensure!(self.role == role, "this command takes the {role}'s profile");
+        Ok(self)
     }
 
-    /// A word for one of them, where any will do.
-    pub(super) fn any(&self) -> String {
-        self.tasks.last().filter(|_| self.is_several()).map_or(self.word.clone(), |(id, _)| id.to_string())
+    /// The task, for a command that takes no more than one.
+    pub(super) fn single(&self) -> Result<TaskId> {
+        task_name::single(self.word, Vec::from_iter(&self.tasks), |it| &it.task.name)?;
+        Ok(self.ids[0])
     }
 
-    /// The one call that ends them now, if there is one. A call for each would wait for the lanes each time.
+    /// A task that stands for all of them in what concerns the other operator. Only those of an agreement share that.
+    pub(super) async fn any_of_one_link(&self) -> Result<TaskId> {
+        if let [TaskInfo { partner: name @ Some(_), .. }, _, ..] = &self.tasks[..] {
+            let partners = self.admin.call(&api::ListPartners { name: name.clone() }).await?.partners;
+            if partners.iter().all(|it| it.kind != api::PartnerKind::Group) {
+                return Ok(self.one_of_each_version()[0]);
+            }
+        }
+        self.single()
+    }
+
+    /// The latest slice of each version that still runs, or else its latest.
+    pub(super) fn one_of_each_version(&self) -> Vec<TaskId> {
+        let mut tasks = Vec::from_iter(&self.tasks);
+        tasks.sort_by_key(|it| it.ends_at.is_none_or(|end| Some(end) > self.time));
+        let versions = tasks.iter().map(|it| (dap::SliceName::of(&it.task.name).version, it.task.id));
+        let latest = Vec::from_iter(std::collections::BTreeMap::from_iter(versions).into_values().rev());
+        if latest.is_empty() { self.ids.clone() } else { latest }
+    }
+
+    /// The one call that ends them now, if there is one. It ends all, even while a lane is down.
     pub(super) fn retirement(&self) -> Option<api::RetireTasks> {
-        let partner = self.helper.clone().filter(|_| self.is_several())?;
-        Some(api::RetireTasks { partner, tasks: self.tasks.iter().map(|&(id, _)| id).collect() })
-    }
-
-    fn is_several(&self) -> bool {
-        self.tasks.len() > 1
+        let [first, _, ..] = &self.tasks[..] else { return None };
+        let partner = first.partner.clone().filter(|_| self.role == Role::Leader)?;
+        Some(api::RetireTasks { partner, tasks: self.ids.clone() })
     }
 
     /// The start of a sentence that says what has been done to them.
     pub(super) fn subject(&self) -> String {
-        if self.is_several() {
-            format!("The {} slices have", self.tasks.len())
-        } else {
-            "The task has".into()
+        match self.ids.len() {
+            1 => "The task has".into(),
+            count => format!("The {count} slices have"),
         }
     }
 
-    /// Makes a call for each, and gives the replies in order. One that fails stops no other.
-    pub(crate) async fn each<T>(&self, call: impl AsyncFn(String) -> Result<T>) -> Result<Vec<Whose<T>>> {
-        if !self.is_several() {
-            return Ok(vec![Whose { task: None, row: call(self.word.clone()).await? }]);
+    /// Makes a call for each, and gives the replies in order. One that is refused stops no other.
+    pub(super) async fn each<C: Call>(&self, call: impl Fn(String) -> C) -> Result<Vec<C::Reply>> {
+        let outcomes = self.admin.call_each(&self.ids, call).await?;
+        let failures = Vec::from_iter(self.tasks.iter().zip(&outcomes).filter(|(_, it)| it.is_err()));
+        if let ([(info, Err(error)), ..], 2..) = (&failures[..], outcomes.len()) {
+            let (name, all) = (&info.task.name, outcomes.len());
+            bail!("it failed for {} of {all} tasks, such as {name}: {error:#}", failures.len());
         }
-        let calls = stream::iter(&self.tasks).map(|(id, _)| call(id.to_string()));
-        let outcomes: Vec<_> = calls.buffered(CALLS_AT_ONCE).collect().await;
-        let (mut replies, mut failures) = (Vec::new(), Vec::new());
-        for ((_, name), outcome) in self.tasks.iter().zip(outcomes) {
-            match outcome {
-                Ok(row) => replies.push(Whose { task: Some(name.clone()), row }),
-                Err(error) => failures.push((name, error)),
-            }
-        }
-        if let Some((name, error)) = failures.first() {
-            bail!(
-                "it failed for {} of {} tasks, such as {name}: {error:#}",
-                failures.len(),
-                self.tasks.len()
-            );
-        }
-        Ok(replies)
+        outcomes.into_iter().collect()
     }
 
-    /// The same for a call that gives rows.
-    pub(crate) async fn rows<T>(
-        &self,
-        call: impl AsyncFn(String) -> Result<Vec<T>>,
-    ) -> Result<Vec<Whose<T>>> {
-        let flat = |Whose { task, row: rows }: Whose<Vec<T>>| {
-            rows.into_iter().map(move |row| Whose { task: task.clone(), row })
-        };
-        Ok(self.each(call).await?.into_iter().flat_map(flat).collect())
+    /// The rows that [`Self::each`] has given for each task, one after another.
+    pub(super) fn rows<T>(&self, replies: Vec<Vec<T>>) -> Vec<Whose<T>> {
+        let name = |at: usize| (self.ids.len() > 1).then(|| self.tasks[at].task.name.clone());
+        let rows =
+            replies.into_iter().enumerate().flat_map(|(at, rows)| rows.into_iter().map(move |row| (at, row)));
+        rows.map(|(at, row)| Whose { task: name(at), row }).collect()
     }
 }
 
 /// The `table` of each task's rows, under its name if there are several tasks.
-pub(crate) fn tables<T>(rows: &[Whose<T>], table: impl Fn(&[&T]) -> String) -> String {
+pub(super) fn tables<T>(rows: &[Whose<T>], table: impl Fn(&[&T]) -> String) -> String {
     let one = |rows: &[Whose<T>]| {
         let heading = rows.first().and_then(|it| it.task.as_ref()).map(|name| format!("{name}\n"));
         heading.unwrap_or_default() + &table(&Vec::from_iter(rows.iter().map(|it| &it.row)))

@@ -177,11 +177,6 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     }
 }
 
-/// The task that `word` means.
-pub(super) fn find<'a>(tasks: &'a [api::TaskInfo], word: &str) -> Result<Option<&'a api::TaskInfo>> {
-    setup::task_name::find(word, tasks, |info| (&info.task, info.partner.as_deref()))
-}
-
 async fn list(operator: &Operator) -> Result<()> {
     report(operator, &filter::oldest(&operator.admin()?).await?, |_| true, false)
 }
@@ -189,10 +184,12 @@ async fn list(operator: &Operator) -> Result<()> {
 /// Shows the task with this name or ID. As JSON it also gives the oldest others, as scripts expect.
 async fn show(operator: &Operator, word: &str) -> Result<()> {
     let admin = operator.admin()?;
-    let mut meant = super::describe(&admin, api::TaskFilter::word(word)).await?.tasks;
+    let filter = api::TaskFilter { is_brief: !operator.json, ..api::TaskFilter::word(word) };
+    let mut meant = super::describe(&admin, filter).await?.tasks;
     let ids = BTreeSet::from_iter(meant.iter().map(|info| info.task.id));
     let mut tasks = if operator.json { filter::oldest(&admin).await? } else { Vec::new() };
-    meant.retain(|info| tasks.iter().all(|other| other.task.id != info.task.id));
+    let oldest = BTreeSet::from_iter(tasks.iter().map(|info| info.task.id));
+    meant.retain(|info| !oldest.contains(&info.task.id));
     tasks.extend(meant);
     report(operator, &tasks, |info| ids.contains(&info.task.id), false)
 }
@@ -438,7 +435,7 @@ pub(crate) fn tell_short_age(spec: &TaskSpec, max_report_age_secs: u64) {
 async fn tell_starts(admin: &admin::Admin, ids: &[dap::TaskId]) -> Result<()> {
     let filter =
         api::TaskFilter { words: Some(ids.iter().map(ToString::to_string).collect()), ..Default::default() };
-    for api::TaskInfo { task, starts_at, .. } in admin.describe(filter).await?.tasks {
+    for api::TaskInfo { task, starts_at, .. } in admin.describe(filter.brief()).await?.tasks {
         if let Some(start) = starts_at {
             print::say!(
                 "{} starts at {}. Earlier reports are refused, since another server may have released their buckets. \

@@ -65,11 +65,12 @@ macro_rules! calls {
     )*};
 }
 
+mod each;
 mod partners;
 mod records;
 mod task_filter;
 
-pub use self::{partners::*, records::*, task_filter::*};
+pub use self::{each::*, partners::*, records::*, task_filter::*};
 
 calls! {
     "health": ReadHealth => Health;
@@ -112,6 +113,7 @@ calls! {
     "demand-noise": DemandNoise => ();
     "schedule-keys": ScheduleKeys => ();
     "rotate-token": RotateToken => ();
+    "rotate-partner-token": RotatePartnerToken => ();
     "keep-tokens": KeepTokens => ();
     "find-token": FindToken => Vec<TaskId>;
     "reset-admin": ResetAdmin => ();
@@ -158,14 +160,14 @@ pub struct Cluster {
     pub groups: Vec<GroupInfo>,
     /// The tasks that were asked for. Those that were withdrawn are never among them.
     pub tasks: Vec<TaskInfo>,
-    /// How many more there are beyond the limit, unless that is zero. A node of 0.5.0 does not say.
+    /// How many more there are beyond the limit, unless that is zero.
     #[serde(default)]
-    pub more_tasks: Option<usize>,
+    pub more_tasks: usize,
     /// Where each further page of as many tasks begins, so that all can be asked for at once.
     #[serde(default)]
     pub next_pages: Vec<u32>,
     /// Whether a restore or a recovery may have made it forget tasks and partners. If [`TaskFilter::near`] has an ID, this is about
-    /// that task. A node of 0.6.0 does not say.
+    /// that task.
     #[serde(default)]
     pub may_have_forgotten: bool,
     /// Its HPKE keys, the oldest first.
@@ -267,6 +269,9 @@ pub struct TaskInfo {
     pub fingerprint: String,
     /// The collector's public key.
     pub collector: Option<HpkeConfig>,
+    /// The [ID](TokenHash::id) of the newest token that it takes. Only the admin is told, and not by a node of 0.8.0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token_id: Option<u32>,
     /// How old a report may be when it is uploaded.
     pub max_report_age_secs: u64,
     /// How long after its end a bucket expires, if it has not been collected.
@@ -807,6 +812,17 @@ pub struct ScheduleKeys {
 pub struct RotateToken {
     /// The task's name or ID. Without one, the admin token is replaced.
     pub task: Option<String>,
+    /// The hash of the new token.
+    pub token: TokenHash,
+    /// How long the old token is still accepted.
+    pub overlap_secs: u64,
+}
+
+/// Has a Helper replace the token of the Leader that has an agreement, whether or not that has a task.
+#[derive(Serialize, Deserialize)]
+pub struct RotatePartnerToken {
+    /// The partner's name.
+    pub partner: String,
     /// The hash of the new token.
     pub token: TokenHash,
     /// How long the old token is still accepted.

@@ -11,15 +11,18 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use dap::Secret;
-use futures::future::select_ok;
+use dap::{Secret, TaskId};
+use futures::{StreamExt, future::select_ok, stream};
 use http::{HeaderValue, Request, StatusCode, header};
 use serde::{Deserialize, Serialize};
 use state::control::AdminRevision;
 use transport::http::Http;
 
 use crate::{
-    api::{Call, Cluster, DescribeWith, FORMAT_HEADER, Failure, NO_CONTROL, PREFIX, ResetAdmin, TaskFilter},
+    api::{
+        Call, Cluster, DescribeWith, FORMAT_HEADER, Failure, ForEach, MAX_EACH, NO_CONTROL, Outcomes, PREFIX,
+        ResetAdmin, TaskFilter,
+    },
     files::{self, Access, LockedDir},
     url::base_url,
 };
@@ -39,6 +42,8 @@ const MAX_TURN_GAP: Duration = Duration::from_secs(2);
 const TRIES_AT_ONCE: u32 = 8;
 /// Such a call waits this many times longer than in an outage, since the cluster works and the others are finishing.
 const TURN_PATIENCES: u32 = 4;
+/// How many pages of tasks are asked for at once.
+const PAGES_AT_ONCE: usize = 4;
 
 /// The contents of `admin.toml`: one cluster's admin addresses, certificate authority and credential.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,27 +162,55 @@ impl Admin {
         self.call_past(call, C::is_stale).await
     }
 
+    /// Makes a call for each of the tasks, and gives the outcomes in order. A refusal for one stops no other.
+    pub async fn call_each<C: Call>(
+        &self,
+        tasks: &[TaskId],
+        call: impl Fn(String) -> C,
+    ) -> Result<Vec<Result<C::Reply>>> {
+        let mut outcomes = Vec::new();
+        while let rest @ [first, others @ ..] = &tasks[outcomes.len()..] {
+            let call = call(first.to_string());
+            let reply = match others {
+                [] => self.call(&call).await.map(Outcomes::First),
+                _ => self.call(&ForEach { each: rest.iter().take(MAX_EACH).copied().collect(), call }).await,
+            };
+            match reply {
+                Ok(Outcomes::Several { each }) => {
+                    ensure!((1..=rest.len()).contains(&each.len()), "the node has answered for other tasks");
+                    outcomes.extend(each.into_iter().map(|it| it.map_err(|cause| anyhow!(cause))));
+                }
+                Ok(Outcomes::First(reply)) => outcomes.push(Ok(reply)),
+                Err(error) if error.is::<Declined>() => outcomes.push(Err(error)),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(outcomes)
+    }
+
     /// The cluster as control has it, with these of its tasks.
     pub async fn describe(&self, tasks: TaskFilter) -> Result<Cluster> {
-        let call = DescribeWith { tasks };
-        Ok(self.call(&call).await?.narrowed(&call.tasks))
+        in_pages(tasks, async |call| self.call(&call).await).await
     }
 
     /// The cluster as the first node that answers knows it, which may be from its cache.
     pub(crate) async fn describe_by_any_node(&self, call: &DescribeWith) -> Result<Cluster> {
-        Ok(self.call_past(call, |_| false).await?.narrowed(&call.tasks))
+        self.call_past(call, |_| false).await
     }
 
     /// The cluster as control has it or, only if no node can read that, as one has it in its cache. It is for showing, and no
     /// change may rest on it.
     pub async fn describe_even_in_an_outage(&self, tasks: TaskFilter) -> Result<Cluster> {
-        let call = &DescribeWith { tasks };
+        in_pages(tasks, async |call| self.freshest(&call).await).await
+    }
+
+    async fn freshest(&self, call: &DescribeWith) -> Result<Cluster> {
         let cluster = self.describe_by_any_node(call).await?;
         if cluster.fresh {
             return Ok(cluster);
         }
         let ask = async |(at, url): (usize, &String)| {
-            let cluster = self.call_node(url, call).await?.narrowed(&call.tasks);
+            let cluster = self.call_node(url, call).await?;
             ensure!(cluster.fresh, NO_CONTROL);
             self.first.store(at, Relaxed);
             Ok(cluster)
@@ -318,4 +351,26 @@ impl Admin {
             .header(header::CONTENT_TYPE, "application/json")
             .body(serde_json::to_vec(call)?.into())?)
     }
+}
+
+/// The cluster with the tasks that pass a filter. Unless that has a limit, they may be too many for one reply.
+async fn in_pages(filter: TaskFilter, ask: impl AsyncFn(DescribeWith) -> Result<Cluster>) -> Result<Cluster> {
+    let limit = filter.limit.or(Some(TaskFilter::USUAL_LIMIT));
+    let mut cluster = ask(DescribeWith { tasks: TaskFilter { limit, ..filter.clone() } }).await?;
+    if filter.limit.is_none() {
+        let starts = std::mem::take(&mut cluster.next_pages);
+        let page = |at: usize| TaskFilter {
+            from: starts[at],
+            before: starts.get(at + 1).copied(),
+            ..filter.clone()
+        };
+        let pages = Vec::from_iter((0..starts.len()).map(|at| ask(DescribeWith { tasks: page(at) })));
+        let mut pages = stream::iter(pages).buffered(PAGES_AT_ONCE);
+        while let Some(page) = pages.next().await.transpose()? {
+            cluster.fresh &= page.fresh;
+            cluster.tasks.extend(page.tasks);
+        }
+        cluster.more_tasks = 0;
+    }
+    Ok(cluster)
 }

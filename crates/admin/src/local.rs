@@ -57,10 +57,10 @@ impl LocalTask {
     /// Finds the task whose name or ID is `word`. The error lists the names that there are.
     pub fn find<'a>(tasks: &'a [Self], word: &str) -> Result<&'a Self> {
         let is_meant = |task: &&Self| task_name::is_same(&task.name, word) || word.parse() == Ok(task.id);
-        tasks.iter().find(is_meant).with_context(|| {
-            let names: Vec<_> = tasks.iter().map(|task| &task.name).take(20).collect();
-            format!("no task has the name or ID {word:?}; the tasks are {names:?}")
-        })
+        tasks
+            .iter()
+            .find(is_meant)
+            .with_context(|| task_name::unknown(word, tasks.iter().map(|it| &*it.name)))
     }
 
     /// The task that `word` means, or its slices. It may also be one that `task propose` or `task apply` has added, which

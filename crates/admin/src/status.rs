@@ -204,7 +204,7 @@ impl Status {
             groups,
             backlog,
             tasks: cluster.tasks,
-            more_tasks: cluster.more_tasks.unwrap_or(0),
+            more_tasks: cluster.more_tasks,
         }
     }
 }

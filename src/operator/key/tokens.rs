@@ -5,6 +5,7 @@
 //! revoked meanwhile: the next rotation replaces it too.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -12,7 +13,7 @@ use std::{
 use admin::{
     Admin, Declined, Profile, api,
     files::{self, Access, LockedDir, duration},
-    setup::{CollectorKey, credential_with_token, new_token, task_name},
+    setup::{CollectorKey, credential_with_token, is_token, new_token},
 };
 use aggregator::token_hash;
 use anyhow::{Context, Result, ensure};
@@ -22,7 +23,13 @@ use serde_json::json;
 use server::config::Config;
 use state::control::TokenHash;
 
-use crate::{operator::Operator, print};
+use crate::{
+    operator::{
+        Operator,
+        meant::{Effect, Meant},
+    },
+    print,
+};
 
 #[derive(clap::Subcommand)]
 pub(crate) enum Command {
@@ -38,21 +45,36 @@ pub(crate) enum Command {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// As the Leader, replace a task's collector token. The collector's key stays the same.
+    /// As the Leader, replace the collector's token of a task, with its slices and versions. The collector's key stays the same.
     RotateCollector {
+        /// The task's name or ID
+        #[arg(allow_hyphen_values = true)]
+        task: String,
         #[command(flatten)]
-        token: TaskToken,
+        overlap: Overlap,
         /// The public file from the collector's `key new-collector --same-key-as`, which names the new token
         #[arg(long, value_name = "FILE", required_unless_present = "credential")]
         collector_key: Option<PathBuf>,
+        /// If other tasks take the old token, replace it for them too, as after a leak
+        #[arg(long, conflicts_with = "credential")]
+        everywhere: bool,
+        /// If other tasks take the old token, let them keep it
+        #[arg(long, conflicts_with_all = ["credential", "everywhere"])]
+        only: bool,
         /// Instead, the collector's credential, if it is on this machine. It gets the new token, for every task that uses it
         #[arg(long, value_name = "FILE", conflicts_with = "collector_key")]
         credential: Option<PathBuf>,
     },
-    /// As the Helper, replace the token that the Leader presents. The Leader then runs `task link`.
+    /// As the Helper, replace the token that the Leader presents. The Leader then runs `task link` or `partner link`.
     RotatePeer {
+        /// The task's name or ID. All tasks of an agreement have one token
+        #[arg(allow_hyphen_values = true, required_unless_present = "partner")]
+        task: Option<String>,
+        /// Instead, the partner that has the agreement
+        #[arg(long, value_name = "NAME", conflicts_with = "task")]
+        partner: Option<String>,
         #[command(flatten)]
-        token: TaskToken,
+        overlap: Overlap,
         /// The file for the new token, which goes to the Leader alone
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -61,12 +83,9 @@ pub(crate) enum Command {
     KeepTokens,
 }
 
-/// The options of the commands that replace a token of one task.
+/// The option of the commands that replace a collector's or a Leader's token.
 #[derive(clap::Args)]
-pub(crate) struct TaskToken {
-    /// The task's name or ID
-    #[arg(allow_hyphen_values = true)]
-    task: String,
+pub(crate) struct Overlap {
     /// How long the old token still works
     #[arg(long, value_name = "SPAN", value_parser = duration::parse, default_value = "7d")]
     overlap: Duration,
@@ -87,25 +106,40 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             operator.complete_profile(&operator.admin()?, Vec::new()).await?;
             (operator.profile()?.clone(), Duration::ZERO)
         }
-        Command::RotateCollector { token: TaskToken { task, overlap }, collector_key, credential } => {
+        Command::RotateCollector {
+            task,
+            overlap: Overlap { overlap },
+            collector_key,
+            everywhere,
+            only,
+            credential,
+        } => {
             let admin = operator.admin()?;
-            let task = find_task(&admin, Role::Leader, &task).await?;
+            let meant = Meant::find(&admin, &task, Effect::Changes).await?.at(Role::Leader)?;
             if let Some(file) = &collector_key {
                 let key = CollectorKey::read(file)?;
-                check_key(&task, &key, file)?;
-                admin.call(&rotation(overlap, Some(task.task.id), key.token_sha256)).await?;
+                let others = others_with_key(&admin, &meant, &key, file).await?;
+                let others =
+                    if only { Vec::new() } else { sharers(&meant, others, key.token_sha256, everywhere)? };
+                rotate_tasks(&admin, &meant, &others, key.token_sha256, overlap).await?;
             } else if let Some(file) = &credential {
-                rotate_credential(&admin, &task, file, overlap).await?;
+                rotate_credential(&admin, &meant, file, overlap).await?;
             }
             (collector_key.or(credential).context("give --collector-key or --credential")?, overlap)
         }
-        Command::RotatePeer { token: TaskToken { task, overlap }, out } => {
+        Command::RotatePeer { task: Some(task), overlap: Overlap { overlap }, out, .. } => {
             let admin = operator.admin()?;
-            let task = find_task(&admin, Role::Helper, &task).await?.task.id;
-            write_peer_token(&out, task, async |token| {
-                admin.call(&rotation(overlap, Some(task), token)).await
-            })
-            .await?;
+            let meant = Meant::find(&admin, &task, Effect::Changes).await?.at(Role::Helper)?;
+            let task = Some(meant.any_of_one_link().await?);
+            let rotate =
+                async |token| admin.call(&rotation(overlap, task.map(|id| id.to_string()), token)).await;
+            write_peer_token(&out, task, rotate).await?;
+            (out, overlap)
+        }
+        Command::RotatePeer { partner, overlap: Overlap { overlap }, out, .. } => {
+            let (admin, partner) = (operator.admin()?, partner.context("give a task or --partner")?);
+            let call = |token| api::RotatePartnerToken { partner, token, overlap_secs: overlap.as_secs() };
+            write_peer_token(&out, None, async |token| admin.call(&call(token)).await).await?;
             (out, overlap)
         }
     };
@@ -121,9 +155,15 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
 /// Draws a token for a task's Leader, and writes it to `out` once `activate` has told the cluster of it.
 pub(crate) async fn write_peer_token(
     out: &Path,
-    task: TaskId,
+    task: Option<TaskId>,
     activate: impl AsyncFnOnce(TokenHash) -> Result<()>,
 ) -> Result<()> {
+    let is_replaceable = |text: String| text.trim().is_empty() || is_token(text.trim());
+    ensure!(
+        !out.is_file() || files::read_text(out).is_ok_and(is_replaceable),
+        "{} exists already, and holds no token: name another file",
+        out.display()
+    );
     let contents = |token: &Secret| Ok(format!("{}\n", str::from_utf8(token.expose())?));
     let activate = async |staged: &Path| {
         let outcome = activate(token_hash(files::read_text(staged)?.trim().as_bytes())).await;
@@ -132,45 +172,95 @@ pub(crate) async fn write_peer_token(
         }
         outcome
     };
-    let outcome = Staging::lock(out, Some(task)).await?.replace(contents, activate).await;
+    let outcome = Staging::lock(out, task).await?.replace(contents, activate).await;
     // It takes one call, so a refusal leaves no doubt whether the token is in force.
     outcome.map_err(|error| error.downcast::<Declined>().map_or_else(|error| error, anyhow::Error::msg))
 }
 
-fn check_key(task: &api::TaskInfo, key: &CollectorKey, file: &Path) -> Result<()> {
+/// Refuses a collector's `key` that is not that of each task that is `meant`, and gives the other tasks that have it.
+async fn others_with_key(
+    admin: &Admin,
+    meant: &Meant<'_>,
+    key: &CollectorKey,
+    file: &Path,
+) -> Result<Vec<api::TaskInfo>> {
+    ensure!(!meant.tasks.is_empty(), "no task has the name or ID {:?}", meant.word);
     ensure!(
-        task.collector.as_ref().is_none_or(|collector| *collector == key.hpke_config),
+        meant.tasks.iter().all(|task| task.collector.as_ref() == Some(&key.hpke_config)),
         "{} has another key than the task's, which never changes: name the task's own credential, or make the public \
          file with --same-key-as",
         file.display()
     );
+    let filter = api::TaskFilter { collector: Some(key.hpke_config.clone()), ..Default::default() };
+    let (mut others, own) = (admin.describe(filter.brief()).await?.tasks, BTreeSet::from_iter(&meant.ids));
+    others.retain(|other| !own.contains(&other.task.id));
+    Ok(others)
+}
+
+/// Those of the `others` that take a token which the `new` one replaces. Only the operator knows whether that token has leaked, or
+/// the new one is for a collector that must not get those.
+fn sharers(
+    meant: &Meant<'_>,
+    mut others: Vec<api::TaskInfo>,
+    new: TokenHash,
+    everywhere: bool,
+) -> Result<Vec<api::TaskInfo>> {
+    ensure!(
+        others.is_empty() || others.iter().chain(&meant.tasks).any(|it| it.token_id.is_some()),
+        "other tasks have this collector, and a node of 0.8.0 does not say which take the old token: give --only, and run \
+         this for each"
+    );
+    let old =
+        BTreeSet::from_iter(meant.tasks.iter().filter_map(|it| it.token_id).filter(|&id| id != new.id()));
+    others.retain(|other| other.token_id.is_some_and(|id| old.contains(&id)));
+    ensure!(
+        everywhere || others.is_empty(),
+        "nothing has changed, since the old token also works for {}. To replace it there too, as after a leak, add \
+         --everywhere. To leave it in force there, add --only",
+        listed(&others)
+    );
+    Ok(others)
+}
+
+/// The first of some tasks, and how many more there are.
+fn listed(tasks: &[api::TaskInfo]) -> String {
+    let first = tasks.first().map_or("", |it| &it.task.name);
+    if tasks.len() > 1 { format!("{first} and {} more tasks", tasks.len() - 1) } else { first.into() }
+}
+
+/// The `others` come first, since a run that follows a cut one finds them by the token of the tasks that are `meant`.
+async fn rotate_tasks(
+    admin: &Admin,
+    meant: &Meant<'_>,
+    others: &[api::TaskInfo],
+    token: TokenHash,
+    overlap: Duration,
+) -> Result<()> {
+    let (ids, call) =
+        (Vec::from_iter(others.iter().map(|it| it.task.id)), |task| rotation(overlap, Some(task), token));
+    admin.call_each(&ids, call).await?.into_iter().collect::<Result<()>>()?;
+    meant.each(call).await?;
+    if !others.is_empty() {
+        print::say!("the same credential served {}, so its token was replaced there too", listed(others));
+    }
     Ok(())
 }
 
-/// Gives a collector's credential a new token, for `task` and for every other task that still relies on its present one.
-async fn rotate_credential(
-    admin: &Admin,
-    task: &api::TaskInfo,
-    file: &Path,
-    overlap: Duration,
-) -> Result<()> {
+/// Gives a collector's credential a new token, for the tasks that are `meant` and every other that still relies on its present one.
+async fn rotate_credential(admin: &Admin, meant: &Meant<'_>, file: &Path, overlap: Duration) -> Result<()> {
     let key_in = |file: &Path| anyhow::Ok(CollectorKey::of(&files::read_json::<CollectorCredential>(file)?));
-    let staging = Staging::lock(file, Some(task.task.id)).await?;
+    let staging = Staging::lock(file, Some(meant.ids[0])).await?;
     let key = key_in(file)?;
-    check_key(task, &key, file)?;
-    let filter = api::TaskFilter { collector: Some(key.hpke_config.clone()), ..Default::default() };
-    let mut others = admin.describe(filter).await?.tasks;
-    others
-        .retain(|other| other.task.id != task.task.id && other.collector.as_ref() == Some(&key.hpke_config));
+    let mut others = others_with_key(admin, meant, &key, file).await?;
     // Each rotation that was cut short may have moved some of them to its own token, and a restore may have put them back
     // on an earlier one. So the hashes of those are kept.
     let trail = staging.file.with_added_extension("earlier");
     if !others.is_empty() {
         let mut earlier: Vec<CollectorKey> =
             if trail.exists() { files::read_json(&trail)? } else { Vec::new() };
-        earlier.extend(key_in(&staging.file).into_iter().chain([key]));
+        earlier.extend(key_in(&staging.file).into_iter().chain([key.clone()]));
         files::write_json(&trail, &earlier, Access::Private)?;
-        let mut sharing = Vec::new();
+        let mut sharing = BTreeSet::new();
         for CollectorKey { token_sha256: token, .. } in earlier {
             let found = admin.call(&api::FindToken { token }).await;
             sharing.extend(found.context("cannot tell which other tasks use this credential")?);
@@ -179,19 +269,12 @@ async fn rotate_credential(
     }
     let contents = |token: &Secret| credential_with_token(&files::read_json(file)?, token);
     let activate = async |staged: &Path| {
-        let token = key_in(staged)?.token_sha256;
-        for api::TaskInfo { task, .. } in others.iter().chain([task]) {
-            admin.call(&rotation(overlap, Some(task.id), token)).await?;
-        }
-        Ok(())
+        rotate_tasks(admin, meant, &others, key_in(staged)?.token_sha256, overlap).await
     };
     staging.replace(contents, activate).await?;
     let public = file.with_extension("pub.json");
-    if CollectorKey::read(&public).is_ok_and(|old| Some(old.hpke_config) == task.collector) {
+    if CollectorKey::read(&public).is_ok_and(|old| old.hpke_config == key.hpke_config) {
         files::write_json(&public, &key_in(file)?, Access::Public)?;
-    }
-    for other in others {
-        print::say!("{} has the same credential, so its token was replaced too", other.task.name);
     }
     Ok(())
 }
@@ -248,15 +331,8 @@ async fn reset_admin(path: &Path, config: &Config) -> Result<()> {
         .await
 }
 
-pub(crate) async fn find_task(admin: &Admin, role: Role, word: &str) -> Result<api::TaskInfo> {
-    let api::Cluster { role: own_role, mut tasks, .. } = admin.describe(api::TaskFilter::word(word)).await?;
-    ensure!(own_role == role, "this command takes the {role}'s profile");
-    let at = task_name::find(word, 0..tasks.len(), |&at| (&tasks[at].task, tasks[at].partner.as_deref()))?;
-    Ok(tasks.swap_remove(at.with_context(|| format!("no task has the name or ID {word:?}"))?))
-}
-
-fn rotation(overlap: Duration, task: Option<TaskId>, token: TokenHash) -> api::RotateToken {
-    api::RotateToken { task: task.map(|id| id.to_string()), token, overlap_secs: overlap.as_secs() }
+fn rotation(overlap: Duration, task: Option<String>, token: TokenHash) -> api::RotateToken {
+    api::RotateToken { task, token, overlap_secs: overlap.as_secs() }
 }
 
 /// The sole right to give a file a new token.

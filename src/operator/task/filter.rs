@@ -5,15 +5,11 @@ use admin::{
     api::{Cluster, TaskFilter, TaskInfo, TaskState},
 };
 use anyhow::Result;
-use futures::{StreamExt, stream};
 
 use crate::{
     operator::{Operator, describe},
     print,
 };
-
-/// How many pages are asked for at once. Each waits for the node's next read of control, of which there are ten a second.
-const PAGES_AT_ONCE: usize = 20;
 
 #[derive(Default, clap::Args)]
 pub(crate) struct Conditions {
@@ -54,21 +50,14 @@ impl Conditions {
 impl Args {
     pub(super) async fn fetch(self, operator: &Operator) -> Result<Vec<TaskInfo>> {
         let (admin, wants_all) = (operator.admin()?, self.all || operator.json);
-        let limit = Some(TaskFilter::USUAL_LIMIT);
-        let filter = TaskFilter { limit, ..self.conditions.into_filter().unwrap_or_default() };
-        let Cluster { mut tasks, next_pages, more_tasks, .. } = describe(&admin, filter.clone()).await?;
-        if let Some(more @ 1..) = more_tasks.filter(|_| !wants_all) {
-            print::say!("{more} more tasks are left out: give part of a name, or --all");
-            return Ok(tasks);
-        }
-        let pages = stream::iter(0..next_pages.len()).map(|at| {
-            let (from, before) = (next_pages[at], next_pages.get(at + 1).copied());
-            let (admin, page) = (admin.clone(), TaskFilter { from, before, limit: None, ..filter.clone() });
-            tokio::spawn(async move { admin.describe_even_in_an_outage(page).await })
-        });
-        let mut pages = pages.buffered(PAGES_AT_ONCE);
-        while let Some(page) = pages.next().await {
-            tasks.extend(page??.tasks);
+        let filter = TaskFilter {
+            limit: (!wants_all).then_some(TaskFilter::USUAL_LIMIT),
+            is_brief: !operator.json,
+            ..self.conditions.into_filter().unwrap_or_default()
+        };
+        let Cluster { tasks, more_tasks, .. } = describe(&admin, filter).await?;
+        if more_tasks > 0 {
+            print::say!("{more_tasks} more tasks are left out: give part of a name, or --all");
         }
         Ok(tasks)
     }

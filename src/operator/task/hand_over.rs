@@ -12,7 +12,8 @@ use tokio::time::{Instant, sleep};
 use crate::{
     operator::{
         Operator,
-        key::tokens::{find_task, write_peer_token},
+        key::tokens::write_peer_token,
+        meant::{Effect, Meant},
     },
     print, times,
 };
@@ -40,14 +41,14 @@ pub(crate) struct Args {
 
 pub(super) async fn run(operator: &Operator, Args { task, out, at, drop_reports }: Args) -> Result<()> {
     let admin = operator.admin()?;
-    let id = find_task(&admin, Role::Helper, &task).await?.task.id;
+    let id = Meant::find(&admin, &task, Effect::Lasts).await?.at(Role::Helper)?.single()?;
     let task = id.to_string();
     let call =
         async |token| admin.call(&api::HandOverTask { task: task.clone(), token, at, drop_reports }).await;
-    write_peer_token(&out, id, call).await?;
+    write_peer_token(&out, Some(id), call).await?;
     let deadline = Instant::now() + PATIENCE;
     let api::HandOverInfo { at, awaits } = loop {
-        let info = find_task(&admin, Role::Helper, &task).await?.hand_over;
+        let info = Meant::find(&admin, &task, Effect::Lasts).await?.tasks.pop().and_then(|it| it.hand_over);
         if let Some(info) = info.filter(|it| it.awaits != Some(HandOverWait::EarlierLeader)) {
             break info;
         }

@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use admin::{api, files};
 use anyhow::{Result, bail, ensure};
-use dap::{JobId, Secret, Time};
+use dap::{JobId, Secret, TaskId, Time};
 use state::control::{Software, StartTask};
 
 use super::{read_authority, show};
@@ -212,25 +212,33 @@ pub(crate) struct LinkChanges {
     accept_risk: bool,
 }
 
-/// Pauses or resumes a task, and lists the tasks.
-async fn set_paused(operator: &Operator, task: String, paused: bool) -> Result<()> {
-    let admin = operator.admin()?;
-    let meant = Meant::find(&admin, &task, Effect::Changes).await?;
-    meant.each(async |task| admin.call(&api::PauseTask { task, paused }).await).await?;
-    show(operator, &task).await
+/// Makes a call for each task that a `word` means, and then shows them.
+async fn change<C: api::Call>(
+    operator: &Operator,
+    word: &str,
+    effect: Effect,
+    call: impl Fn(String) -> C,
+) -> Result<()> {
+    Meant::find(&operator.admin()?, word, effect).await?.each(call).await?;
+    show(operator, word).await
 }
 
 pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     let admin = operator.admin()?;
+    let single =
+        async |word: &str| anyhow::Ok(Meant::find(&admin, word, Effect::Lasts).await?.single()?.to_string());
     match command {
         Command::Check(Named { task }) => {
             // All slices have one Helper, which is reached in one way.
-            check(operator, Meant::find(&admin, &task, Effect::Reads).await?.any(), true).await
+            let meant = Meant::find(&admin, &task, Effect::Reads).await?;
+            check(operator, &meant, &meant.one_of_each_version(), true).await
         }
         Command::Link { named: Named { task }, changes } => {
             let token = changes.token_file.as_deref().map(files::read_text).transpose()?;
+            let meant = Meant::find(&admin, &task, Effect::Changes).await?;
+            let id = meant.any_of_one_link().await?;
             let call = api::LinkTask {
-                task: task.clone(),
+                task: id.to_string(),
                 token: token.map(|text| Secret::new(text.trim())),
                 ca_pem: changes.helper_ca.as_deref().map(read_authority).transpose()?,
                 system_ca: changes.system_ca,
@@ -240,67 +248,61 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             };
             admin.call(&call).await?;
             print::say!("The link has been changed. Checking it:");
-            check(operator, task, false).await
+            check(operator, &meant, &[id], false).await
         }
         Command::Move { named: Named { task }, to } => {
-            // Its name may be another once it has moved, so a call that is repeated needs the ID.
-            let tasks = admin.describe(api::TaskFilter::word(&task)).await?.tasks;
-            let task = super::find(&tasks, &task)?.map_or(task, |held| held.task.id.to_string());
+            let task = single(&task).await?;
             admin.call(&api::MoveTask { task: task.clone(), to }).await?;
             show(operator, &task).await
         }
-        Command::Start { named: Named { task }, start, expire_earlier } => {
+        Command::Start { named: Named { task }, start, expire_earlier: may_expire } => {
             let at = start.at.unwrap_or(StartTask::NEVER_RAN_ELSEWHERE);
-            let meant = Meant::find(&admin, &task, Effect::Lasts).await?;
-            meant
-                .each(async |task| admin.call(&api::StartTask { task, at, may_expire: expire_earlier }).await)
-                .await?;
-            show(operator, &task).await
+            change(operator, &task, Effect::Lasts, |task| api::StartTask { task, at, may_expire }).await
         }
         Command::End { named: Named { task }, after, drop_reports } => {
             let (meant, after_secs) =
                 (Meant::find(&admin, &task, Effect::Lasts).await?, after.unwrap_or_default().as_secs());
             match meant.retirement().filter(|_| after_secs == 0) {
                 Some(call) => admin.call(&call).await?,
-                None => {
-                    _ = meant
-                        .each(async |task| admin.call(&api::EndTask { task, after_secs, drop_reports }).await)
-                        .await?
-                }
+                None => _ = meant.each(|task| api::EndTask { task, after_secs, drop_reports }).await?,
             }
             show(operator, &task).await
         }
-        Command::Pause(Named { task }) => set_paused(operator, task, true).await,
-        Command::Resume(Named { task }) => set_paused(operator, task, false).await,
+        Command::Pause(Named { task }) => {
+            change(operator, &task, Effect::Changes, |task| api::PauseTask { task, paused: true }).await
+        }
+        Command::Resume(Named { task }) => {
+            change(operator, &task, Effect::Changes, |task| api::PauseTask { task, paused: false }).await
+        }
         Command::Withdraw { named: Named { task }, drop_reports } => {
-            let meant = Meant::find(&admin, &task, Effect::Lasts).await?.by_id();
-            meant.each(async |task| admin.call(&api::WithdrawTask { task, drop_reports }).await).await?;
+            let meant = Meant::find(&admin, &task, Effect::Lasts).await?;
+            meant.each(|task| api::WithdrawTask { task, drop_reports }).await?;
             operator.report(&super::filter::oldest(&admin).await?, |_| {
                 format!("{} been withdrawn.", meant.subject())
             })
         }
         Command::Delete { named: Named { task }, drop_reports } => {
-            let meant = Meant::find(&admin, &task, Effect::Lasts).await?.by_id();
-            meant.each(async |task| admin.call(&api::DeleteTask { task, drop_reports }).await).await?;
-            operator.report(&serde_json::json!({ "deleted": meant.word() }), |_| {
+            let meant = Meant::find(&admin, &task, Effect::Lasts).await?;
+            meant.each(|task| api::DeleteTask { task, drop_reports }).await?;
+            let deleted = meant.single().map_or(task.clone(), |id| id.to_string());
+            operator.report(&serde_json::json!({ "deleted": deleted }), |_| {
                 format!("{} been deleted.", meant.subject())
             })
         }
         Command::KeepResults { named: Named { task }, span, forever: _ } => {
-            let (meant, secs) =
-                (Meant::find(&admin, &task, Effect::Lasts).await?, span.map(|it| it.as_secs()));
-            meant.each(async |task| admin.call(&api::KeepResults { task, secs }).await).await?;
-            show(operator, &task).await
+            let secs = span.map(|it| it.as_secs());
+            change(operator, &task, Effect::Lasts, |task| api::KeepResults { task, secs }).await
         }
         Command::Requests(Named { task }) => {
             requests(operator, &Meant::find(&admin, &task, Effect::Reads).await?).await
         }
         Command::Cancel { named: Named { task }, at, all: _ } => {
             let meant = Meant::find(&admin, &task, Effect::Changes).await?;
-            meant.each(async |task| admin.call(&api::CancelRequests { task, at }).await).await?;
+            meant.each(|task| api::CancelRequests { task, at }).await?;
             requests(operator, &meant).await
         }
         Command::Refetch { named: Named { task }, at, batch, undo } => {
+            let task = single(&task).await?;
             let (at, batch) = (at.unwrap_or_default(), batch.map(dap::BatchNumber));
             operator.report(&admin.call(&api::RefetchShare { task, at, batch, undo }).await?, |batch| {
                 let copy = if undo { "its first copy" } else { "a new copy" };
@@ -312,17 +314,12 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             })
         }
         Command::Recover { task, drop_reports, .. } => {
-            let recover = async |task| admin.call(&api::RecoverTasks { task, drop_reports }).await;
+            let recover = |task| api::RecoverTasks { task, drop_reports };
             let names = match task {
-                None => recover(None).await?,
+                None => admin.call(&recover(None)).await?,
                 Some(word) => {
                     let meant = Meant::find(&admin, &word, Effect::Lasts).await?;
-                    meant
-                        .rows(async |task| recover(Some(task)).await)
-                        .await?
-                        .into_iter()
-                        .map(|it| it.row)
-                        .collect()
+                    meant.each(|task| recover(Some(task))).await?.concat()
                 }
             };
             operator.report(&names, |names| {
@@ -338,24 +335,22 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
         }
         Command::Jobs(Named { task }) => {
             let meant = Meant::find(&admin, &task, Effect::Reads).await?;
-            operator.report(
-                &meant.rows(async |task| admin.call(&api::ListJobs { task }).await).await?,
-                |jobs| {
-                    let cells = |job: &&api::JobInfo| {
-                        [
-                            job.id.to_string(),
-                            job.lane.to_string(),
-                            job.reports.to_string(),
-                            print::time(job.since),
-                        ]
-                    };
-                    tables(jobs, |jobs| {
-                        print::table(["job", "lane", "reports", "waiting since"], jobs.iter().map(cells))
-                    })
-                },
-            )
+            operator.report(&meant.rows(meant.each(|task| api::ListJobs { task }).await?), |jobs| {
+                let cells = |job: &&api::JobInfo| {
+                    [
+                        job.id.to_string(),
+                        job.lane.to_string(),
+                        job.reports.to_string(),
+                        print::time(job.since),
+                    ]
+                };
+                tables(jobs, |jobs| {
+                    print::table(["job", "lane", "reports", "waiting since"], jobs.iter().map(cells))
+                })
+            })
         }
         Command::Split { named: Named { task }, jobs, accept_risk } => {
+            let task = single(&task).await?;
             for &job in &jobs {
                 if !admin.call(&api::HalveJob { task: task.clone(), job, accept_risk }).await? {
                     bail!("job {job} is not open: it has settled, has been halved, or never was");
@@ -369,6 +364,7 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
              lost: ask the Helper's operator, and add --accept-risk to go ahead"
         ),
         Command::Settle { named: Named { task }, jobs, accept_risk: true } => {
+            let task = single(&task).await?;
             for &job in &jobs {
                 if !admin.call(&api::SettleJob { task: task.clone(), job }).await? {
                     bail!("job {job} is not open: it has finished, has been halved, or never was");
@@ -380,30 +376,27 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
     }
 }
 
-async fn requests(operator: &Operator, meant: &Meant) -> Result<()> {
-    let admin = operator.admin()?;
-    operator.report(
-        &meant.rows(async |task| admin.call(&api::ListRequests { task }).await).await?,
-        |requests| {
-            let cells = |&&api::RequestInfo { batch, start, end, sealed }: &&api::RequestInfo| {
-                let [start, end] = batch
-                    .map_or([start, end].map(print::time), |it| [format!("batch {}", it.0), String::new()]);
-                [start, end, if sealed { "sealed" } else { "standing" }.into()]
-            };
-            tables(requests, |requests| print::table(["start", "end", "request"], requests.iter().map(cells)))
-        },
-    )
+async fn requests(operator: &Operator, meant: &Meant<'_>) -> Result<()> {
+    operator.report(&meant.rows(meant.each(|task| api::ListRequests { task }).await?), |requests| {
+        let cells = |&&api::RequestInfo { batch, start, end, sealed }: &&api::RequestInfo| {
+            let [start, end] =
+                batch.map_or([start, end].map(print::time), |it| [format!("batch {}", it.0), String::new()]);
+            [start, end, if sealed { "sealed" } else { "standing" }.into()]
+        };
+        tables(requests, |requests| print::table(["start", "end", "request"], requests.iter().map(cells)))
+    })
 }
 
-async fn check(operator: &Operator, task: String, with_uploads: bool) -> Result<()> {
-    let admin = operator.admin()?;
-    let mut findings = admin.call(&api::CheckTask { task: task.clone() }).await?;
-    if with_uploads
-        && let Some(held) = super::find(&admin.describe(api::TaskFilter::word(&task)).await?.tasks, &task)?
-    {
-        match super::public_url::check(&held.task, &admin.profile().ca).await {
-            Ok(finding) => findings.push(finding),
-            Err(error) => print::say!("warning: {} was not checked: {error}", held.task.leader_url),
+/// Checks these of the tasks that are `meant`.
+async fn check(operator: &Operator, meant: &Meant<'_>, ids: &[TaskId], with_uploads: bool) -> Result<()> {
+    let (admin, mut findings) = (operator.admin()?, Vec::new());
+    for id in ids {
+        findings.extend(admin.call(&api::CheckTask { task: id.to_string() }).await?);
+        if let Some(held) = meant.tasks.iter().find(|it| with_uploads && it.task.id == *id) {
+            match super::public_url::check(&held.task, &admin.profile().ca).await {
+                Ok(finding) => findings.push(finding),
+                Err(error) => print::say!("warning: {} was not checked: {error}", held.task.leader_url),
+            }
         }
     }
     operator.report(&findings, |findings| {

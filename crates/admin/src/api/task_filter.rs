@@ -3,10 +3,10 @@
 use dap::{HpkeConfig, Task, TaskId};
 use serde::{Deserialize, Serialize};
 
-use super::{Call, Cluster, Describe, Health, ReadHealth, TaskInfo};
+use super::{Call, Cluster, Describe, Health, ReadHealth};
 use crate::setup::task_name;
 
-/// A [`Describe`] whose reply has only some tasks. A node of 0.5.0 gives them all, which [`Cluster::narrowed`] mends.
+/// A [`Describe`] whose reply has only some tasks.
 #[derive(Serialize, Deserialize)]
 pub struct DescribeWith {
     /// Which tasks.
@@ -58,6 +58,8 @@ pub struct TaskFilter {
     pub before: Option<u32>,
     /// The most tasks to give.
     pub limit: Option<usize>,
+    /// Leave out each task's [meaning](dap::TaskOptions::meaning), which is most of a ping. A node of 0.8.0 gives it anyway.
+    pub is_brief: bool,
 }
 
 /// Where a task is in its life. It is in the first of these that fits.
@@ -116,15 +118,20 @@ impl TaskFilter {
         Self { near: Some((name.into(), id)), ..Self::default() }
     }
 
+    /// The same tasks, [briefly](Self::is_brief).
+    pub fn brief(self) -> Self {
+        Self { is_brief: true, ..self }
+    }
+
     /// The test of a task, its partner's name, its collector and its state. It is made once, and then run on each task.
     pub fn test(&self) -> impl Fn(&Task, Option<&str>, Option<&HpkeConfig>, TaskState) -> bool {
         let part = self.containing.as_deref().map(task_name::folded);
         let picked = self.containing.as_deref().map(task_name::word);
         let picked = picked.filter(|word| word.version.is_some() || !word.labels.is_empty());
         let is_near = self.near.as_ref().map(|(name, id)| (task_name::clash_test(name), *id));
+        let words =
+            self.words.as_ref().map(|all| Vec::from_iter(all.iter().map(|it| task_name::word_test(it))));
         move |task, partner, collector, state| {
-            let fits =
-                |word: &String| matches!(task_name::find(word, [task], |it| (*it, partner)), Ok(Some(_)));
             let is_picked = picked.as_ref().is_some_and(|word| task_name::covers(word, &task.name, partner));
             let contains = |part: &String| {
                 is_picked
@@ -138,27 +145,13 @@ impl TaskFilter {
             self.state.is_none_or(|wanted| wanted == state)
                 && self.partner.as_deref().is_none_or(|wanted| Some(wanted) == partner)
                 && self.collector.as_ref().is_none_or(|wanted| Some(wanted) == collector)
-                && self.words.as_ref().is_none_or(|words| words.iter().any(fits))
+                && words
+                    .as_ref()
+                    .is_none_or(|words| words.iter().any(|means| means(task.id, &task.name, partner)))
                 && part.as_ref().is_none_or(contains)
                 && is_near
                     .as_ref()
                     .is_none_or(|(clashes, id)| *id == Some(task.id) || clashes(&task.name, partner))
         }
-    }
-}
-
-impl Cluster {
-    /// Applies the conditions of `filter`, if the node that answered was too old to.
-    pub fn narrowed(mut self, filter: &TaskFilter) -> Self {
-        if self.more_tasks.is_none() {
-            let (passes, now) = (filter.test(), self.time);
-            self.tasks.retain(
-                |TaskInfo { task, partner, collector, paused, ends_at, unconfirmed, .. }| {
-                    let state = TaskState::of(*paused, ends_at.is_some() && *ends_at <= now, *unconfirmed);
-                    passes(task, partner.as_deref(), collector.as_ref(), state)
-                },
-            );
-        }
-        self
     }
 }

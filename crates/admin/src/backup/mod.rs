@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use base64::{Engine, prelude::BASE64_STANDARD};
 use bytes::Bytes;
-use dap::{Role, Time};
+use dap::{Role, TaskId, Time};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use state::{
     Capability, TaskKey,
@@ -139,9 +139,9 @@ impl Summary {
 }
 
 /// Writes a backup of a running cluster to `path`. An earlier one there is replaced only once this is whole.
-pub async fn write(admin: &Admin, path: &Path, key: &PublicKey, allow_early: Vec<String>) -> Result<Summary> {
+pub async fn write(admin: &Admin, path: &Path, key: &PublicKey, allow_early: &[TaskId]) -> Result<Summary> {
     let mut file = Writer::create(path, key)?;
-    admin.call(&Begin { allow_early }).await?;
+    admin.call(&Begin { allow_early: allow_early.iter().map(ToString::to_string).collect() }).await?;
     let (backup, mut snapshot) = (rand::random(), Vec::new());
     let coverage = loop {
         let Packed(piece) = admin.call(&ReadPiece { backup, offset: snapshot.len() }).await?;

@@ -102,7 +102,7 @@ pub async fn apply(admin: &Admin, specs: &[TaskSpec], plan: &ApplyPlan) -> Resul
         _ => bail!("the agreement has several collectors, so name this file's with --collector-key"),
     };
     if let Some(ping) = specs.iter().find(|spec| spec.is_ping()) {
-        let cluster = admin.describe(api::TaskFilter::near(&ping.name, None)).await?;
+        let cluster = admin.describe(api::TaskFilter::none()).await?;
         metric_tables::check_knows_pings(&cluster).with_context(|| format!("task {:?}", ping.name))?;
     }
     let held = run.tasks().await?;

@@ -38,7 +38,7 @@ pub async fn import(
 
 /// Refuses an import whose public file in `out` would replace that of another of the cluster's tasks.
 pub async fn check_import_files(admin: &Admin, spec: &TaskSpec, out: &Path) -> Result<()> {
-    let cluster = admin.describe(api::TaskFilter::near(&spec.name, None)).await?;
+    let cluster = admin.describe(api::TaskFilter::near(&spec.name, None).brief()).await?;
     if let Some(agreed) = spec.agreed.as_ref().filter(|_| cluster.role == Role::Leader) {
         check_keeps_collect_early(admin, out, spec, agreed.id, None).await?;
     }

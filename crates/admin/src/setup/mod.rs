@@ -34,7 +34,7 @@ pub use self::{
     key_file::read_keys,
     offer::{Forgotten, HelperPlan, Offer, Proposal, accept, fingerprint, propose, write_task_file},
     partner::{PartnerOffer, accept_partner, agreement_fingerprint, propose_partner},
-    secrets::new_token,
+    secrets::{is_token, new_token},
     slices::read_public_file,
     task_file::{TaskSpec, VdafSpec, check_sum_fits, check_task},
     taskprov::add_taskprov_partner,

@@ -217,7 +217,7 @@ pub async fn propose(
     spec.check_has_no_end()?;
     // The lock is the task's, so that proposals of other tasks go on in the same folder.
     let _lock = LockedDir::new(&out.join(format!(".{}.lock", spec.file_stem().to_lowercase()))).await?;
-    let cluster = admin.describe(api::TaskFilter::near(&spec.name, None)).await?;
+    let cluster = admin.describe(api::TaskFilter::near(&spec.name, None).brief()).await?;
     ensure!(cluster.role == Role::Leader, "this profile is a Helper's, and only the Leader proposes a task");
     let with_path = |url: &String| anyhow::Ok(base_url(url)? + spec.dap.path());
     let leader_url = with_path(&cluster.url)?;
@@ -330,7 +330,7 @@ pub async fn propose(
 }
 
 async fn may_have_forgotten(admin: &Admin, spec: &TaskSpec, id: TaskId) -> Result<bool> {
-    Ok(admin.describe(api::TaskFilter::near(&spec.name, Some(id))).await?.may_have_forgotten)
+    Ok(admin.describe(api::TaskFilter::near(&spec.name, Some(id)).brief()).await?.may_have_forgotten)
 }
 
 pub(super) fn task_file_in(out: &Path, spec: &TaskSpec) -> PathBuf {

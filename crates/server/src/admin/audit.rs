@@ -30,6 +30,8 @@ const PUBLIC_FIELDS: &[&str] = &[
 ];
 /// Stands for a text that may be secret.
 const HIDDEN: &str = "(not recorded)";
+/// The outcome of a call that has succeeded.
+pub(super) const DONE: &str = "done";
 /// The longest text in an entry.
 const MAX_CHARS: usize = 2000;
 
@@ -47,6 +49,11 @@ impl Summary {
         let mut summary = Self::default();
         summary.add("", &serde_json::to_value(call).unwrap_or_default());
         summary
+    }
+
+    /// The summary of the same call for each of these tasks.
+    pub(super) fn about(self, tasks: &[dap::TaskId]) -> Self {
+        Self { objects: Vec::new(), tasks: tasks.iter().map(ToString::to_string).collect(), ..self }
     }
 
     fn add(&mut self, field: &str, value: &Value) {
@@ -128,35 +135,36 @@ impl Session<'_> {
         Summary { objects: vec![partner], details: Vec::new(), tasks }
     }
 
-    /// Serves a call once the audit log has it, and then records its outcome.
+    /// Serves a call once the audit log has it, and then records its outcome. `serve` gives a reply, and the words for that.
     pub(super) async fn audited<T>(
         &self,
         call: &str,
         Summary { objects, details, tasks }: Summary,
-        serve: impl Future<Output = Outcome<T>>,
+        serve: impl Future<Output = Outcome<(T, String)>>,
     ) -> Outcome<T> {
         if !self.node.can(Capability::Audit) {
-            return serve.await;
+            return Ok(serve.await?.0);
         }
+        let objects = Some(objects.join(", ")).filter(|text| !text.is_empty());
         let entry = AuditEntry {
             time: self.now()?,
             caller: self.caller(call),
             call: call.into(),
-            object: Vec::from_iter([objects.join(", ")].iter().chain(&tasks).map(|it| tamed(it))).join(", "),
+            object: Vec::from_iter(objects.iter().chain(&tasks).map(|it| tamed(it))).join(", "),
             details: tamed(&details.join(" ")),
             outcome: None,
         };
         let number = self.node.propose(GroupId::CONTROL, &RecordCall(entry)).await?;
         let reply = serve.await;
         let outcome = tamed(&match &reply {
-            Ok(_) => "done".into(),
+            Ok((_, words)) => words.clone(),
             Err(ApiError(status, cause)) if status.is_server_error() => format!("unfinished: {cause}"),
             Err(ApiError(_, cause)) => format!("refused: {cause}"),
         });
         // The change stands even if this fails, so its caller must still hear of it.
         _ = timeout(REFRESH_TIMEOUT, self.node.propose(GroupId::CONTROL, &RecordOutcome { number, outcome }))
             .await;
-        reply
+        Ok(reply?.0)
     }
 
     pub(super) async fn audit(&self, call: api::ReadAudit) -> Outcome<api::AuditPage> {

@@ -3,10 +3,11 @@
 use std::{cell::LazyCell, collections::BTreeSet, time::Duration};
 
 use admin::{api, setup::fingerprint};
+use dap::Task;
 use futures::future::join_all;
 use state::{
     TaskKey,
-    control::{Phase, Stage, StartTask, TaskRecord},
+    control::{Bearer, Phase, Stage, StartTask, TaskRecord},
     lane,
 };
 use tokio::time::timeout;
@@ -19,15 +20,25 @@ const LANE_TIMEOUT: Duration = Duration::from_secs(2);
 const ENOUGH_PAGE_BYTES: usize = 2 << 20;
 
 /// How many of these tasks go in the next page. A call without a `limit` gets them all.
-fn page_len(tasks: &[(&TaskKey, &TaskRecord)], limit: Option<usize>) -> usize {
-    let Some(limit) = limit else { return tasks.len() };
+fn page_len(tasks: &[(&TaskKey, &TaskRecord)], filter: &api::TaskFilter) -> usize {
+    let Some(limit) = filter.limit else { return tasks.len() };
     let mut bytes = 0;
     let has_room = |(_, record): &&(_, &TaskRecord)| {
-        let before = bytes;
-        bytes += record.settings.task.hashed_parameters().len();
+        let (before, task) = (bytes, &record.settings.task);
+        bytes += match filter.is_brief {
+            true => super::json(&task.vdaf).len(),
+            false => task.hashed_parameters().len(),
+        };
         before < ENOUGH_PAGE_BYTES
     };
     tasks.iter().take(limit).take_while(has_room).count()
+}
+
+/// A task's parameters as a `filter` asks for them.
+fn shown(task: &Task, filter: &api::TaskFilter) -> Task {
+    let mut task = task.clone();
+    task.options.meaning.take_if(|_| filter.is_brief);
+    task
 }
 
 impl Session<'_> {
@@ -96,12 +107,17 @@ impl Session<'_> {
         let wanted = Vec::from_iter(
             (filter.limit != Some(0)).then(|| self.tasks_passing(&filter)).into_iter().flatten(),
         );
-        let (given, more) = wanted.split_at(page_len(&wanted, filter.limit));
-        let pages = std::iter::successors(Some(more), |rest| Some(&rest[page_len(rest, filter.limit)..]));
+        let (given, more) = wanted.split_at(page_len(&wanted, &filter));
+        let pages = std::iter::successors(Some(more), |rest| Some(&rest[page_len(rest, &filter)..]));
         let tasks = given.iter().map(|&(&key, record)| api::TaskInfo {
-            task: record.settings.task.clone(),
+            task: shown(&record.settings.task, &filter),
             fingerprint: fingerprint(&record.settings),
             collector: Some(record.settings.collector.clone()),
+            token_id: metadata
+                .tokens(Bearer::Task(key))
+                .last()
+                .filter(|_| self.grant().is_none())
+                .map(|it| it.id()),
             max_report_age_secs: record.settings.max_report_age_secs,
             expire_after_secs: record.settings.expire_after_secs,
             added_at: metadata.task_added_at(key),
@@ -138,7 +154,7 @@ impl Session<'_> {
             members: members.filter(|_| self.own_partner().is_none()).collect(),
             groups: groups.filter(|_| self.own_partner().is_none()).collect(),
             tasks: tasks.collect(),
-            more_tasks: Some(more.len()),
+            more_tasks: more.len(),
             next_pages: pages.map_while(<[_]>::first).map(|(key, _)| key.0).collect(),
             may_have_forgotten: metadata.may_have_forgotten(filter.near.as_ref().and_then(|&(_, id)| id)),
             keys: metadata.keys.iter().map(Into::into).collect(),

@@ -123,6 +123,16 @@ impl Session<'_> {
         }
         Ok(())
     }
+
+    pub(super) async fn rotate_partner_token(&self, call: api::RotatePartnerToken) -> Outcome<()> {
+        let (key, partner) = self.partner(&call.partner)?;
+        control::Declined::unless(
+            self.cache.role() == dap::Role::Helper && partner.agreement.is_some(),
+            "only a Helper's agreement has a token of its own: name a task",
+        )?;
+        let command = self.node.date_rotation(Bearer::Partner(key), call.token, call.overlap_secs)?;
+        Ok(self.propose_as_admin(&command).await??)
+    }
 }
 
 /// What holds up the scheduled rotation of keys, in words that follow "waits for".

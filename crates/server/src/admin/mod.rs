@@ -6,6 +6,7 @@
 mod access;
 mod audit;
 mod backups;
+mod body;
 mod change;
 mod check;
 mod deletion;
@@ -38,19 +39,17 @@ use admin::{
 use aggregator::{MetadataCache, Node, TransientError, token_hash};
 use bytes::Bytes;
 use http::{Method, Request, Response, StatusCode, header};
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use state::{
     GroupId,
     control::{AdminCall, AdminRevision, Bearer, Declined, TokenHash},
 };
 use tokio::time::{Instant, timeout};
 
+use self::body::{CallBody, answer, answer_each};
 use crate::http::{HungUp, RequestBody};
 use crate::{config::Config, http::dap::bearer_token};
 
 const NOT_AN_ADMIN: &str = "the token is not one of this cluster's admin tokens";
-/// The largest call.
-const MAX_BODY_BYTES: usize = 1 << 20;
 /// How long a call may take. It is shorter than the client's wait, so that the client hears why it failed.
 const CALL_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a call waits for control's metadata before it falls back on the cache.
@@ -204,7 +203,7 @@ impl AdminEndpoint {
         if newest_format_of(&head.headers) < u8::from(session.cache.metadata.format) {
             session.call = None;
         }
-        let body = CallBody { body, audited_in: None };
+        let body = CallBody::new(body);
         if name == api::Join::NAME {
             session.check_invitation().await?;
             return answer(body.audited(&session), |call| session.join(call)).await;
@@ -227,10 +226,10 @@ impl AdminEndpoint {
             api::ReadBacklog::NAME => answer(body, |call| session.backlog(call)).await,
             api::ReadRecent::NAME => answer(body, |call| session.recent(call)).await,
             admin::status::ReadOverview::NAME => answer(body, |call| session.overview(call, bearer)).await,
-            api::Ledger::NAME => answer(body, |call| session.ledger(call)).await,
+            api::Ledger::NAME => answer_each(body, |call| session.ledger(call)).await,
             api::CheckTask::NAME => answer(body, |call| session.check(call)).await,
-            api::ListJobs::NAME => answer(body, |call| session.jobs(call)).await,
-            api::ListRequests::NAME => answer(body, |call| session.requests(call)).await,
+            api::ListJobs::NAME => answer_each(body, |call| session.jobs(call)).await,
+            api::ListRequests::NAME => answer_each(body, |call| session.requests(call)).await,
             api::ListPartners::NAME => answer(body, |call| session.partners(call)).await,
             api::ListPartnerTasks::NAME => answer(body, |call| session.partner_tasks(call)).await,
             api::JudgeTasks::NAME => {
@@ -288,22 +287,22 @@ impl<'a> Session<'a> {
             api::MoveTask::NAME => answer(body, |call| self.move_task(call)).await,
             api::ImportTask::NAME => answer(body, |call| self.import_task(call)).await,
             api::AddTask::NAME => answer(body, |call| self.add_task(call)).await,
-            api::StartTask::NAME => answer(body, |call| self.start_task(call)).await,
+            api::StartTask::NAME => answer_each(body, |call| self.start_task(call)).await,
             api::HandOverTask::NAME => answer(body, |call| self.hand_over_task(call)).await,
             api::DrainMembers::NAME => answer(body, |call| self.drain(call)).await,
             api::RemoveMember::NAME => answer(body, |call| self.remove(call)).await,
-            api::PauseTask::NAME => answer(body, |call| self.pause_task(call)).await,
-            api::WithdrawTask::NAME => answer(body, |call| self.withdraw_task(call)).await,
-            api::DeleteTask::NAME => answer(body, |call| self.delete_task(call)).await,
-            api::KeepResults::NAME => answer(body, |call| self.keep_results(call)).await,
+            api::PauseTask::NAME => answer_each(body, |call| self.pause_task(call)).await,
+            api::WithdrawTask::NAME => answer_each(body, |call| self.withdraw_task(call)).await,
+            api::DeleteTask::NAME => answer_each(body, |call| self.delete_task(call)).await,
+            api::KeepResults::NAME => answer_each(body, |call| self.keep_results(call)).await,
             api::RepairTask::NAME => answer(body, |call| self.repair_task(call)).await,
             api::LinkTask::NAME => answer(body, |call| self.link_task(call)).await,
-            api::EndTask::NAME => answer(body, |call| self.end_task(call)).await,
+            api::EndTask::NAME => answer_each(body, |call| self.end_task(call)).await,
             api::HalveJob::NAME => answer(body, |call| self.halve(call)).await,
             api::SettleJob::NAME => answer(body, |call| self.settle(call)).await,
             api::RefetchShare::NAME => answer(body, |call| self.refetch(call)).await,
-            api::CancelRequests::NAME => answer(body, |call| self.cancel_requests(call)).await,
-            api::RecoverTasks::NAME => answer(body, |call| self.recover_tasks(call)).await,
+            api::CancelRequests::NAME => answer_each(body, |call| self.cancel_requests(call)).await,
+            api::RecoverTasks::NAME => answer_each(body, |call| self.recover_tasks(call)).await,
             backup::Begin::NAME => answer(body, |call| self.begin_backup(call)).await,
             backup::End::NAME => answer(body, |call| self.end_backup(call)).await,
             api::RotateKey::NAME => answer(body, |call| self.rotate_key(call)).await,
@@ -321,8 +320,9 @@ impl<'a> Session<'a> {
             }
             api::DemandNoise::NAME => answer(body, |call| self.demand_noise(call)).await,
             api::ScheduleKeys::NAME => answer(body, |call| self.schedule_keys(call)).await,
+            api::RotatePartnerToken::NAME => answer(body, |call| self.rotate_partner_token(call)).await,
             api::KeepTokens::NAME => answer(body, |call: api::KeepTokens| self.keep_tokens(call)).await,
-            api::RotateToken::NAME => answer(body, |call| self.rotate_token(call)).await,
+            api::RotateToken::NAME => answer_each(body, |call| self.rotate_token(call)).await,
             _ => {
                 Err(ApiError(StatusCode::NOT_FOUND, "this version of splitsum has no such admin call".into()))
             }
@@ -359,43 +359,6 @@ fn newest_format_of(headers: &http::HeaderMap) -> u8 {
     named.unwrap_or(if headers.contains_key("splitsum-try") { 6 } else { 7 })
 }
 
-/// A call that is still to be read.
-struct CallBody<'a> {
-    body: RequestBody,
-    /// Its session, if it is a change and so goes in the audit log.
-    audited_in: Option<&'a Session<'a>>,
-}
-
-impl<'a> CallBody<'a> {
-    fn audited(self, session: &'a Session<'a>) -> Self {
-        Self { audited_in: Some(session), ..self }
-    }
-}
-
-/// Reads a call from `body`, runs its handler, and encodes the reply.
-async fn answer<C: Call, F>(
-    CallBody { body, audited_in }: CallBody<'_>,
-    serve: impl FnOnce(C) -> F,
-) -> Outcome<Bytes>
-where
-    F: Future<Output = Outcome<C::Reply>>,
-{
-    let body = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(|error| match error
-        .is::<LengthLimitError>()
-    {
-        true => ApiError(StatusCode::PAYLOAD_TOO_LARGE, "an admin call has at most 1 MB".into()),
-        false => ApiError::invalid("the body was cut short"),
-    })?;
-    let call = serde_json::from_slice(&body.to_bytes())
-        .map_err(|error| ApiError::invalid(format!("{}: {error}", C::NAME)))?;
-    let audit = audited_in.map(|session| (session, session.summarize(&call)));
-    let reply = Box::pin(async { Ok(json(&serve(call).await?)) });
-    match audit {
-        Some((session, summary)) => session.audited(C::NAME, summary, reply).await,
-        None => reply.await,
-    }
-}
-
 fn json(value: &impl serde::Serialize) -> Bytes {
     serde_json::to_vec(value).expect("replies have only string keys").into()
 }
@@ -403,6 +366,10 @@ fn json(value: &impl serde::Serialize) -> Bytes {
 impl ApiError {
     fn invalid(cause: impl std::fmt::Display) -> Self {
         Self(StatusCode::BAD_REQUEST, format!("{cause:#}"))
+    }
+
+    fn conflict(cause: impl std::fmt::Display) -> Self {
+        Self(StatusCode::CONFLICT, cause.to_string())
     }
 
     fn unauthorized(cause: &str) -> Self {

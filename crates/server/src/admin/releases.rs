@@ -7,32 +7,25 @@ use admin::{
     setup::{collector_fingerprint, task_name},
 };
 use dap::{Bucket, Interval, Time};
-use http::StatusCode;
 use state::{
     GroupId, TaskKey,
     control::{ListResults, ReadEarlierCollectors, TaskLabel},
 };
 
-use super::{ApiError, Outcome, Session};
+use super::{Outcome, Session};
 
 /// Comes before each of a task's batches.
 const BEFORE_ALL: Interval = Interval { start: Bucket(0), end: Bucket(0) };
 
 impl Session<'_> {
-    /// The task that `word` means, and the deleted ones that it has meant.
+    /// The tasks that `word` means, and the deleted ones that it has meant.
     fn tasks_ever_called(&self, word: &str) -> Outcome<BTreeSet<TaskKey>> {
-        let id = word.parse().ok();
-        let fits = |label: &TaskLabel| {
-            self.sees(label.partner)
-                && (id == Some(label.id) || task_name::fits(word, &label.name, Some(&label.partner_title)))
-        };
+        let means = task_name::word_test(word);
+        let fits = |it: &TaskLabel| self.sees(it.partner) && means(it.id, &it.name, Some(&it.partner_title));
         let deleted = self.cache.metadata.deleted.iter().filter(|(_, it)| fits(&it.label));
         let mut keys = BTreeSet::from_iter(deleted.map(|(&key, _)| key));
-        match self.task(word) {
-            Err(ApiError(StatusCode::NOT_FOUND, _)) if !keys.is_empty() => {}
-            held => _ = keys.insert(held?.0),
-        }
-        Ok(keys)
+        keys.extend(self.tasks_meant(word)?.into_iter().map(|(key, _)| key));
+        if keys.is_empty() { Err(self.unknown_task(word)) } else { Ok(keys) }
     }
 
     pub(super) async fn releases(&self, call: api::ListReleases) -> Outcome<api::Releases> {

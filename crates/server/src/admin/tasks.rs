@@ -40,25 +40,27 @@ impl Session<'_> {
         all.filter(|(_, record)| record.standing.phase != Phase::Withdrawn && self.sees(record.owner()))
     }
 
-    /// Finds a task by its ID or, failing that, its name, which may follow its partner's and a slash.
-    pub(super) fn task(&self, word: &str) -> Outcome<(TaskKey, &TaskRecord)> {
-        let known = word.parse().ok().and_then(|id| self.cache.task(&id));
-        let by_id = known.map(|task| (task.key, &self.cache.metadata.tasks[&task.key]));
-        let partners = &self.cache.metadata.partners;
-        let found = match by_id.filter(|(_, record)| self.sees(record.owner())) {
-            None => task_name::find(word, self.tasks(), |(_, it)| {
+    /// The tasks that a `word` [means](task_name::select). Only its ID finds one that has been withdrawn.
+    pub(super) fn tasks_meant(&self, word: &str) -> Outcome<Vec<(TaskKey, &TaskRecord)>> {
+        let ClusterMetadata { tasks, partners, .. } = &self.cache.metadata;
+        match word.parse().ok().and_then(|id| tasks.with_id(&id)).filter(|(_, it)| self.sees(it.owner())) {
+            Some(task) => Ok(vec![task]),
+            None => task_name::select(word, self.tasks(), |(_, it)| {
                 (&it.settings.task, partners[&it.owner()].name.as_deref())
-            }),
-            found => Ok(found),
-        };
-        found.map_err(|ambiguous| ApiError(StatusCode::CONFLICT, ambiguous.to_string()))?.ok_or_else(|| {
-            let names: Vec<_> = self.tasks().map(|(_, record)| &record.settings.task.name).take(20).collect();
-            let unknown = ApiError(
-                StatusCode::NOT_FOUND,
-                format!("no task has the name or ID {word:?}; the tasks are {names:?}"),
-            );
-            self.require_fresh().err().unwrap_or(unknown)
-        })
+            })
+            .map_err(ApiError::conflict),
+        }
+    }
+
+    /// The single task that a `word` means. Commands give its ID.
+    pub(super) fn task(&self, word: &str) -> Outcome<(TaskKey, &TaskRecord)> {
+        let found = task_name::single(word, self.tasks_meant(word)?, |(_, it)| &it.settings.task.name);
+        found.map_err(ApiError::conflict)?.ok_or_else(|| self.unknown_task(word))
+    }
+
+    pub(super) fn unknown_task(&self, word: &str) -> ApiError {
+        let cause = task_name::unknown(word, self.tasks().map(|(_, record)| &*record.settings.task.name));
+        self.require_fresh().err().unwrap_or(ApiError(StatusCode::NOT_FOUND, cause))
     }
 
     /// Finds a task for a call that only a Leader serves.
