@@ -269,7 +269,8 @@ async fn a_shared_credential_s_rotation_that_was_cut_short_twice_is_finished_for
     // The first run has moved `b` to its token. The second fails there, since as many tokens overlap as may.
     for number in 1..16 {
         succeeds(dir, &format!("key new-collector {number}.json --same-key-as shared.json")).await;
-        succeeds(dir, &format!("key rotate-collector b --collector-key {number}.pub.json --only {LEADER}")).await;
+        succeeds(dir, &format!("key rotate-collector b --collector-key {number}.pub.json --only {LEADER}"))
+            .await;
     }
     let a: dap::Task = admin::files::read_json(&dir.join("a.task.json")).unwrap();
     fs::rename(dir.join("15.json"), dir.join(format!("shared.json.{}.new", a.id))).unwrap();

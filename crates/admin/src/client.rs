@@ -83,6 +83,18 @@ pub struct Admin {
     first: Arc<AtomicUsize>,
 }
 
+/// What makes calls to a cluster. A test may stand in for that.
+pub(crate) trait Caller {
+    /// See [`Admin::call`].
+    async fn call<C: Call>(&self, call: &C) -> Result<C::Reply>;
+}
+
+impl Caller for Admin {
+    async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
+        self.call(call).await
+    }
+}
+
 /// The cluster's words for a token that it does not hold.
 #[derive(Debug)]
 pub struct NotAdmitted(String);

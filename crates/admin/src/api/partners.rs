@@ -2,7 +2,10 @@
 
 use dap::{HpkeConfig, TaskId, Time};
 use serde::{Deserialize, Serialize};
-use state::control::{Launch, Limits, Room};
+use state::{
+    TaskKey,
+    control::{ClusterMetadata, Launch, Limits, Room},
+};
 
 pub use aggregator::leader::Verdict;
 pub use state::control::{AddPartner, ChangePartner};
@@ -126,21 +129,43 @@ pub struct PartnerTask {
     pub keep_results_secs: Option<u64>,
     /// See [`TaskInfo::added_at`](super::TaskInfo::added_at).
     pub added_at: Option<Time>,
-    /// How long after its end a bucket takes uploads. A node of 0.7.0 does not say, and its default is assumed.
-    #[serde(default = "a_week")]
+    /// How long after its end a bucket takes uploads.
     pub max_report_age_secs: u64,
     /// The later of their starts, if that is still to come.
     pub starts_at: Option<Time>,
-    /// The fingerprint of its collector's key. A node of 0.6.0 gives neither this nor what follows.
-    pub collector: Option<String>,
+    /// The fingerprint of its collector's key.
+    pub collector: String,
     /// The time from its launch to the end that this cluster has given it.
     pub lifetime_secs: Option<u64>,
     /// Whether it is known to count towards the Helper's limit on running tasks.
-    #[serde(default)]
     pub takes_room: bool,
     /// Whether it is meant to run, and the Helper has yet to confirm it.
-    #[serde(default)]
     pub is_unconfirmed: bool,
+}
+
+impl PartnerTask {
+    /// The task with this key, at the time `now`.
+    pub fn of(metadata: &ClusterMetadata, key: TaskKey, now: Time) -> Self {
+        let record = &metadata.tasks[&key];
+        Self {
+            number: key.0,
+            id: record.settings.task.id,
+            name: record.settings.task.name.clone(),
+            has_ended: record.has_ended(now),
+            keep_results_secs: record.keep_results_secs,
+            max_report_age_secs: record.settings.max_report_age_secs,
+            ends_in_secs: record.first_end().map(|end| end.minus(now.0).0),
+            ends_at: record.first_end(),
+            added_at: metadata.task_added_at(key),
+            starts_at: record.starts_at.max(record.standing.helper_starts_at).filter(|&start| start > now),
+            collector: crate::setup::collector_fingerprint(&record.settings.collector),
+            lifetime_secs: record.ends_at.map(|end| end.minus(record.handshake.restores.past.added_at.0).0),
+            is_unconfirmed: record.handshake.awaits_helper && !record.has_ended(now),
+            takes_room: !record.handshake.awaits_helper
+                && record.helper_ends_at.is_none()
+                && record.settings.task.options.task_interval.is_none_or(|it| it.end > now),
+        }
+    }
 }
 
 /// Has a Leader launch tasks at its Helper, and then add them itself.
@@ -164,8 +189,18 @@ pub struct JudgeTasks(pub LaunchTasks);
 pub struct Launched {
     /// One for each task.
     pub verdicts: Vec<Verdict>,
+    /// The [new](Verdict::New) ones that only the Leader lacked, as after a lost reply or a restore. A node of 0.8.0 does not say.
+    #[serde(default)]
+    pub helper_had: std::collections::BTreeSet<TaskId>,
     /// How many more the Helper takes.
     pub room: Room,
+}
+
+impl Launched {
+    /// Whether the task with this one of a trial's verdicts has yet to take its room at the Helper.
+    pub fn needs_room(&self, verdict: &Verdict) -> bool {
+        matches!(verdict, Verdict::New(id) if !self.helper_had.contains(id))
+    }
 }
 
 /// Ends some of a Leader's tasks at once.
@@ -237,8 +272,4 @@ impl Usage {
         self.batches += other.batches;
         self.incomplete |= other.incomplete;
     }
-}
-
-fn a_week() -> u64 {
-    state::control::TaskSettings::DEFAULT_MAX_REPORT_AGE_SECS
 }

@@ -10,9 +10,7 @@ use state::control::Start;
 
 use super::{
     Offer, TaskSpec, Terms, base_url,
-    offer::{
-        check_files_are_free, check_helper_url, check_keeps_collect_early, check_knows_options, check_offer,
-    },
+    offer::{check_files_are_free, check_helper_url, check_keeps_collect_early, check_offer},
     task_file::Token,
 };
 use crate::{Admin, api, files};
@@ -82,7 +80,6 @@ async fn prepare(
         .map(|info| info.max_report_age_secs);
     let offer = Offer::new(spec, held_age, task, agreed.verify_key, collector, agreed.aggregator_token.0);
 
-    check_knows_options(&cluster, &offer.task)?;
     let call = if cluster.role == Role::Helper {
         check_helper_url(&offer.task, &cluster.url)?;
         // Other servers draw their IDs at random, and the operator has written these parameters by hand.

@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use dap::{Layout, Meaning, Part, PingMetric, Task, Vdaf};
 use serde::{Deserialize, de::IgnoredAny};
-use state::Capability;
 
 use super::task_name;
-use crate::api;
 
 /// Why a ping is refused with a partner of other software.
 pub(super) const NEEDS_SPLITSUM: &str =
@@ -146,25 +144,4 @@ pub(super) fn tidied(mut meaning: Meaning) -> Meaning {
         *text = task_name::composed(text.trim());
     }
     meaning
-}
-
-/// Refuses a ping while the cluster may have a node of 0.7.0, which could not even read it.
-pub(super) fn check_knows_pings(cluster: &api::Cluster) -> Result<()> {
-    ensure!(
-        cluster.format.has(Capability::Format8),
-        "a ping needs format version 8, and the cluster is at {}: upgrade every node first",
-        cluster.format
-    );
-    Ok(())
-}
-
-/// Why a ping is refused at a Leader that [knows pings](check_knows_pings). A Helper of 0.7.0 says only that it cannot read it.
-pub(super) fn explain_refusal(cause: String) -> String {
-    if cause.starts_with("the Helper's release of splitsum cannot read it") {
-        format!("a ping needs splitsum 0.8.0 or later at the Helper, on every node: {cause}")
-    } else if cause.starts_with("a ping needs format version") {
-        format!("at the Helper, {cause}")
-    } else {
-        cause
-    }
 }

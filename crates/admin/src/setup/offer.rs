@@ -7,10 +7,7 @@ use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
 use dap::{HpkeConfig, Role, Secret, Task, TaskId, Time};
 use serde::{Deserialize, Serialize};
-use state::{
-    Capability,
-    control::{HelperLink, Software, Start, TaskSettings, TokenHash},
-};
+use state::control::{HelperLink, Software, Start, TaskSettings, TokenHash};
 use transport::fingerprint::short_hash;
 
 use super::{
@@ -21,6 +18,7 @@ use super::{
 };
 use crate::{
     Admin, api,
+    client::Caller,
     files::{self, Access, LockedDir},
 };
 
@@ -286,7 +284,6 @@ pub async fn propose(
     };
     let mut task = spec.task(TaskId([0; 32]), leader_url, helper_url);
     check_task(&task)?;
-    check_knows_options(&cluster, &task)?;
     let earlier_id =
         earlier.map(|offer| offer.task.id).filter(|&id| Task { id, ..task.clone() }.check_id().is_ok());
     task.id = earlier_id.unwrap_or_else(|| task.salted_id(rand::random()));
@@ -329,8 +326,9 @@ pub async fn propose(
     Ok(Proposal { fingerprint, task, max_report_age_secs, task_file, offer_file, collector_credential })
 }
 
-async fn may_have_forgotten(admin: &Admin, spec: &TaskSpec, id: TaskId) -> Result<bool> {
-    Ok(admin.describe(api::TaskFilter::near(&spec.name, Some(id)).brief()).await?.may_have_forgotten)
+async fn may_have_forgotten(admin: &impl Caller, spec: &TaskSpec, id: TaskId) -> Result<bool> {
+    let tasks = api::TaskFilter { limit: Some(0), ..api::TaskFilter::near(&spec.name, Some(id)) };
+    Ok(admin.call(&api::DescribeWith { tasks }).await?.may_have_forgotten)
 }
 
 pub(super) fn task_file_in(out: &Path, spec: &TaskSpec) -> PathBuf {
@@ -350,7 +348,7 @@ fn was_collected_early(file: &Path, id: TaskId) -> bool {
 /// Refuses to add the task `id` without `collect_early`, if the cluster may have had it with that and forgotten it. That setting
 /// decides how many buckets the loss closes, and neither the ID nor the fingerprint covers it.
 pub(super) async fn check_keeps_collect_early(
-    admin: &Admin,
+    admin: &impl Caller,
     out: &Path,
     spec: &TaskSpec,
     id: TaskId,
@@ -517,7 +515,6 @@ pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> R
     let name = &offer.task.name;
     let cluster = admin.describe(api::TaskFilter::near(name, Some(offer.task.id))).await?;
     ensure!(cluster.role == Role::Helper, "this profile is a Leader's, and only the Helper accepts a task");
-    check_knows_options(&cluster, &offer.task)?;
     let settings = offer.for_helper();
     let is_near = |info: &&api::TaskInfo| {
         info.task.id == offer.task.id || (info.partner.is_none() && info.task.has_same_leader(&offer.task))
@@ -536,20 +533,6 @@ pub(super) async fn check_offer(admin: &Admin, offer: &Offer, terms: Terms) -> R
     ensure!(
         !cluster.tasks.iter().any(differs),
         "the cluster has task {name:?} with another max_report_age or expire_after, and those never change"
-    );
-    Ok(())
-}
-
-/// Refuses a task with options while the cluster may have a node of 0.5.0, which would take the task without them.
-pub(super) fn check_knows_options(cluster: &api::Cluster, task: &Task) -> Result<()> {
-    if task.is_ping() {
-        super::metric_tables::check_knows_pings(cluster)?;
-    }
-    ensure!(
-        task.options.is_empty() || cluster.format.has(Capability::TaskOptions),
-        "buckets, labels, mean, rate, privacy, task_info, task_interval and dialect need format version 6, and the cluster is at {}: \
-         upgrade every node first",
-        cluster.format
     );
     Ok(())
 }

@@ -92,7 +92,7 @@ fn a_partner_that_names_anothers_task_gets_neither_its_id_nor_its_status_nor_its
         let b = sim.agree("b", LIMITS).await;
         let copy = Launch { task: task.dap.clone(), ..launch(sim, &b, "") };
         let verdicts = sim.launch_all(&b, &[copy], false).await;
-        assert!(matches!(verdicts[..], [Verdict::New(Some(id))] if id != task.dap.id), "{verdicts:?}");
+        assert!(matches!(verdicts[..], [Verdict::New(id)] if id != task.dap.id), "{verdicts:?}");
 
         sim.agree("c", LIMITS).await;
         let end = EndTask { task: task.key, at: sim.helper.time().plus(9999) };
@@ -127,7 +127,7 @@ fn a_trial_or_a_refusal_leaves_nothing_and_a_launch_that_was_cut_short_can_be_re
         assert_eq!(counts(), [0, 1]);
         assert_eq!(sim.launch_all(&partner, &launches, false).await, first);
         let id = sim.helper.metadata().tasks[&TaskKey(1)].settings.task.id;
-        assert_eq!(trial, [Verdict::New(Some(id)), refusal.clone()]);
+        assert_eq!(trial, [Verdict::New(id), refusal.clone()]);
         assert_eq!(sim.launch_all(&partner, &launches, false).await, [Verdict::Known(id), refusal]);
         assert_eq!(counts(), [1, 1]);
     });

@@ -2,12 +2,12 @@
 
 use admin::{
     api,
-    setup::{agreement_fingerprint, base_url, check_sum_fits, collector_fingerprint},
+    setup::{agreement_fingerprint, base_url, check_sum_fits},
 };
 use aggregator::{leader::PeerError, wire::agreement};
 use dap::{Role, Time};
 use http::StatusCode;
-use state::control::{self, ClusterMetadata, Partner, PartnerChange, PartnerKey, Phase, TaskRecord};
+use state::control::{self, ClusterMetadata, Partner, PartnerChange, PartnerKey, Phase};
 
 use super::{ApiError, LANES_PATIENCE, Outcome, Session, task_checks::check_link, tasks::changed_link};
 
@@ -15,12 +15,6 @@ use super::{ApiError, LANES_PATIENCE, Outcome, Session, task_checks::check_link,
 const PAGE: usize = 20_000;
 /// How long a removal waits for the Helper. That leaves the call time to say so.
 const HELPER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
-
-fn has_ended(record: &TaskRecord, now: Time) -> bool {
-    record.closed.has_ended()
-        || record.handshake.is_end_agreed
-        || record.first_end().is_some_and(|end| end <= now)
-}
 
 fn check_keys(collectors: &[control::Collector]) -> Result<(), control::Declined> {
     let are_usable = collectors.iter().all(|collector| collector.key.is_usable());
@@ -55,7 +49,7 @@ fn check_removals(
     let removed = Vec::from_iter(held.map(|it| &it.key).filter(|&key| kept.iter().all(|it| it.key != *key)));
     metadata.tasks.of_partner(partner).try_for_each(|(_, record)| {
         control::Declined::unless(
-            has_ended(record, now) || record.settings.task.options.task_interval.is_some_and(|it| it.end <= now) || !removed.contains(&&record.settings.collector),
+            record.has_ended(now) || record.settings.task.options.task_interval.is_some_and(|it| it.end <= now) || !removed.contains(&&record.settings.collector),
             format_args!(
                 "the task {:?} would go on giving results to a collector that these files lack: keep that collector until \
                  its tasks have ended, or run `task end`",
@@ -177,7 +171,7 @@ impl Session<'_> {
         }
         if record.owner() != key {
             let mut room = self.cache.metadata.room_of(key, self.node.now());
-            if has_ended(record, self.now()?) {
+            if record.has_ended(self.now()?) {
                 room.running = 1;
             }
             room.take()?;
@@ -210,7 +204,7 @@ impl Session<'_> {
                 untold_ends: 0,
             };
             for (_, record) in metadata.tasks.owned_by(key) {
-                let is_running = !has_ended(record, now);
+                let is_running = !record.has_ended(now);
                 info.tasks += 1;
                 info.running += usize::from(is_running);
                 info.unconfirmed += usize::from(is_running && record.handshake.awaits_helper);
@@ -230,25 +224,8 @@ impl Session<'_> {
             all.filter(|(key, it)| key.0 > call.after && it.standing.phase != Phase::Withdrawn),
         );
         later.sort_unstable_by_key(|(key, _)| key.0);
-        let page = later.into_iter().take(PAGE).map(|(key, record)| api::PartnerTask {
-            number: key.0,
-            id: record.settings.task.id,
-            name: record.settings.task.name.clone(),
-            has_ended: has_ended(record, now),
-            keep_results_secs: record.keep_results_secs,
-            max_report_age_secs: record.settings.max_report_age_secs,
-            ends_in_secs: record.first_end().map(|end| end.minus(now.0).0),
-            ends_at: record.first_end(),
-            added_at: self.cache.metadata.task_added_at(key),
-            starts_at: record.starts_at.max(record.standing.helper_starts_at).filter(|&start| start > now),
-            collector: Some(collector_fingerprint(&record.settings.collector)),
-            lifetime_secs: record.ends_at.map(|end| end.minus(record.handshake.restores.past.added_at.0).0),
-            is_unconfirmed: record.handshake.awaits_helper && !has_ended(record, now),
-            takes_room: !record.handshake.awaits_helper
-                && record.helper_ends_at.is_none()
-                && record.settings.task.options.task_interval.is_none_or(|it| it.end > now),
-        });
-        Ok(page.collect())
+        let page = later.into_iter().take(PAGE);
+        Ok(page.map(|(key, _)| api::PartnerTask::of(&self.cache.metadata, key, now)).collect())
     }
 
     pub(super) async fn launch_tasks(
@@ -293,7 +270,7 @@ impl Session<'_> {
                 }
             }
         }
-        Ok(api::Launched { verdicts: offered.verdicts, room: offered.room })
+        Ok(api::Launched { verdicts: offered.verdicts, helper_had: offered.helper_had, room: offered.room })
     }
 
     pub(super) async fn retire_tasks(&self, call: api::RetireTasks) -> Outcome<()> {

@@ -2,7 +2,11 @@
 //!
 //! The Helper admits a task before the Leader adds it, so a refusal leaves nothing behind here.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use dap::{SliceName, TaskId};
 use serde::{Deserialize, Serialize};
@@ -29,18 +33,30 @@ const AWAITS_MOVE: &str =
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// One of the operators lacked it. In a trial, a node of 0.6.0 gives no ID.
-    New(Option<TaskId>),
+    /// One of the operators lacked it.
+    New(TaskId),
     /// Both had it.
     Known(TaskId),
     /// One of them does not take it, for this reason.
     Refused(String),
 }
 
+impl Verdict {
+    /// The task's ID, unless it is refused.
+    pub fn id(&self) -> Option<TaskId> {
+        match *self {
+            Self::New(id) | Self::Known(id) => Some(id),
+            Self::Refused(_) => None,
+        }
+    }
+}
+
 /// A launch that the Helper has answered.
 pub struct Offered {
     /// One for each task.
     pub verdicts: Vec<Verdict>,
+    /// The new ones that only this cluster lacked. In a trial, those have their room at the Helper already.
+    pub helper_had: BTreeSet<TaskId>,
     /// How many more the Helper takes.
     pub room: Room,
     /// What this cluster's control must now be told. It has the tasks that were not refused, in order, or none in a trial.
@@ -91,7 +107,7 @@ impl Launcher {
                     let held = key.map(|key| metadata.tasks[&key].settings.task.id);
                     places.push(place);
                     judged.push((launch, held));
-                    held.map_or(Verdict::New(None), Verdict::Known)
+                    Verdict::Refused("the Helper has not answered".into())
                 }
                 Err(declined) => Verdict::Refused(declined.0),
             });
@@ -112,14 +128,14 @@ impl Launcher {
         let tasks = offered.iter().map(|(_, (launch, _))| text(launch)).collect();
         let Admissions { tasks: admitted, room } =
             self.client.ask_partner(partner, Question::Launch { tasks, is_trial }, TIMEOUT).await?;
-        let mut admitted = admitted.into_iter();
+        let (mut admitted, mut helper_had) = (admitted.into_iter(), BTreeSet::new());
         let is_limited = metadata.format.has(state::Capability::Format8);
         for (place, (launch, verify_key)) in offered {
             let (id, held) = (launch.task.id, metadata.tasks.with_id(&launch.task.id));
             let was_moved =
                 held.is_some_and(|(_, it)| it.settings.verify_key.expose() != verify_key.expose());
             verdicts[place] = match admitted.next() {
-                None => Verdict::Refused("the Helper has not answered".into()),
+                None => break,
                 // The Helper's words go to a terminal.
                 Some(Err(cause)) => Verdict::Refused(cause.replace(char::is_control, " ")),
                 Some(Ok(Some(other))) if other != id => Verdict::Refused(HAS_ANOTHER_ID.into()),
@@ -134,7 +150,10 @@ impl Launcher {
                     Verdict::Refused(cause.into())
                 }
                 Some(Ok(Some(_))) if held.is_some() => Verdict::Known(id),
-                Some(Ok(_)) => Verdict::New(Some(id)),
+                Some(Ok(at_helper)) => {
+                    helper_had.extend(at_helper);
+                    Verdict::New(id)
+                }
             };
             if !is_trial && !matches!(verdicts[place], Verdict::Refused(_)) {
                 command.tasks.push((launch, verify_key));
@@ -144,6 +163,6 @@ impl Launcher {
             // A start is counted from this time, so it must not be from before the wait for the Helper.
             command.now = core.steady_time().await;
         }
-        Ok(Offered { verdicts, room, command })
+        Ok(Offered { verdicts, helper_had, room, command })
     }
 }

@@ -141,7 +141,7 @@ impl Sim {
     /// Launches one task, whose clients and collector the simulator can then play.
     pub async fn launch(&self, partnership: &Partnership, launch: Launch) -> Arc<TaskInfo> {
         let verdicts = self.launch_all(partnership, &[launch], false).await;
-        let [Verdict::New(Some(id))] = verdicts[..] else { panic!("{verdicts:?}") };
+        let [Verdict::New(id)] = verdicts[..] else { panic!("{verdicts:?}") };
         let metadata = self.helper.metadata();
         let (key, record) = metadata.tasks.with_id(&id).unwrap();
         let (settings, collector) = (record.settings.clone(), partnership.collector());

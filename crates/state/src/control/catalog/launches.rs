@@ -2,13 +2,15 @@
 //!
 //! A Helper's limits are applied here, in the log, so that no race between two requests gets past them.
 
+use std::collections::BTreeMap;
+
 use dap::{HpkeConfig, Role, Secret, Shape, SliceName, Task, Time};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 use crate::control::{
-    AgreementId, ClusterMetadata, Declined, EndTask, EndTaskNow, Founded, KeepResults, Limits, Policy,
-    Slices, TaskSettings,
+    AgreementId, ClusterMetadata, Declined, EndTask, EndTaskNow, Founded, KeepResults, Limits, PartnerKey,
+    Policy, Slices, TaskRecord, TaskSettings,
 };
 use crate::{Capability, TaskKey, format::StoredLayout, message::requests};
 
@@ -256,7 +258,7 @@ impl ClusterMetadata {
     }
 
     /// The same for any named partner.
-    pub fn room_of(&self, partner: crate::control::PartnerKey, now: Option<Time>) -> Room {
+    pub fn room_of(&self, partner: PartnerKey, now: Option<Time>) -> Room {
         let Some(limits) = self.partners[&partner].limits else { return Room::UNLIMITED };
         let is_over =
             |task: &Task| task.options.task_interval.is_some_and(|it| Some(it.end) <= self.watermark);
@@ -307,6 +309,31 @@ impl Room {
     }
 }
 
+/// What a Leader's new slice takes over from the others of its version, so that a new label is no way round an end or a pause.
+#[derive(Clone, Copy, Default)]
+struct Heritage {
+    /// The last of their ends, if each has one.
+    end: Option<Time>,
+    /// Whether all are paused, but for those that have been retired.
+    is_paused: bool,
+}
+
+impl Heritage {
+    fn of(metadata: &ClusterMetadata, partner: PartnerKey, slice: &SliceName) -> Self {
+        let is_sibling = |record: &&TaskRecord| {
+            let name = &record.settings.task.name;
+            name.starts_with(&slice.name)
+                && Some(SliceName::of(name))
+                    .is_some_and(|it| it.is_slice() && (&it.name, it.version) == (&slice.name, slice.version))
+        };
+        let siblings =
+            Vec::from_iter(metadata.tasks.of_partner(partner).map(|(_, it)| it).filter(is_sibling));
+        let ends: Option<Vec<_>> = siblings.iter().map(|it| it.first_end()).collect();
+        let pauses = siblings.iter().filter(|it| !it.closed.has_ended()).map(|it| it.standing.is_paused);
+        Self { end: ends.into_iter().flatten().max(), is_paused: pauses.min().unwrap_or(false) }
+    }
+}
+
 impl Founded {
     fn launch_tasks(&mut self, command: LaunchTasks) -> Vec<Result<(), Declined>> {
         self.launch_within(self.metadata.room_for_tasks(command.agreement, command.now), command)
@@ -318,7 +345,9 @@ impl Founded {
         LaunchTasks { agreement, tasks, now }: LaunchTasks,
     ) -> Vec<Result<(), Declined>> {
         let now = now.map(|now| self.no_earlier_than_watermark(now));
-        tasks.into_iter().map(|(launch, key)| self.launch(agreement, &launch, key, now, &mut room)).collect()
+        let mut heritages = BTreeMap::new();
+        let mut launch = |(launch, key)| self.launch(agreement, &launch, key, now, &mut room, &mut heritages);
+        tasks.into_iter().map(&mut launch).collect()
     }
 
     fn launch(
@@ -328,6 +357,8 @@ impl Founded {
         verify_key: Secret,
         now: Option<Time>,
         room: &mut Room,
+        // By the name and version that the slices share.
+        heritages: &mut BTreeMap<String, Heritage>,
     ) -> Result<(), Declined> {
         let role = self.metadata.identity.role;
         let now = || {
@@ -355,10 +386,21 @@ impl Founded {
                     self.metadata.tasks.key_of(&launch.task.id).is_none(),
                     "another task has its ID",
                 )?;
+                let name = SliceName::of(&launch.task.name);
+                let heritage = match name.is_slice()
+                    && role == Role::Leader
+                    && self.metadata.format.has(Capability::Format9)
+                {
+                    true => *heritages
+                        .entry(name.whole())
+                        .or_insert_with(|| Heritage::of(&self.metadata, partner, &name)),
+                    false => Heritage::default(),
+                };
                 let (key, _) = self.find_or_insert_task_of(Some(partner), settings, false)?;
                 *room = left;
                 let record = self.change_task(key);
                 record.starts_at = record.starts_at.max(start);
+                (record.ends_at, record.standing.is_paused) = (heritage.end, heritage.is_paused);
                 record.handshake.awaits_helper = role == Role::Leader;
                 let past = &mut record.handshake.restores.past;
                 past.added_at = now().unwrap_or(past.added_at);

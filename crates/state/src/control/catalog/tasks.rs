@@ -259,6 +259,13 @@ impl TaskRecord {
     pub fn first_end(&self) -> Option<Time> {
         self.ends_at.into_iter().chain(self.helper_ends_at).min()
     }
+
+    /// Whether either operator's end has come, or the two have agreed on one.
+    pub fn has_ended(&self, now: Time) -> bool {
+        self.closed.has_ended()
+            || self.handshake.is_end_agreed
+            || self.first_end().is_some_and(|end| end <= now)
+    }
 }
 
 impl ClusterMetadata {
