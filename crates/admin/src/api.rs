@@ -28,6 +28,9 @@ pub const PREFIX: &str = "/v1/";
 /// change only from a caller that reads its format.
 pub const FORMAT_HEADER: &str = "splitsum-format";
 
+/// The header in which a caller says for how many milliseconds it has tried this call. That is its place in the line.
+pub const WAITED_HEADER: &str = "splitsum-waited";
+
 /// The error with which a node answers every call until it has read its cluster's metadata.
 pub const OUT_OF_TOUCH: &str = "the node has not yet reached its cluster's control group";
 
@@ -127,6 +130,9 @@ pub struct Failure {
     /// With 412, the revision to name.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<AdminRevision>,
+    /// With 412, how many callers still wait ahead of this one, if its turn has not come. The revision is then its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ahead: Option<usize>,
 }
 
 /// Asks for the cluster's metadata with all of its tasks, but without its secrets. Commands use [`DescribeWith`].

@@ -21,7 +21,7 @@ use transport::http::Http;
 use crate::{
     api::{
         Call, Cluster, DescribeWith, FORMAT_HEADER, Failure, ForEach, MAX_EACH, NO_CONTROL, Outcomes, PREFIX,
-        ResetAdmin, TaskFilter,
+        ResetAdmin, TaskFilter, WAITED_HEADER,
     },
     files::{self, Access, LockedDir},
     url::base_url,
@@ -36,11 +36,12 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(30);
 /// The pause after every node has been tried in vain.
 const RETRY_GAP: Duration = Duration::from_millis(100);
-/// The longest pause of a call that other commands keep getting ahead of.
+/// The longest pause of a call that other commands keep getting ahead of, as those at other nodes may.
 const MAX_TURN_GAP: Duration = Duration::from_secs(2);
-/// Such a call pauses only after this many tries. A node tells its callers the revision in turn, and the others wait meanwhile.
+/// Such a call pauses only after this many tries, and not while it is in a line. A node tells its callers the revision in turn, and the others wait meanwhile.
 const TRIES_AT_ONCE: u32 = 8;
 /// Such a call waits this many times longer than in an outage, since the cluster works and the others are finishing.
+/// That counts from when its line last moved.
 const TURN_PATIENCES: u32 = 4;
 /// How many pages of tasks are asked for at once.
 const PAGES_AT_ONCE: usize = 4;
@@ -128,14 +129,17 @@ impl std::fmt::Display for Overtaken {
 /// A call's place among the others that change the cluster.
 struct Turn {
     revision: AdminRevision,
+    began: Instant,
+    /// The fewest callers that have been ahead of it, and since when.
+    front: (usize, Instant),
     /// When it began, or another call last came first. The cluster worked then, so an outage is counted from there.
     told_at: Instant,
 }
 
 /// Why one attempt failed.
 enum AttemptError {
-    /// The call has to name this revision.
-    Outdated(AdminRevision),
+    /// The call has to name this revision. See also [`Failure::ahead`].
+    Outdated(AdminRevision, Option<usize>),
     /// The answer is final, and no other node is asked.
     Refused(anyhow::Error),
     /// The node answered that the cluster cannot serve the call yet.
@@ -232,14 +236,15 @@ impl Admin {
     }
 
     async fn call_past<C: Call>(&self, call: &C, is_stale: fn(&C::Reply) -> bool) -> Result<C::Reply> {
-        let started = Instant::now();
+        let began = Instant::now();
         let (mut later, mut is_repeated) = (None, false);
-        let mut turn = Turn { revision: AdminRevision::default(), told_at: started };
+        let mut turn =
+            Turn { revision: AdminRevision::default(), began, front: (usize::MAX, began), told_at: began };
         loop {
             let mut unreachable = Vec::new();
             let urls = &self.profile.urls;
             for (at, url) in urls.iter().enumerate().cycle().skip(self.first.load(Relaxed)).take(urls.len()) {
-                match self.attempt_in_turn(url, call, &mut turn, started).await {
+                match self.attempt_in_turn(url, call, &mut turn).await {
                     Ok(reply) if is_stale(&reply) => later = Some(NO_CONTROL.into()),
                     Ok(reply) => {
                         self.first.store(at, Relaxed);
@@ -249,7 +254,7 @@ impl Admin {
                         return Err(anyhow!(error.to_string()));
                     }
                     Err(AttemptError::Refused(error)) => return Err(error),
-                    Err(AttemptError::Outdated(_)) => return Err(anyhow!(Overtaken)),
+                    Err(AttemptError::Outdated(..)) => return Err(anyhow!(Overtaken)),
                     Err(AttemptError::Later(cause)) => later = Some(cause),
                     Err(AttemptError::Unreachable(cause)) => unreachable.push(format!("{url}: {cause}")),
                 }
@@ -272,24 +277,27 @@ impl Admin {
         url: &str,
         call: &C,
         turn: &mut Turn,
-        started: Instant,
     ) -> Result<C::Reply, AttemptError> {
         let (mut gap, mut refusals) = (RETRY_GAP, 0);
         // What gets ahead of a reset may be a thief.
         let patience = self.patience * if C::NAME == ResetAdmin::NAME { 1 } else { TURN_PATIENCES };
         loop {
-            turn.revision = match self.attempt(url, call, Some(turn.revision), ATTEMPT_TIMEOUT).await {
-                Err(AttemptError::Outdated(latest)) if refusals == 0 || started.elapsed() < patience => {
-                    latest
+            let ahead;
+            (turn.revision, ahead) = match self.attempt(url, call, Some(turn), ATTEMPT_TIMEOUT).await {
+                Err(AttemptError::Outdated(latest, ahead))
+                    if refusals == 0 || turn.front.1.elapsed() < patience =>
+                {
+                    (latest, ahead)
                 }
                 outcome => return outcome,
             };
+            turn.front = turn.front.min(ahead.map_or(turn.front, |ahead| (ahead, Instant::now())));
             // A first refusal may only follow this call's own failed attempt.
             if refusals > 0 {
                 turn.told_at = Instant::now();
             }
             refusals += 1;
-            if refusals % TRIES_AT_ONCE == 0 {
+            if refusals % TRIES_AT_ONCE == 0 && turn.front.0 == usize::MAX {
                 tokio::time::sleep(gap.mul_f64(rand::random())).await;
                 gap = MAX_TURN_GAP.min(gap * 2);
             }
@@ -310,7 +318,7 @@ impl Admin {
     pub async fn call_node<C: Call>(&self, url: &str, call: &C) -> Result<C::Reply> {
         self.attempt(url, call, None, NODE_TIMEOUT).await.map_err(|error| match error {
             AttemptError::Refused(error) => error,
-            AttemptError::Outdated(_) => anyhow!(Overtaken),
+            AttemptError::Outdated(..) => anyhow!(Overtaken),
             AttemptError::Later(cause) | AttemptError::Unreachable(cause) => anyhow!(cause),
         })
     }
@@ -319,10 +327,10 @@ impl Admin {
         &self,
         url: &str,
         call: &C,
-        revision: Option<AdminRevision>,
+        turn: Option<&Turn>,
         timeout: Duration,
     ) -> Result<C::Reply, AttemptError> {
-        let request = self.request(url, call, revision).map_err(AttemptError::Refused)?;
+        let request = self.request(url, call, turn).map_err(AttemptError::Refused)?;
         let response = self.http.send(request, timeout).await;
         let response = response.map_err(|error| AttemptError::Unreachable(error.to_string()))?;
         let status = response.status();
@@ -333,7 +341,7 @@ impl Admin {
                 .map_err(AttemptError::Refused);
         }
         match serde_json::from_slice(response.body()) {
-            Ok(Failure { revision: Some(latest), .. }) => Err(AttemptError::Outdated(latest)),
+            Ok(Failure { revision: Some(latest), ahead, .. }) => Err(AttemptError::Outdated(latest, ahead)),
             Ok(Failure { error, .. }) if status.is_server_error() => Err(AttemptError::Later(error)),
             Ok(Failure { error, .. }) if status == StatusCode::UNAUTHORIZED => {
                 Err(AttemptError::Refused(anyhow!(NotAdmitted(error))))
@@ -345,17 +353,13 @@ impl Admin {
         }
     }
 
-    fn request<C: Call>(
-        &self,
-        url: &str,
-        call: &C,
-        revision: Option<AdminRevision>,
-    ) -> Result<Request<Bytes>> {
+    fn request<C: Call>(&self, url: &str, call: &C, turn: Option<&Turn>) -> Result<Request<Bytes>> {
         let mut bearer = HeaderValue::from_bytes(&[b"Bearer ", self.profile.token.expose()].concat())?;
         bearer.set_sensitive(true);
         let mut request = Request::post(format!("{}{PREFIX}{}", url.trim_end_matches('/'), C::NAME));
-        if let Some(AdminRevision(revision)) = revision {
+        if let Some(Turn { revision: AdminRevision(revision), began, .. }) = turn {
             request = request.header(header::IF_MATCH, format!("\"{revision}\""));
+            request = request.header(WAITED_HEADER, began.elapsed().as_millis().to_string());
         }
         Ok(request
             .header(header::AUTHORIZATION, bearer)

@@ -54,9 +54,7 @@ const NOT_AN_ADMIN: &str = "the token is not one of this cluster's admin tokens"
 const CALL_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a call waits for control's metadata before it falls back on the cache.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
-/// A command makes hundreds of these calls, one after another. With a known token they skip the pause between two reads of control.
-const IN_SERIES: [&str; 3] = [api::ReadUsage::NAME, api::JudgeTasks::NAME, api::LaunchTasks::NAME];
-/// How long after its arrival a call is told the revision, even if its turn has not come.
+/// How long after its arrival a call that waits for its turn is told to ask again.
 const TURN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a call waits for the lanes to hear of its change.
 const LANES_PATIENCE: Duration = Duration::from_secs(2);
@@ -133,11 +131,11 @@ impl AdminEndpoint {
             return file;
         }
         let token = bearer_token(request.headers()).map(token_hash);
-        let (call, arrived) = (call_of(request.headers()), Instant::now());
+        let (named, arrived) = (call_of(request.headers()).map(|call| call.revision), Instant::now());
+        let waited = number_in(request.headers(), api::WAITED_HEADER).map(Duration::from_millis);
+        let turn = token.zip(named).and_then(|(token, named)| self.turns.claim(token, named));
         let outcome = timeout(CALL_TIMEOUT, self.serve(request)).await;
-        if let Some((token, call)) = token.zip(call) {
-            self.turns.end(token, call.revision);
-        }
+        drop(turn);
         let response = Response::builder()
             .header(header::CONTENT_TYPE, "application/json")
             .header(header::CACHE_CONTROL, "no-store");
@@ -148,23 +146,22 @@ impl AdminEndpoint {
             Err(ApiError(StatusCode::UNAUTHORIZED, error)) => {
                 let response =
                     response.status(StatusCode::UNAUTHORIZED).header(header::WWW_AUTHENTICATE, "Bearer");
-                response.body(json(&api::Failure { error, revision: None }))
+                response.body(json(&api::Failure { error, revision: None, ahead: None }))
             }
-            Err(ApiError(status @ StatusCode::PRECONDITION_FAILED, error)) => {
-                let turn = match token {
-                    Some(token) => self.turns.wait(token, arrived + TURN_PATIENCE).await,
-                    None => None,
+            Err(ApiError(status @ StatusCode::PRECONDITION_FAILED, error)) if let Some(token) = token => {
+                let since = waited.and_then(|waited| arrived.checked_sub(waited)).unwrap_or(arrived);
+                let (revision, ahead) = match self.turns.wait(token, since, arrived + TURN_PATIENCE).await {
+                    Ok(turn) => {
+                        let latest = timeout(REFRESH_TIMEOUT, self.node.admin_revision(Some(token))).await;
+                        (latest.ok().and_then(Result::ok).inspect(|&latest| turn.give(latest)), None)
+                    }
+                    Err(ahead) => (named, Some(ahead)),
                 };
-                let revision =
-                    timeout(REFRESH_TIMEOUT, self.node.admin_revision(token)).await.ok().and_then(Result::ok);
-                if let Some((turn, revision)) = turn.zip(revision) {
-                    turn.give(revision);
-                }
                 let status = revision.map_or(StatusCode::SERVICE_UNAVAILABLE, |_| status);
-                response.status(status).body(json(&api::Failure { error, revision }))
+                response.status(status).body(json(&api::Failure { error, revision, ahead }))
             }
             Err(ApiError(status, error)) => {
-                response.status(status).body(json(&api::Failure { error, revision: None }))
+                response.status(status).body(json(&api::Failure { error, revision: None, ahead: None }))
             }
         };
         response.expect("the headers are constants")
@@ -198,9 +195,10 @@ impl AdminEndpoint {
         let token = token_hash(bearer);
         let name =
             head.uri.path().strip_prefix(api::PREFIX).filter(|_| head.method == Method::POST).unwrap_or("");
-        let mut session = Session::open(self, name, token, call_of(&head.headers)).await?;
+        let mut session = Session::open(self, token, call_of(&head.headers)).await?;
         // An older command would make its change, and then fail to read its outcome.
-        if newest_format_of(&head.headers) < u8::from(session.cache.metadata.format) {
+        if number_in(&head.headers, api::FORMAT_HEADER) < Some(u8::from(session.cache.metadata.format).into())
+        {
             session.call = None;
         }
         let body = CallBody::new(body);
@@ -251,21 +249,14 @@ impl AdminEndpoint {
 }
 
 impl<'a> Session<'a> {
-    async fn open(
-        endpoint: &'a AdminEndpoint,
-        name: &str,
-        token: TokenHash,
-        call: Option<AdminCall>,
-    ) -> Outcome<Self> {
+    async fn open(endpoint: &'a AdminEndpoint, token: TokenHash, call: Option<AdminCall>) -> Outcome<Self> {
         let node = &endpoint.node;
-        let has_turn = call.is_some_and(|call| endpoint.turns.is_for(token, call.revision));
         let is_known = |it: &MetadataCache| {
             it.metadata.grants.contains_key(&token) || it.metadata.tokens(Bearer::Admin).contains(&token)
         };
-        let is_in_series = IN_SERIES.contains(&name) && node.cache().is_some_and(|it| is_known(&it));
-        let refresh = async {
-            if has_turn || is_in_series { node.refresh_at_once().await } else { node.refresh().await }
-        };
+        // A command makes hundreds of calls in a row. Only strangers' wait for the pause between two reads of control.
+        let is_known = node.cache().is_some_and(|it| is_known(&it));
+        let refresh = async { if is_known { node.refresh_at_once().await } else { node.refresh().await } };
         let fresh = timeout(REFRESH_TIMEOUT, refresh).await.ok().and_then(Result::ok);
         let cache = fresh.clone().or_else(|| node.cache());
         let cache = cache.ok_or_else(|| ApiError::unavailable(endpoint.why_out_of_touch()))?;
@@ -346,17 +337,16 @@ impl<'a> Session<'a> {
     }
 }
 
-/// A new call, with the revision that a request names.
-fn call_of(headers: &http::HeaderMap) -> Option<AdminCall> {
-    let revision = headers.get(header::IF_MATCH)?.to_str().ok()?.trim_matches('"').parse().ok()?;
-    Some(AdminCall { id: rand::random(), revision: AdminRevision(revision) })
+fn number_in(headers: &http::HeaderMap, name: &str) -> Option<u64> {
+    headers.get(name)?.to_str().ok()?.trim_matches('"').parse().ok()
 }
 
-/// The newest format version that a request's sender reads.
-fn newest_format_of(headers: &http::HeaderMap) -> u8 {
-    let named = headers.get(api::FORMAT_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-    // Release 0.7.0 names none. Only earlier ones number their tries.
-    named.unwrap_or(if headers.contains_key("splitsum-try") { 6 } else { 7 })
+/// A new call, with the revision that a request names.
+fn call_of(headers: &http::HeaderMap) -> Option<AdminCall> {
+    Some(AdminCall {
+        id: rand::random(),
+        revision: AdminRevision(number_in(headers, header::IF_MATCH.as_str())?),
+    })
 }
 
 fn json(value: &impl serde::Serialize) -> Bytes {
