@@ -6,7 +6,7 @@ use bytes::Bytes;
 use http::StatusCode;
 use state::{
     Capability, Command, GroupId,
-    control::{ClusterMetadata, Guard, Guarded, Unmet},
+    control::{AdminCall, ClusterMetadata, Guard, Guarded, Unmet},
 };
 
 use super::{ApiError, NOT_AN_ADMIN, Outcome, Session};
@@ -15,9 +15,8 @@ impl Session<'_> {
     /// Serves a call that changes something, if it names the latest revision. Whatever its answer, earlier calls are then over.
     pub(super) async fn in_turn(&self, call: impl Future<Output = Outcome<Bytes>>) -> Outcome<Bytes> {
         self.require_fresh()?;
-        let cause = "this command is older than the node: run a newer version. Or else a proxy has dropped its If-Match or splitsum-format header";
         // Control checks this too, but a call may go to a lane first.
-        let named = self.call.ok_or_else(|| ApiError::invalid(cause))?.revision;
+        let named = self.named_call()?.revision;
         if named != self.node.admin_revision(Some(self.token)).await? {
             return Err(Unmet::Revision.into());
         }
@@ -26,6 +25,12 @@ impl Session<'_> {
             self.end_earlier_calls().await?;
         }
         outcome
+    }
+
+    /// The call, if it may change anything.
+    pub(super) fn named_call(&self) -> Outcome<AdminCall> {
+        let cause = "this command is older than the node: run a newer version. Or else a proxy has dropped its If-Match or splitsum-format header";
+        self.call.ok_or_else(|| ApiError::invalid(cause))
     }
 
     /// Moves the revision on, and changes nothing else. It fails if another call has come first.

@@ -72,7 +72,8 @@ impl Session<'_> {
     ) -> Outcome<()> {
         let rotation =
             control::RotateToken { bearer: Bearer::Admin, token, now: self.now()?, overlap_secs: 0 };
-        let guard = control::Guard { call: self.call.filter(|_| !insists), ..Default::default() };
+        let guard =
+            control::Guard { call: Some(self.named_call()?).filter(|_| !insists), ..Default::default() };
         self.node.propose_guarded(guard, &rotation).await???;
         tracing::warn!("the admin token has been reset with this node's keys");
         self.outdate_lane_orders().await;
