@@ -257,8 +257,8 @@ impl TaskSpec {
     fn check_slices(&self) -> Result<()> {
         let key = if self.public_by.0.is_empty() { "version" } else { "public_by" };
         ensure!(
-            self.agreed.is_none(),
-            "{key}: it cannot go with [task.agreed], which is about a single task"
+            self.agreed.is_none() || self.public_by.0.is_empty(),
+            "public_by: it cannot go with [task.agreed], which is about a single task"
         );
         ensure!(
             self.task_info.is_none(),
