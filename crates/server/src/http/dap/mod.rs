@@ -193,7 +193,13 @@ impl DapEndpoint {
         body: B,
     ) -> Result<Reply, Refusal> {
         let (method, headers) = (&head.method, &head.headers);
-        let action = route.action(method)?;
+        let action = route.action(method).or_else(|refusal| {
+            // If the URL names no draft, only the task can say which methods it takes.
+            if let Some(cache) = self.node.cache().filter(|_| !route.names_draft) {
+                find_task(&cache, route.draft, id)?;
+            }
+            Err(refusal)
+        })?;
         let is_allowed = |cache: &MetadataCache, task: &KnownTask| match (action, token(headers)) {
             (Action::Upload, _) => Ok(true),
             (_, Some(token)) => {
