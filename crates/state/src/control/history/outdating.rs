@@ -5,7 +5,7 @@
 use serde::Serialize;
 
 use crate::control::{
-    ClusterMetadata, Founded, Partner, PartnerKey, Phase, Policy, Table, TaskRecord, Tasks,
+    ClusterMetadata, Founded, LaunchPolicy, Partner, PartnerKey, Phase, Policy, Table, TaskRecord, Tasks,
 };
 use crate::{Capability, format::append};
 
@@ -14,6 +14,7 @@ pub(in crate::control) struct Before {
     tasks: Tasks,
     partners: Table<PartnerKey, Partner>,
     policy: Policy,
+    launch_policy: LaunchPolicy,
 }
 
 impl Before {
@@ -24,6 +25,7 @@ impl Before {
             tasks: tasks.clone(),
             partners: partners.clone(),
             policy: *policy,
+            launch_policy: metadata.launch_policy,
         })
     }
 }
@@ -31,11 +33,12 @@ impl Before {
 impl Founded {
     /// Outdates every backup so far, if the last command has changed what they must hold.
     pub(in crate::control) fn outdate_backups_if_changed(&mut self, before: &Before) {
-        let ClusterMetadata { tasks, partners, policy, .. } = &self.metadata;
+        let ClusterMetadata { tasks, partners, policy, launch_policy, format, .. } = &self.metadata;
         let task_differs = |key| tasks.get(&key).map(of_task) != before.tasks.get(&key).map(of_task);
         let partner_differs =
             |key| partners.get(&key).map(of_partner) != before.partners.get(&key).map(of_partner);
         if *policy != before.policy
+            || *launch_policy != before.launch_policy && format.has(Capability::Format9)
             || tasks.differences(&before.tasks).any(task_differs)
             || partners.differences(&before.partners).any(partner_differs)
         {
