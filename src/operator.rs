@@ -66,27 +66,47 @@ impl Operator {
         self.complete_profile(admin, admin.profile().urls.clone()).await
     }
 
+    /// The same in passing, if the profile names a single node, as a founder's does. A command that runs unattended
+    /// may have a profile that cannot be written, and is no worse off for that.
+    async fn outgrow_founder(&self, admin: &Admin) {
+        if let [only] = &admin.profile().urls[..]
+            && let Ok(cluster) =
+                admin.call_node(only, &api::DescribeWith { tasks: api::TaskFilter::none() }).await
+            && cluster.members.iter().any(|info| info.member.admin_url == *only)
+        {
+            _ = self.list_in_profile(admin, vec![only.clone()], &cluster.members).await;
+        }
+    }
+
     /// Makes the profile list `urls`, and then some of the members that are staying.
     pub(crate) async fn complete_profile(
         &self,
         admin: &Admin,
-        mut urls: Vec<String>,
+        urls: Vec<String>,
     ) -> Result<Vec<api::MemberInfo>> {
+        let members = describe(admin, api::TaskFilter::none()).await?.members;
+        if let Err(error) = self.list_in_profile(admin, urls, &members).await {
+            print::say!("warning: the profile does not list every node: {error:#}");
+        }
+        Ok(members)
+    }
+
+    async fn list_in_profile<'a>(
+        &self,
+        admin: &Admin,
+        mut urls: Vec<String>,
+        members: impl IntoIterator<Item = &'a api::MemberInfo>,
+    ) -> Result<()> {
         /// A profile lists at most this many members besides `urls`, which is plenty to find one that is up.
         const ENOUGH: usize = 9;
-        let members = describe(admin, api::TaskFilter::none()).await?.members;
-        let staying = members.iter().filter(|info| matches!(info.duty, api::Duty::Placed | api::Duty::Spare));
+        let staying =
+            members.into_iter().filter(|info| matches!(info.duty, api::Duty::Placed | api::Duty::Spare));
         for api::MemberInfo { member, .. } in staying.take(ENOUGH) {
             if !urls.contains(&member.admin_url) {
                 urls.push(member.admin_url.clone());
             }
         }
-        if urls != admin.profile().urls
-            && let Err(error) = Profile::set_urls(self.profile()?, urls).await
-        {
-            print::say!("warning: the profile does not list every node: {error:#}");
-        }
-        Ok(members)
+        if urls == admin.profile().urls { Ok(()) } else { Profile::set_urls(self.profile()?, urls).await }
     }
 }
 

@@ -63,6 +63,7 @@ pub(crate) async fn run(Args { operator, command, file, to, allow_early }: Args)
                 early.extend(Meant::find(&admin, word, Effect::Lasts).await?.ids);
             }
             let summary = backup::write(&admin, &file, &PublicKey::read(&to)?, &early).await?;
+            operator.outgrow_founder(&admin).await;
             operator.report(&summary, |summary| format!("Wrote {}, {}", file.display(), describe(summary)))
         }
         Some(Command::Keygen { file }) => {

@@ -54,7 +54,8 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
     let admin = operator.admin()?;
     match command.unwrap_or(Command::List) {
         Command::Invite { valid_for } => {
-            let token = setup::invite(&admin, valid_for).await?.expose();
+            operator.outgrow_founder(&admin).await;
+            let token = setup::invite(&operator.admin()?, valid_for).await?.expose();
             print::make_private()?;
             operator.report(&serde_json::json!({ "token": token }), |_| token.clone())
         }

@@ -200,6 +200,7 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             let offer =
                 setup::propose_partner(&operator.admin()?, &name, &helper, &collectors, &out, forgotten)
                     .await?;
+            operator.outgrow_founder(&operator.admin()?).await;
             let file = PartnerOffer::path(&out, &name);
             print::say!("{} is a secret. Send it to the Helper's operator alone", file.display());
             return review(&operator, &offer);
@@ -259,6 +260,7 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             return list(&operator).await;
         }
     };
+    operator.outgrow_founder(&operator.admin()?).await;
     show(&operator, name).await
 }
 

@@ -48,6 +48,7 @@ pub(crate) async fn run(Args { operator, tasks, check }: Args) -> Result<()> {
         "no task meets these conditions: see `splitsum task list`"
     );
     let forecast = Forecast::measure(&admin, &status).await?;
+    operator.outgrow_founder(&admin).await;
     let is_healthy = status.healthy;
     operator.report(&Report { status, forecast }, describe)?;
     ensure!(is_healthy || !check, "the cluster is not healthy");

@@ -50,7 +50,11 @@ pub(super) async fn run(operator: &Operator, args: Args) -> Result<()> {
     let specs = TaskSpec::read(&file)?;
     let collector = collector_key.as_deref().map(CollectorKey::read).transpose()?.map(|it| it.hpke_config);
     let plan = ApplyPlan { partner, collector, out, prune, dry_run };
-    let applied = setup::apply(&operator.admin()?, &specs, &plan).await?;
+    let admin = operator.admin()?;
+    let applied = setup::apply(&admin, &specs, &plan).await?;
+    if applied.applied {
+        operator.outgrow_founder(&admin).await;
+    }
     for spec in specs.iter().filter(|spec| spec.slice().is_none() && applied.launched.contains(&spec.name)) {
         super::tell_short_age(spec, applied.max_report_age_secs[&spec.name]);
     }
