@@ -47,6 +47,9 @@ pub(crate) enum Command {
     Remove {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
+        /// Go ahead although one of them serves the cluster's public URL. Something else must then answer at that address
+        #[arg(long)]
+        give_up_url: bool,
     },
 }
 
@@ -68,13 +71,14 @@ pub(crate) async fn run(Args { operator, command }: Args) -> Result<()> {
             }
             operator.report(&named(&admin, &names).await?, |members| table(members))
         }
-        Command::Remove { names } => {
+        Command::Remove { names, give_up_url } => {
             // Some names are unknown if an earlier run was cut short. But a name alone may be mistyped.
             let (gone, unknown) = look_up(&admin, &names).await?;
             ensure!(!gone.is_empty(), "no node is named {:?}", unknown[0]);
             for name in unknown {
                 print::say!("no node is named {name:?}, or none any longer");
             }
+            check_keeps_url(&admin, &gone, give_up_url).await?;
             remove(&admin, &gone).await?;
             let names = Vec::from_iter(gone.iter().map(|info| &*info.member.name));
             let is_gone = |url: &String| gone.iter().any(|info| info.member.admin_url == *url);
@@ -108,6 +112,24 @@ async fn look_up<'a>(admin: &Admin, names: &'a [String]) -> Result<(Vec<api::Mem
 async fn named(admin: &Admin, names: &[String]) -> Result<Vec<api::MemberInfo>> {
     let (members, unknown) = look_up(admin, names).await?;
     unknown.first().map_or(Ok(members), |name| bail!("no node is named {name:?}"))
+}
+
+/// Refuses to remove a running node whose own address is the cluster's public URL, which every task names for good.
+async fn check_keeps_url(admin: &Admin, gone: &[api::MemberInfo], may_give_up: bool) -> Result<()> {
+    let api::Cluster { url, members, .. } = admin.describe(api::TaskFilter::none()).await?;
+    let stays = |info: &api::MemberInfo| info.member.url == url && gone.iter().all(|it| it.id != info.id);
+    let Some(info) = gone.iter().find(|it| it.member.url == url && !members.iter().any(stays)) else {
+        return Ok(());
+    };
+    let need = format!(
+        "{} has the cluster's public URL, {url}, at which clients, collectors and partners look for it. Put a proxy or a new \
+         node at that address",
+        info.member.name
+    );
+    let health = admin.call_node(&info.member.admin_url, &api::ReadHealth {}).await;
+    ensure!(may_give_up || !health.is_ok_and(|it| it.node == info.id), "{need}, and add --give-up-url");
+    print::say!("warning: {need}");
+    Ok(())
 }
 
 /// Removes members. One that is still draining is tried again after the others, since its groups may be waiting for

@@ -104,7 +104,7 @@ async fn destroy_three_under_a_backlog(drains: &[&str]) {
     for drain in drains {
         clusters.json(&local.leader, drain).await;
     }
-    clusters.json(&local.leader, "member remove leader-1 leader-2 leader-3").await;
+    clusters.json(&local.leader, "member remove leader-1 leader-2 leader-3 --give-up-url").await;
     for node in &local.leader.nodes[..3] {
         node.kill().await.unwrap();
         std::fs::remove_dir_all(&node.data_dir).unwrap();

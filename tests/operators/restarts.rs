@@ -211,7 +211,8 @@ async fn status_names_the_remedy_for_a_spare_that_was_off_while_all_other_nodes_
     succeeds(dir, "local up --dir . --leaders 7").await;
     succeeds(dir, "member drain leader-1 leader-2 leader-3 --profile leader/admin.toml").await;
     for node in &local.leader.nodes[..3] {
-        succeeds(dir, &format!("member remove {} --profile leader/admin.toml", node.name)).await;
+        succeeds(dir, &format!("member remove {} --give-up-url --profile leader/admin.toml", node.name))
+            .await;
         node.kill().await.unwrap();
     }
     spare.start(SPLITSUM.as_ref()).await.unwrap();
