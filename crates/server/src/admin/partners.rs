@@ -167,7 +167,14 @@ impl Session<'_> {
     pub(super) async fn move_task(&self, api::MoveTask { task, to }: api::MoveTask) -> Outcome<()> {
         let ((task, record), (key, partner)) = (self.task(&task)?, self.partner(&to)?);
         if record.partner != key {
-            self.cache.metadata.check_terms(partner, &record.settings, true)?;
+            let mut lenient = self.cache.metadata.clone();
+            lenient.launch_policy.takes_older_tasks = true;
+            lenient.check_terms(partner, &record.settings)?;
+            self.cache.metadata.check_terms(partner, &record.settings).map_err(|control::Declined(cause)| {
+                ApiError::conflict(format_args!(
+                    "{cause}. A task never changes, so to move it as it is, set `splitsum task policy --older-tasks true` meanwhile"
+                ))
+            })?;
         }
         if record.owner() != key {
             let mut room = self.cache.metadata.room_of(key, self.node.now());

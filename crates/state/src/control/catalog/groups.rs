@@ -48,7 +48,7 @@ impl Founded {
                 "the cluster has this task, but not for that partner: `task move` changes that",
             )?,
             None => {
-                partner.limits.map_or(Ok(()), |limits| limits.check(&self.metadata, &put.settings, false))?;
+                partner.limits.map_or(Ok(()), |limits| limits.check(&self.metadata, &put.settings))?;
                 self.metadata.room_of(key, None).take()?;
             }
         }

@@ -118,17 +118,10 @@ impl Limits {
         }
     }
 
-    pub(super) fn check(
-        &self,
-        cluster: &ClusterMetadata,
-        settings: &TaskSettings,
-        is_held: bool,
-    ) -> Result<(), Declined> {
+    pub(super) fn check(&self, cluster: &ClusterMetadata, settings: &TaskSettings) -> Result<(), Declined> {
         Declined::unless(!self.is_suspended, "the Helper's operator has suspended this partner")?;
         let policy = self.within(cluster.policy);
-        // A task that is only moving to this partner can no longer change its groups.
-        match cluster.format.has(Capability::Format8) && !is_held && !cluster.launch_policy.takes_older_tasks
-        {
+        match cluster.format.has(Capability::Format8) && !cluster.launch_policy.takes_older_tasks {
             true => policy.check(settings, cluster.format)?,
             false => policy.check_whole(settings)?,
         }
@@ -200,7 +193,7 @@ impl ClusterMetadata {
             agreement.has_operators_of(task),
             "it names another Leader or Helper than the agreement does",
         )?;
-        self.check_terms(&self.partners[&partner], &settings, false)?;
+        self.check_terms(&self.partners[&partner], &settings)?;
         Ok(None)
     }
 
@@ -233,7 +226,6 @@ impl ClusterMetadata {
         &self,
         partner: &crate::control::Partner,
         settings: &TaskSettings,
-        is_held: bool,
     ) -> Result<(), Declined> {
         let Some(agreement) = &partner.agreement else { return Ok(()) };
         Declined::unless(
@@ -243,7 +235,7 @@ impl ClusterMetadata {
                 self.identity.role
             ),
         )?;
-        partner.limits.map_or(Ok(()), |limits| limits.check(self, settings, is_held))
+        partner.limits.map_or(Ok(()), |limits| limits.check(self, settings))
     }
 
     /// What control would reply to `command` if there were [room](Self::room_for_tasks). The command itself is applied to a
