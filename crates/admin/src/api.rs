@@ -146,6 +146,9 @@ pub struct Cluster {
     pub role: Role,
     /// The base URL that its tasks name.
     pub url: String,
+    /// Tells it from every other cluster, even at the same URL. A restore keeps it. A node of 0.8.0 does not say.
+    #[serde(default)]
+    pub id: Option<String>,
     /// False if the node could not reach control, and answered from its cache.
     pub fresh: bool,
     /// Whether every group that reports need has been founded.

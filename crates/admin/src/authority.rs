@@ -5,6 +5,7 @@
 //! an internal name, and is not valid for a TLS client.
 
 use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
 use dap::{Role, Secret, Time};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType,
@@ -56,6 +57,11 @@ pub fn generate(role: Role) -> Result<Authority> {
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     Ok(Authority { cert_pem: params.self_signed(&key)?.pem(), key_pem: Secret::new(key.serialize_pem()) })
+}
+
+/// Tells a cluster's authority from every other.
+pub fn fingerprint(authority: &Authority) -> String {
+    transport::fingerprint::short_hash(digest(&SHA256, authority.cert_pem.as_bytes()))
 }
 
 /// A node's request for certificates, checked before the node is given a number.

@@ -1,12 +1,14 @@
 //! A backup's file, and the keys that it is encrypted to. Later releases must open it, so none of this changes.
 //!
-//! It is the [`MAGIC`] line, the recipient's [fingerprint](PublicKey::fingerprint), an HPKE encapsulation (RFC 9180, with X-Wing),
+//! It is a first line, the recipient's [fingerprint](PublicKey::fingerprint), an HPKE encapsulation (RFC 9180, with X-Wing),
 //! and then that context's messages, each after its length in four bytes. A message is an `Option` of a [`Record`] in `postcard`,
 //! and only the last is `None`. The context numbers its messages, so none can be dropped, moved or taken from another file.
+//!
+//! The first line is also HPKE's `info`. From format 9 on it names the cluster, so that no other's backup replaces the file.
 
 use std::{
     fs::File,
-    io::{self, BufReader, Read, Write},
+    io::{self, BufRead, BufReader, Read, Write},
     path::{Path, PathBuf},
 };
 
@@ -25,10 +27,14 @@ use state::{TaskKey, control::Finished, format};
 
 use crate::files::{self, Access, Replacement, cannot_write};
 
-/// Begins the file, and is HPKE's `info`. Another layout would have another number.
-const MAGIC: &[u8] = b"splitsum backup 1\n";
+/// The first line of a backup that names no cluster.
+const MAGIC: &str = "splitsum backup 1\n";
+/// What comes before the cluster's ID in that of any other. Another layout would have another number.
+const NAMING_MAGIC: &str = "splitsum backup 2 of ";
 /// What every layout's first line begins with.
 const ANY_MAGIC: &[u8] = b"splitsum backup ";
+/// No first line is longer.
+const MAX_LINE_BYTES: u64 = 100;
 /// The longest message. A length is read before it can be checked, so this bounds what a damaged one allocates.
 const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// What the text of each key begins with.
@@ -131,21 +137,38 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub(super) fn create(path: &Path, key: &PublicKey) -> Result<Self> {
+    /// It replaces only a backup of the `cluster` with this ID. One that names no cluster must be for the same key.
+    pub(super) fn create(path: &Path, key: &PublicKey, cluster: Option<&str>) -> Result<Self> {
         refuse_dash(path)?;
         ensure!(path.is_file() || !path.exists(), "{} is not a file", path.display());
-        let path = files::behind_links(path)?;
+        let (path, line) =
+            (files::behind_links(path)?, cluster.map_or(MAGIC.into(), |id| format!("{NAMING_MAGIC}{id}\n")));
         if path.exists() {
-            let mut start = Vec::new();
-            File::open(&path)
-                .and_then(|old| old.take(ANY_MAGIC.len() as u64).read_to_end(&mut start))
-                .with_context(|| cannot_write(&path))?;
-            ensure!(ANY_MAGIC.starts_with(&start), "{} exists already, and is no backup", path.display());
+            let mut old = Source::open(&path)?;
+            let first = old.first_line()?;
+            let is_own = first == MAGIC.as_bytes() && old.up_to(8)? == key.fingerprint()
+                || first != MAGIC.as_bytes() && first == line.as_bytes();
+            ensure!(
+                first.is_empty() || first.starts_with(ANY_MAGIC),
+                "{} exists already, and is no backup",
+                path.display()
+            );
+            ensure!(
+                first.is_empty() || is_own,
+                "{} is {}: check --profile, and then name another file or move that one away",
+                path.display(),
+                if first == MAGIC.as_bytes() {
+                    "a backup for another key, so it may be another cluster's"
+                } else {
+                    "another cluster's backup"
+                }
+            );
         }
-        let (encapsulated, context) = hpke::setup_sender(&OpModeS::Base, &key.0, MAGIC)
+        let (encapsulated, context) = hpke::setup_sender(&OpModeS::Base, &key.0, line.as_bytes())
             .map_err(|error| anyhow!("cannot encrypt to that key: {error}"))?;
         let mut writer = Self { file: Replacement::begin(&path, Access::Private)?, context, path };
-        writer.write(&[MAGIC, &key.fingerprint(), &Serializable::to_bytes(&encapsulated)].concat())?;
+        writer
+            .write(&[line.as_bytes(), &key.fingerprint(), &Serializable::to_bytes(&encapsulated)].concat())?;
         Ok(writer)
     }
 
@@ -185,6 +208,17 @@ struct Source {
 }
 
 impl Source {
+    fn open(path: &Path) -> Result<Self> {
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self { file: BufReader::new(file), path: path.into() })
+    }
+
+    fn first_line(&mut self) -> Result<Vec<u8>> {
+        let mut line = Vec::new();
+        let read = (&mut self.file).take(MAX_LINE_BYTES).read_until(b'\n', &mut line);
+        read.with_context(|| format!("cannot read {}", self.path.display())).map(|_| line)
+    }
+
     fn up_to(&mut self, len: usize) -> Result<Vec<u8>> {
         let mut bytes = Vec::with_capacity(len);
         let read: io::Result<_> = (&mut self.file).take(len as u64).read_to_end(&mut bytes);
@@ -203,15 +237,16 @@ impl Source {
 impl Reader {
     /// Checks that `path` is a backup for this key.
     pub fn open(path: &Path, key: &PrivateKey) -> Result<Self> {
-        let shown = path.display();
-        let file = File::open(path).with_context(|| format!("cannot read {shown}"))?;
-        let mut source = Source { file: BufReader::new(file), path: path.into() };
-        let magic = source.up_to(MAGIC.len())?;
+        let (shown, mut source) = (path.display(), Source::open(path)?);
+        let magic = source.first_line()?;
         ensure!(
             magic.starts_with(ANY_MAGIC),
             "{shown}: this is no backup of splitsum, or its start is damaged"
         );
-        ensure!(magic == MAGIC, "{shown}: the backup is damaged, or a newer version of splitsum made it");
+        ensure!(
+            [MAGIC, NAMING_MAGIC].iter().any(|it| magic.starts_with(it.as_bytes())),
+            "{shown}: the backup is damaged, or a newer version of splitsum made it"
+        );
         let fingerprint = PublicKey(Kem::sk_to_pk(&key.0)).fingerprint();
         ensure!(
             source.exactly(fingerprint.len())? == fingerprint,
@@ -219,7 +254,7 @@ impl Reader {
         );
         type Encapsulated = <Kem as hpke::Kem>::EncappedKey;
         let context = Encapsulated::from_bytes(&source.exactly(Encapsulated::size())?)
-            .and_then(|encapsulated| hpke::setup_receiver(&OpModeR::Base, &key.0, &encapsulated, MAGIC))
+            .and_then(|encapsulated| hpke::setup_receiver(&OpModeR::Base, &key.0, &encapsulated, &magic))
             .map_err(|_| source.damage())?;
         Ok(Self { source, context })
     }
@@ -260,7 +295,7 @@ mod tests {
 
     fn written() -> Vec<u8> {
         let dir = tempfile::tempdir().unwrap();
-        let mut writer = Writer::create(&dir.path().join("backup"), &key(1).1).unwrap();
+        let mut writer = Writer::create(&dir.path().join("backup"), &key(1).1, Some("one")).unwrap();
         records().iter().for_each(|record| writer.add(record).unwrap());
         writer.finish().unwrap();
         std::fs::read(dir.path().join("backup")).unwrap()
@@ -302,13 +337,29 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("backup");
         std::fs::write(&path, written()).unwrap();
-        Writer::create(&path, &key(2).1).unwrap().add(&records()[0]).unwrap();
+        Writer::create(&path, &key(2).1, Some("one")).unwrap().add(&records()[0]).unwrap();
         assert_eq!(opened(&std::fs::read(&path).unwrap(), &key(1).0).unwrap(), records());
         assert_eq!(dir.path().read_dir().unwrap().count(), 1);
         std::fs::write(&path, key_text(PRIVATE_LABEL, &[1; 32])).unwrap();
         assert!(
-            Writer::create(&path, &key(1).1).is_err_and(|error| error.to_string().contains("is no backup"))
+            Writer::create(&path, &key(1).1, Some("one"))
+                .is_err_and(|error| error.to_string().contains("is no backup"))
         );
+    }
+
+    #[test]
+    fn a_backup_replaces_none_of_another_cluster_and_one_of_the_first_layout_only_for_the_same_key() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let is_replaced = |old: &[u8], seed, cluster| {
+            std::fs::write(file.path(), old).unwrap();
+            Writer::create(file.path(), &key(seed).1, cluster).is_ok()
+        };
+        assert_eq!(
+            [Some("one"), Some("two"), None].map(|it| is_replaced(&written(), 1, it)),
+            [true, false, false]
+        );
+        let first = include_bytes!("../../../../tests/fixtures/backup-layout-1");
+        assert_eq!([1, 2].map(|seed| is_replaced(first, seed, Some("one"))), [true, false]);
     }
 
     #[test]

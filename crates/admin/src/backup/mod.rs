@@ -17,7 +17,10 @@ use state::{
 
 use self::file::Writer;
 pub use self::file::{PrivateKey, PublicKey, Reader, Record};
-use crate::{Admin, api::Call};
+use crate::{
+    Admin,
+    api::{Call, TaskFilter},
+};
 
 /// Tells the cluster that a backup is about to be read.
 #[derive(Serialize, Deserialize)]
@@ -140,7 +143,10 @@ impl Summary {
 
 /// Writes a backup of a running cluster to `path`. An earlier one there is replaced only once this is whole.
 pub async fn write(admin: &Admin, path: &Path, key: &PublicKey, allow_early: &[TaskId]) -> Result<Summary> {
-    let mut file = Writer::create(path, key)?;
+    let cluster = admin.describe(TaskFilter::none()).await?;
+    // Release 0.8.0 must be able to restore a cluster that it can run.
+    let mut file =
+        Writer::create(path, key, cluster.id.as_deref().filter(|_| cluster.format.has(Capability::Format9)))?;
     admin.call(&Begin { allow_early: allow_early.iter().map(ToString::to_string).collect() }).await?;
     let (backup, mut snapshot) = (rand::random(), Vec::new());
     let coverage = loop {

@@ -145,6 +145,7 @@ impl Session<'_> {
         Ok(api::Cluster {
             role: metadata.identity.role,
             url: metadata.identity.url.clone(),
+            id: Some(admin::authority::fingerprint(&metadata.authority)),
             fresh: self.is_fresh,
             copies: metadata.copies,
             formed: metadata.placement.is_ready(metadata.identity.role),
