@@ -23,7 +23,7 @@ use self::{
     plan::{Draft, Order, Parties, Step},
 };
 use super::{
-    TaskSpec,
+    TaskSpec, ends,
     offer::{check_keeps_collect_early, refresh_task_file, task_file_in},
     read_public_file,
     slices::Sliced,
@@ -131,6 +131,7 @@ async fn apply_at(admin: &impl Caller, specs: &[TaskSpec], plan: &ApplyPlan) -> 
             }
             Step::Retire(tasks) => {
                 run.calls.retire(&tasks).await?;
+                ends::publish(&plan.out, run.calls.tasks().await?.values())?;
                 report.retired.extend(tasks.iter().map(|it| it.name.clone()));
             }
             Step::AwaitRoom(wanted) => run.calls.await_room(wanted).await?,
@@ -140,7 +141,7 @@ async fn apply_at(admin: &impl Caller, specs: &[TaskSpec], plan: &ApplyPlan) -> 
         names.retain(|name| taken.contains(name));
     }
     let tasks = run.calls.tasks().await?;
-    super::ends::publish(&plan.out, tasks.values())?;
+    ends::publish(&plan.out, tasks.values())?;
     let starts = specs.iter().filter_map(|spec| Some((spec.name.clone(), tasks.get(&spec.name)?.starts_at?)));
     Ok(Applied { applied: true, starts: starts.collect(), ..report })
 }
@@ -207,6 +208,7 @@ impl<A: Caller> Run<'_, A> {
             taken.push(task.name);
         }
         self.sliced.values().try_for_each(|it| it.publish(self.collector))?;
+        ends::publish(self.out, held.values())?;
         files::sync_folder(self.out)?;
         Ok(taken)
     }

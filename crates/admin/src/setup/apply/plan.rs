@@ -323,7 +323,7 @@ impl<'a> Draft<'a> {
         if !dropped.is_empty() {
             steps.extend([Step::Retire(dropped), Step::AwaitRoom(waiting.len()), Step::Launch(waiting)]);
         }
-        steps.push(Step::Retire(others));
+        steps.extend((!others.is_empty()).then_some(Step::Retire(others)));
         steps.extend((!last.is_empty()).then_some(Step::Launch(last)));
         (report, steps)
     }

@@ -279,7 +279,9 @@ impl World {
         }
         if let Event::Wait(days) = event {
             self.pair.now = now.plus(days * DAY);
-            [&self.pair.leader, &self.pair.helper].map(|it| it.run(&Advance { now: self.pair.now }));
+            for operator in [&self.pair.leader, &self.pair.helper] {
+                operator.run(&Advance { now: self.pair.now });
+            }
         }
     }
 
