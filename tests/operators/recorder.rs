@@ -116,7 +116,11 @@ async fn an_app_that_is_killed_counts_each_saved_value_once_in_one_ping_a_bucket
             clusters.local.collector(&name).unwrap().collect(query, crate::PATIENCE).await.unwrap().totals;
         assert_eq!(totals, Vec::from_iter((0..RUNS).map(|run| i128::from(run % INSTALLS.len() == place))));
         let admin = clusters.local.leader.admin().unwrap();
-        for row in admin.call(&admin::api::Ledger { task: name }).await.unwrap() {
+        for row in admin
+            .call(&admin::api::Ledger { task: clusters.local.task(&name).unwrap().id.to_string() })
+            .await
+            .unwrap()
+        {
             *pings.entry(row.start).or_insert(0) += row.counts.aggregated;
         }
     }

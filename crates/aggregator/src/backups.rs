@@ -47,12 +47,14 @@ pub(crate) fn check_dates(core: &Core, task: &KnownTask, sums: &Sums) -> Result<
 /// What the operator of a restored cluster must do about its suspended tokens.
 pub fn advice_on_tokens(role: Role) -> String {
     let (who, how) = match role {
-        Role::Leader => {
-            ("Collectors get 401", "`splitsum key rotate-collector TASK --collector-key NEW.pub.json`")
-        }
+        Role::Leader => (
+            "Collectors get 401",
+            "`splitsum key rotate-collector TASK --collector-key NEW.pub.json --everywhere`",
+        ),
         Role::Helper => (
             "Leaders get 503, and their reports wait",
-            "`splitsum key rotate-peer TASK --out FILE`, and have the Leader run `splitsum task link TASK --token-file FILE`",
+            "`splitsum key rotate-peer TASK --out FILE` (or `--partner NAME`), and have the Leader run `splitsum task link TASK \
+             --token-file FILE` (or `partner link`)",
         ),
     };
     format!(

@@ -130,7 +130,15 @@ impl Session<'_> {
             let keys = BTreeSet::from_iter(tasks.iter().filter_map(|id| metadata.tasks.key_of(id)));
             (partner, keys.iter().map(|key| metadata.tasks[key].settings.task.id.to_string()).collect())
         } else {
-            return Summary::of(call);
+            // Commands send IDs. A name says more, if no other task has it and it is not about to be freed.
+            let frees_name = [api::DeleteTask::NAME, api::WithdrawTask::NAME].contains(&C::NAME);
+            let name_of = |id: &String| {
+                let name = &metadata.tasks.with_id(&id.parse().ok()?)?.1.settings.task.name;
+                (!frees_name && metadata.tasks.named(name).count() == 1).then(|| name.clone())
+            };
+            let summary = Summary::of(call);
+            let objects = summary.objects.iter().map(|it| name_of(it).unwrap_or(it.clone())).collect();
+            return Summary { objects, ..summary };
         };
         Summary { objects: vec![partner], details: Vec::new(), tasks }
     }
