@@ -66,13 +66,13 @@ impl Operator {
         self.complete_profile(admin, admin.profile().urls.clone()).await
     }
 
-    /// The same in passing, if the profile names a single node, as a founder's does. A command that runs unattended
+    /// The same in passing, if the profile names only the oldest node, as a founder's does. A command that runs unattended
     /// may have a profile that cannot be written, and is no worse off for that.
     async fn outgrow_founder(&self, admin: &Admin) {
         if let [only] = &admin.profile().urls[..]
             && let Ok(cluster) =
                 admin.call_node(only, &api::DescribeWith { tasks: api::TaskFilter::none() }).await
-            && cluster.members.iter().any(|info| info.member.admin_url == *only)
+            && cluster.members.first().is_some_and(|info| info.member.admin_url == *only)
         {
             _ = self.list_in_profile(admin, vec![only.clone()], &cluster.members).await;
         }

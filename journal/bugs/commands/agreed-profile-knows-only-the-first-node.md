@@ -7,7 +7,7 @@ three nodes served.
 
 **Cause.** Only `task propose`, `task accept` and the `member` commands added the other nodes.
 
-**Fix.** `status`, `backup`, `task apply`, `member invite` and the `partner` commands add them too, if the profile names one node. A profile that
-names a proxy stays as it is.
+**Fix.** `status`, `backup`, `task apply`, `member invite` and the `partner` commands add them too, if the profile names only the oldest node. One that
+names a proxy or another node stays as it is.
 
 **Test.** `agreed-profile-knows-only-the-first-node`.
