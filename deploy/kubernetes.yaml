@@ -81,8 +81,7 @@ spec:
             - --secrets=/etc/splitsum/secrets
             - --dir=/etc/splitsum/keys
             - --data-dir=/var/lib/splitsum/data
-            # Never restore this volume together with the data: the witness shows when that is an old copy.
-            - --witness-dir=/etc/splitsum/keys/witness
+            - --witness-dir=/var/lib/splitsum-witness/node
             - --name=$(POD)
             - --host=$(POD).splitsum-nodes
             - --zone=$(ZONE)
@@ -117,11 +116,12 @@ spec:
             - { name: secrets, mountPath: /etc/splitsum/secrets, readOnly: true }
             - { name: keys, mountPath: /etc/splitsum/keys }
             - { name: data, mountPath: /var/lib/splitsum }
+            - { name: witness, mountPath: /var/lib/splitsum-witness }
       volumes:
         - name: secrets
           secret: { secretName: splitsum, defaultMode: 0440 }
   volumeClaimTemplates:
-    # It is apart from the data, so that a copy of that holds neither its key nor its witness.
+    # It is apart from the data, so that a copy of that does not hold its key.
     - metadata: { name: keys }
       spec:
         accessModes: [ReadWriteOnce]
@@ -130,3 +130,8 @@ spec:
       spec:
         accessModes: [ReadWriteOnce]
         resources: { requests: { storage: 100Gi } }
+    # Leave it out of every snapshot and backup: it shows when the data is an old copy. Each acknowledgement waits for its sync.
+    - metadata: { name: witness }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: { requests: { storage: 1Gi } }

@@ -29,8 +29,6 @@ use crate::{
     wire::status::leader_id,
 };
 
-/// About how many partners' beats control records each minute. With more partners, each is recorded less often.
-const NOTES_PER_BEAT: usize = 100;
 /// More names than this would not fit in an alarm.
 pub(crate) const NAMES_SHOWN: usize = 100;
 /// How long a group's replicas have to say how often it has been recovered.
@@ -72,6 +70,11 @@ impl Hearing {
         Some(recollection.testimony(timeline))
     }
 
+    /// Whether the partner that has just said this may run on old copies, which its operator has yet to go on from.
+    pub(crate) fn doubts(&self, heard: Option<&Testimony>) -> bool {
+        self.known.as_ref().zip(heard).is_none_or(|((_, recollection), heard)| recollection.doubts(heard))
+    }
+
     /// Tells control what the partner has said, and its `time`, if that is news. The node's cache then [shows](check) any restore.
     pub(crate) async fn end(
         self,
@@ -82,11 +85,10 @@ impl Hearing {
         let Self { partner, known, only_listens } = self;
         let let_uploads_in = |version| _ = core.cache().map(|cache| cache.greetings.end(partner, version));
         if let Some(((timeline, before), testimony)) = known.zip(heard.filter(Testimony::is_well_formed)) {
-            let partners = core.cache().map_or(0, |cache| cache.metadata.partners.len());
             let mut after = before.clone();
             // Only control has the early epochs, so it alone can tell whether one of them was lost.
             let early = core.can(Capability::EarlyEpochs).then(EarlyEpochs::default);
-            after.hear(&timeline, early.as_ref(), &testimony, (1 + partners / NOTES_PER_BEAT) as u32);
+            after.hear(&timeline, early.as_ref(), &testimony);
             let may_show_loss = after.shows_loss() || testimony.reaches_before(&timeline);
             if !may_show_loss {
                 let_uploads_in(0);
@@ -164,14 +166,11 @@ pub(crate) fn check_date(core: &Core, restored_at: dap::Time) -> Result<(), Tran
 
 /// Fails while the task is stopped because the cluster has been restored, or a group recovered.
 pub(crate) fn check(task: &KnownTask) -> Result<(), TransientError> {
-    match (task.partner.showed_restore_at, task.handshake.restores.recovery_noticed_at) {
-        (Some(_), _) => {
-            Err(TransientError::Busy("the cluster was restored from an old copy, and awaits its operator"))
-        }
-        (_, Some(_)) => Err(TransientError::Busy(
+    match task.partner.has_stopped(&task.handshake) {
+        true => Err(TransientError::Busy(
             "the cluster was recovered or restored, and this task awaits its operator",
         )),
-        (None, None) => Ok(()),
+        false => Ok(()),
     }
 }
 
@@ -232,15 +231,21 @@ pub(crate) async fn watch(core: Arc<Core>) {
         }
         seen = tasks.clone();
         let has_shown = |key: &PartnerKey| partners.get(key).is_some_and(|it| it.showed_restore_at.is_some());
-        let restored =
-            partners.differences(&all_well).filter(has_shown).flat_map(|key| tasks.of_partner(key));
+        let stopped_by = |key| {
+            let names = names_of(tasks.of_partner(key).map(|(_, record)| record));
+            names.unwrap_or_else(|| cache.metadata.name_of_all_tasks(key))
+        };
+        let exposed = Vec::from_iter(
+            partners.differences(&all_well).filter(has_shown).take(NAMES_SHOWN).map(stopped_by),
+        );
         let detail = if era::may_be_far_ahead(&core, &cache.metadata) {
             Some(
                 "the clocks are over two days beyond the backup and `--lost-at`, or the time of the disk that was recovered. Correct \
                  them now if they are wrong: after ten minutes the cluster goes on, and closes buckets or skips batches by them"
                     .into(),
             )
-        } else if let Some(names) = names_of(restored.map(|(_, record)| record)) {
+        } else if !exposed.is_empty() {
+            let names = exposed.join(", ");
             Some(format!(
                 "the other operator remembers more of this cluster than it does, so its disks are old copies, or `recover` \
                  has left out nodes. Put the newest disks back, start those nodes, or see `splitsum task recover --help`. These tasks are stopped: {names}"

@@ -92,7 +92,8 @@ impl<'a> Collection<'a> {
 /// The Leader's request for the Helper's share. The response is one [`Ciphertext`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShareRequest {
-    /// What the collector asked for. Only DAP-18 lets this be wider than `batch`.
+    /// What the collector asked for. Only DAP-18 lets this be wider than `batch`. For a selected batch, a hash stands here.
+    #[serde(with = "crate::AnyEdges")]
     pub query: Interval,
     /// The buckets whose reports are added up.
     pub batch: Interval,

@@ -1,6 +1,6 @@
 //! Times and batch buckets, in the same units under both drafts.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 /// Seconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -69,13 +69,28 @@ impl BatchNumber {
     }
 }
 
-/// The buckets from `start` up to, but without, `end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// The buckets from `start` up to, but without, `end`. None can be decoded that ends before it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub struct Interval {
     /// The first bucket.
     pub start: Bucket,
     /// The bucket after the last.
     pub end: Bucket,
+}
+
+/// The layout of an [`Interval`] with its edges in any order, for a field that is never [looked up](Interval::range).
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Interval", rename = "Interval")]
+pub struct AnyEdges {
+    start: Bucket,
+    end: Bucket,
+}
+
+impl<'de> Deserialize<'de> for Interval {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let sound = Some(AnyEdges::deserialize(from)?).filter(|it| it.start <= it.end);
+        sound.ok_or_else(|| D::Error::custom("an interval ends before it starts"))
+    }
 }
 
 impl Interval {
@@ -91,7 +106,7 @@ impl Interval {
 
     /// Whether the two have a bucket in common.
     pub fn overlaps(&self, other: &Self) -> bool {
-        self.start < other.end && other.start < self.end
+        self.start.max(other.start) < self.end.min(other.end)
     }
 
     /// The smallest interval that holds both.
@@ -107,5 +122,17 @@ impl Interval {
     /// The interval as bounds, for a look-up in a sorted map.
     pub fn range(&self) -> std::ops::Range<Bucket> {
         self.start..self.end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_interval_that_ends_before_it_starts_cannot_be_decoded() {
+        let decodes =
+            |end| serde_json::from_str::<Interval>(&format!(r#"{{"start":2,"end":{end}}}"#)).is_ok();
+        assert_eq!([1, 2, 3].map(decodes), [false, true, true]);
     }
 }

@@ -77,7 +77,7 @@ impl Closed {
     }
 
     /// Whether `bucket` is collected or expired.
-    pub(crate) fn is_final(&self, bucket: Bucket) -> bool {
+    pub fn is_final(&self, bucket: Bucket) -> bool {
         matches!(self.state(bucket), BucketState::Collected | BucketState::Expired)
     }
 

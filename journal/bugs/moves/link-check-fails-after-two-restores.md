@@ -1,9 +1,8 @@
-# Open: `task link` once failed its check with 503 after two restores
+# `task link` failed its check with 503 after a restore
 
-**Found by** a model tester, once. A task had moved, and both its earlier Leader and its Helper had been restored. No log was kept.
-
-**Tried.** Four runs on real processes, with backups from before and after the move, and with either cluster restored first. Each ran `task link` eight times
-in the next half minute, five of them with a rotated token. All 32 checks passed.
-
-**By reading,** a Helper answers 503 on purpose until it has dated its own restore, and while its Leader's restore is dated later than its own clocks show.
-Both end by themselves on right clocks. The link is stored before the check, so nothing is lost. Whether either was the cause is not known.
+- **Found by** a model tester, once, with no log.
+- **How it showed.** A task's Leader and Helper had both been restored. The link was stored, and the command exited with 1.
+- **Cause.** The check sent its empty job beside the status exchange. A Helper refuses a job until both sides have heard of each
+  other's restores, and with a replaced token that exchange was their first.
+- **Fix.** If a restore may explain the 503, the job is sent again once the exchange has been recorded.
+- **Test.** `tests/cases/restore/link-after-two-restores`.

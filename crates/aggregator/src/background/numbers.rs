@@ -113,10 +113,23 @@ pub(super) async fn free_next_group_ids(
     };
     let members = stream::iter(Vec::from_iter(metadata.members.keys().copied()));
     let answers: Vec<_> = members.map(ask).buffer_unordered(ASKED_AT_ONCE).collect().await;
-    if answers.iter().filter(|answer| answer.is_none()).count() >= metadata.copies.count() {
-        return Err(TransientError::Busy("new groups wait until more members answer"));
+    skip(core, metadata, None, answers.iter().copied().flatten().flatten().max()).await?;
+    match answers.iter().filter(|answer| answer.is_none()).count() < metadata.copies.count() {
+        true => Ok(()),
+        false => Err(TransientError::Busy("new groups wait until more members answer")),
     }
-    skip(core, metadata, None, answers.into_iter().flatten().flatten().max()).await
+}
+
+/// Returns once the members have shown any lane that control has forgotten, which would be missing from each total. Control can
+/// have gone back only between two leaders, so each new one calls this.
+pub(crate) async fn seek_forgotten_lanes(core: &Core) {
+    let seek = async || {
+        era::check(core).await?;
+        free_next_group_ids(core, &core.refresh().await?.metadata).await
+    };
+    while seek().await.is_err() {
+        tokio::time::sleep(ANSWER_WITHIN).await;
+    }
 }
 
 /// Answers either call, given what follows its tag.

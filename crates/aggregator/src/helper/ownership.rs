@@ -24,6 +24,8 @@ const ANSWER_SECS: u64 = 30;
 
 const TOKEN_IS_USED: &str = "another Leader has the task with this token: the Helper's operator must run `splitsum task \
                              hand-over`, and this Leader's must link the new token";
+const TOKEN_IS_EARLIER: &str =
+    "this token is an earlier Leader's: link the one that the task was handed over with";
 const AGREEMENT_IS_USED: &str = "another Leader has the task under this agreement";
 
 impl Core {
@@ -56,11 +58,14 @@ async fn counted(
         .collect())
 }
 
-/// Why a Leader that awaits confirmation does not get it, if it owns no bucket. It then acknowledges no upload.
+/// Why a Leader gets no answer: it passes for a later one, or it awaits confirmation and owns no bucket.
 pub(super) async fn refusal(visit: Visit<'_>) -> Result<Option<&'static str>, TransientError> {
     let Visit { core, cache, task, record, token, ask } = visit;
     let metadata = &cache.metadata;
     let (owners, has_moved) = (metadata.owners(task), metadata.has_moved(task));
+    if owners.is_impostor(ask.leader, token) {
+        return Ok(Some(TOKEN_IS_EARLIER));
+    }
     if !ask.is_new || !has_moved && metadata.partners_leader(task) == Some(ask.leader) {
         return Ok(None);
     }

@@ -7,6 +7,7 @@ use dap::{
 };
 use state::{
     Capability, GroupId,
+    aggregates::Sums,
     control::{
         Batch, BatchError, FindBatch, ListReleasesOf, ReadBatch, ReadFirstResult, RecallReleases, Release,
     },
@@ -49,6 +50,8 @@ pub(super) async fn compare(core: &Core, task: &KnownTask, body: &[u8]) -> Resul
         batch => drop(batch?),
     }
     let sums = sums.map_err(|_| BatchError::Overlap)?;
+    // A selected batch may lack reports of any date, older than all that it still has.
+    let sums = Sums { span: sums.span.filter(|_| sums.aggregation.count >= request.count), ..sums };
     let is_incomplete = is_incomplete(core, task, request.batch, &sums).await?;
     crate::restores::check(task)?;
     let is_same = (sums.aggregation.count, sums.aggregation.checksum) == leaders;

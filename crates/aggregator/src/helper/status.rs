@@ -83,9 +83,9 @@ pub(super) async fn answer(
     let record = record_of(&cache, task)?;
     let (description, status) = describe(core, &cache.metadata, task, token, &ask);
     let hearing = Hearing::begin(core, record.partner).await?;
-    let testimony = hearing.testimony();
+    let testimony = hearing.testimony().map(|it| it.for_cluster(ask.leader.0));
     let _turn = core.partners_in_control.take(record.owner()).await;
-    hearing.end(core, ask.testimony, ask.time).await?;
+    hearing.end(core, ask.testimony.filter(|it| it.is_by(ask.leader.0)), ask.time).await?;
     Ok((description, status, testimony))
 }
 

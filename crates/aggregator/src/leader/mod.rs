@@ -23,14 +23,14 @@ mod witness;
 use std::sync::Arc;
 
 use state::{GroupId, GroupKind};
-use tokio::task::JoinSet;
+use tokio::{task::JoinSet, time::Instant};
 
 use self::{
     aggregation::{
         attempt::JobContext, lane_driver::drive_lane, places::settle_after_jobs,
         relocate::relocate_stuck_reports, write_off::write_off_missing,
     },
-    collection::{batch_driver::BatchContext, census::Censuses, watcher::drive_batches},
+    collection::{batch_driver::BatchContext, census::Censuses, watcher::drive_batches_of_all_lanes},
 };
 use crate::{batching::rounds::Rounds, core::Core, limits::throttle::Throttles};
 
@@ -61,6 +61,7 @@ pub struct Leader {
     pub launcher: Launcher,
     jobs: Arc<JobContext>,
     batches: Arc<BatchContext>,
+    started_at: Instant,
 }
 
 impl Leader {
@@ -76,6 +77,7 @@ impl Leader {
             launcher: Launcher::new(&helper),
             jobs: Arc::new(JobContext::new(core, &helper, &throttles)),
             batches: Arc::new(BatchContext::new(helper, censuses)),
+            started_at: Instant::now(),
         }
     }
 
@@ -99,7 +101,7 @@ impl Leader {
         match group.kind() {
             GroupKind::Control => {
                 let bulk = self.jobs.core.env.platform.bulk_runtime();
-                tasks.spawn_on(drive_batches(self.batches.clone()), &bulk);
+                tasks.spawn_on(drive_batches_of_all_lanes(self.batches.clone(), self.started_at), &bulk);
                 tasks.spawn_on(peer::watch::watch_helpers(self.jobs.helper.clone()), &bulk);
             }
             GroupKind::Lane => {

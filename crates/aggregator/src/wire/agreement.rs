@@ -58,7 +58,7 @@ pub fn verify_key(agreement: &Agreement, task: &Task) -> Secret {
 }
 
 /// A request, or with that request's digest its reply. No request has the digest zero.
-pub(crate) fn seal(agreement: &Agreement, answers: Option<Digest>, message: &impl Serialize) -> Vec<u8> {
+pub fn seal(agreement: &Agreement, answers: Option<Digest>, message: &impl Serialize) -> Vec<u8> {
     let mut body = format::append(message, Vec::new());
     body.extend(mac(agreement, answers, &body).as_bytes());
     body

@@ -185,7 +185,8 @@ impl Inquiry {
         test_job::of_junk(&settings.task, ReportId(nonce), Time(0), &frames.concat())
     }
 
-    fn frame(settings: &TaskSettings, content: &impl Serialize) -> Vec<u8> {
+    /// An inquiry or a rider, with its length, its MAC and the mark.
+    pub fn frame(settings: &TaskSettings, content: &impl Serialize) -> Vec<u8> {
         let content = format::append(content, Vec::new());
         let length = (content.len() as u32).to_be_bytes();
         [&content[..], &length, &Self::mac(settings, &content), INQUIRY_MARK].concat()
@@ -295,7 +296,7 @@ pub fn open<T: DeserializeOwned>(settings: &TaskSettings, inquiry: Digest, body:
 }
 
 /// The same, without decoding it.
-pub(crate) fn unseal<'a>(settings: &TaskSettings, inquiry: Digest, body: &'a [u8]) -> Option<&'a [u8]> {
+pub fn unseal<'a>(settings: &TaskSettings, inquiry: Digest, body: &'a [u8]) -> Option<&'a [u8]> {
     let [(_, Answer::Continue([FINISH, _, _, _, _, sealed @ ..]))] =
         decode_response(&settings.task, body).ok()?[..]
     else {

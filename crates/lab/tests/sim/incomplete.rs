@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use crate::{
     harness::*,
-    recovering::{go_on, lengths, recover},
+    recovering::{go_on, lengths, put_back, recover},
     restoring::{BUCKET_SECS, assert_lost, counted, long_buckets, next_bucket},
     selected::{count, obstacle_of, of_five},
 };
@@ -387,16 +387,9 @@ fn old_copies_that_one_partner_has_exposed_mark_the_results_of_another_that_coul
         let copies = everything(leader);
         let lost = sim.store(task, time, 2).await;
         sleep(secs(180)).await;
-        leader.destroy();
         sim.expect_dropped(&lost);
-        for (id, length) in copies {
-            leader.group(id, |group| {
-                group.recover(&leader.env, length);
-                group.recoveries = 0;
-            });
-        }
         sim.wire.heal();
-        leader.heal();
+        put_back(leader, &copies).await;
         until("the operator is called", async || leader.has_alarm(AlarmKind::ClusterRestored)).await;
         assert_eq!(result(sim, task, short).await, (4, true));
         go_on(leader, &sim.task(1), false).await;

@@ -21,12 +21,7 @@ fn length_of_control(cluster: &Cluster) -> usize {
 /// Puts control's disks back to when its log had this `length`. The other operator stays down, and so exposes nothing.
 async fn put_back(sim: &Sim, cluster: &Arc<Cluster>, length: usize) {
     _ = (sim.leader.destroy(), sim.helper.destroy());
-    cluster.group(GroupId::CONTROL, |control| {
-        control.recover(&cluster.env, length);
-        control.recoveries = 0;
-    });
-    cluster.heal();
-    until("control answers", async || cluster.any_node()?.refresh().await.ok()).await;
+    crate::recovering::put_back(cluster, &[(GroupId::CONTROL, length)]).await;
 }
 
 #[test]
@@ -99,6 +94,30 @@ fn a_new_lane_gets_no_forgotten_one_s_number() {
         until("the new triple has lanes again", async || leader.lanes().len() == 6).await;
         assert!(leader.lanes().iter().all(|lane| !forgotten.contains(lane)));
         until("the operator is told", async || leader.has_alarm(AlarmKind::ClusterRestored)).await;
+        sim.history.record.lock().tasks.clear();
+    });
+}
+
+#[test]
+fn a_forgotten_lane_is_noticed_before_any_release_although_no_new_one_is_made() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let (leader, task) = (&sim.leader, &sim.task(0));
+        for _ in 0..2 {
+            leader.add_node().await;
+        }
+        let length = length_of_control(leader);
+        leader.add_node().await;
+        until("the new triple's lanes serve", async || leader.lanes().len() == 6).await;
+        let (time, batch) = sim.past(task);
+        for node in leader.ids() {
+            assert_eq!(sim.upload(node, &sim.reports(task, time, 2)).await, [Upload::Stored; 2]);
+        }
+        sim.drain(task).await;
+        put_back(sim, leader, length).await;
+        let mut job = sim.collection(task, batch);
+        let outcome = timeout(secs(20), sim.wait(&mut job)).await;
+        assert!(outcome.is_err() && leader.has_alarm(AlarmKind::ClusterRestored), "{outcome:?}");
+        assert_eq!(leader.lanes().len(), 3);
         sim.history.record.lock().tasks.clear();
     });
 }

@@ -30,9 +30,31 @@ pub async fn recover(cluster: &Arc<Cluster>, kept: &[(GroupId, usize)]) {
     until("the recovered cluster is ready", async || cluster.is_ready()).await;
 }
 
+/// Starts the cluster on old copies of these groups' disks, which nothing of its own shows.
+pub async fn put_back(cluster: &Arc<Cluster>, kept: &[(GroupId, usize)]) {
+    cluster.destroy();
+    for &(id, kept) in kept {
+        cluster.group(id, |group| {
+            group.recover(&cluster.env, kept);
+            group.recoveries = 0;
+        });
+    }
+    cluster.heal();
+    until("control answers", async || cluster.any_node()?.refresh().await.ok()).await;
+}
+
 /// Does what `task recover` does.
 pub async fn go_on(cluster: &Cluster, task: &TaskInfo, expires: bool) {
     until("the operator is called", async || cluster.has_alarm(AlarmKind::ClusterRestored)).await;
+    // A group that tells control only after the operator has chosen stops the task again.
+    until("control has heard of each recovery", async || {
+        let notes = cluster.committed::<NoteRecoveries>();
+        cluster.group_ids().into_iter().filter(|&id| id != GroupId::CONTROL).all(|id| {
+            let count = cluster.group(id, |group| group.recoveries);
+            count == 0 || notes.iter().any(|(note, _)| note.counts.get(&id) == Some(&count))
+        })
+    })
+    .await;
     let partners = vec![cluster.metadata().tasks[&task.key].partner];
     cluster.order(&AcceptRestore { partners, expires }).await;
     until("the alarm ends", async || !cluster.has_alarm(AlarmKind::ClusterRestored)).await;
@@ -123,12 +145,6 @@ async fn goes_on_after_a_job_is_reopened(sim: &Sim, task: &Arc<TaskInfo>, expire
 
     sim.history.forget_jobs(&reports);
     recover(&sim.leader, &while_open).await;
-    // A lane that tells control only after the operator has chosen stops the task again.
-    until("control has heard of each lane", async || {
-        let notes = sim.leader.committed::<NoteRecoveries>();
-        while_open.iter().all(|(lane, _)| notes.iter().any(|(note, _)| note.counts.contains_key(lane)))
-    })
-    .await;
     go_on(&sim.leader, task, expires).await;
     if expires {
         sim.skip(secs(DAY_SECS + 1200)).await;

@@ -70,6 +70,31 @@ fn a_backup_from_before_hours_of_fast_clocks_opens_no_bucket_of_a_batch_that_the
     }
 }
 
+/// A known issue: nothing in the backup bounds the dates that clocks so far ahead have let in.
+#[test]
+#[should_panic = "the batch is released again"]
+fn nor_does_one_from_before_days_of_fast_clocks() {
+    each_draft_with(of_five, async |sim, task| {
+        let backup = sim.helper.back_up(&[]).await;
+        sim.leader.destroy();
+        sim.set_clocks(&sim.helper, 2 * DAY_SECS as i64);
+        sleep(secs(900)).await;
+        let (mut leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, sim.helper.time(), 5));
+        leader.batch = Some(BatchId([1; 32]));
+        let first = share_request(task, 1, 1, &leader.aggregate(&reports).await.1);
+        assert!(leader.send(&first).await.status().is_success());
+        sim.set_clocks(&sim.helper, 0);
+        replace(sim, &sim.helper, &backup).await;
+        // The reports' time comes.
+        sim.set_clocks(&sim.helper, 2 * DAY_SECS as i64);
+        sleep(secs(900)).await;
+        let (verdicts, sums) = leader.aggregate(&reports[1..]).await;
+        let is_released = verdicts == [Ok(()); 4]
+            && leader.send(&share_request(task, 1, 1, &sums)).await.status().is_success();
+        assert!(!is_released, "the batch is released again");
+    });
+}
+
 #[test]
 fn a_leader_gets_no_second_total_of_reports_that_a_lost_helpers_fast_clocks_let_into_a_selected_batch() {
     each_draft_with(of_five, async |sim, task| {

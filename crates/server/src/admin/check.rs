@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use admin::api;
 use aggregator::{
+    Node,
     leader::{Agreement, Call, PeerError, Prober, Purpose, addresses_of, usable_key},
     wire::test_job,
 };
@@ -12,11 +13,14 @@ use bytes::Bytes;
 use dap::{JobId, ProblemType, Time};
 use futures::future::{join_all, join3};
 use state::TaskKey;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Outcome, Session};
 
 /// How long the Helper has for each test.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// The pause before an empty job that was deferred is sent again.
+const RESEND_AFTER: Duration = Duration::from_millis(100);
 /// The subject of the finding that compares the operators' copies of the task.
 const PARAMETERS: &str = "parameters";
 
@@ -32,9 +36,10 @@ impl Session<'_> {
             timeout: TIMEOUT,
             is_patient: false,
         };
-        let findings = join_all(addresses_of(&task).iter().map(|url| check_address(prober, url, own_end)))
-            .await
-            .concat();
+        let findings =
+            join_all(addresses_of(&task).iter().map(|url| check_address(self.node, prober, url, own_end)))
+                .await
+                .concat();
         if findings.iter().any(|it| it.subject == PARAMETERS && !it.ok) {
             // That test needs this cluster's control, so its failure may be no fault of the Helper's.
             self.require_fresh()?;
@@ -59,7 +64,12 @@ impl Session<'_> {
     }
 }
 
-async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> Vec<api::Finding> {
+async fn check_address(
+    node: &Node,
+    prober: Prober<'_>,
+    url: &str,
+    own_end: Option<Time>,
+) -> Vec<api::Finding> {
     let finding = |subject: &str, outcome: Result<String>| api::Finding {
         address: url.into(),
         subject: subject.into(),
@@ -68,7 +78,8 @@ async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> 
     };
     // The test takes several requests, and the admin call must end before they could all time out.
     let test = tokio::time::timeout(TIMEOUT, prober.examine(url));
-    let (keys, job, tested) = join3(prober.fetch_keys(url), send_empty_job(prober, url), test).await;
+    let deadline = Instant::now() + TIMEOUT;
+    let (keys, mut job, tested) = join3(prober.fetch_keys(url), send_empty_job(prober, url), test).await;
     let keys = match keys {
         Ok(keys) => keys,
         Err(error) => return vec![finding("address", Err(error))],
@@ -79,6 +90,13 @@ async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> 
     if let Ok(finding) = &tested {
         // The lanes' own tests do the same, so a failure here costs nothing.
         _ = prober.record(finding).await;
+        if job.as_ref().is_err_and(|it| matches!(it.downcast_ref(), Some(PeerError::Unavailable { .. }))) {
+            job = timeout_at(deadline, send_after_restore(node, prober, url))
+                .await
+                .ok()
+                .flatten()
+                .unwrap_or(job);
+        }
     }
     let stated_time = tested.as_ref().ok().and_then(|finding| finding.helper_time);
     let helper_time = stated_time.or_else(|| test_job::helper_time(keys.headers()));
@@ -102,6 +120,22 @@ async fn check_address(prober: Prober<'_>, url: &str, own_end: Option<Time>) -> 
         findings.push(finding(PARAMETERS, agreement));
     }
     findings
+}
+
+/// Sends the empty job until the Helper answers it, if either operator has been restored. The Helper defers each job until both have
+/// heard of that, which the exchange may only just have told them.
+async fn send_after_restore(node: &Node, prober: Prober<'_>, url: &str) -> Option<Result<String>> {
+    loop {
+        node.refresh().await.ok()?;
+        let task = &*node.task(prober.task.key).await.ok()?;
+        task.handshake.restores.own.or(task.handshake.restores.partners)?;
+        match send_empty_job(Prober { task, ..prober }, url).await {
+            Err(error) if matches!(error.downcast_ref(), Some(PeerError::Unavailable { .. })) => {
+                sleep(RESEND_AFTER).await
+            }
+            outcome => return Some(outcome),
+        }
+    }
 }
 
 /// A Helper calls an empty body invalid only after it has found the task and accepted the token.

@@ -23,13 +23,11 @@ impl Session<'_> {
             )
             .into());
         }
-        if expires && call.task.is_none() {
+        let is_for_all = call.task.is_none();
+        if expires && is_for_all {
             self.drop_forgotten().await?;
         }
-        let is_stopped = |task: &&TaskRecord| {
-            let shown_at = metadata.partners[&task.partner].showed_restore_at;
-            shown_at.or(task.handshake.restores.recovery_noticed_at).is_some()
-        };
+        let is_stopped = |task: &&TaskRecord| metadata.partners[&task.partner].has_stopped(&task.handshake);
         let stopped: Vec<_> = match call.task.map(|word| self.task(&word)).transpose()? {
             None => metadata.tasks.values().filter(is_stopped).collect(),
             Some((_, record)) if !is_stopped(&record) => Vec::new(),
@@ -38,8 +36,10 @@ impl Session<'_> {
                 return Ok(vec![record.settings.task.name.clone()]);
             }
         };
-        let (partners, names): (BTreeSet<_>, _) =
+        let (mut partners, mut names): (BTreeSet<_>, Vec<_>) =
             stopped.iter().map(|task| (task.partner, task.settings.task.name.clone())).unzip();
+        let taskless = metadata.exposing_partners().filter(|&key| is_for_all && partners.insert(key));
+        names.extend(taskless.map(|key| metadata.name_of_all_tasks(key)));
         self.propose_as_admin(&AcceptRestore { partners: partners.into_iter().collect(), expires }).await?;
         Ok(names)
     }

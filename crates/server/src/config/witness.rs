@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use admin::files::{self, Access};
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::{Config, derive};
 
@@ -57,6 +58,18 @@ impl Config {
         }
         rustix::fs::access(&path, rustix::fs::Access::WRITE_OK).with_context(|| cannot_write(&path))?;
         Ok(path)
+    }
+
+    /// The setting whose folder is on the witness's volume, unless this node is only a trial.
+    pub(crate) fn shares_witness_volume(&self) -> Option<&'static str> {
+        let volume = |dir: &PathBuf| {
+            let found = statx(CWD, dir, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
+            Some((found.stx_dev_major, found.stx_dev_minor, found.stx_mnt_id))
+        };
+        let is_trial = self.is_disposable || self.listen.cluster.ip().is_loopback();
+        let own = volume(self.witness_dir.as_ref().unwrap_or(&self.keys_dir)).filter(|_| !is_trial)?;
+        let others = [("data_dir", &self.data_dir), ("keys_dir", &self.keys_dir)];
+        others.into_iter().find(|(_, dir)| volume(dir) == Some(own)).map(|(key, _)| key)
     }
 
     /// Whether the release that wrote the data made no witness for it. The keys are in reach, so one beside them is not hidden.

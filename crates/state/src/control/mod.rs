@@ -427,7 +427,8 @@ impl Founded {
             self.outdate_backups();
         }
         match to {
-            Format::V1 | Format::V3 | Format::V8 | Format::V9 => {}
+            Format::V1 | Format::V3 | Format::V8 => {}
+            Format::V9 => self.begin_signing(),
             Format::V7 => self.inherit_generations(),
             Format::V6 => {
                 self.inherit_differences();

@@ -45,6 +45,7 @@ store_as! {
     HpkeConfig => StoredHpkeConfig,
     ShareRequest => StoredShareRequest,
     Reason => StoredReason,
+    Interval => dap::AnyEdges,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -211,6 +212,7 @@ struct StoredHpkeConfig {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "ShareRequest")]
 struct StoredShareRequest {
+    #[serde(with = "dap::AnyEdges")]
     query: Interval,
     batch: Interval,
     count: u64,

@@ -118,6 +118,18 @@ fn a_token_has_only_its_own_buckets_and_only_its_first_leader() {
 }
 
 #[test]
+fn an_earlier_leaders_token_stands_for_no_later_leader_that_it_names() {
+    let (mut control, first) = claimed();
+    let second = hand_over(&mut control, 2, 3, true).unwrap();
+    claim(&mut control, SECOND, second);
+    assert_eq!(spans(&control, Some(SECOND), Some(first)), None);
+    let third = hand_over(&mut control, 3, 5, true).unwrap();
+    claim(&mut control, FIRST, third);
+    assert_eq!(spans(&control, Some(FIRST), Some(second)), None);
+    assert_eq!(spans(&control, Some(FIRST), Some(first)), Some(vec![(Time(0), hour(3)), (hour(5), NEVER)]));
+}
+
+#[test]
 fn a_hand_over_waits_for_the_earlier_leader_and_is_put_off_by_a_late_answer() {
     let (mut control, first) = claimed();
     let second = hand_over(&mut control, 2, 3, false).unwrap();

@@ -55,6 +55,8 @@ pub enum AlarmKind {
     TaskWithoutStart,
     /// The cluster has been restored, and a token from its backup has been neither replaced nor kept.
     TokensSuspended,
+    /// This node's witness is on the volume of its keys or its data, so a copy of those holds it too.
+    WitnessNotApart,
 }
 
 impl AlarmKind {
@@ -84,6 +86,7 @@ impl AlarmKind {
         Self::BackupOutdated,
         Self::TaskWithoutStart,
         Self::TokensSuspended,
+        Self::WitnessNotApart,
     ];
 
     /// The kind as metrics and JSON spell it, such as `disk_low`.
@@ -175,6 +178,10 @@ impl AlarmKind {
             Self::TokensSuspended => (
                 "A restore has suspended the tokens in its backup",
                 "Replace those that may have been revoked, and then run `splitsum key keep-tokens`",
+            ),
+            Self::WitnessNotApart => (
+                "Old copies of a node's disks could pass for current",
+                "Give its witness a volume that is left out of every snapshot and backup",
             ),
             Self::BackupOutdated => ("The latest backup lacks a task, a key or a token", "Make a backup"),
         }

@@ -16,7 +16,7 @@ use dap::{
 use state::{
     Capability, GroupId, TaskKey,
     aggregates::{Gone, Sums},
-    control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, ReadBatch, ResultBody, Seal},
+    control::{AskHelper, Batch, BatchError, Fail, Finish, Finished, GiveUp, ReadBatch, ResultBody, Seal},
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -24,7 +24,7 @@ use super::{
     admission::{Admission, TaskPlaces},
     answers::{ASK_AGAIN_AFTER, ASK_REFUSED_AFTER, Refusals, is_borne_out, may_show_difference},
     census::Censuses,
-    comparison::lose_differing,
+    comparison::{look_at_short, lose_differing},
     helper_share::{NoShare, ShareFetcher, Source},
     offsets::Offsets,
     share_waves::ShareWaves,
@@ -181,6 +181,9 @@ impl BatchDriver {
             Ok(_) | Err(Gone) => return self.fail_if_forgotten().await,
         };
         drop(lane_step);
+        if sums.aggregation.count < task.dap().min_batch_size {
+            return self.dissolve_short().await;
+        }
         if size.is_some() {
             crate::backups::check_dates(&self.context.core, &task, &sums)?;
         }
@@ -254,6 +257,17 @@ impl BatchDriver {
         let (known, cause) = (core.task(task).await?, BatchError::Forgotten);
         self.raise_alarm(&known, cause);
         self.context.core.propose(GroupId::CONTROL, &Fail { task, interval, cause }).await?;
+        Ok(Step::HelperFailed(ASK_REFUSED_AFTER))
+    }
+
+    /// Gives up a batch that a rollback has taken below the minimum since its seal. Unless they are lost, its buckets can join others.
+    async fn dissolve_short(&self) -> Result<Step, TransientError> {
+        let (core, task, interval) = (&self.context.core, self.task, self.interval);
+        if !look_at_short(self.context.helper.clone(), task, interval).await {
+            core.propose(GroupId::CONTROL, &Fail { task, interval, cause: BatchError::TooSmall }).await?;
+            core.propose(GroupId::CONTROL, &GiveUp { task, intervals: vec![interval] }).await?;
+        }
+        // This driver is about to be stopped, unless the batch is asked for again first.
         Ok(Step::HelperFailed(ASK_REFUSED_AFTER))
     }
 

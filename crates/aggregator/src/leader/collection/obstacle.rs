@@ -5,7 +5,7 @@ use std::time::Duration;
 use dap::{Bucket, Interval, Obstacle};
 use state::{
     Capability, GroupId, TaskKey,
-    control::{BatchError, Phase, ReadFirstResult, ReadLostBuckets},
+    control::{BatchError, LoseBuckets, Phase, ReadFirstResult, ReadLostBuckets},
 };
 use tokio::time::timeout;
 
@@ -108,13 +108,13 @@ pub(super) fn first_bucket_expired(core: &Core, task: &KnownTask, interval: Inte
     Obstacle::Expired { until: task.dap().start_of(interval.start.next()).max(edge.unwrap_or_default()) }
 }
 
-/// The obstacle of an interval that is below the minimum for good.
+/// The obstacle of an interval that is below the minimum for good, or its refusal if a restore has made it so.
 pub(super) async fn of_short(
     core: &Core,
     censuses: &Censuses,
     task: &KnownTask,
     interval: Interval,
-) -> Obstacle {
+) -> Result<Obstacle, RequestError> {
     // Reports that came before the task's end may be dated after it, so all later buckets are counted.
     let rest = Interval { end: Bucket(u64::MAX), ..interval };
     let is_nothing_left = async {
@@ -124,8 +124,36 @@ pub(super) async fn of_short(
         let has_result = core.refresh().await.ok()?.task_by_key(task.key)?.closed.any_collected(rest);
         Some(census.is_short(task, rest) && !has_result)
     };
-    match timeout(CENSUS_PATIENCE, is_nothing_left).await {
-        Ok(Some(true)) => Obstacle::Ended,
-        _ => Obstacle::Short,
+    if timeout(CENSUS_PATIENCE, is_nothing_left).await != Ok(Some(true)) {
+        return Ok(Obstacle::Short);
     }
+    match lose_emptied(core, task, interval.start).await? {
+        None => Ok(Obstacle::Ended),
+        Some(first) if interval.contains(first) => {
+            let first = (interval != Interval::of(first)).then(|| task.dap().start_of(first));
+            Err(RequestError::Obstructed(BatchError::Forgotten, Obstacle::Lost { first }))
+        }
+        Some(_) => Ok(Obstacle::Short),
+    }
+}
+
+/// Calls lost the buckets from `start` on whose counted reports a restore may have dropped, and returns the first. The task has ended,
+/// so no result will say that they are incomplete.
+async fn lose_emptied(
+    core: &Core,
+    task: &KnownTask,
+    start: Bucket,
+) -> Result<Option<Bucket>, TransientError> {
+    let was_restored = task.closed.resets() > 0 || task.handshake.restores.own.is_some();
+    if !was_restored || !core.can(Capability::Format8) {
+        return Ok(None);
+    }
+    let rows = crate::ledger::read(core, task.key).await?.into_iter();
+    let emptied =
+        rows.filter(|row| row.counts.expired > 0 || row.unknown).map(|row| task.dap().bucket_of(row.start));
+    let buckets = Vec::from_iter(emptied.filter(|&bucket| bucket >= start && !task.closed.is_final(bucket)));
+    let Some(&first) = buckets.first() else { return Ok(None) };
+    core.propose_idempotent(GroupId::CONTROL, &LoseBuckets { task: task.key, buckets, asked_from: start })
+        .await?;
+    Ok(Some(first))
 }

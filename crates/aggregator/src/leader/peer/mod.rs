@@ -9,6 +9,7 @@
 //! On control's leader, [`watch`] confirms and ends tasks as [`dealings`] decides, and has [`keys`] find those that the Helper
 //! has lost. While the link is down, [`public_url`] does that.
 //! For a Helper with an agreement, [`partner_watch`] does all that in one exchange, by an [`agenda`], and [`launch`] offers it tasks.
+//! [`forgotten`] finds what is lost of a task that such a Helper no longer has.
 
 mod addresses;
 mod agenda;
@@ -21,6 +22,7 @@ pub(crate) mod detour;
 pub(crate) mod examination;
 mod exchange;
 pub(crate) mod finding;
+mod forgotten;
 pub(crate) mod greeting;
 mod keys;
 pub(crate) mod launch;

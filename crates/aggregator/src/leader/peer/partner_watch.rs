@@ -3,10 +3,10 @@
 //! Each second, one request asks what has changed. It also carries the Helper's keys, and the status of the tasks that the
 //! [`Agenda`] has due. A partner has one alarm for each cause, however many tasks it has.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use state::{
     GroupId, TaskKey,
     control::{ClusterMetadata, ConfirmTasks, NoteHelperKeys, PartnerKey, RetireTasks, TaskRecord},
@@ -18,7 +18,7 @@ use super::{
     client::{HelperClient, PeerError},
     dealings::{ALARM_AFTER, POLL_EVERY, TIMEOUT},
     exchange::{self, News, closing_time},
-    keys,
+    forgotten, keys,
     public_url::PublicUrl,
 };
 use crate::{
@@ -182,6 +182,7 @@ impl PartnerWatcher {
             };
         }
         let time = changes.tasks.iter().flatten().find_map(|(_, status)| status.time);
+        let is_in_doubt = hearing.doubts(changes.testimony.as_ref());
         hearing.end(core, changes.testimony, time).await?;
 
         let (new, is_blocked) = keys::revise(&known_keys, &changes.keys, core.time_bounds()?.now);
@@ -219,9 +220,20 @@ impl PartnerWatcher {
             core.propose_idempotent(GroupId::CONTROL, &retire).await?;
         }
 
+        // While the Helper's disks may be old copies, its newest may come back with those tasks.
+        let lacked =
+            findings.iter().filter(|(_, record, it)| it.is_none() && !record.handshake.awaits_helper);
+        let postponed = async |&(key, record, _): &(TaskKey, &TaskRecord, _)| {
+            let is_deleted = changes.deleted.contains(&record.settings.task.id);
+            (is_in_doubt || forgotten::record(&self.client, key, is_deleted).await.is_err()).then_some(key)
+        };
+        let postponed = join_all(Vec::from_iter(lacked.map(postponed))).await;
+        let postponed = BTreeSet::from_iter(postponed.into_iter().flatten());
+
         let mut is_settled = true;
         for (key, record, finding) in findings {
-            let waits = (is_blocked && record.handshake.awaits_helper)
+            let waits = postponed.contains(&key)
+                || (is_blocked && record.handshake.awaits_helper)
                 || (closed_at.is_none() && self.agenda.tells_end(key, record));
             is_settled &= !waits;
             self.agenda.note_answer(key, record, finding.as_ref());
@@ -274,7 +286,7 @@ impl PartnerWatcher {
         let amiss = self.agenda.amiss.first().map(|first| {
             format!(
                 "the Helper {name} lacks {} of its tasks, such as {:?}, or holds them otherwise: run `splitsum task \
-                 apply` again or, if they were moved here, have the Helper move them too",
+                 apply` with a file that lists them, or end them, or, if they were moved here, have the Helper move them too",
                 self.agenda.amiss.len(),
                 metadata.tasks[first].settings.task.name
             )

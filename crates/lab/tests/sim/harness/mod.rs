@@ -10,12 +10,14 @@ mod cluster;
 mod disputes;
 mod env;
 mod foreign;
+mod forger;
 mod group;
 mod history;
 mod keeping;
 mod liar;
 mod link;
 mod marks;
+mod mutation;
 mod refusals;
 mod restoring;
 mod seams;
@@ -23,6 +25,7 @@ mod selected;
 mod settling;
 mod task;
 mod transcript;
+mod unrecorded;
 mod users;
 mod wire;
 
@@ -50,11 +53,13 @@ pub use self::{
     cluster::Cluster,
     env::{Env, Weather},
     foreign::{ForeignLeader, Verdicts},
+    forger::Forger,
     liar::{Liar, Lie},
     marks::Mark,
     restoring::Backup,
     seams::{Hold, Leg},
     task::{COLLECTOR_TOKEN, DRAFTS, LEADER_TOKEN, Report, TaskInfo, TaskSpec},
+    unrecorded::Told,
     users::{Refusal, Upload, problem},
     wire::{Act, Sent, is_fence, is_inquiry, is_test},
 };

@@ -143,6 +143,10 @@ pub struct Wire {
     pub link: super::link::Link,
     /// It answers for its own task, in place of the Helper.
     pub(super) liar: Mutex<Option<Arc<Liar>>>,
+    /// The history hears of nothing, since the story judges what comes of it.
+    pub is_unrecorded: AtomicBool,
+    /// It changes what some partners say, while the history hears of nothing.
+    pub forger: Mutex<Option<Arc<super::Forger>>>,
     /// The agreements that the Helper has been seen to hold, by their IDs.
     agreements: Mutex<BTreeMap<Vec<u8>, state::control::Agreement>>,
     /// Deferred answers by their path, once they are ready.
@@ -178,6 +182,8 @@ impl Wire {
             traffic: Default::default(),
             link: Default::default(),
             agreements: Default::default(),
+            is_unrecorded: Default::default(),
+            forger: Default::default(),
             liar,
             deferred,
         })
@@ -283,6 +289,16 @@ impl Wire {
                 reply.headers_mut().remove(aggregator::wire::test_job::SPANS_HEADER);
             }
             return Ok(reply);
+        }
+        if self.is_unrecorded.load(Relaxed) {
+            let is_up = env.transit().await && self.helper.is_founded();
+            let forger = self.forger.lock().clone();
+            let serve = async |request| if is_up { self.helper.serve(to, request).await } else { None };
+            let reply = match forger {
+                Some(forger) => forger.pass(request, serve).await,
+                None => serve(request).await,
+            };
+            return reply.ok_or_else(broken);
         }
         if let Some(id) = agreement::named_by(request.uri().path()) {
             return self.pass_to_partner(id, [from, to], now, request).await;

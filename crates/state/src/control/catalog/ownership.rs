@@ -2,7 +2,7 @@
 //!
 //! If two Leaders' reports counted in one bucket, neither's sum would match the Helper's. So each bucket has one [`Ownership`], and a
 //! job counts only in the buckets of the token that it comes with. The first splitsum Leader to show a token [claims](ClaimTask)
-//! its ownership. No other is then confirmed with that token, and this one keeps its buckets with any token, by naming itself.
+//! its ownership. No other is then confirmed with that token, and this one keeps its buckets with any later token, by naming itself.
 //!
 //! Only the Helper's operator adds an ownership, with [`HandOver`]. Its token works once two things have happened:
 //!
@@ -290,6 +290,7 @@ impl Owners<'_> {
     /// An ownership of whoever has sent a request with this `token`, and may have `named` itself. A sender that has none must wait.
     pub fn sender(&self, named: Option<LeaderId>, token: Option<TokenHash>) -> Option<usize> {
         match named {
+            Some(leader) if self.is_impostor(leader, token) => None,
             Some(leader) => self.claimed_by(leader).or_else(|| self.claimable(leader, token)),
             // It has been revoked since its request was admitted.
             None if token.is_some_and(|it| !self.metadata.tokens(Bearer::Task(self.task)).contains(&it)) => {
@@ -297,6 +298,13 @@ impl Owners<'_> {
             }
             None => Some(self.of_token(token)).filter(|&place| self.wait(place).is_none()),
         }
+    }
+
+    /// Whether the task was handed to the `named` Leader only after the other one that has this `token`. A name is no secret.
+    pub fn is_impostor(&self, named: LeaderId, token: Option<TokenHash>) -> bool {
+        let own = self.of_token(token);
+        let later = self.claimed_by(named).filter(|&place| own < place && !self.is_same_leader(own, place));
+        later.is_some_and(|place| self.list[own + 1..=place].iter().any(|it| it.is_handed_over))
     }
 
     fn is_same_leader(&self, one: usize, other: usize) -> bool {

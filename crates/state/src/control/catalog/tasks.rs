@@ -137,7 +137,8 @@ impl TaskSettings {
         if self.releases_early() { Time(0) } else { end.plus(self.task.time_precision_secs / 60) }
     }
 
-    pub(in crate::control) fn expired_before(&self, watermark: Time) -> Bucket {
+    /// The first bucket that has not expired by this `watermark`.
+    pub fn expired_before(&self, watermark: Time) -> Bucket {
         self.task.bucket_of(watermark.minus(self.expire_after_secs))
     }
 
@@ -474,7 +475,7 @@ impl Founded {
     }
 
     pub(in crate::control) fn advance(&mut self, Advance { now }: Advance) {
-        self.history.beat();
+        self.beat();
         let next_version = self.metadata.version + 1;
         let metadata = self.change_metadata();
         if metadata.watermark.is_none() && metadata.format.has(Capability::FoundingTime) {

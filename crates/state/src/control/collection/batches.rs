@@ -38,7 +38,7 @@ requests! {
 
 handlers! {
     commands: note_spoiled, collection.create_collection_job(metadata), collection.delete_collection_job,
-        collection.renew_job, collection.give_up, seal, collection.ask_helper(metadata),
+        collection.renew_job, collection.give_up(metadata), seal, collection.ask_helper(metadata),
         collection.keep_share, collection.fail(metadata), finish;
     queries: progress, collection.is_job_aging, collection.pending_collections;
 }
@@ -80,7 +80,8 @@ pub struct AskHelper {
 }
 
 /// Fails the jobs that wait for these intervals, which can never reach the minimum size. It closes nothing: the
-/// same interval, or a wider one, can be asked for again. An interval that has been sealed is left alone.
+/// same interval, or a wider one, can be asked for again. An interval that has been sealed is left alone, unless
+/// it has [failed](Fail) as too small and the format is 9 or later.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GiveUp {
     /// The task that the jobs collect from.
@@ -449,8 +450,14 @@ impl Collection {
         }
     }
 
-    fn give_up(&mut self, GiveUp { task, intervals }: GiveUp) {
+    fn give_up(&mut self, metadata: &ClusterMetadata, GiveUp { task, intervals }: GiveUp) {
         for interval in intervals {
+            if let Some(Batch::Sealed { failure: Some(BatchError::TooSmall), .. }) =
+                self.batches.batches.get(&(task, interval))
+                && metadata.format.has(Capability::Format9)
+            {
+                self.batches.batches.remove(&(task, interval));
+            }
             if !self.batches.batches.contains_key(&(task, interval)) {
                 self.batches.dismiss(task, interval, JobState::TooSmall);
             }

@@ -86,8 +86,7 @@ impl ClusterMetadata {
     pub(in crate::control) fn key_id_to_step_from(&self, newest: u8, secret: &dap::Secret) -> u8 {
         let drawn = blake3::derive_key("splitsum key ID", secret.expose())[0];
         let is_copy = self.copy_noticed_at.is_some()
-            || self.format.has(Capability::LossesByTask)
-                && self.partners.values().any(|partner| partner.showed_restore_at.is_some());
+            || self.format.has(Capability::LossesByTask) && self.exposing_partners().next().is_some();
         if is_copy {
             // The forgotten keys came just after the newest, so this is among the half of all IDs that lie farthest from it.
             newest.wrapping_add((64 + drawn / 2).wrapping_mul(self.key_id_step()))
@@ -157,13 +156,12 @@ impl Founded {
         let metadata = self.change_metadata();
         metadata.last_forgotten_task = metadata.last_forgotten_task.max(in_use.task);
         in_use.group.inspect(|group| metadata.placement.skip_serials_below(group.next_serial()));
-        let is_shown = metadata.partners.values().any(|partner| partner.showed_restore_at.is_some());
+        // From format 9, a partner's word counts only once it is proven.
+        let is_shown =
+            !metadata.format.has(Capability::Format9) && metadata.exposing_partners().next().is_some();
         if !is_shown && metadata.copy_noticed_at.is_none() {
             let now = self.no_earlier_than_watermark(in_use.now);
-            self.metadata.copy_noticed_at = Some(now);
-            self.note_rollback();
-            self.await_partners_times();
-            self.outrun_revisions(now);
+            self.notice_copy(now);
             for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
                 self.stop_for_copy(task, now);
             }

@@ -7,9 +7,10 @@
 
 use dap::{Bucket, Interval, Time};
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 
 use crate::control::{ClusterMetadata, Founded, TaskRecord, TaskSettings};
-use crate::{TaskKey, message::requests};
+use crate::{TaskKey, format::StoredLayout, message::requests};
 
 requests! {
     V6 Command HearOfPast => ();
@@ -33,7 +34,8 @@ pub struct Past {
     pub added_at: Time,
     /// When control may have had it before, and the buckets that it has then lost.
     pub forgotten: Option<(Blank, Interval)>,
-    /// On the Leader, the buckets of which the Helper says so.
+    /// On the Leader, the buckets of which the Helper says so. Release 0.8.0 stored their edges unchecked.
+    #[serde(with = "As::<Option<StoredLayout>>")]
     pub forgotten_by_helper: Option<Interval>,
 }
 
@@ -45,6 +47,7 @@ pub struct HearOfPast {
     /// This cluster cannot have had it before.
     pub is_new: bool,
     /// See [`Past::forgotten_by_helper`].
+    #[serde(with = "As::<Option<StoredLayout>>")]
     pub forgotten_by_helper: Option<Interval>,
 }
 
@@ -98,5 +101,19 @@ impl Founded {
         if let Some(lost) = heard.forgotten_by_helper {
             self.collection.dissolve_where(heard.task, |interval| lost.contains(interval.start));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::{append, decode};
+
+    #[test]
+    fn a_reversed_interval_that_a_helper_has_left_in_control_is_read_back_and_holds_no_bucket() {
+        let forgotten_by_helper = Some(Interval { start: Bucket(3), end: Bucket(1) });
+        let past = Past { forgotten_by_helper, ..Past::default() };
+        assert_eq!(decode::<Past>(&append(&past, Vec::new())).unwrap(), past);
+        assert!((0..5).all(|at| !past.has_lost(Bucket(at))));
     }
 }

@@ -207,8 +207,11 @@ impl Founded {
         }
         let is_risked =
             self.history.incomplete.risked.get(&task).is_some_and(|it| it.overlaps(&dated.range()));
-        // The tasks of partners that could not tell have lost as much, and go on.
-        let is_old_copy = self.metadata.partners.values().any(|it| it.showed_restore_at.is_some());
+        // The tasks of partners that could not tell have lost as much, and go on. From format 9, a proof has dated that loss.
+        let is_old_copy = match self.metadata.format.has(Capability::Format9) {
+            true => self.metadata.partner_of(task).is_some_and(|it| it.showed_restore_at.is_some()),
+            false => self.metadata.exposing_partners().next().is_some(),
+        };
         Ok(is_risked || is_old_copy || Some(dated.start) <= self.last_bucket_rolled_back(task))
     }
 

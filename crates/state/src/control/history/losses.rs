@@ -301,9 +301,7 @@ impl Founded {
         }
         self.record_loss(now);
         self.note_rollback();
-        for task in Vec::from_iter(self.metadata.tasks.keys().copied()) {
-            self.collection.skip_numbers(&self.metadata, task, now.plus(TaskSettings::MAX_LEAD_SECS));
-        }
+        self.take_all_back(now);
         let leads = self.metadata.identity.role == Role::Leader;
         let ClusterMetadata { losses, watermark, tasks, format, .. } = self.change_metadata();
         let earlier = losses.dated.map(|(_, at)| at.plus(1)).max(losses.restored.map(|it| it.backed_up_at));
@@ -336,8 +334,7 @@ impl Founded {
             let loss = Loss { now, lost_at, releases_early, keeps_last: partner_resets && is_settled };
             let edge = loss.first_open(|time| settings.task.bucket_of(time));
             let resumes_at = settings.task.start_of(edge);
-            self.collection.skip_numbers(&self.metadata, task, resumes_at);
-            self.lose_before(task, edge);
+            self.go_back(task, resumes_at, Some(edge));
         }
     }
 

@@ -8,6 +8,7 @@ mod losses;
 pub(super) mod outdating;
 mod recoveries;
 mod restores;
+mod rollback;
 mod timeline;
 
 use std::collections::BTreeMap;
@@ -38,11 +39,6 @@ part! {
 }
 
 impl History {
-    /// Follows a step of the watermark.
-    pub(super) fn beat(&mut self) {
-        self.timelines.own.beat();
-    }
-
     pub(super) fn forget_task(&mut self, task: TaskKey) {
         self.generations.remove(&task);
         self.incomplete.risked.remove(&task);

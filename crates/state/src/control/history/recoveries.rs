@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use dap::{Bucket, Role, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::control::{ClusterMetadata, Founded, Loss, Release, TaskRecord, TaskSettings};
+use crate::control::{ClusterMetadata, Founded, Release, TaskRecord, TaskSettings};
 use crate::{Capability, GroupId, TaskKey, message::requests};
 
 requests! {
@@ -118,21 +118,5 @@ impl Founded {
         if self.metadata.tasks.contains_key(&task) {
             self.lose_before(task, edge);
         }
-    }
-
-    /// Closes the buckets whose reports the operator has given up. A Helper calls them lost, so that its Leader is told.
-    pub(super) fn drop_before(&mut self, task: TaskKey, edge: Bucket) {
-        if self.metadata.identity.role == Role::Helper && self.metadata.format.has(Capability::LossesByTask) {
-            self.lose_before(task, edge);
-        } else {
-            self.expire_buckets(task, edge);
-        }
-    }
-
-    /// Closes the bucket of every timestamp that the task may have accepted by `now`.
-    pub(super) fn lose_all_accepted(&mut self, task: TaskKey, now: Time) {
-        let loss = Loss { now, lost_at: None, releases_early: true, keeps_last: false };
-        let edge = loss.first_open(|time| self.metadata.tasks[&task].settings.task.bucket_of(time));
-        self.lose_before(task, edge);
     }
 }

@@ -1,15 +1,15 @@
 //! What control does about its [`Timeline`]: it keeps it, remembers its partners', and stops the tasks of a partner that
-//! shows that the cluster has been restored from a copy. Since a partner may lie, the others stop only once the operator
-//! has confirmed that.
+//! shows that the cluster has been restored from a copy. Since a partner may lie, the others' results are marked only if it
+//! has proof, or the operator goes on from the copy. They stop only once the operator drops reports.
 
 use std::collections::BTreeMap;
 
 use dap::Time;
 use serde::{Deserialize, Serialize};
 
-use super::timeline::{Recollection, Testimony, Timeline};
-use crate::control::{Founded, PartnerKey, TaskSettings};
-use crate::{Capability, GroupId, TaskKey, message::requests};
+use super::timeline::{Recollection, Signer, Testimony, Timeline};
+use crate::control::{ClusterMetadata, Founded, Handshake, History, Partner, PartnerKey, TaskSettings};
+use crate::{Capability, Format, GroupId, TaskKey, message::requests};
 
 requests! {
     V6 Command BeginEpoch => ();
@@ -52,7 +52,7 @@ impl ExposedCopy {
 }
 
 /// Begins an epoch. Each leader of control does so before it moves the watermark.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct BeginEpoch {
     /// The ID by which partners know this cluster.
     pub cluster: [u8; 8],
@@ -93,6 +93,25 @@ pub struct AcceptRestoreOf {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadTimeline(pub PartnerKey);
 
+impl ClusterMetadata {
+    /// The partners that have exposed an old copy which the operator has yet to go on from. One may have no task.
+    pub fn exposing_partners(&self) -> impl Iterator<Item = PartnerKey> {
+        self.partners.iter().filter(|(_, it)| it.showed_restore_at.is_some()).map(|(&key, _)| key)
+    }
+
+    /// What stands in a list of tasks for all that a partner has or will have.
+    pub fn name_of_all_tasks(&self, partner: PartnerKey) -> String {
+        format!("{}/*", self.partners[&partner].name.as_deref().unwrap_or_default())
+    }
+}
+
+impl Partner {
+    /// Whether a rollback has stopped the task of this partner's that has this `handshake`, until the operator lets it go on.
+    pub fn has_stopped(&self, handshake: &Handshake) -> bool {
+        self.showed_restore_at.or(handshake.restores.recovery_noticed_at).is_some()
+    }
+}
+
 impl Founded {
     fn timeline(&self, ReadTimeline(partner): ReadTimeline) -> (Timeline, Recollection) {
         let mut own = self.history.timelines.own.clone();
@@ -103,7 +122,37 @@ impl Founded {
         (own, self.history.timelines.partners.get(&partner).cloned().unwrap_or_default())
     }
 
-    fn begin_epoch(&mut self, BeginEpoch { cluster, id }: BeginEpoch) {
+    fn signer(&self) -> Signer {
+        Signer::new(&self.metadata.identity.secret, (self.metadata.restored_at(), self.metadata.era()))
+    }
+
+    /// See [`Timeline::sign_next`].
+    fn sign_next(&mut self, run: Option<BeginEpoch>, copies: Option<u8>) {
+        let (signer, History { timelines, early_epochs, .. }) = (self.signer(), &mut self.history);
+        // Partners may have been told as much of the epoch that ends.
+        timelines.own.note_lanes(self.metadata.placement.lanes().count());
+        timelines.own.sign_next(run, copies, signer, early_epochs);
+    }
+
+    /// Enters format 9. Until now any partner's word has marked every result, so it still marks those that it may have shortened.
+    pub(in crate::control) fn begin_signing(&mut self) {
+        self.sign_next(None, Some(0));
+        let shown_at = self.metadata.partners.values().filter_map(|it| it.showed_restore_at).max();
+        shown_at.into_iter().for_each(|time| self.date_copy(time));
+    }
+
+    /// Follows a step of the watermark.
+    pub(in crate::control) fn beat(&mut self) {
+        match self.metadata.format.has(Capability::Format9) {
+            true => self.sign_next(None, None),
+            false => self.history.timelines.own.beat(),
+        }
+    }
+
+    fn begin_epoch(&mut self, run @ BeginEpoch { cluster, id }: BeginEpoch) {
+        if self.metadata.format.has(Capability::Format9) {
+            return self.sign_next(Some(run), None);
+        }
         let early =
             self.metadata.format.has(Capability::EarlyEpochs).then_some(&mut self.history.early_epochs);
         if early.is_some() {
@@ -115,13 +164,23 @@ impl Founded {
 
     fn hear_testimony(&mut self, HearTestimony { partner, testimony, now }: HearTestimony) {
         let Some(known) = self.metadata.partners.get(&partner).map(|it| it.showed_restore_at) else { return };
-        let (own, mut recollection) = self.timeline(ReadTimeline(partner));
+        let (mut own, mut recollection) = self.timeline(ReadTimeline(partner));
+        if self.metadata.format.has(Capability::Format9) {
+            own.recall_eras(&self.history.early_epochs);
+        }
         let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&self.history.early_epochs);
-        recollection.hear(&own, early, &testimony, 1);
+        recollection.hear(&own, early, &testimony);
         if recollection.shows_loss() && known.is_none() {
             self.change_metadata().partners.get_mut(&partner).expect("it was just found").showed_restore_at =
                 Some(now);
             self.await_time_of(partner);
+            if self.metadata.format.has(Capability::Format9)
+                && let Some(copies) =
+                    recollection.proves_loss(&own, &self.history.early_epochs, self.signer())
+            {
+                self.sign_next(None, Some(copies));
+                self.notice_copy(now);
+            }
         }
         self.history.timelines.partners.insert(partner, recollection);
     }
@@ -138,11 +197,10 @@ impl Founded {
         confirmed.inspect(|&copy| self.stop_all_others(copy));
     }
 
-    /// Goes on from the old copy that a partner has exposed, once none of its tasks is left for an operator to recover. Other
-    /// partners' results then keep their mark.
+    /// What format 8 does once no task is left of a partner that has exposed an old copy. A partner could bring that about by itself.
     pub(in crate::control) fn accept_restore_if_taskless(&mut self, partner: PartnerKey) {
         let has_shown = self.metadata.partners.get(&partner).is_some_and(|it| it.showed_restore_at.is_some());
-        if has_shown && self.metadata.format.has(Capability::Format8) && self.tasks_of(partner).is_empty() {
+        if has_shown && self.metadata.format == Format::V8 && self.tasks_of(partner).is_empty() {
             self.accept_restore(AcceptRestore { partners: vec![partner], expires: false });
         }
     }
@@ -187,11 +245,11 @@ impl Founded {
         let shown_at = record?.showed_restore_at.take()?;
         self.history.timelines.partners.entry(partner).and_modify(Recollection::give_up_loss);
         if self.metadata.format.has(Capability::LossesByTask) {
-            let known = &mut self.metadata.copy_noticed_at;
-            *known = Some(shown_at).max(*known);
-            self.note_rollback();
-            let (epochs, last_task) =
-                (self.history.timelines.own.epochs(), self.metadata.tasks.last_key_used());
+            self.date_copy(shown_at);
+            let (epochs, last_task) = (
+                self.history.timelines.own.epochs(&self.history.early_epochs),
+                self.metadata.tasks.last_key_used(),
+            );
             self.history
                 .exposed_copies
                 .insert(partner, ExposedCopy { noticed_at: shown_at, epochs, last_task });
@@ -203,7 +261,7 @@ impl Founded {
         let noticed_at = &mut self.change_task(task).handshake.restores.recovery_noticed_at;
         *noticed_at = Some(shown_at).max(*noticed_at);
         let latest = noticed_at.unwrap_or(shown_at).plus(TaskSettings::MAX_LEAD_SECS);
-        self.collection.skip_numbers(&self.metadata, task, latest);
+        self.go_back(task, latest, None);
     }
 
     /// Stops a task that moves between partners, if only the new one has exposed an old copy. It will not do so again.
@@ -239,15 +297,12 @@ impl Founded {
         let noticed_at = self.change_task(task).handshake.restores.recovery_noticed_at.take();
         let time = noticed_at.max(shown_at)?;
         if shown_at.is_some() {
-            self.collection.skip_numbers(&self.metadata, task, time.plus(TaskSettings::MAX_LEAD_SECS));
+            self.go_back(task, time.plus(TaskSettings::MAX_LEAD_SECS), None);
         }
         if !expires {
             return None;
         }
-        match &self.metadata.tasks[&task].settings.task {
-            dap if dap.is_leader_selected() => self.lose_all_accepted(task, time),
-            dap => self.drop_before(task, dap.bucket_of(time.plus(TaskSettings::MAX_LEAD_SECS)).next()),
-        }
+        self.drop_reports(task, time);
         let exposed = self.history.exposed_copies.get(&self.metadata.tasks[&task].partner);
         exposed.copied().filter(|copy| copy.noticed_at == time)
     }

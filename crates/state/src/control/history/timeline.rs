@@ -11,12 +11,17 @@
 //! Only the latest epochs are sent. A beat from before them is judged by the cluster alone, against its [`EarlyEpochs`]. So the
 //! other operator keeps that too, beside the latest, until the cluster gives either up.
 //!
+//! A partner can make a beat up. So from format 9 each step begins an epoch of its own, whose ID is [signed](Signer), and only such a
+//! beat [proves](Recollection::proves_loss) a loss. Earlier releases remember and repeat these IDs like any others.
+//!
 //! The operator who recovers control knows that it may lose beats. But a beat also says how many lanes there were, and no lane is
 //! ever removed. A control that has fewer was recovered without the nodes of some, and its totals would lack their reports.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
+
+use super::BeginEpoch;
 
 /// How many epochs a timeline keeps.
 const EPOCHS_KEPT: usize = 32;
@@ -28,6 +33,30 @@ const BEATS_PER_LANE: u32 = 1 << 20;
 /// When the cluster was last restored from a backup, and control's [era](crate::control::ClusterMetadata::era). The operator who began a
 /// later one knows what that may have lost.
 type Era = (Option<dap::Time>, u16);
+
+/// The part of a signed ID that tells one leader's *run* of epochs from another's. The byte before it counts the copies that have been
+/// proven, and the rest is the MAC. That can be short, since a partner whose guess is wrong gets no other until the operator has acted.
+const RUN: Range<usize> = 1..5;
+
+/// Signs epochs' IDs under the cluster's secret, which an old copy has too.
+#[derive(Clone, Copy)]
+pub(super) struct Signer {
+    key: [u8; 32],
+    era: Era,
+}
+
+impl Signer {
+    pub(super) fn new(secret: &dap::Secret, era: Era) -> Self {
+        Self { key: blake3::derive_key("splitsum epochs, format 9", secret.expose()), era }
+    }
+
+    fn sign(self, place: u64, mut id: [u8; 8]) -> [u8; 8] {
+        let (stamp, mac) = id.split_at_mut(RUN.end);
+        let signed = crate::format::append(&(self.era, place, &*stamp), Vec::new());
+        mac.copy_from_slice(&blake3::keyed_hash(&self.key, &signed).as_bytes()[..mac.len()]);
+        id
+    }
+}
 
 /// One moment of a cluster's [`Timeline`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,9 +83,13 @@ pub struct Timeline {
     /// How many epochs came before those that are kept.
     dropped: u64,
     epochs: Vec<Epoch>,
+    /// The dropped epochs that began eras, once control has [recalled](Self::recall_eras) them.
+    #[serde(skip)]
+    early_eras: Vec<Epoch>,
 }
 
 /// The epochs that a [`Timeline`] has dropped since format 7, by their places. A beat from before them accuses nobody.
+/// One stands for all that follow it and differ only in their MACs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EarlyEpochs(BTreeMap<u64, Epoch>);
 
@@ -91,6 +124,33 @@ impl Epoch {
     fn lacks(&self, beat: &Beat) -> bool {
         self.id != beat.epoch.id || self.beats < beat.epoch.beats
     }
+
+    /// The same without the MAC of its ID.
+    fn unsigned(mut self) -> Self {
+        self.id[RUN.end..].fill(0);
+        self
+    }
+}
+
+impl EarlyEpochs {
+    fn add(&mut self, place: u64, epoch: Epoch) {
+        if self
+            .0
+            .values()
+            .next_back()
+            .is_none_or(|last| last.id == epoch.id || last.unsigned() != epoch.unsigned())
+        {
+            self.0.insert(place, epoch);
+        }
+    }
+
+    fn lacks(&self, beat: &Beat) -> bool {
+        match self.0.range(..=beat.place).next_back() {
+            Some((&place, own)) if place == beat.place => own.lacks(beat),
+            Some((_, own)) => own.unsigned().lacks(&Beat { epoch: beat.epoch.unsigned(), ..*beat }),
+            None => false,
+        }
+    }
 }
 
 impl Timeline {
@@ -99,9 +159,34 @@ impl Timeline {
         self.epochs.push(Epoch { id, beats: 0 });
         if self.epochs.len() > EPOCHS_KEPT {
             let oldest = self.epochs.remove(0);
-            early.map(|early| early.0.insert(self.dropped, oldest));
+            early.into_iter().for_each(|early| early.add(self.dropped, oldest));
             self.dropped += 1;
         }
+    }
+
+    /// Begins a signed epoch. It goes on with the last one's run, unless `run` is a new leader's random ID, and likewise with its count of
+    /// proven `copies`.
+    pub(super) fn sign_next(
+        &mut self,
+        run: Option<BeginEpoch>,
+        copies: Option<u8>,
+        signer: Signer,
+        early: &mut EarlyEpochs,
+    ) {
+        let last = self.epochs.last().map(|it| BeginEpoch { cluster: self.cluster, id: it.id });
+        let Some(BeginEpoch { cluster, mut id }) = run.or(last) else { return };
+        id[0] = copies.unwrap_or(self.proven_copies());
+        let id = signer.sign(self.dropped + self.epochs.len() as u64, id);
+        self.begin_epoch(cluster, id, Some(early));
+    }
+
+    /// With an epoch for each step, one that began an era is dropped within the hour. Control still judges by it.
+    pub(super) fn recall_eras(&mut self, early: &EarlyEpochs) {
+        self.early_eras = early.0.values().filter(|it| it.begins_era().is_some()).copied().collect();
+    }
+
+    fn proven_copies(&self) -> u8 {
+        self.epochs.last().map_or(0, |it| it.id[0])
     }
 
     pub(super) fn beat(&mut self) {
@@ -125,9 +210,12 @@ impl Timeline {
         }
     }
 
-    /// How many epochs there have been.
-    pub(super) fn epochs(&self) -> u64 {
-        self.dropped + self.epochs.len() as u64
+    /// How many epochs there had been when the present leader began its run.
+    pub(super) fn epochs(&self, early: &EarlyEpochs) -> u64 {
+        let all = early.0.iter().map(|(&place, epoch)| (place, epoch));
+        let all = Vec::from_iter(all.chain((self.dropped..).zip(&self.epochs)));
+        let run = all.chunk_by(|(_, one), (_, next)| one.id[RUN] == next.id[RUN]).next_back();
+        run.map_or(0, |run| run[0].0 + 1)
     }
 
     fn latest(&self) -> Option<Beat> {
@@ -141,13 +229,12 @@ impl Timeline {
     }
 
     fn has_lost_early(&self, early: &EarlyEpochs, beat: &Beat) -> bool {
-        self.has_dropped(beat)
-            && beat.era >= self.era
-            && early.0.get(&beat.place).is_some_and(|own| own.lacks(beat))
+        self.has_dropped(beat) && beat.era >= self.era && early.lacks(beat)
     }
 
     fn has_lost_lanes(&self, beat: &Beat) -> bool {
-        let later_eras = self.epochs.iter().filter(|own| own.begins_era() > Some(beat.era.1));
+        let later_eras =
+            self.early_eras.iter().chain(&self.epochs).filter(|own| own.begins_era() > Some(beat.era.1));
         (beat.cluster, beat.era.0) == (self.cluster, self.era.0)
             && beat.era < self.era
             && later_eras.chain(self.epochs.last()).any(|own| own.lanes() < beat.epoch.lanes())
@@ -167,6 +254,17 @@ impl Testimony {
         self.timeline.era.0
     }
 
+    /// Leaves out what it remembers of any other cluster, which has had the same task.
+    pub fn for_cluster(mut self, cluster: [u8; 8]) -> Self {
+        self.remembers.retain(|beat| beat.cluster == cluster);
+        self
+    }
+
+    /// Whether it has no beat to be remembered for another cluster than this.
+    pub fn is_by(&self, cluster: [u8; 8]) -> bool {
+        self.timeline.latest().is_none_or(|beat| beat.cluster == cluster)
+    }
+
     /// Whether it remembers a beat that `own` is too short to judge.
     pub fn reaches_before(&self, own: &Timeline) -> bool {
         self.remembers.iter().any(|beat| own.has_dropped(beat))
@@ -184,9 +282,8 @@ impl Recollection {
         Testimony { timeline: timeline.clone(), remembers: self.theirs.clone(), given_up: self.given_up }
     }
 
-    /// Takes in what the partner has said. Fewer than `least_beats` more of one epoch are not worth noting. There are no
-    /// `early` epochs before format 7.
-    pub fn hear(&mut self, own: &Timeline, early: Option<&EarlyEpochs>, heard: &Testimony, least_beats: u32) {
+    /// Takes in what the partner has said. There are no `early` epochs before format 7.
+    pub fn hear(&mut self, own: &Timeline, early: Option<&EarlyEpochs>, heard: &Testimony) {
         let is_lost = |beat| {
             own.has_lost(beat)
                 || early.is_some_and(|early| own.has_lost_early(early, beat) || own.has_lost_lanes(beat))
@@ -218,7 +315,7 @@ impl Recollection {
                 heard.given_up == Some(*known)
             } else {
                 (latest.era, latest.epoch.id) != (known.era, known.epoch.id)
-                    || latest.epoch.beats >= known.epoch.beats.saturating_add(least_beats)
+                    || latest.epoch.beats > known.epoch.beats
             };
         if moves_on {
             let last = std::mem::replace(known, latest);
@@ -228,9 +325,26 @@ impl Recollection {
         }
     }
 
+    /// Whether it has a beat that the partner has neither shown to be in its past, nor given up.
+    pub fn doubts(&self, heard: &Testimony) -> bool {
+        let is_missing = |beat| heard.timeline.has_lost(beat) || heard.timeline.has_dropped(beat);
+        self.theirs.iter().any(|beat| is_missing(beat) && heard.given_up != Some(*beat))
+    }
+
     /// Whether the partner has shown that this cluster has lost part of its past.
     pub fn shows_loss(&self) -> bool {
         self.lost.is_some()
+    }
+
+    /// The new count of proven copies, if the lost beat is one that this cluster has signed since the last.
+    pub(super) fn proves_loss(&self, own: &Timeline, early: &EarlyEpochs, signer: Signer) -> Option<u8> {
+        let lost = self.lost?;
+        // Nothing but the ID is signed.
+        let beat = Beat { epoch: Epoch { beats: 0, ..lost.epoch }, ..lost };
+        let is_signed = Signer { era: beat.era, ..signer }.sign(beat.place, beat.epoch.id) == beat.epoch.id;
+        let is_news = beat.epoch.id[0] >= own.proven_copies();
+        (is_signed && is_news && (own.has_lost(&beat) || own.has_lost_early(early, &beat)))
+            .then(|| beat.epoch.id[0].saturating_add(1))
     }
 
     pub(super) fn give_up_loss(&mut self) {
@@ -257,7 +371,7 @@ mod tests {
         }
 
         fn tells(&self, other: &mut Self) {
-            other.1.hear(&other.0, Some(&other.2), &self.1.testimony(&self.0), 1);
+            other.1.hear(&other.0, Some(&other.2), &self.1.testimony(&self.0));
         }
 
         /// Returns whether this side then knows of a loss.
@@ -368,6 +482,74 @@ mod tests {
             recovered.1.give_up_loss();
             assert!(!recovered.asks(&mut partner));
         }
+    }
+
+    fn signer() -> Signer {
+        Signer::new(&dap::Secret::new([7; 32]), Era::default())
+    }
+
+    impl Side {
+        /// Has a new leader take this many steps at format 9.
+        fn runs(&mut self, run: u8, steps: usize) {
+            let begin = BeginEpoch { cluster: self.0.cluster, id: [run; 8] };
+            self.0.sign_next(Some(begin), None, signer(), &mut self.2);
+            (0..steps).for_each(|_| self.0.sign_next(None, None, signer(), &mut self.2));
+        }
+
+        fn proof_by(&self, beat: Beat) -> Option<u8> {
+            Recollection { lost: Some(beat), ..Default::default() }.proves_loss(&self.0, &self.2, signer())
+        }
+    }
+
+    #[test]
+    fn a_signed_beat_proves_a_loss_once_however_long_the_copy_has_run() {
+        for steps in [0, 3, 10 * EPOCHS_KEPT] {
+            let (mut copy, mut partner) = (Side::new(1), Side::new(2));
+            copy.runs(1, 100);
+            let mut original = copy.clone();
+            original.0.sign_next(None, None, signer(), &mut original.2);
+            original.tells(&mut partner);
+            copy.runs(2, steps);
+            assert!(copy.asks(&mut partner) && partner.1.doubts(&copy.1.testimony(&copy.0)));
+            let lost = copy.1.lost.unwrap();
+            assert_eq!(copy.proof_by(lost), Some(1));
+            assert!(copy.2.0.len() <= 3 && copy.0.epochs(&copy.2) == 103, "{:?}", copy.2);
+            copy.0.sign_next(None, Some(1), signer(), &mut copy.2);
+            assert_eq!(copy.proof_by(lost), None);
+            copy.1.give_up_loss();
+            assert!(!copy.asks(&mut partner) && !partner.1.doubts(&copy.1.testimony(&copy.0)));
+        }
+    }
+
+    #[test]
+    fn no_change_to_a_beat_that_a_partner_was_told_proves_a_loss() {
+        let mut own = Side::new(1);
+        own.runs(1, 5);
+        let told = own.0.latest().unwrap();
+        let changes: [fn(&mut Beat); 5] = [
+            |_| {},
+            |it| it.place += 1,
+            |it| it.epoch.beats += 1,
+            |it| it.epoch.id[2] += 1,
+            |it| it.era.1 += 1,
+        ];
+        for steps in [0, 10 * EPOCHS_KEPT] {
+            own.runs(2, steps);
+            for change in changes {
+                let mut beat = told;
+                change(&mut beat);
+                assert_eq!(own.proof_by(beat), None);
+            }
+        }
+    }
+
+    #[test]
+    fn each_of_a_task_s_leaders_hears_only_of_its_own_beats() {
+        let (mut helper, leaders) = (Side::new(9), [1, 2].map(Side::new));
+        leaders.iter().for_each(|it| it.tells(&mut helper));
+        let told = helper.1.testimony(&helper.0).for_cluster([1; 8]);
+        assert_eq!(told.remembers, [leaders[0].0.latest().unwrap()]);
+        assert!(told.is_by([9; 8]) && !told.is_by([1; 8]));
     }
 
     #[test]
