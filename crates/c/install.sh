@@ -4,9 +4,9 @@ set -euo pipefail
 prefix=$(realpath -m "${1:?usage: install.sh PREFIX}")
 cd "$(dirname "$0")/../.."
 
-cargo build --locked --release -p splitsum-c
+cargo build --locked --profile embedded -p splitsum-c
 install -D -m 644 -t "$prefix/include" crates/c/include/splitsum.h
-install -D -t "$prefix/lib" "${CARGO_TARGET_DIR:-target}/release/libsplitsum.so"
+install -D -t "$prefix/lib" "${CARGO_TARGET_DIR:-target}/embedded/libsplitsum.so"
 install -D -m 644 /dev/stdin "$prefix/lib/pkgconfig/splitsum.pc" <<END
 Name: splitsum
 Description: Private telemetry

@@ -12,10 +12,10 @@ weakens the minimum and epsilon. An upgrade stranded the old version's queue, si
 |---|---|---|
 | Where values live | An attachment of the outbox's `Queue`, so that one change of the store moves a period into the queue. Both stores, the flush and the reserve serve unchanged. | A second file, which needs a fixed report ID to be safe. `Queue::repair` gives twins new IDs. |
 | How many stores | One for each ping's name, with at most one item. | One for each task, which cannot hold "one ping a bucket" across slices atomically. |
-| A save that ends in an error | It may be stored, as when only the folder's sync fails. The store remembers 32 saves, and the next save looks. | Keeping the values counts them twice. Dropping them loses all that is recorded while a disk is full. |
+| Saving | [A page of its own](recorder-saves.md) replaces the first design. | |
 | A fork | It starts with empty memory, found without a lock. | A mutex around the process's ID, which another thread may hold during the fork. |
-| The time of sending | New for each ping. | One phase for each install, which would link its pings. Sending at the app's first start of a day: it gives part-time apps a ping on each day of use, and is worth trying. |
-| A clock | Only a date that has left, and so was cleared by the Leader, bounds later ones. The due time is drawn again if it is too far ahead. | Bounding by the time of queueing: one start in 2099 would silence the install for good. |
+| The time of sending | New for each ping. | One phase for each install, which would link its pings. A [part-time app](../bugs/packages/part-time-app-skips-half-its-buckets.md) now sends as it returns. |
+| A clock | Only a date that the Leader has accepted bounds later ones. The due time is drawn again if it is too far ahead. | Bounding by the time of queueing: one start in 2099 would silence the install for good. |
 | An earlier task that is gone | Its ping goes to the back of the line, at once or, if it has left, after 3 buckets and with its ID and date. It is given up after failing in 30 buckets. | Waiting: the outbox never gives up on an unknown task, so the new version would never send. |
 
 ## A ping that is cut off

@@ -13,7 +13,7 @@ PATH=$outside/venv/bin:$PATH
 ln -s "$splitsum" venv/bin/splitsum
 
 pip install --quiet duckdb-cli==2.0.1 matplotlib==3.11.2 maturin==1.17.3 mypy==2.5.0
-maturin build --release --locked --manifest-path "$package/Cargo.toml" --out .
+maturin build --locked --manifest-path "$package/Cargo.toml" --out .
 pip install --quiet --no-index splitsum-*.whl
 mypy --strict --package splitsum
 stubtest splitsum._core

@@ -5,6 +5,8 @@
 export const PREFIX = "splitsum/";
 
 const PIECES = "pieces";
+/** Chromium keeps a value of over 64 KB in a file of its own, which cleaners remove. */
+const MAX_PIECE_BYTES = 32_768;
 
 export class Database {
   readonly #name: string;
@@ -25,15 +27,40 @@ export class Database {
   }
 
   read(): Promise<Uint8Array> {
-    return this.#transact("readonly", joined);
+    return this.#mending(() => this.#transact("readonly", joined));
   }
 
-  rewrite(change: (bytes: Uint8Array) => Uint8Array): Promise<void> {
-    return this.#transact("readwrite", async (pieces) => {
+  /** Nothing is written if `change` returns nothing. */
+  rewrite(change: (bytes: Uint8Array) => Uint8Array | undefined): Promise<void> {
+    const work = async (pieces: IDBObjectStore) => {
       const bytes = change(await joined(pieces));
+      if (!bytes) return;
       pieces.clear();
-      pieces.add(bytes, bytes.length);
-    });
+      for (let start = 0; start < bytes.length; start += MAX_PIECE_BYTES) {
+        const piece = bytes.slice(start, start + MAX_PIECE_BYTES);
+        pieces.add(piece, start + piece.length);
+      }
+    };
+    return this.#mending(() => this.#transact("readwrite", work));
+  }
+
+  /** If `reading` meets pieces that the browser has lost for good, it runs again with a zero for each, as after a disk's damage. */
+  async #mending<T>(reading: () => Promise<T>): Promise<T> {
+    const ifLost = (mend: () => Promise<unknown>) => (error: DOMException) =>
+      error?.name === "NotReadableError" ? mend() : Promise.reject(error);
+    const mendAll = async () => {
+      const keysOf = (pieces: IDBObjectStore) => resultOf(pieces.getAllKeys());
+      const keys = await this.#transact("readonly", keysOf);
+      for (const key of keys) {
+        const zero = async (pieces: IDBObjectStore) =>
+          String(await keysOf(pieces)) === String(keys) && pieces.put(new Uint8Array(1), key);
+        // Such a piece ends the transaction that reads it.
+        const read = this.#transact("readonly", (pieces) => resultOf(pieces.get(key)));
+        await read.catch(ifLost(() => this.#transact("readwrite", zero)));
+      }
+      return reading();
+    };
+    return reading().catch(ifLost(mendAll)) as Promise<T>;
   }
 
   /** The connection is kept until the site's data is cleared. */

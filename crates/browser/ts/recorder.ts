@@ -2,10 +2,16 @@ import { RecorderCore } from "../wasm/core.js";
 import { Database, PREFIX } from "./database.js";
 import { load } from "./load.js";
 import { composed, known, type UploadOptions, type Uploads, uploadsOf } from "./options.js";
+import { Shelf } from "./shelf.js";
 import { inTurn } from "./turn.js";
 import { copyOf, type Ping } from "./value.js";
 
 export interface RecorderOptions extends UploadOptions {
+  /**
+   * Whether it is on while the browser has nothing stored for it, as on a first visit. Clearing the site's data erases an
+   * opt-out, so give `true` only if the visitor's choice is kept elsewhere, or none is offered. A stored choice always wins.
+   */
+  startsEnabled: boolean;
   /** This install's labels, for a task with `public_by`. Both operators see them. */
   publicBy?: Readonly<Record<string, string>>;
   /** Keeps this ping apart from the origin's others of its name, which otherwise count as its versions, and share its switch. */
@@ -18,7 +24,7 @@ export type Tick =
   | { state: "waiting"; until: Date }
   /** The Leader has accepted a ping, another tick is sending it, or the recorder is off. */
   | { state: "sent" | "busy" | "disabled" }
-  /** A ping has been refused for good. It is not sent anew, since an earlier try may have counted. */
+  /** Values are dropped: a ping has been refused for good, or no metric or no slice takes them. */
   | { state: "lost"; cause: string }
   /** A ping is left for a tick after `until`. Only the tick that has failed has a `cause`. */
   | { state: "paused"; until: Date; cause?: string };
@@ -36,28 +42,50 @@ export class Recorder {
   readonly #uploads: Uploads;
   readonly #name: string;
   readonly #database: Database;
+  readonly #shelf: Shelf;
   readonly #warned = new Set<string>();
+  #isLeaving = false;
 
   private constructor(core: RecorderCore, uploads: Uploads, folder: string) {
     this.#core = core;
     this.#uploads = uploads;
     this.#name = PREFIX + core.storeName + (folder && `/${folder}`);
     this.#database = new Database(this.#name);
+    this.#shelf = new Shelf(this.#name);
   }
 
   /** Opens the recorder of a ping, given the text of its public file. This contacts neither operator. */
-  static async open(task: string, options: RecorderOptions = {}): Promise<Recorder> {
-    const { folder = "", ...given } = known(options, ["publicBy", "patienceMs", "headers", "folder"]);
+  static async open(task: string, options: RecorderOptions): Promise<Recorder> {
+    if (typeof options?.startsEnabled !== "boolean")
+      throw new RangeError("give startsEnabled: whether a visitor with no stored choice is recorded");
+    const { folder = "", ...given } = known(options, [
+      "startsEnabled",
+      "publicBy",
+      "patienceMs",
+      "headers",
+      "folder",
+    ]);
     if (typeof folder !== "string") throw new RangeError("folder is not a string");
     const publicBy = composed({ ...given.publicBy });
     const uploads = uploadsOf(options);
-    const recorder = new Recorder(new RecorderCore(await load(task, uploads), publicBy), uploads, folder);
-    await recorder.#core.look(recorder.#database);
-    // It is the last event that a page is sure to get. A worker has none.
-    globalThis.document?.addEventListener("visibilitychange", () => {
-      if (document.hidden) recorder.save().catch((error) => console.warn("splitsum: not saved: %s", error));
-    });
+    const core = new RecorderCore(await load(task, uploads), publicBy, given.startsEnabled);
+    const recorder = new Recorder(core, uploads, folder);
+    await core.look(recorder.#database, recorder.#shelf);
+    // A worker has neither event. A tab that is closed while it is hidden gets only the first.
+    if (globalThis.document) {
+      addEventListener("pagehide", () => recorder.#leave());
+      addEventListener("visibilitychange", () => document.hidden && recorder.#leave());
+    }
     return recorder;
+  }
+
+  /** Saves now, since the page may get no other turn. The app's own handlers of the event may still record. */
+  #leave() {
+    this.#isLeaving = true;
+    setTimeout(() => {
+      this.#isLeaving = false;
+    });
+    this.save().catch((error) => console.warn("splitsum: not saved: %s", error));
   }
 
   /** Adds to a counter, or to one of its labels, up to its `max`. */
@@ -79,6 +107,7 @@ export class Recorder {
     try {
       if (typeof metric !== "string") throw new RangeError("the name of a metric is a string");
       if (value !== undefined && value !== null) this.#core.record(verb, metric, copyOf(value));
+      if (this.#isLeaving) queueMicrotask(() => this.#core.shelve(this.#shelf));
     } catch (error) {
       // Another error's message may show the value, which is private.
       const cause = error instanceof RangeError ? error.message : "reading it throws";
@@ -94,16 +123,19 @@ export class Recorder {
    * @throws IndexedDB's errors. The values then stay in memory for the next call.
    */
   async tick(): Promise<Tick> {
-    const send = () => this.#core.send(this.#database, this.#uploads);
-    const ended = (await this.#core.beginTick(this.#database)) ?? (await inTurn(this.#name, send));
+    this.#core.shelve(this.#shelf);
+    const send = () => this.#core.send(this.#database, this.#shelf, this.#uploads);
+    const ended =
+      (await this.#core.beginTick(this.#database, this.#shelf)) ?? (await inTurn(this.#name, send));
     const [state, until, cause] = ended ?? ["busy"];
-    if (state === "lost") console.warn("splitsum: a ping is lost: %s", cause);
+    if (state === "lost") console.warn("splitsum: values are lost: %s", cause);
     return { state, ...(until && { until: new Date(until * 1000) }), ...(cause && { cause }) } as Tick;
   }
 
-  /** Saves the values, with no network. A page also does so when it is hidden, but may be closed before that ends. */
+  /** Saves the values, with no network. A page also does so when it is hidden or left. */
   save(): Promise<void> {
-    return this.#core.save(this.#database);
+    this.#core.shelve(this.#shelf);
+    return this.#core.merge(this.#database, this.#shelf);
   }
 
   /**

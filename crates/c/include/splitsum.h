@@ -1,8 +1,8 @@
 /* Records an app's private telemetry, and sends it as one ping in each bucket of its task.
  *
- * Strings are UTF-8, end with a zero, and are not kept after a call. Any thread may call any function, but not from a
- * signal handler. A function that fails returns false or NULL, and splitsum_last_error() says why. None ends the program
- * for a bad value or for a NULL. */
+ * Strings are UTF-8, end with a zero, and are not kept after a call. Any thread with a stack of 32 KB may call any function,
+ * but not from a signal handler. None is a cancellation point. A function that fails returns false or NULL, and
+ * splitsum_last_error() says why. None ends the program for a bad value or for a NULL. */
 
 #ifndef SPLITSUM_H
 #define SPLITSUM_H
@@ -42,11 +42,11 @@ typedef enum splitsum_tick_state {
   SPLITSUM_WAITING = 1,
   /* The Leader has accepted a ping. */
   SPLITSUM_SENT = 2,
-  /* A ping has been refused for good. It is not sent anew, since an earlier try may have counted. */
+  /* Values are dropped: a ping has been refused for good, or no metric or no slice takes them. */
   SPLITSUM_LOST = 3,
   /* A ping is left for a later tick. */
   SPLITSUM_PAUSED = 4,
-  /* Another tick is sending the ping. */
+  /* Another tick is sending the ping, or another process holds the folder's lock. */
   SPLITSUM_BUSY = 5,
   /* The recorder is turned off. */
   SPLITSUM_DISABLED = 6
@@ -77,7 +77,7 @@ bool splitsum_set_flag(const splitsum_recorder *recorder, const char *metric, bo
  * Afterwards splitsum_last_error() has the cause of a failure, a loss or a new pause, and is otherwise empty. */
 splitsum_tick_state splitsum_tick(const splitsum_recorder *recorder);
 
-/* Saves the values, with no network. */
+/* Saves the values. It needs no network, and waits for no other process. */
 bool splitsum_save(const splitsum_recorder *recorder);
 
 /* Turns the ping on or off for every process, version and slice, also after a restart. Turning it off erases all that has

@@ -5,7 +5,7 @@
 #![expect(unsafe_code, reason = "it exports functions to C")]
 
 mod given;
-mod ticking;
+mod guest;
 
 use std::{
     cell::RefCell,
@@ -33,7 +33,7 @@ fn note(cause: &str) {
 }
 
 fn noting<T>(work: impl FnOnce() -> Outcome<T>) -> Option<T> {
-    work().inspect_err(|error| note(&error.to_string())).ok()
+    guest::call(work).inspect_err(|error| note(&error.to_string())).ok()
 }
 
 fn with<T>(recorder: Option<&Recorder>, work: impl FnOnce(&Recorder) -> Outcome<T>) -> Option<T> {
@@ -54,6 +54,7 @@ struct Options {
 #[unsafe(no_mangle)]
 extern "C" fn splitsum_open(options: Option<&Options>) -> Option<Box<Recorder>> {
     noting(|| {
+        guest::keep_quiet();
         let options = options.ok_or("the options are NULL")?;
         let leader = Http::new(options.leader_ca.optional("leader_ca")?)?;
         let helper = Http::new(options.helper_ca.optional("helper_ca")?)?;
@@ -73,7 +74,10 @@ extern "C" fn splitsum_open(options: Option<&Options>) -> Option<Box<Recorder>> 
 
 #[unsafe(no_mangle)]
 extern "C" fn splitsum_close(recorder: Option<Box<Recorder>>) {
-    drop(recorder);
+    noting(|| {
+        drop(recorder);
+        Ok(())
+    });
 }
 
 fn record(recorder: Option<&Recorder>, verb: Verb, metric: Text, value: Outcome<Value<'_>>) -> bool {
@@ -117,7 +121,7 @@ recording!(Set: splitsum_set_number, splitsum_set_label, splitsum_set_flag);
 
 #[unsafe(no_mangle)]
 extern "C" fn splitsum_tick(recorder: Option<&Recorder>) -> c_int {
-    let Some(tick) = with(recorder, |recorder| Ok(ticking::tick(recorder)?)) else { return 0 };
+    let Some(tick) = with(recorder, |recorder| Ok(guest::tick(recorder)?)) else { return 0 };
     let state = match tick {
         Tick::Waiting { .. } => 1,
         Tick::Sent => 2,

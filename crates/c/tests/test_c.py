@@ -41,7 +41,7 @@ class Api(OnClusters):
     def test_each_sound_value_counts_once(self):
         Path("tasks.toml").write_text(TASK)
         splitsum("local up --dir D --tasks tasks.toml --shards 1")
-        compile_strictly("cc", "-std=c11", "-pthread", Path(__file__).with_name("api.c"))
+        compile_strictly("cc", "-std=c11", "-pthread", Path(__file__).with_name("api.c"), "-lm")
         files = "leader/tasks/app.task.json", "leader/ca.pem", "helper/ca.pem"
         subprocess.run(["./a.out", *(Path("D", file).read_text() for file in files)], check=True, timeout=600)
         time.sleep(2)

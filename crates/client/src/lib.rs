@@ -46,9 +46,21 @@ pub use transport::fingerprint::{ConfirmedCredential, NamedCollector};
 pub use transport::{CollectorCredential, Stage, http, retry_after};
 pub use upload::{Client, SealedReport};
 
+#[cfg(test)]
+use crate::recorder::tests::since_epoch;
+#[cfg(not(test))]
+use transport::since_epoch;
+
 /// This machine's wall clock.
 pub fn now() -> Time {
-    Time(transport::since_epoch().as_secs())
+    Time(since_epoch().as_secs())
+}
+
+/// The error that a caught panic becomes, so that it ends a call and not the app.
+#[doc(hidden)]
+pub fn panicked(panic: Box<dyn std::any::Any + Send>) -> std::io::Error {
+    let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    std::io::Error::other(text.unwrap_or("splitsum has panicked").to_owned())
 }
 
 /// Reads a task's public file, which its operators publish. For one with slices, see [`PublicFile`].

@@ -3,6 +3,8 @@
 //! [`Outbox`] keeps them in files. Another [`Store`], such as a browser's, needs only [`Item::new`] and [`flush`].
 
 mod dating;
+#[cfg(not(target_family = "wasm"))]
+mod files;
 mod flushing;
 #[cfg(not(target_family = "wasm"))]
 mod folder;

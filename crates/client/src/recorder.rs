@@ -1,15 +1,19 @@
 //! An app's running values, which leave as one ping in each of the task's buckets.
 //!
-//! [`Recorder`] keeps them in files. Another [`Store`], such as a browser's, needs only a [`Core`].
+//! [`Recorder`] keeps them in files. Another [`Store`], such as a browser's, needs only a [`Core`] and a [`Shelf`].
 
+#[cfg(not(target_family = "wasm"))]
+mod locking;
 mod memory;
 #[cfg(not(target_family = "wasm"))]
 mod on_disk;
 mod running;
+mod saving;
 mod sending;
+mod shelf;
 mod state;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::{
     pin::pin,
@@ -19,19 +23,24 @@ use std::{
 
 use dap::{Meaning, PingMetric, ReportId, Shape, Time};
 use tokio::sync::Notify;
+#[cfg(not(test))]
+use transport::random::number as random;
 
 #[cfg(not(target_family = "wasm"))]
 pub use self::on_disk::Recorder;
-pub use self::running::Verb;
+#[cfg(test)]
+use self::tests::random;
 use self::{
-    memory::{Memory, Written},
+    memory::Memory,
     running::Running,
     sending::OnePing,
+    shelf::Listing,
     state::{Next, State, Target},
 };
+pub use self::{running::Verb, saving::Merge, shelf::Shelf};
 use crate::{
     Client, Error, PublicFile,
-    metric::{Value, ValueError},
+    metric::{Value, ValueError, place_of},
     outbox::{Flush, Queue, Store, flush},
     runtime::sleep,
 };
@@ -52,6 +61,8 @@ pub enum Tick {
     Sent,
     /// A ping has been refused for good, and its period is dropped. It is not sent anew, since an earlier try may have
     /// counted. A process that starts before this one's next save tells it again, so that no kill hides it.
+    ///
+    /// A process also says this once, in place of `Waiting`, if it drops values that no metric or no slice takes.
     Lost {
         /// Why, for a person to read.
         cause: String,
@@ -63,7 +74,7 @@ pub enum Tick {
         /// What has failed, unless this tick came during an earlier one's pause.
         cause: Option<Error>,
     },
-    /// Another tick is sending the ping.
+    /// Another tick is sending the ping, or another process holds the folder's lock.
     Busy,
     /// The recorder is turned off.
     Disabled,
@@ -87,6 +98,8 @@ impl Tick {
 pub struct Core {
     ping: Arc<Ping>,
     memory: Arc<Mutex<Memory>>,
+    /// It is held during a save, so that no other returns while its values are still on their way.
+    saving: Mutex<()>,
     turned_off: Notify,
 }
 
@@ -98,12 +111,14 @@ struct Ping {
     bucket_secs: u64,
     /// There is none if the labels choose no slice.
     own: Option<Target>,
+    /// Whether an empty store is on.
+    starts_enabled: bool,
 }
 
 impl Core {
     /// The recorder of a ping, for an install with these labels. If they [choose no slice](PublicFile::choose), it keeps and
-    /// sends nothing of its own. Call [`Self::see`] next.
-    pub fn new(file: &PublicFile, public_by: &[(&str, &str)]) -> Result<Self, Error> {
+    /// sends nothing of its own. `starts_enabled` says whether an empty store is on. Call [`Self::look`] next.
+    pub fn new(file: &PublicFile, public_by: &[(&str, &str)], starts_enabled: bool) -> Result<Self, Error> {
         let task = file.parameters();
         task.check().map_err(Error::input)?;
         Shape::of_task(task).map_err(Error::input)?;
@@ -119,11 +134,12 @@ impl Core {
         }
         let store_name = format!("ping-{:08x}", crc32fast::hash(file.name().name.as_bytes()));
         let leader_url = task.leader_url.clone();
-        Ok(Self::of(Ping { store_name, leader_url, metrics: metrics.clone(), bucket_secs, own }.into()))
+        let metrics = metrics.clone();
+        Ok(Self::of(Ping { store_name, leader_url, metrics, bucket_secs, own, starts_enabled }.into()))
     }
 
     fn of(ping: Arc<Ping>) -> Self {
-        Self { ping, memory: Arc::default(), turned_off: Notify::new() }
+        Self { ping, memory: Arc::default(), saving: Mutex::default(), turned_off: Notify::new() }
     }
 
     /// The name of its store, which all versions and slices of the ping share.
@@ -131,17 +147,12 @@ impl Core {
         &self.ping.store_name
     }
 
-    /// Learns from its stored queue whether it is turned off.
-    pub fn see(&self, queue: &Queue) {
-        self.memory().see(&State::of(queue));
-    }
-
     /// Whether it is on, as far as this process has seen.
     pub fn is_enabled(&self) -> bool {
         self.memory().is_enabled()
     }
 
-    /// Turns it on or off in this process, and ends any upload. The next [save](Self::save) stores that.
+    /// Turns it on or off in this process, and ends any upload. The next [merge](Self::merge) stores that.
     pub fn set_enabled(&self, is_enabled: bool) {
         self.memory().set_enabled(is_enabled);
         if !is_enabled {
@@ -151,22 +162,19 @@ impl Core {
 
     /// Records a value in memory, or says why it does not fit.
     pub fn record(&self, verb: Verb, metric: &str, value: Value<'_>) -> Result<(), ValueError> {
-        let values = Running::of(&self.ping.metrics, verb, metric, value)?;
-        self.memory().record(values);
+        let place = place_of(&self.ping.metrics, metric).inspect_err(|cause| self.memory().ignore(cause))?;
+        let values = Running::of(place, &self.ping.metrics[place], verb, value)?;
+        match self.ping.own {
+            Some(_) => self.memory().record(values, micros),
+            None => self.memory().ignore("the install's labels choose no slice, and the task has no `other`"),
+        }
         Ok(())
     }
 
-    /// Stores what has been recorded, and queues a ping if one is due. After an error, the values wait for the next call.
-    pub async fn save<S: Store>(&self, store: &S) -> Result<(), S::Error> {
-        self.save_at(store, crate::now()).await.map(drop)
-    }
-
-    /// Does [`Self::save`], and says how the tick has ended, unless there is a ping to [send](Self::send).
-    pub async fn begin_tick<S: Store>(&self, store: &S) -> Result<Option<Tick>, S::Error> {
-        let now = crate::now();
-        let queue = self.save_at(store, now).await?;
-        let state = State::of(&queue);
-        Ok(self.next(&queue, &state, now).err().map(|tick| self.or_loss(tick, &state)))
+    /// Says how a tick ends whose merge has left this `queue`, unless there is a ping to [send](Self::send).
+    pub fn begin_tick(&self, queue: &Queue) -> Option<Tick> {
+        let state = State::of(queue);
+        self.next(queue, &state, crate::now()).err().map(|tick| self.or_loss(tick, &state))
     }
 
     /// Sends the queued ping, with a client that `connect` makes from its task's public file. If two calls overlap, they
@@ -174,11 +182,11 @@ impl Core {
     pub async fn send<S: Store>(
         &self,
         store: &S,
+        shelf: &impl Shelf<Error = S::Error>,
         connect: impl FnOnce(&[u8]) -> Result<Client, Error>,
     ) -> Result<Tick, S::Error> {
         let turned_off = pin!(self.turned_off.notified());
-        let queue = store.load().await?;
-        let state = State::of(&queue);
+        let (queue, state) = current(store, shelf).await?;
         let (id, target) = match self.next(&queue, &state, crate::now()) {
             Ok(queued) => queued,
             Err(tick) => return Ok(tick),
@@ -198,7 +206,7 @@ impl Core {
             Ok(client) => tokio::select! {
                 biased;
                 () = turned_off => return Ok(Tick::Disabled),
-                switched = switched(store, state.switches) => return switched.map(|()| Tick::Disabled),
+                switched = switched(store, shelf, state.opt_outs()) => return switched.map(|()| Tick::Disabled),
                 flushed = flush(&client, &ping, settled) => flushed?,
             },
             Err(cause) => Flush::Paused { until: crate::now(), cause: Some(cause) },
@@ -239,42 +247,9 @@ impl Core {
     /// keeps one silent.
     fn or_loss(&self, tick: Tick, state: &State) -> Tick {
         let mut memory = self.memory();
-        if std::mem::replace(&mut memory.is_bystander, true) {
-            return tick;
-        }
-        let told = std::mem::replace(&mut memory.losses_told, state.losses);
-        let is_new = state.losses > state.losses_told && state.losses != told;
-        if is_new { Tick::Lost { cause: state.last_loss.clone() } } else { tick }
-    }
-
-    async fn save_at<S: Store>(&self, store: &S, now: Time) -> Result<Queue, S::Error> {
-        let queue = store.load().await?;
-        let Some(change) = self.change_for(&queue, now) else { return Ok(queue) };
-        let (written, queue) = store.change(change).await?;
-        self.memory().confirm(written);
-        Ok(queue)
-    }
-
-    /// The change that a save makes, unless a store that holds `queue` needs none.
-    fn change_for(
-        &self,
-        queue: &Queue,
-        now: Time,
-    ) -> Option<impl FnOnce(&mut Queue) -> (Written, Queue) + Send + use<>> {
-        let (ping, memory, state) = (self.ping.clone(), self.memory.clone(), State::of(queue));
-        let mut advanced = state.clone();
-        advanced.advance(&mut queue.clone(), ping.own.as_ref(), ping.bucket_secs, now);
-        let is_needed = advanced != state || self.memory().differs_from(&state);
-        is_needed.then_some(move |queue: &mut Queue| {
-            let written = State::change(queue, |state, queue| {
-                let (mut memory, losses) = (locked(&memory), state.losses);
-                let written = memory.write(state, queue, ping.own.as_ref());
-                state.advance(queue, ping.own.as_ref(), ping.bucket_secs, now);
-                memory.is_bystander &= state.losses == losses;
-                written
-            });
-            (written, queue.clone())
-        })
+        let ignored = |memory: &mut Memory| memory.ignored.take_if(|_| matches!(tick, Tick::Waiting { .. }));
+        let cause = memory.tell_loss(state).or_else(|| ignored(&mut memory));
+        cause.map_or(tick, |cause| Tick::Lost { cause })
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {
@@ -282,16 +257,35 @@ impl Core {
     }
 }
 
-/// Returns once any process has turned the recorder off, which has had this many `switches`.
-async fn switched<S: Store>(store: &S, switches: u64) -> Result<(), S::Error> {
+/// The queue, and its state with any opt-out that is not yet merged.
+async fn current<S: Store>(
+    store: &S,
+    shelf: &impl Shelf<Error = S::Error>,
+) -> Result<(Queue, State), S::Error> {
+    // One that leaves the shelf in between is in the queue.
+    let (listing, queue) = (Listing::of(shelf)?, store.load().await?);
+    let state = State::with_opt_outs(&queue, &listing);
+    Ok((queue, state))
+}
+
+/// Returns once any process has turned the recorder off, which has had this many `opt_outs`.
+async fn switched<S: Store>(
+    store: &S,
+    shelf: &impl Shelf<Error = S::Error>,
+    opt_outs: u64,
+) -> Result<(), S::Error> {
     loop {
         sleep(SWITCH_CHECK).await;
-        if State::of(&store.load().await?).switches > switches {
+        if current(store, shelf).await?.1.opt_outs() != opt_outs {
             return Ok(());
         }
     }
 }
 
-fn locked(memory: &Mutex<Memory>) -> MutexGuard<'_, Memory> {
-    memory.lock().expect("no holder panics")
+fn micros() -> u64 {
+    crate::since_epoch().as_micros() as u64
+}
+
+fn locked<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("no holder panics")
 }

@@ -25,7 +25,7 @@ const IF_THE_KEY_IS_CLOSED: &str = " (the gateway's key is fetched once a day: i
 pub struct Relay {
     http: Http,
     url: Uri,
-    pinned_key: Option<HpkeConfig>,
+    pub(crate) pinned_key: Option<HpkeConfig>,
 }
 
 impl Relay {

@@ -164,6 +164,10 @@ impl Client {
         Self { relay: Some(relay), ..self }
     }
 
+    pub(crate) fn fetches_gateway_key(&self) -> bool {
+        self.relay.as_ref().is_some_and(|relay| relay.pinned_key.is_none())
+    }
+
     /// Adds a header to each upload, for a gateway of the app's maker. It replaces any earlier one of that name.
     ///
     /// Requests for keys do not have it, so the Helper never sees it. With a relay, only the relay does.

@@ -132,12 +132,12 @@ class Tick:
     """How a tick has ended. In each case the values are saved."""
 
     state: Literal["waiting", "sent", "lost", "paused", "busy", "disabled"]
-    """Whether no ping is due, one is accepted, one is refused for good, one is left for a later tick, another tick is
-    sending it, or the recorder is off."""
+    """Whether no ping is due, one is accepted, values are dropped, one is left for a later tick, another tick or
+    process is at work, or the recorder is off."""
     until: datetime | None = None
     """When the next ping is due, or the pause ends."""
     cause: str | None = None
-    """Why the ping is lost, or what has just failed."""
+    """Why values are lost, or what has just failed."""
 
 
 # How many kinds of bad value a recorder logs, each once. An app may make up names without end.
@@ -201,7 +201,7 @@ class Recorder:
         """
         state, until, cause = self._core.tick()
         if state == "lost":
-            logging.getLogger(__name__).warning("a ping is lost: %s", cause)
+            logging.getLogger(__name__).warning("values are lost: %s", cause)
         return Tick(state, _time(until), cause)
 
     def save(self) -> None:

@@ -7,7 +7,12 @@ mod outbox;
 mod per_process;
 mod recorder;
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{
+    collections::BTreeMap,
+    panic::{AssertUnwindSafe, catch_unwind},
+    pin::pin,
+    time::Duration,
+};
 
 use client::{Error, http::Http};
 use pyo3::{
@@ -41,7 +46,7 @@ mod native {
 
 /// Runs `work` on this thread, while Python's others go on. Nothing outlives the call but a name's lookup that hangs.
 fn run<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> PyResult<T> {
-    py.detach(|| {
+    let block = || {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let outcome = runtime.block_on(async {
             let mut work = pin!(work);
@@ -54,7 +59,9 @@ fn run<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> PyResul
         });
         runtime.shutdown_timeout(THREADS_END_WITHIN);
         outcome
-    })
+    };
+    // Tokio panics if it cannot start a thread. PyO3 would raise an exception that `except Exception` does not catch.
+    py.detach(|| catch_unwind(AssertUnwindSafe(block)).map_err(client::panicked)?)
 }
 
 /// Runs Python's code from within [`run`], unless Python is shutting down. It leaves the runtime, since that code may call

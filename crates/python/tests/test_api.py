@@ -67,6 +67,7 @@ class Api(OnClusters):
             recorder.add("errors", label=[])
         self.assertEqual(len(logs.output), len(set(logs.output)))
         self.assertNotIn("secret", "".join(logs.output))
+        self.assertIn('unknown metric "other"', recorder.tick().cause)
         self.assertEqual(recorder.tick().state, "waiting")
         self.assertNotIn("reading", next(Path(self.id()).glob("*/queue")).read_text())
 

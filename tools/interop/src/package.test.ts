@@ -34,7 +34,7 @@ const PAGE = `<!doctype html>
   var openFile = async (...given) => (await import("/node_modules/splitsum/dist/index.js")).Outbox.open(...given);
   var outboxOf = async (name, options) => openFile(await fileOf(name), options);
   var recorderOf = async (name, options) =>
-    (await import("/node_modules/splitsum/dist/index.js")).Recorder.open(await fileOf(name), options);
+    (await import("/node_modules/splitsum/dist/index.js")).Recorder.open(await fileOf(name), { startsEnabled: true, ...options });
   var onUpload = (upload) => { fetch = (url, init) => (init.body ? upload : realFetch)(url, init); };
 </script>`;
 
@@ -104,8 +104,9 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
     const recording = `${at(0)} ${opening} app.add("n", 3); app.add("errors", 5n, "a"); app.sample("load", 850);
       for (const bad of [NaN, -1, "x", {}, [[]], Symbol(), new Date(), { get a() { throw 1; } }])
         for (const name of ["n", "load", "other", 5, undefined]) for (const verb of ["add", "sample", "set"]) app[verb](name, bad);
-      return (await app.tick()).state`;
-    assert.deepEqual([await first.run(recording), await second.run(recording)], ["waiting", "waiting"]);
+      return [(await app.tick()).state, (await app.tick()).state].join()`;
+    // The unknown name is told once.
+    for (const tab of [first, second]) assert.equal(await tab.run(recording), "lost,waiting");
 
     await first.run(`${at(1)}
       onUpload((url, init) => realFetch(url, init).then(() => new Promise(() => window.header = init.headers.get("x-app"))));
@@ -124,6 +125,33 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
       await (await inFolder("a")).setEnabled(false);
       return [(await inFolder("a")).isEnabled(), (await inFolder("b")).isEnabled()]`;
     assert.deepEqual(await (await open()).run(script), [false, true]);
+  },
+
+  async "a recorder that starts off is off again once the site's data is cleared"(open) {
+    const script = `const start = () => recorderOf("recorded", { publicBy: { os: "mac" }, folder: "c", startsEnabled: false });
+      const seen = [(await start()).isEnabled()];
+      await (await start()).setEnabled(true);
+      seen.push((await start()).isEnabled());
+      const { name } = (await indexedDB.databases()).find((it) => it.name.endsWith("/c"));
+      await new Promise((go) => (indexedDB.deleteDatabase(name).onsuccess = go));
+      return [...seen, (await start()).isEnabled()]`;
+    assert.deepEqual(await (await open()).run(script), [false, true, false]);
+  },
+
+  async "a page that is left saves what its handlers record, unless it has missed an opt-out"(open) {
+    const script = `const start = () => recorderOf("recorded", { publicBy: { os: "mac" }, folder: "d" });
+      const [app, other] = [await start(), await start()];
+      addEventListener("pagehide", () => app.add("n"));
+      const leave = async () => {
+        dispatchEvent(new Event("pagehide"));
+        await undefined;
+        return Object.keys(localStorage).filter((key) => key.includes('/d"/values-')).length;
+      };
+      const kept = await leave();
+      await other.setEnabled(false);
+      app.add("n");
+      return [kept, await leave()]`;
+    assert.deepEqual(await (await open()).run(script), [1, 0]);
   },
 
   async "what does not fit is refused with its cause, and is not stored"(open) {
@@ -158,6 +186,7 @@ const TESTS: Record<string, (open: (page?: string) => Promise<Tab>) => Promise<v
       ["sum-9", "outboxOf('sum-9', { headers: new Headers({ a: 'b' }) })", /headers is not an object/],
       ["sum-9", "outboxOf('sum-9', { headers: { 'Content-Type': 'b' } })", /the client's own/],
       ["sum-9", "recorderOf('sum-9')", /^RangeError.*no ping/],
+      ["sum-9", "recorderOf('recorded', { startsEnabled: undefined })", /^RangeError.*give startsEnabled/],
       ["sum-9", "recorderOf('recorded')", /one label for each of os/],
       ["sum-9", "openFile('<html>')", /not a task's public file/],
       [

@@ -1,33 +1,45 @@
 //! A [`Queue`] in files, which any number of threads and processes may share.
 
 use std::{
-    fs::{self, File, OpenOptions},
+    fs::{self, File},
     io::{self, ErrorKind, Read, Write},
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use tokio::task::spawn_blocking;
 use transport::random;
 
-use super::{Item, Queue, Store, lock::Lock, turn::Turn};
+use super::{Item, Queue, Store, files, lock::Lock, turn::Turn};
 
 /// The reserve grows by this much at a time, so that few calls of `record` write to it.
 const RESERVE_STEP: u64 = 16 << 10;
+/// How often a busy lock is tried, by a caller whose wait has an end.
+const LOCK_RETRY: Duration = Duration::from_millis(1);
 
 /// One task's folder.
 #[derive(Clone, Debug)]
-pub(crate) struct Folder(PathBuf);
+pub(crate) struct Folder {
+    path: PathBuf,
+    /// How long a change waits for the lock, unless that has no end.
+    patience: Option<Duration>,
+    /// The reserve serves a queue of this length, however short it is now.
+    least_bytes: u64,
+}
 
 impl Folder {
     pub(crate) fn create(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        let mut builder = fs::DirBuilder::new();
-        #[cfg(unix)]
-        std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-        builder.recursive(true).create(&path)?;
-        path.ancestors().skip(1).take(missing.max(1)).try_for_each(sync_folder)?;
-        Ok(Self(path))
+        files::create_folder(&path)?;
+        Ok(Self { path, patience: None, least_bytes: 0 })
+    }
+
+    pub(crate) fn with_patience(self, patience: Duration) -> Self {
+        Self { patience: Some(patience), ..self }
+    }
+
+    pub(crate) fn with_room_for(self, least_bytes: u64) -> Self {
+        Self { least_bytes, ..self }
     }
 
     /// Adds an item durably, unless the queue would then be longer than `max_bytes`.
@@ -39,7 +51,7 @@ impl Folder {
     ) -> io::Result<()> {
         let _lock = self.lock(on_signal)?;
         // The file may be new, or a flusher may have been killed just after replacing it.
-        self.append_and(item, max_bytes, |file| file.sync_data().and_then(|()| sync_folder(&self.0)))
+        self.append_and(item, max_bytes, |file| file.sync_data().and_then(|()| self.sync()))
     }
 
     fn append_and(
@@ -65,7 +77,7 @@ impl Folder {
 
     /// Holds room for flushing a queue of this length once the disk is full: for a copy, and for the dates of both.
     fn reserve_for(&self, queue_bytes: u64) -> io::Result<()> {
-        let wanted = (2 * queue_bytes + 1).next_multiple_of(RESERVE_STEP);
+        let wanted = (2 * queue_bytes.max(self.least_bytes) + 1).next_multiple_of(RESERVE_STEP);
         let mut file = self.open("reserve")?;
         // Release 0.7.0 repeated one byte, which takes no room on a disk that compresses.
         let mut start = [0; 16];
@@ -73,68 +85,122 @@ impl Folder {
             file.set_len(0)?;
         }
         while file.metadata()?.len() < wanted {
-            file.write_all(&random::bytes::<{ RESERVE_STEP as usize }>())?;
+            // In pieces, since the caller's stack may be small.
+            file.write_all(&Vec::from_iter((0..RESERVE_STEP / 512).flat_map(|_| random::bytes::<512>())))?;
         }
         if file.metadata()?.len() > wanted { file.set_len(wanted) } else { Ok(()) }
     }
 
     pub(crate) fn read(&self) -> io::Result<Queue> {
-        match fs::read(self.0.join("queue")) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Queue::default()),
-            read => {
-                let mut queue = Queue::decode(&read?);
-                queue.was_stored = true;
-                Ok(queue)
-            }
-        }
+        Ok(self.read_file("queue")?.map_or_else(Queue::default, |bytes| {
+            let mut queue = Queue::decode(&bytes);
+            queue.was_stored = true;
+            queue
+        }))
     }
 
     /// Changes the queue atomically and durably.
-    pub(crate) fn rewrite<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
-        let _lock = self.lock(|| Ok(()))?;
+    fn rewrite<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
+        let _lock = self.patience.map_or_else(|| self.lock(|| Ok(())), |wait| self.lock_within(wait))?;
         let mut queue = self.read()?;
         let result = change(&mut queue);
-        let (path, bytes) = (self.0.join("queue.new"), queue.encode());
-        let write =
-            || File::create(&path).and_then(|mut new| new.write_all(&bytes).and_then(|()| new.sync_data()));
-        match write() {
+        self.replace(&queue)?;
+        self.sync().map(|()| result)
+    }
+
+    /// Replaces the queue, under the caller's lock. After an error it is as it was.
+    pub(crate) fn replace(&self, queue: &Queue) -> io::Result<()> {
+        let bytes = queue.encode();
+        match self.write_file("queue", &bytes) {
             Err(full) if matches!(full.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
-                fs::remove_file(self.0.join("reserve")).map_err(|_| full)?;
+                self.remove_file("reserve").map_err(|_| full)?;
                 // A journalling file system hands out freed blocks only after its next commit.
-                _ = sync_folder(&self.0);
-                write()?;
+                _ = self.sync();
+                let written = self.write_file("queue", &bytes);
+                _ = self.sync();
+                written
             }
-            written => written?,
+            written => written,
         }
-        fs::rename(path, self.0.join("queue"))?;
-        sync_folder(&self.0)?;
-        _ = self.reserve_for(bytes.len() as u64);
-        Ok(result)
+        .inspect(|()| _ = self.reserve_for(bytes.len() as u64))
+    }
+
+    /// Makes the folder's names durable.
+    pub(crate) fn sync(&self) -> io::Result<()> {
+        files::sync_folder(&self.path)
+    }
+
+    /// The names of its files.
+    pub(crate) fn list(&self) -> io::Result<Vec<String>> {
+        let entries = self.or_afresh(|| fs::read_dir(&self.path))?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+    }
+
+    pub(crate) fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        match files::read(&self.path.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            read => read.map(Some),
+        }
+    }
+
+    /// Writes a file whole, which nobody else is writing. After an error it is as it was.
+    pub(crate) fn write_file(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let new = self.path.join(format!("{name}.new"));
+        _ = fs::remove_file(&new);
+        let mut file = self.or_afresh(|| files::open(&new))?;
+        let written = file.write_all(bytes).and_then(|()| file.sync_data());
+        written
+            .and_then(|()| fs::rename(&new, self.path.join(name)))
+            .inspect_err(|_| _ = fs::remove_file(&new))
+    }
+
+    pub(crate) fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
     }
 
     pub(crate) fn take_turn(&self) -> io::Result<Option<Turn>> {
-        self.or_afresh(|| Turn::take(&self.0))
+        self.or_afresh(|| Turn::take(&self.path))
     }
 
     fn lock(&self, mut on_signal: impl FnMut() -> io::Result<()>) -> io::Result<Lock> {
         loop {
-            match self.or_afresh(|| Lock::take(&self.0.join("queue.lock"))) {
+            match self.or_afresh(|| Lock::take(&self.path.join("queue.lock"), File::lock)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => on_signal()?,
                 locked => return locked,
             }
         }
     }
 
+    /// Fails with [`ErrorKind::WouldBlock`] if another has the lock for all of `wait`.
+    pub(crate) fn lock_within(&self, wait: Duration) -> io::Result<Lock> {
+        let began = Instant::now();
+        let lock = |file: &File| loop {
+            match file.try_lock() {
+                Err(fs::TryLockError::WouldBlock) if began.elapsed() < wait => std::thread::sleep(LOCK_RETRY),
+                Err(fs::TryLockError::WouldBlock) => {
+                    return Err(io::Error::new(
+                        ErrorKind::WouldBlock,
+                        "another process holds the folder's lock",
+                    ));
+                }
+                locked => return Ok(locked?),
+            }
+        };
+        self.or_afresh(|| Lock::take(&self.path.join("queue.lock"), lock))
+    }
+
     /// Opens something in the folder, which is made again if a cleaner has removed it.
     fn or_afresh<T>(&self, open: impl Fn() -> io::Result<T>) -> io::Result<T> {
         match open() {
-            Err(error) if error.kind() == ErrorKind::NotFound => Self::create(&self.0).and_then(|_| open()),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                files::create_folder(&self.path).and_then(|()| open())
+            }
             opened => opened,
         }
     }
 
     fn open(&self, name: &str) -> io::Result<File> {
-        OpenOptions::new().create(true).read(true).append(true).open(self.0.join(name))
+        files::open(&self.path.join(name))
     }
 }
 
@@ -153,11 +219,6 @@ impl Store for Folder {
         let folder = self.clone();
         spawn_blocking(move || folder.rewrite(change)).await?
     }
-}
-
-/// Only Unix can open a folder as a file.
-fn sync_folder(path: &Path) -> io::Result<()> {
-    if cfg!(unix) { File::open(path)?.sync_all() } else { Ok(()) }
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use std::{
 };
 
 /// It is held until it is dropped, or its process dies. Its thread must not fork meanwhile.
-pub(super) struct Lock(Option<File>);
+pub(crate) struct Lock(Option<File>);
 
 /// The descriptors of this process's locks. Each is opened and closed under this guard, so a fork finds the list exact.
 fn descriptors() -> MutexGuard<'static, Vec<i32>> {
@@ -20,17 +20,18 @@ fn descriptors() -> MutexGuard<'static, Vec<i32>> {
 }
 
 impl Lock {
-    /// Waits for the lock. A signal ends that with [`io::ErrorKind::Interrupted`].
-    pub(super) fn take(path: &Path) -> io::Result<Self> {
+    /// Opens the file, and has `lock_file` lock it.
+    pub(super) fn take(path: &Path, lock_file: impl Fn(&File) -> io::Result<()>) -> io::Result<Self> {
         #[cfg(unix)]
         forks::watch();
         let lock = {
             let mut open = descriptors();
-            let file = File::options().create(true).read(true).append(true).open(path)?;
+            // Release 0.8.0 may have left one of root's, and reading it is enough.
+            let file = super::files::open(path).or_else(|error| File::open(path).map_err(|_| error))?;
             open.extend(descriptor(&file));
             Self(Some(file))
         };
-        lock.0.iter().try_for_each(File::lock)?;
+        lock.0.iter().try_for_each(lock_file)?;
         Ok(lock)
     }
 }
@@ -107,7 +108,7 @@ mod tests {
     #[test]
     fn the_copies_of_a_forked_process_hold_no_lock() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let _copy = Lock::take(file.path()).unwrap().0.as_ref().unwrap().try_clone().unwrap();
+        let _copy = Lock::take(file.path(), File::lock).unwrap().0.as_ref().unwrap().try_clone().unwrap();
         file.as_file().try_lock().unwrap();
     }
 }

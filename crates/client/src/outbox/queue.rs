@@ -18,7 +18,7 @@ const MAX_PAUSE_SECS: u64 = 3600;
 /// How far ahead of the device's own clock a date is still waited for. Later ones would fill the outbox.
 const MAX_WAIT_SECS: u64 = 86_400;
 /// What a disk loses together. No block of this size holds parts of both copies of an attachment.
-const BLOCK_BYTES: usize = 4096;
+pub(super) const BLOCK_BYTES: usize = 4096;
 
 /// One measurement that has no outcome yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,16 +4,24 @@
 //! belongs to one process. That does not part a process's threads, so they have a list.
 
 use std::{
-    fs::File,
+    convert::Infallible,
+    fs::{self, File},
     io,
     path::{Path, PathBuf},
     sync::{Mutex, MutexGuard},
 };
 
-/// The lock files that are taken, each with its process, since a fork copies the list.
-fn taken() -> MutexGuard<'static, Vec<(u32, PathBuf)>> {
-    static TAKEN: Mutex<Vec<(u32, PathBuf)>> = Mutex::new(Vec::new());
-    TAKEN.lock().expect("no holder panics")
+use once_cell::race::OnceBox;
+
+use super::files;
+use crate::PerProcess;
+
+/// The lock files that this process has taken.
+fn taken() -> MutexGuard<'static, Vec<PathBuf>> {
+    static TAKEN: OnceBox<PerProcess<Mutex<Vec<PathBuf>>>> = OnceBox::new();
+    let taken = TAKEN.get_or_init(|| PerProcess::new(Mutex::default()).into());
+    let Ok(taken) = taken.get(|| Ok::<_, Infallible>(Mutex::default()));
+    taken.lock().expect("no holder panics")
 }
 
 /// It ends when it is dropped, or its process dies.
@@ -23,11 +31,11 @@ pub(crate) struct Turn {
     _entry: Entry,
 }
 
-struct Entry((u32, PathBuf));
+struct Entry(PathBuf);
 
 impl Entry {
     fn add(path: &Path) -> Option<Self> {
-        let (key, mut taken) = ((std::process::id(), path.to_owned()), taken());
+        let (key, mut taken) = (path.to_owned(), taken());
         (!taken.contains(&key)).then(|| {
             taken.push(key.clone());
             Self(key)
@@ -46,7 +54,13 @@ impl Turn {
     pub(super) fn take(folder: &Path) -> io::Result<Option<Self>> {
         let path = folder.canonicalize()?.join("flush.lock");
         let Some(entry) = Entry::add(&path) else { return Ok(None) };
-        let file = File::options().create(true).read(true).append(true).open(path)?;
+        let file = match files::open(&path) {
+            // Release 0.8.0 may have left one of root's.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                fs::remove_file(&path).and_then(|()| files::open(&path))?
+            }
+            opened => opened?,
+        };
         Ok(try_lock(&file)?.then_some(Self { _file: file, _entry: entry }))
     }
 }

@@ -1,104 +1,145 @@
-//! The values that a process has recorded and not yet saved. There is no I/O here.
+//! What a process has recorded or been told, and has not yet saved. There is no I/O here.
 
-use std::mem::take;
-
-use transport::random;
-
-use super::{
-    running::Running,
-    state::{Save, State, Target},
+use std::{
+    fmt::Display,
+    mem::{replace, take},
 };
-use crate::outbox::Queue;
 
+use super::{running::Running, state::State};
+
+/// It is off until it has seen the store.
 #[derive(Default)]
 pub(super) struct Memory {
     values: Running,
-    /// A save that has not been confirmed. It may be stored even if it ends in an error, so only the store can tell.
-    in_doubt: Option<(Save, Running)>,
-    /// The store's `switches`, as last seen.
-    switches: Option<u64>,
-    /// What `set_enabled` has asked for, until that is stored.
-    wanted: Option<bool>,
-    /// Set from `set_enabled(false)` until the erasure is stored, whatever is asked for meanwhile.
-    must_erase: bool,
-    /// How often `set_enabled` has been called.
-    requests: u64,
-    pub losses_told: u64,
+    /// The time of the last `set`, in microseconds. It never goes back.
+    last_set: u64,
+    /// The stored switch, as last seen.
+    pub stored: Switch,
+    /// How often this process has been turned off, and how many of those are stored.
+    pub opt_outs_asked: u64,
+    opt_outs_stored: u64,
+    opt_in: Option<OptIn>,
+    /// Why it has dropped a value that has no place, until a tick tells that. It does so once.
+    pub ignored: Option<String>,
+    has_ignored: bool,
+    losses_told: u64,
     /// Whether the stored losses are another process's to tell. This one tells those that it meets, and any that it finds at its start.
     pub is_bystander: bool,
 }
 
-/// What a change has written. It tells [`Memory::confirm`] what is now safe.
-pub(super) struct Written {
-    save: Option<Save>,
-    requests: u64,
+/// What the user has chosen.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Switch {
+    pub is_on: bool,
+    /// Whether it is only so because nobody has chosen.
+    pub is_default: bool,
+    pub opt_outs: u64,
+}
+
+/// An opt-in that is not yet stored.
+#[derive(PartialEq)]
+enum OptIn {
+    /// The store has not been read since, so any opt-out that it shows is older.
+    New,
+    /// It lapses at the next opt-out, in whichever process.
+    Waiting,
+}
+
+/// Values on their way to the store or the shelf, with the opt-outs that they came after.
+pub(super) struct Taken {
+    pub values: Running,
+    opt_outs: (u64, u64),
 }
 
 impl Memory {
     pub(super) fn is_enabled(&self) -> bool {
-        self.wanted.unwrap_or(self.switches.is_none_or(|switches| switches.is_multiple_of(2)))
+        self.opt_in.is_some() || self.stored.is_on && !self.has_opt_out()
     }
 
-    pub(super) fn record(&mut self, values: Running) {
+    pub(super) fn has_opt_out(&self) -> bool {
+        self.opt_outs_asked > self.opt_outs_stored
+    }
+
+    pub(super) fn has_opt_in(&self) -> bool {
+        self.opt_in.is_some()
+    }
+
+    /// `micros` reads the clock.
+    pub(super) fn record(&mut self, mut value: Running, micros: impl Fn() -> u64) {
         if self.is_enabled() {
-            self.values.merge(values, random::number);
+            value.date_sets(|| {
+                self.last_set = micros().max(self.last_set + 1);
+                self.last_set
+            });
+            self.values.merge(value, self.last_set, super::random);
+        }
+    }
+
+    pub(super) fn ignore(&mut self, cause: impl Display) {
+        if self.is_enabled() && !replace(&mut self.has_ignored, true) {
+            self.ignored = Some(cause.to_string());
         }
     }
 
     pub(super) fn set_enabled(&mut self, is_enabled: bool) {
+        self.opt_in = is_enabled.then_some(OptIn::New);
         if !is_enabled {
-            (self.values, self.in_doubt, self.must_erase) = (Running::default(), None, true);
-        }
-        (self.wanted, self.requests) = (Some(is_enabled), self.requests + 1);
-    }
-
-    /// Forgets the values if another process has switched the recorder since, as they may be from a time when it was off.
-    pub(super) fn see(&mut self, state: &State) {
-        let is_switched = self.switches.replace(state.switches).is_some_and(|seen| seen != state.switches);
-        if self.wanted.is_none() && (is_switched || !state.is_enabled()) {
-            (self.values, self.in_doubt) = (Running::default(), None);
+            (self.values, self.opt_outs_asked) = (Running::default(), self.opt_outs_asked + 1);
         }
     }
 
-    /// Whether it has anything that `state` may lack, or has yet to see a switch. It sees that only under the store's lock, since
-    /// what is read without may be older than what it has seen.
-    pub(super) fn differs_from(&self, state: &State) -> bool {
-        !self.values.is_empty()
-            || state.is_new
-            || self.switches != Some(state.switches)
-            || self.in_doubt.is_some()
-            || self.wanted.is_some()
-            || self.losses_told.min(state.losses) > state.losses_told
+    /// Forgets the values if another process has opted out since, as they may be from a time when it was off.
+    pub(super) fn see(&mut self, stored: Switch) {
+        let was = replace(&mut self.stored, stored);
+        let has_moved = was.opt_outs != stored.opt_outs;
+        let has_lapsed = has_moved && self.opt_in == Some(OptIn::Waiting);
+        let is_stored = stored.is_on && !stored.is_default && !self.has_opt_out();
+        self.opt_in = self.opt_in.take().filter(|_| !has_lapsed && !is_stored).map(|_| OptIn::Waiting);
+        // A store that has been removed starts afresh, which is not the user's choice.
+        if stored.is_default && was.opt_outs > 0 && !was.is_on && self.opt_in.is_none() {
+            self.set_enabled(false);
+        }
+        if has_moved || !self.is_enabled() {
+            self.values = Running::default();
+        }
     }
 
-    /// Moves everything into `state`. It runs under the store's lock, so no two saves have the same values.
-    pub(super) fn write(&mut self, state: &mut State, queue: &mut Queue, own: Option<&Target>) -> Written {
-        // A store that has been removed starts on again, which is not the user's choice.
-        if !state.is_chosen && self.switches.is_some_and(|seen| !seen.is_multiple_of(2)) {
-            state.set_enabled(queue, false);
+    /// Notes that the store cannot be read, so that an opt-out which it shows later may be newer than an opt-in.
+    pub(super) fn see_nothing(&mut self) {
+        self.opt_in = self.opt_in.take().map(|_| OptIn::Waiting);
+    }
+
+    /// Notes that the first `asked` of its opt-outs are stored, and that the switch is now `stored` by its own doing.
+    pub(super) fn confirm(&mut self, asked: u64, stored: Switch) {
+        (self.opt_outs_stored, self.stored) = (self.opt_outs_stored.max(asked), stored);
+    }
+
+    /// The cause of a stored loss, if this process has yet to tell it.
+    pub(super) fn tell_loss(&mut self, state: &State) -> Option<String> {
+        if replace(&mut self.is_bystander, true) {
+            return None;
         }
+        let told = replace(&mut self.losses_told, state.losses);
+        (state.losses > state.losses_told && state.losses != told).then(|| state.last_loss.clone())
+    }
+
+    /// Passes on which losses it has told.
+    pub(super) fn write_losses(&mut self, state: &mut State) {
         if state.is_new {
             (self.losses_told, self.is_bystander) = (0, false);
         }
-        self.see(state);
-        if self.must_erase {
-            state.set_enabled(queue, false);
-        }
-        self.wanted.into_iter().for_each(|is_enabled| state.set_enabled(queue, is_enabled));
-        self.switches = Some(state.switches);
         state.losses_told = state.losses_told.max(self.losses_told.min(state.losses));
-        let unsaved = self.in_doubt.take().filter(|&(save, _)| state.lacks(save));
-        let mut values = unsaved.map(|(_, values)| values).unwrap_or_default();
-        values.merge(take(&mut self.values), random::number);
-        self.in_doubt =
-            own.filter(|_| !values.is_empty()).map(|own| (state.save(own, values.clone()), values));
-        Written { save: self.in_doubt.as_ref().map(|it| it.0), requests: self.requests }
     }
 
-    pub(super) fn confirm(&mut self, written: Written) {
-        self.in_doubt.take_if(|it| Some(it.0) == written.save);
-        if self.requests == written.requests {
-            (self.wanted, self.must_erase) = (None, false);
+    pub(super) fn take(&mut self) -> Taken {
+        Taken { values: take(&mut self.values), opt_outs: (self.stored.opt_outs, self.opt_outs_asked) }
+    }
+
+    /// Takes back values that have not been stored, unless an opt-out has erased them meanwhile.
+    pub(super) fn put_back(&mut self, Taken { mut values, opt_outs }: Taken) {
+        if opt_outs == (self.stored.opt_outs, self.opt_outs_asked) {
+            values.merge(take(&mut self.values), self.last_set, super::random);
+            self.values = values;
         }
     }
 }

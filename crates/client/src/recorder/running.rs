@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use dap::{Measurement, PingMetric, Reading};
 use serde::{Deserialize, Serialize};
 
-use crate::metric::{Value, ValueError, place_of, refuse};
+use crate::metric::{Value, ValueError, refuse};
 
 /// What a value does to those that its metric has had in the period.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +40,9 @@ pub(super) struct Running(BTreeMap<usize, Slot>);
 struct Slot {
     reading: Reading,
     kind: Kind,
+    /// When it was set, in microseconds. Release 0.8.0 did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    set_at: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -51,15 +54,13 @@ enum Kind {
 }
 
 impl Running {
-    /// A single value, of one of `metrics`.
+    /// A single value, of the metric at this place.
     pub(super) fn of(
-        metrics: &[PingMetric],
+        place: usize,
+        metric: &PingMetric,
         verb: Verb,
-        name: &str,
         value: Value<'_>,
     ) -> Result<Self, ValueError> {
-        let place = place_of(metrics, name)?;
-        let metric = &metrics[place];
         let max = metric.meaning.mean.map(|mean| mean.max);
         let kind = match (verb, max) {
             (Verb::Add, Some(max)) => Kind::Sum { max },
@@ -68,19 +69,24 @@ impl Running {
             (Verb::Set, _) => Kind::Latest,
         };
         let reading = value.reading_up_to(max.unwrap_or(u64::MAX), metric)?;
-        Ok(Self([(place, Slot { reading, kind })].into()))
+        Ok(Self([(place, Slot { reading, kind, set_at: None })].into()))
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// Takes in values that came `later`. `random` gives uniform numbers.
-    pub(super) fn merge(&mut self, later: Self, mut random: impl FnMut() -> u64) {
+    /// Gives each value of `set` its time.
+    pub(super) fn date_sets(&mut self, mut micros: impl FnMut() -> u64) {
+        self.0.values_mut().filter(|it| it.kind == Kind::Latest).for_each(|it| it.set_at = Some(micros()));
+    }
+
+    /// Takes in values that were saved `later`, at the time `micros`. `random` gives uniform numbers.
+    pub(super) fn merge(&mut self, later: Self, micros: u64, mut random: impl FnMut() -> u64) {
         for (place, slot) in later.0 {
             match self.0.entry(place) {
                 Entry::Vacant(entry) => _ = entry.insert(slot),
-                Entry::Occupied(entry) => entry.into_mut().merge(slot, &mut random),
+                Entry::Occupied(entry) => entry.into_mut().merge(slot, micros, &mut random),
             }
         }
     }
@@ -93,7 +99,12 @@ impl Running {
 }
 
 impl Slot {
-    fn merge(&mut self, later: Self, random: impl FnOnce() -> u64) {
+    fn merge(&mut self, later: Self, micros: u64, random: impl FnOnce() -> u64) {
+        // If only this one's time has yet to come, the clock has been set back between the two.
+        let is_newer = |(this, other)| this > other && !(other..this).contains(&micros);
+        if self.set_at.zip(later.set_at).is_some_and(is_newer) {
+            return;
+        }
         match (self.kind, &mut self.reading, later.kind, &later.reading) {
             (_, Reading::Counts(sums), Kind::Sum { max }, Reading::Counts(more)) => {
                 sums.iter_mut().zip(more).for_each(|(sum, &more)| *sum = sum.saturating_add(more).min(max));

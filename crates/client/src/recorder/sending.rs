@@ -32,7 +32,7 @@ impl<S: Store> Store for OnePing<'_, S> {
             if state.queued_id() != Some(id) {
                 return change(&mut Queue::default());
             }
-            queue.earliest_date = state.free_from;
+            queue.earliest_date = state.free_from(crate::now());
             let date = queue.items.first().and_then(|item| item.time);
             let result = change(queue);
             if let Some(outcome) = outcome.get().filter(|_| queue.items.is_empty()) {

@@ -1,20 +1,46 @@
 //! A recorder's decisions, with a store in memory and any clock.
 
-use std::collections::HashSet;
+mod disk;
+mod model;
+mod saving;
+#[path = "../../tests/api/stand_in.rs"]
+#[expect(dead_code, reason = "the tests of the API use the rest")]
+mod stand_in;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::HashSet,
+};
 
 use dap::{Mean, Measurement, Reading, TaskId};
+use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use super::*;
+use self::disk::TestDisk;
+use super::{locking::Disk, *};
+
+thread_local! {
+    static CLOCK: Cell<Option<Time>> = const { Cell::new(None) };
+    static DICE: RefCell<StdRng> = StdRng::seed_from_u64(0).into();
+}
+
+/// The clock of this crate's unit tests, which is the real one unless the thread has set it.
+pub(crate) fn since_epoch() -> Duration {
+    CLOCK.get().map_or_else(transport::since_epoch, |now| Duration::from_secs(now.0))
+}
+
+fn set_clock(now: Time) {
+    CLOCK.set(Some(now));
+}
+
+pub(super) fn random() -> u64 {
+    DICE.with_borrow_mut(|dice| dice.random())
+}
 
 const DAY: u64 = 86_400;
 const START: Time = Time(20_000 * DAY + 5);
 
-/// An app whose task has this number, with a counter up to 100 and a histogram.
-fn app(task: u8) -> Core {
-    app_with_buckets(task, DAY)
-}
-
-fn app_with_buckets(task: u8, bucket_secs: u64) -> Core {
+/// The ping of a task with this number, a counter up to 100 and a histogram.
+fn ping(task: u8, bucket_secs: u64) -> Ping {
     let counter = Meaning { mean: Some(Mean { max: 100 }), ..Meaning::default() };
     let histogram = Meaning { labels: vec!["a".into(), "b".into()], ..Meaning::default() };
     let metrics = [("count", counter), ("kind", histogram)]
@@ -22,54 +48,41 @@ fn app_with_buckets(task: u8, bucket_secs: u64) -> Core {
     let own =
         Some(Target { task: TaskId([task; 32]), file: r#"{"id":"x"}"#.into(), bucket_secs, metrics: 2 });
     let (store_name, leader_url) = Default::default();
-    Core::of(Ping { store_name, leader_url, metrics: metrics.into(), bucket_secs, own }.into())
+    Ping { store_name, leader_url, metrics: metrics.into(), bucket_secs, own, starts_enabled: true }
 }
 
 fn add(core: &Core, amount: u32) {
     core.record(Verb::Add, "count", amount.into()).unwrap();
 }
 
-#[derive(Default)]
-struct Disk(Vec<u8>);
-
-impl Disk {
-    fn queue(&self) -> Queue {
-        Queue::decode(&self.0)
+impl TestDisk {
+    fn app(&self, task: u8) -> Core {
+        self.app_with_buckets(task, DAY)
     }
 
-    fn state(&self) -> State {
-        State::of(&self.queue())
+    fn app_with_buckets(&self, task: u8, bucket_secs: u64) -> Core {
+        let core = Core::of(ping(task, bucket_secs).into());
+        core.look_at(self).map(|()| core).unwrap()
     }
 
-    /// A save that may not reach the disk, and may end in an error even if it does.
-    fn try_save(&mut self, core: &Core, now: Time, is_stored: bool, is_confirmed: bool) {
-        let Some(change) = core.change_for(&self.queue(), now) else { return };
-        let (written, queue) = change(&mut self.queue());
-        if is_stored {
-            self.0 = queue.encode();
-        }
-        if is_confirmed {
-            core.memory().confirm(written);
-        }
+    fn save(&self, core: &Core, now: Time) {
+        set_clock(now);
+        core.save_to(self, Duration::ZERO).unwrap();
     }
 
-    fn save(&mut self, core: &Core, now: Time) {
-        self.try_save(core, now, true, true);
-    }
-
-    fn change(&mut self, change: impl FnOnce(&mut State, &mut Queue)) {
+    fn edit(&self, change: impl FnOnce(&mut State, &mut Queue)) {
         let mut queue = self.queue();
         State::change(&mut queue, change);
-        self.0 = queue.encode();
+        self.replace(&queue).unwrap();
     }
 
     /// Saves, and has any ping accepted. Returns its task and its counter.
-    fn tick(&mut self, core: &Core, now: Time) -> Option<(u8, u64)> {
+    fn tick(&self, core: &Core, now: Time) -> Option<(u8, u64)> {
         self.save(core, now);
         let (queue, state) = (self.queue(), self.state());
         let target = core.next(&queue, &state, now).ok()?.1;
         let (task, secs) = (target.task.0[0], target.bucket_secs);
-        self.change(|state, queue| {
+        self.edit(|state, queue| {
             queue.items.clear();
             state.settle(Some(Time(now.0 / secs * secs)), Ok(()));
         });
@@ -85,7 +98,8 @@ fn end_of(day: u64) -> Time {
 
 #[test]
 fn counters_saturate_and_bad_values_change_nothing() {
-    let (core, mut disk) = (app(1), Disk::default());
+    let disk = TestDisk::default();
+    let core = disk.app(1);
     add(&core, 7);
     for bad in [
         Value::Number(f64::NAN),
@@ -107,13 +121,13 @@ fn counters_saturate_and_bad_values_change_nothing() {
 
 #[test]
 fn a_sample_is_uniform_however_its_values_were_saved() {
-    let metrics = &app(1).ping.metrics;
-    let one = |label| Running::of(metrics, Verb::Sample, "kind", Value::Label(label)).unwrap();
+    let metrics = &ping(1, DAY).metrics;
+    let one = |label| Running::of(1, &metrics[1], Verb::Sample, Value::Label(label)).unwrap();
     // Of the 3 × 4 equally likely draws, a quarter must keep the lone value that came first.
     let kept = (0..12).filter(|draw| {
         let (mut saved, mut later) = (one("a"), one("b"));
-        (0..2).for_each(|_| later.merge(one("b"), || draw % 3));
-        saved.merge(later, || draw / 3);
+        (0..2).for_each(|_| later.merge(one("b"), 0, || draw % 3));
+        saved.merge(later, 0, || draw / 3);
         saved.measurement(2) == one("a").measurement(2)
     });
     assert_eq!(kept.count(), 3);
@@ -121,9 +135,9 @@ fn a_sample_is_uniform_however_its_values_were_saved() {
 
 #[test]
 fn each_day_has_one_ping_at_a_new_time_that_outlasts_restarts() {
-    let (mut disk, mut sent) = (Disk::default(), Vec::new());
+    let (disk, mut sent) = (TestDisk::default(), Vec::new());
     for now in (START.0..=end_of(20).0).step_by(600).chain([end_of(20).0]) {
-        sent.extend(disk.tick(&app(1), Time(now)).map(|_| now));
+        sent.extend(disk.tick(&disk.app(1), Time(now)).map(|_| now));
     }
     // A time in a day's last minutes is met on the next day.
     assert!(sent.len() >= 15 && sent.is_sorted_by(|earlier, later| earlier / DAY < later / DAY), "{sent:?}");
@@ -132,7 +146,8 @@ fn each_day_has_one_ping_at_a_new_time_that_outlasts_restarts() {
 
 #[test]
 fn a_week_offline_gives_one_ping_a_day_and_loses_nothing() {
-    let (core, mut disk) = (app(1), Disk::default());
+    let disk = TestDisk::default();
+    let core = disk.app(1);
     for day in 0..7 {
         add(&core, 1);
         disk.save(&core, end_of(day));
@@ -142,7 +157,8 @@ fn a_week_offline_gives_one_ping_a_day_and_loses_nothing() {
 
 #[test]
 fn a_clock_that_jumps_sends_no_second_ping_in_a_day_and_stalls_none_for_good() {
-    let (core, mut disk) = (app(1), Disk::default());
+    let disk = TestDisk::default();
+    let core = disk.app(1);
     disk.save(&core, end_of(9000));
     disk.save(&core, START);
     assert!(disk.tick(&core, end_of(1)).is_some());
@@ -152,39 +168,9 @@ fn a_clock_that_jumps_sends_no_second_ping_in_a_day_and_stalls_none_for_good() {
 }
 
 #[test]
-fn a_save_that_fails_counts_once_whether_or_not_it_was_stored() {
-    for is_stored in [false, true] {
-        for others in [0, 1, 20] {
-            let (core, other, mut disk) = (app(1), app(1), Disk::default());
-            disk.save(&core, START);
-            for _ in 0..2 {
-                add(&core, 25);
-                disk.try_save(&core, START, is_stored, false);
-                for _ in 0..others {
-                    add(&other, 1);
-                    disk.save(&other, START);
-                }
-            }
-            assert_eq!(disk.tick(&core, end_of(1)), Some((1, 50 + 2 * others)));
-        }
-    }
-}
-
-#[test]
-fn a_save_in_doubt_is_not_repeated_once_the_store_has_forgotten_it() {
-    let (core, other, mut disk) = (app(1), app(1), Disk::default());
-    add(&core, 25);
-    disk.try_save(&core, START, true, false);
-    for _ in 0..40 {
-        add(&other, 1);
-        disk.save(&other, START);
-    }
-    assert_eq!(disk.tick(&core, end_of(1)), Some((1, 65)));
-}
-
-#[test]
 fn an_earlier_tasks_period_goes_first_and_on_a_day_of_its_own() {
-    let (old, new, mut disk) = (app(1), app(2), Disk::default());
+    let disk = TestDisk::default();
+    let (old, new) = (disk.app(1), disk.app(2));
     add(&old, 3);
     disk.save(&old, START);
     add(&new, 4);
@@ -193,13 +179,14 @@ fn an_earlier_tasks_period_goes_first_and_on_a_day_of_its_own() {
 
 #[test]
 fn an_earlier_task_that_is_gone_holds_up_no_other_and_is_given_up_aloud() {
-    let (old, new, mut disk) = (app(1), app(2), Disk::default());
+    let disk = TestDisk::default();
+    let (old, new) = (disk.app(1), disk.app(2));
     add(&old, 3);
     disk.save(&old, START);
     for day in 1..=30 {
         assert_eq!(disk.state().losses, 0);
         disk.save(&new, end_of(day));
-        disk.change(|state, queue| state.pass_over(queue, new.ping.own.as_ref(), "gone", end_of(day)));
+        disk.edit(|state, queue| state.pass_over(queue, new.ping.own.as_ref(), "gone", end_of(day)));
         assert_eq!(disk.tick(&new, end_of(day)), (day < 30).then_some((2, 0)), "{day}");
     }
     assert!(
@@ -209,11 +196,12 @@ fn an_earlier_task_that_is_gone_holds_up_no_other_and_is_given_up_aloud() {
 
 #[test]
 fn turning_it_off_erases_every_processs_and_versions_values_but_not_the_last_day() {
-    let (old, new, mut disk) = (app(1), app(2), Disk::default());
+    let disk = TestDisk::default();
+    let (old, new) = (disk.app(1), disk.app(2));
     disk.save(&old, START);
     add(&old, 1);
     disk.save(&old, end_of(1));
-    disk.change(|_, queue| queue.items[0].time = Some(Time(end_of(0).0 + 1)));
+    disk.edit(|_, queue| queue.items[0].time = Some(Time(end_of(0).0 + 1)));
     add(&old, 2);
     disk.save(&old, end_of(1));
     add(&old, 4);
@@ -221,9 +209,8 @@ fn turning_it_off_erases_every_processs_and_versions_values_but_not_the_last_day
     new.set_enabled(false);
     add(&new, 16);
     disk.save(&new, end_of(1));
-    assert!(!String::from_utf8_lossy(&disk.0).contains("counts"));
-    let restarted = app(2);
-    restarted.see(&disk.queue());
+    assert!(!disk.has_values());
+    let restarted = disk.app(2);
     assert!(!restarted.is_enabled() && disk.tick(&restarted, end_of(5)).is_none());
     new.set_enabled(true);
     add(&new, 32);
@@ -234,15 +221,17 @@ fn turning_it_off_erases_every_processs_and_versions_values_but_not_the_last_day
 
 #[test]
 fn a_flipped_bit_changes_no_value_and_loses_no_ping_in_silence() {
-    let (core, mut sound) = (app(1), Disk::default());
+    let sound = TestDisk::default();
+    let core = sound.app(1);
     sound.save(&core, START);
     for amount in [5, 6] {
         add(&core, amount);
         sound.save(&core, end_of(1));
     }
-    for byte in 0..sound.0.len() {
-        let mut disk = Disk(sound.0.clone());
-        disk.0[byte] ^= 1 << (byte % 8);
+    for byte in 0..sound.bytes().len() {
+        let mut bytes = sound.bytes();
+        bytes[byte] ^= 1 << (byte % 8);
+        let disk = TestDisk::holding(&bytes);
         let sent = [1, 2].map(|day| disk.tick(&core, end_of(day)));
         let first = (disk.state().losses == 0).then_some((1, 5));
         assert_eq!(sent, [first, Some((1, 6))], "{byte}");
@@ -252,14 +241,16 @@ fn a_flipped_bit_changes_no_value_and_loses_no_ping_in_silence() {
 #[test]
 fn a_zeroed_block_costs_no_open_period_and_no_opt_out() {
     for is_enabled in [true, false] {
-        let (core, mut sound) = (app(1), Disk::default());
+        let sound = TestDisk::default();
+        let core = sound.app(1);
         add(&core, 50);
         core.set_enabled(is_enabled);
         sound.save(&core, START);
-        for block in 0..sound.0.len().div_ceil(4096) {
-            let mut disk = Disk(sound.0.clone());
-            disk.0.chunks_mut(4096).nth(block).unwrap().fill(0);
-            assert_eq!(disk.tick(&app(1), end_of(1)), is_enabled.then_some((1, 50)));
+        for block in 0..sound.bytes().len().div_ceil(4096) {
+            let mut bytes = sound.bytes();
+            bytes.chunks_mut(4096).nth(block).unwrap().fill(0);
+            let disk = TestDisk::holding(&bytes);
+            assert_eq!(disk.tick(&disk.app(1), end_of(1)), is_enabled.then_some((1, 50)));
             assert_eq!((disk.state().losses, disk.state().is_enabled()), (0, is_enabled));
         }
     }
@@ -267,10 +258,11 @@ fn a_zeroed_block_costs_no_open_period_and_no_opt_out() {
 
 #[test]
 fn a_running_app_stays_off_when_its_store_is_removed() {
-    let (core, mut disk) = (app(1), Disk::default());
+    let disk = TestDisk::default();
+    let core = disk.app(1);
     core.set_enabled(false);
     disk.save(&core, START);
-    disk.0.clear();
+    disk.files.borrow_mut().clear();
     assert_eq!([0, 1, 2].map(|day| disk.tick(&core, end_of(day))), [None; 3]);
     assert!(!core.is_enabled() && !disk.state().is_enabled());
 }
@@ -278,10 +270,11 @@ fn a_running_app_stays_off_when_its_store_is_removed() {
 #[test]
 fn a_removed_stores_opt_out_holds_against_a_new_process_but_not_against_a_later_opt_in() {
     for opts_in in [false, true] {
-        let (running, new, mut disk) = (app(1), app(1), Disk::default());
+        let disk = TestDisk::default();
+        let (running, new) = (disk.app(1), disk.app(1));
         running.set_enabled(false);
         disk.save(&running, START);
-        disk.0.clear();
+        disk.files.borrow_mut().clear();
         if opts_in {
             new.set_enabled(true);
         }
@@ -295,7 +288,8 @@ fn a_removed_stores_opt_out_holds_against_a_new_process_but_not_against_a_later_
 fn after_a_change_to_longer_buckets_installs_still_send_at_random_times() {
     const HOUR: u64 = 3600;
     let first_hour = |_| {
-        let (old, new, mut disk) = (app_with_buckets(1, HOUR), app(2), Disk::default());
+        let disk = TestDisk::default();
+        let (old, new) = (disk.app_with_buckets(1, HOUR), disk.app(2));
         disk.save(&old, START);
         disk.tick(&old, START.plus(2 * HOUR)).unwrap();
         (3..=48).find(|hour| disk.tick(&new, START.plus(hour * HOUR)).is_some()).unwrap()
@@ -306,16 +300,17 @@ fn after_a_change_to_longer_buckets_installs_still_send_at_random_times() {
 
 #[test]
 fn an_earlier_tasks_ping_that_has_left_soon_gives_way_and_keeps_its_id_date_and_values() {
-    let (old, new, mut disk) = (app(1), app(2), Disk::default());
+    let disk = TestDisk::default();
+    let (old, new) = (disk.app(1), disk.app(2));
     disk.save(&old, START);
     add(&old, 3);
     disk.save(&old, end_of(1));
-    disk.change(|_, queue| queue.items[0].time = Some(end_of(0).plus(1)));
+    disk.edit(|_, queue| queue.items[0].time = Some(end_of(0).plus(1)));
     let left = disk.queue().items;
     for day in 1..=5 {
         disk.save(&new, end_of(day));
         assert_eq!(disk.queue().items, left, "{day}");
-        disk.change(|state, queue| state.pass_over(queue, new.ping.own.as_ref(), "gone", end_of(day)));
+        disk.edit(|state, queue| state.pass_over(queue, new.ping.own.as_ref(), "gone", end_of(day)));
         if day < 3 {
             assert_eq!(disk.queue().items, left, "{day}");
         } else {
@@ -324,4 +319,46 @@ fn an_earlier_tasks_ping_that_has_left_soon_gives_way_and_keeps_its_id_date_and_
     }
     add(&old, 4);
     assert_eq!([6, 7].map(|day| disk.tick(&old, end_of(day))), [Some((1, 3)), Some((1, 4))]);
+}
+
+#[test]
+fn an_app_that_runs_early_each_day_sends_a_ping_each_day() {
+    let disk = TestDisk::default();
+    let sent = Vec::from_iter((0..20).map(|day| disk.tick(&disk.app(1), START.plus(day * DAY)).is_some()));
+    assert_eq!(sent, Vec::from_iter((0..20).map(|day| day > 0)));
+}
+
+#[test]
+fn a_ping_that_is_refused_under_a_date_far_ahead_holds_up_none_once_the_clock_is_right() {
+    let disk = TestDisk::default();
+    let core = disk.app(1);
+    disk.save(&core, START);
+    disk.save(&core, end_of(30));
+    disk.edit(|state, queue| {
+        queue.items.clear();
+        state.settle(Some(end_of(29).plus(1)), Err("the task has ended".into()));
+    });
+    assert_eq!([30, 0, 1, 2].map(|day| disk.tick(&core, end_of(day)).is_some()), [false, false, true, true]);
+}
+
+/// Release 0.8.0 wrote these, from Python and in Chromium. Those that are on have a queued ping, and an open period.
+#[test]
+fn the_stores_of_release_0_8_0_open_with_all_their_values_and_their_opt_out() {
+    let read = |name| {
+        std::fs::read(format!("{}/tests/recorders-of-0.8.0/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+    };
+    let file = PublicFile::from_json(&read("task.json")).unwrap();
+    let ping = |count, theme, load| vec![Reading::Counts(vec![count]), Reading::Bucket(theme), load];
+    let both = [ping(5, 1, Reading::Bucket(1)), ping(7, 0, Reading::Absent)].map(Measurement::Ping);
+    for (name, pings) in [("folder-on", &both[..]), ("page-on", &both), ("folder-off", &[])] {
+        let (core, disk) = (Core::new(&file, &[], pings.is_empty()).unwrap(), TestDisk::holding(&read(name)));
+        let sent = [9000, 9001, 9002].into_iter().flat_map(|day| {
+            disk.save(&core, end_of(day));
+            let item = disk.queue().items.pop();
+            disk.tick(&core, end_of(day));
+            item.map(|item| item.measurement)
+        });
+        assert_eq!(Vec::from_iter(sent.take(2)), pings, "{name}");
+        assert_eq!((disk.state().losses, core.is_enabled()), (0, !pings.is_empty()));
+    }
 }

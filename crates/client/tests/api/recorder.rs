@@ -9,7 +9,7 @@ use std::{
 };
 
 use dap::{Draft, Layout, Meaning, Part, PingMetric, Reason, Report, Task, Vdaf};
-use splitsum_client::{Client, Recorder, recorder::Tick};
+use splitsum_client::{Client, Recorder, Relay, recorder::Tick};
 
 use crate::{
     http,
@@ -150,4 +150,32 @@ async fn a_loss_is_told_to_one_of_the_apps_that_share_a_folder() {
     assert!(matches!(other.tick().await.unwrap(), Tick::Waiting { .. }));
     assert!(matches!(next_event(&sender).await, Tick::Lost { .. }));
     assert_eq!(next_event(&other).await, Tick::Sent);
+}
+
+#[tokio::test]
+async fn a_relay_whose_gateways_key_would_be_fetched_before_each_ping_is_refused() {
+    let (server, folder) = (StandIn::start(|_, _| reply(200, "")).await, tempfile::tempdir().unwrap());
+    let file = serde_json::to_vec(&task(&server)).unwrap();
+    let through = |relay: Relay| {
+        let connect = move |file: &[u8]| Ok(Client::from_json(file, http(), http())?.through(relay.clone()));
+        Recorder::open(folder.path(), &file, &[], connect).map(drop)
+    };
+    let relay = Relay::new(http(), &server.url).unwrap();
+    assert!(through(relay.clone()).unwrap_err().to_string().contains("with_gateway_keys"));
+    let key = crypto::hpke::PrivateKey::generate().config(1);
+    through(relay.with_gateway_keys(&transport::oblivious::encode_keys(&key)).unwrap()).unwrap();
+}
+
+#[tokio::test]
+async fn no_call_waits_for_ever_for_a_process_that_holds_the_lock_and_the_values_are_saved() {
+    let (server, folder) = (StandIn::start(|_, _| reply(200, "")).await, tempfile::tempdir().unwrap());
+    let recorder = open(folder.path(), &server, Duration::ZERO);
+    recorder.save().unwrap();
+    let lock = fs::File::open(queue_in(folder.path()).with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    assert_eq!(recorder.set("crashed", true), None);
+    assert_eq!(recorder.tick().await.unwrap(), Tick::Busy);
+    drop((recorder, lock));
+    open(folder.path(), &server, Duration::ZERO).save().unwrap();
+    assert!(fs::read_to_string(queue_in(folder.path())).unwrap().contains("set_at"));
 }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, Response};
-use js_sys::{Array, Uint8Array};
+use js_sys::{Array, Function, Reflect, Uint8Array};
 use wasm_bindgen::prelude::*;
 use wasm_bindgen_futures::JsFuture;
 use web_sys::{
-    AbortSignal, Headers, ReferrerPolicy, RequestCache, RequestCredentials, RequestInit, RequestRedirect,
+    AbortController, AbortSignal, Headers, ReferrerPolicy, RequestCache, RequestCredentials, RequestInit,
+    RequestRedirect,
 };
 
 use super::{Error, check_url};
@@ -35,13 +36,16 @@ impl Http {
         work
     }
 
-    /// Sends `request`, and reads the whole response within `timeout`. A redirect is an error.
+    /// Sends `request`, and reads the whole response within `timeout`. A redirect is an error. Dropping this aborts it.
     ///
     /// A browser does not tell how far a failed request has come, so each one may have arrived.
     pub async fn send(&self, request: Request<Bytes>, timeout: Duration) -> Result<Response<Bytes>, Error> {
         check_url(request.uri())?;
         let deadline = AbortSignal::timeout_with_f64(timeout.as_millis() as f64);
-        self.exchange(&request, &deadline).await.map_err(|error| match deadline.aborted() {
+        let abort = AbortOnDrop(AbortController::new().expect("pages and workers can abort"));
+        // `AbortSignal.any` would do this, but is too new.
+        deadline.set_onabort(Some(&abort.function()));
+        self.exchange(&request, &abort.0.signal()).await.map_err(|error| match deadline.aborted() {
             true => Error::Timeout(timeout),
             false => Error::Broken(js_sys::Error::from(error).to_string().into()),
         })
@@ -50,7 +54,7 @@ impl Http {
     async fn exchange(
         &self,
         request: &Request<Bytes>,
-        deadline: &AbortSignal,
+        signal: &AbortSignal,
     ) -> Result<Response<Bytes>, JsValue> {
         let headers = Headers::new()?;
         for (name, value) in request.headers() {
@@ -63,7 +67,7 @@ impl Http {
         init.set_credentials(RequestCredentials::Omit);
         init.set_referrer_policy(ReferrerPolicy::NoReferrer);
         init.set_redirect(RequestRedirect::Error);
-        init.set_signal(Some(deadline));
+        init.set_signal(Some(signal));
         if !request.body().is_empty() {
             init.set_body(&Uint8Array::from(&request.body()[..]));
         }
@@ -77,5 +81,21 @@ impl Http {
         }
         let body = Uint8Array::new(&JsFuture::from(response.array_buffer()?).await?);
         Ok(head.body(body.to_vec().into()).map_err(JsError::from)?)
+    }
+}
+
+/// A browser goes on with a request that nobody awaits, which may not even have begun to leave.
+struct AbortOnDrop(AbortController);
+
+impl AbortOnDrop {
+    fn function(&self) -> Function {
+        let abort = Reflect::get(&self.0, &"abort".into()).expect("it is an object");
+        Function::from(abort).bind0(&self.0)
+    }
+}
+
+impl Drop for AbortOnDrop {
+    fn drop(&mut self) {
+        self.0.abort();
     }
 }
