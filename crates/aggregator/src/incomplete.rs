@@ -36,6 +36,10 @@ type Recoveries = BTreeMap<GroupId, u16>;
 
 /// Asks control, and the groups that hold sums.
 async fn survey(core: &Core) -> Result<Recoveries, TransientError> {
+    ask_groups(core, [groups_with_sums(core)?, vec![GroupId::CONTROL]].concat()).await
+}
+
+async fn ask_groups(core: &Core, groups: Vec<GroupId>) -> Result<Recoveries, TransientError> {
     let ask = async |group| {
         let count = match ask_group(core, group).await {
             None => ask_through_others(core, group).await,
@@ -46,7 +50,6 @@ async fn survey(core: &Core) -> Result<Recoveries, TransientError> {
             count.ok_or(TransientError::Busy("too few of a group's voters answer"))?,
         ))
     };
-    let groups = [groups_with_sums(core)?, vec![GroupId::CONTROL]].concat();
     let counts = try_join_all(groups.into_iter().map(ask)).await?;
     Ok(counts.into_iter().filter(|&(_, count)| count > 0).collect())
 }
@@ -103,17 +106,25 @@ pub(crate) async fn is_incomplete(
     };
     // A restored partner's clocks have dated its restore, and may have been behind. What a reset has dropped is known here.
     let has_reset = task.closed.resets() > 0 && core.can(Capability::Format8);
-    Ok(may_lack(core, task, dated).await? || has_reset && counts(core, task, batch).await?.expired > 0)
+    Ok(may_lack(core, task, dated, Vec::new()).await?
+        || has_reset && counts(core, task, batch).await?.expired > 0)
 }
 
-/// Whether control knows of a cause for which reports of the buckets `dated` may be missing.
-pub(crate) async fn may_lack(core: &Core, task: &KnownTask, dated: Interval) -> Result<bool, TransientError> {
+/// Whether control knows of a cause for which reports of the buckets `dated` may be missing. A recovered group serves before
+/// control has heard of that, so those with sums are asked, and any `others` that the caller has read.
+pub(crate) async fn may_lack(
+    core: &Core,
+    task: &KnownTask,
+    dated: Interval,
+    others: Vec<GroupId>,
+) -> Result<bool, TransientError> {
     if !core.can(Capability::Format8) {
         return Ok(false);
     }
     let pause = |last: Instant| sleep_until(last + core.spaced(SURVEY_GAP, FULL_RATE_POLLERS));
-    let query =
-        IsIncomplete { task: task.key, dated, recoveries: core.surveys.run(pause, || survey(core)).await? };
+    let mut recoveries = core.surveys.run(pause, || survey(core)).await?;
+    recoveries.extend(ask_groups(core, others).await?);
+    let query = IsIncomplete { task: task.key, dated, recoveries };
     match core.read(GroupId::CONTROL, &query).await? {
         Ok(true) => {
             // The rollback may only just have stopped the task.

@@ -26,7 +26,7 @@ use crate::{
 /// every verdict, so this shows it nothing of any measurement.
 pub(super) async fn compare(core: &Core, task: &KnownTask, body: &[u8]) -> Result<Comparison, RequestError> {
     if let Some(count) = forgotten_batch(core, task, body).await?.map(|(_, count)| count) {
-        let is_incomplete = may_lack(core, task, ANY_DATE).await?;
+        let is_incomplete = may_lack(core, task, ANY_DATE, Vec::new()).await?;
         return Ok(Comparison { is_same: count == 0, is_incomplete, released: None });
     }
     let request = decode_request(core, task, body).await?.request;

@@ -93,6 +93,23 @@ fn a_result_is_marked_although_no_lane_has_told_control_of_its_recovery() {
 }
 
 #[test]
+fn no_counted_report_is_called_uncounted_although_no_shard_has_told_control_of_its_recovery() {
+    each_draft(async |sim, task| {
+        let (time, batch) = sim.past(task);
+        counted(sim, task, time, 40).await;
+        let kept = lengths(&sim.leader, GroupKind::Shard);
+        let ids = Vec::from_iter(counted(sim, task, time, 4).await.iter().map(|report| report.id));
+        assert_eq!(result(sim, task, batch).await, (44, false));
+        let _unheard =
+            Vec::from_iter(kept.iter().map(|_| sim.leader.hold_next::<NoteRecoveries>(Leg::Request)));
+        recover(&sim.leader, &kept).await;
+        let ask =
+            async || aggregator::leader::uncounted(&*sim.leader.any_node()?, task.key, time, &ids).await.ok();
+        assert_eq!(until("the Leader answers", ask).await, [false; 4]);
+    });
+}
+
+#[test]
 fn a_task_that_is_added_after_a_recovery_has_no_mark() {
     scenario(Setup::new([]), async |sim| {
         recover(&sim.leader, &lengths(&sim.leader, GroupKind::Lane)[..1]).await;

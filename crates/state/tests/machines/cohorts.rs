@@ -105,6 +105,33 @@ fn an_id_is_called_unclaimed_only_while_its_collected_buckets_ids_are_all_rememb
 }
 
 #[test]
+fn a_bucket_that_was_collected_before_format_9_gives_no_proof_though_its_cohort_lasts_until_then() {
+    let (control, shard) = (&mut control(Role::Leader, 1), &mut empty());
+    shard.apply(1, &Switch.encode_for(Format::V8)).unwrap();
+    shard.run(&Claims::from_iter([(TASK, BUCKET, with_expiry(1, 1, 0)), (TASK, NEXT, with_expiry(2, 1, 0))]));
+    collect(control, shard, BUCKET);
+    shard.apply(1, &Switch.encode_for(Format::V9)).unwrap();
+    collect(control, shard, NEXT);
+    assert_eq!(
+        [BUCKET, NEXT].map(|it| shard.ask(&ReadUnclaimed(TASK, it, vec![3])).unwrap()),
+        [[false], [true]]
+    );
+}
+
+#[test]
+fn a_bucket_with_ids_in_two_cohorts_gives_no_proof_once_the_first_has_gone() {
+    let (control, shard) = (&mut control(Role::Leader, 1), &mut empty());
+    shard.apply(1, &Switch.encode_for(Format::V9)).unwrap();
+    // The later cohort is collected first, since the earlier waits for its other bucket.
+    let claims = [(BUCKET, 1, 0), (NEXT, 2, 0), (BUCKET, 3, 60)];
+    shard
+        .run(&Claims::from_iter(claims.map(|(bucket, key, late)| (TASK, bucket, with_expiry(key, 1, late)))));
+    collect(control, shard, BUCKET);
+    shard.ids.forget(&[Minute::of_cohort(1).unwrap()..Minute::of_cohort(2).unwrap()]);
+    assert_eq!(shard.ask(&ReadUnclaimed(TASK, BUCKET, vec![1, 3])).unwrap(), [false; 2]);
+}
+
+#[test]
 fn buckets_that_share_an_expiry_leave_together_even_if_one_has_only_lost_claims() {
     let (control, shard) = (&mut control(Role::Helper, 1), &mut empty());
     let claims = [(TASK, BUCKET, with_expiry(1, 1, 0)), (TASK, NEXT, with_expiry(1, 2, 0))];

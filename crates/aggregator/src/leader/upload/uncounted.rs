@@ -9,9 +9,6 @@ use state::{BucketState, Capability, TaskKey, control::TaskSettings, shard::Read
 use super::handler::has_ended;
 use crate::{batching::claims::places_by_shard, core::Core, error::TransientError, incomplete::may_lack};
 
-/// For how long after a bucket's end a device is told to wait for its batch's result. That may never come.
-const RESULT_AWAITED_SECS: u64 = 86_400;
-
 /// For each of `ids`, whether a report of this `date` has not counted and never can, while one of a new date could.
 pub async fn uncounted(
     core: &Core,
@@ -31,12 +28,7 @@ pub async fn uncounted(
         return Ok(answers);
     }
     let bucket = task.dap().bucket_of(date);
-    let is_closed = match task.closed.state(bucket) {
-        BucketState::Collected => true,
-        BucketState::Sealed => now < task.dap().start_of(bucket.next()).plus(RESULT_AWAITED_SECS),
-        BucketState::Open | BucketState::Expired => false,
-    };
-    if !is_closed {
+    if matches!(task.closed.state(bucket), BucketState::Open | BucketState::Expired) {
         return Ok(answers);
     }
     let keys = cache.hasher.reports(task.key, ids.iter().copied());
@@ -47,10 +39,11 @@ pub async fn uncounted(
     });
     let replies = try_join_all(reads).await?;
     // A shard that has gone back in time lacks claims. This comes second, so that it covers the shards that have just answered.
-    if may_lack(core, task, Interval::of(bucket)).await? {
+    if may_lack(core, task, Interval::of(bucket), by_shard.keys().copied().collect()).await? {
         return Ok(answers);
     }
     for (places, reply) in by_shard.values().zip(replies) {
+        // A result may never come, so the device ends this wait.
         let reply = reply.ok_or(TransientError::Busy("the report's batch has no result yet"))?;
         places.iter().zip(reply).for_each(|(&at, is_unclaimed)| answers[at] = is_unclaimed);
     }
