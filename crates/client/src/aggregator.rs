@@ -95,13 +95,18 @@ impl Aggregator {
         let path = PathAndQuery::try_from(path).map_err(Error::input)?;
         let (current, result) = self.reach(&head.uri(path).body(body).map_err(Error::input)?, timeout).await;
         let result = result.map_err(|error| {
-            let is_unsent = matches!(error, crate::http::Error::Connect(_));
-            Failure { is_unavailable: is_unsent, is_unsent, ..Error::from(error).into() }
+            let is_unavailable = matches!(error, crate::http::Error::Connect(_));
+            Failure { is_unavailable, is_unsent: !error.may_have_arrived(), ..Error::from(error).into() }
         });
         let result = result.inspect(|response| inspect(response.headers()));
         let result = result.and_then(|response| {
             let is_unsent = response.extensions().get::<BodyWithheld>().is_some();
-            check_status(&response).map(|()| response).map_err(|failure| Failure { is_unsent, ..failure })
+            check_status(&response).map_err(|failure| Failure { is_unsent, ..failure })?;
+            if is_unsent {
+                let cause = "a success has come before the request's body had left".into();
+                return Err(Failure { is_unsent, ..Error::Retry { cause, after: None }.into() });
+            }
+            Ok(response)
         });
         if result.as_ref().is_err_and(|failure: &Failure| Error::from(failure.clone()).is_transient()) {
             self.pass_over(current);

@@ -105,6 +105,13 @@ impl Error {
         }
     }
 
+    /// Whether this refusal says nothing of the report, and an operator can end it: a restored Leader is given the task again,
+    /// or a proxy stops limiting requests' sizes or changing their headers.
+    pub(crate) fn can_be_mended(&self) -> bool {
+        let statuses = [StatusCode::PAYLOAD_TOO_LARGE, StatusCode::UNSUPPORTED_MEDIA_TYPE].map(u16::from);
+        matches!(self, Self::Refused(it) if it.is(ProblemType::UnrecognizedTask) || statuses.contains(&it.status))
+    }
+
     /// Whether Janus will make no job for the interval, as when that has expired.
     pub fn is_rejected_job(&self) -> bool {
         matches!(self, Self::Refused(problem) if problem.uri == JOB_REJECTED)
@@ -120,14 +127,8 @@ impl Error {
     pub(crate) fn in_doubt(self, why: &str) -> Self {
         let start = match &self {
             Self::Unknown { .. } => return self,
-            Self::Refused(problem)
-                if problem.uri == KEY_PROBLEM
-                    || problem.is(ProblemType::UnrecognizedTask)
-                    || problem.status == StatusCode::PAYLOAD_TOO_LARGE =>
-            {
-                ""
-            }
-            _ if self.is_too_early() => "",
+            Self::Refused(problem) if problem.uri == KEY_PROBLEM => "",
+            _ if self.can_be_mended() || self.is_too_early() => "",
             _ if self.is_outdated_config() => KEY_OUTDATED,
             Self::Refused(_) | Self::Rejected(_) => NO_LONGER_TAKEN,
             _ => "",
@@ -183,7 +184,9 @@ impl From<crate::http::Error> for Error {
         match error {
             // Waiting brings no other password, and a directory may lock the account.
             _ if error.is_refused_by_proxy() => Self::Input(cause),
-            crate::http::Error::Connect(_) => Self::Retry { cause, after: None },
+            crate::http::Error::Connect(_) | crate::http::Error::Withheld(_) => {
+                Self::Retry { cause, after: None }
+            }
             _ if error.may_have_arrived() => Self::unknown(cause),
             _ => Self::Input(cause),
         }
@@ -201,7 +204,7 @@ pub(crate) struct Failure {
     pub is_bare: bool,
     /// No connection was made, or the reply was 429 or 503, so a smaller request would have failed too.
     pub is_unavailable: bool,
-    /// No connection was made, or the reply came before the body had left.
+    /// No connection was made, or the request ended before its body had left.
     pub is_unsent: bool,
 }
 

@@ -199,9 +199,8 @@ impl Core {
             Ok(())
         };
         // The app's headers are for its present Leader alone.
-        let client = connect(own.unwrap_or(target).file.as_bytes()).map(|client| {
-            if client.task().leader_url == self.ping.leader_url { client } else { client.without_headers() }
-        });
+        let client = connect(own.unwrap_or(target).file.as_bytes())
+            .map(|client| client.with_headers_only_at(&self.ping.leader_url));
         let flushed = match client {
             Ok(client) => tokio::select! {
                 biased;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use dap::{Draft, HpkeConfig, Media, Reason, ReportId, Task, Time, Uploads};
 use futures::{StreamExt, future::join_all, stream};
 use http::{
-    HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode,
+    HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode, Uri,
     header::{CONTENT_TYPE, EXPECT},
     request,
 };
@@ -185,8 +185,12 @@ impl Client {
         Ok(self)
     }
 
-    pub(crate) fn without_headers(mut self) -> Self {
-        self.headers.clear();
+    /// Drops the app's headers unless the task's Leader has the origin of `leader_url`. The path names a draft, not an operator.
+    pub(crate) fn with_headers_only_at(mut self, leader_url: &str) -> Self {
+        let origin = |url: &str| url.parse().ok().map(Uri::into_parts).map(|url| (url.scheme, url.authority));
+        if origin(&self.task.leader_url) != origin(leader_url) {
+            self.headers.clear();
+        }
         self
     }
 

@@ -69,6 +69,9 @@ pub enum Error {
     /// The TCP or TLS handshake failed, so the request was not sent.
     #[error("cannot connect: {0}")]
     Connect(String),
+    /// The request failed while its body waited for the server's word, so nobody can have passed that on.
+    #[error("{0}, before the request's body had left")]
+    Withheld(String),
     /// The response was not complete within this time.
     #[error("no response within {0:?}")]
     Timeout(Duration),

@@ -23,10 +23,6 @@ use crate::{
 /// How far the device's clock may be from that of a Leader which answers no [`Probe`].
 const MAX_SKEW_SECS: u64 = 300;
 
-/// For how long after its bucket's end a refused report waits for word of whether it has counted. A proxy may bar that question
-/// for good, and a recorder sends nothing else meanwhile.
-const ANSWER_AWAITED_SECS: u64 = 86_400;
-
 /// A date against which nothing is known.
 #[derive(Clone, Copy)]
 pub(super) struct Clearance {
@@ -35,19 +31,26 @@ pub(super) struct Clearance {
     pub is_promised: bool,
 }
 
-/// Asks the Leader about the present bucket, for as long as the client's patience lasts.
+/// Asks the Leader about the present bucket.
 pub(super) async fn clear(client: &Client) -> Result<Clearance, Error> {
+    patiently(client, || ask(client)).await.map_err(|error| match error {
+        Error::Unknown { cause, after, .. } | Error::Retry { cause, after } => {
+            Error::Retry { cause, after }.context("the Leader cannot store reports now")
+        }
+        error => error.context("the Leader takes no report that this device's clock dates now"),
+    })
+}
+
+/// Repeats a question for as long as the client's patience lasts.
+async fn patiently<T, F: Future<Output = Result<T, Error>>>(
+    client: &Client,
+    ask: impl Fn() -> F,
+) -> Result<T, Error> {
     let mut backoff = client.backoff();
     loop {
-        match ask(client).await {
-            Ok(clearance) => return Ok(clearance),
+        match ask().await {
             Err(error) if backoff.wait(&error).await => {}
-            Err(Error::Unknown { cause, after, .. } | Error::Retry { cause, after }) => {
-                return Err(Error::Retry { cause, after }.context("the Leader cannot store reports now"));
-            }
-            Err(error) => {
-                return Err(error.context("the Leader takes no report that this device's clock dates now"));
-            }
+            answer => return answer,
         }
     }
 }
@@ -88,12 +91,13 @@ async fn ask(client: &Client) -> Result<Clearance, Error> {
 }
 
 /// Asks about reports whose dates the Leader has refused. It returns those that have surely not counted, and those for which
-/// the answer has yet to come, with the cause.
+/// the answer has yet to come, with the cause. After one `failure`, it asks no more.
 pub(super) async fn uncounted(
     client: &Client,
     mut refused: Vec<(Time, ReportId)>,
+    failure: &mut Option<Error>,
 ) -> HashMap<ReportId, Result<(), Error>> {
-    let (mut answers, mut failure) = (HashMap::new(), None);
+    let mut answers = HashMap::new();
     // Noise protects a value from a Leader that lies, but only while it is in one batch. Without noise, such a Leader can
     // already read it, by padding its batch.
     let has_noise = client.task().noise_scales().is_some();
@@ -102,28 +106,36 @@ pub(super) async fn uncounted(
     }
     refused.sort_unstable();
     for part in refused.chunk_by(|a, b| a.0 == b.0).flat_map(|dated| dated.chunks(Uncounted::MAX_IDS)) {
-        let asked = Uncounted { probe: Probe::new(part[0].0), ids: part.iter().map(|it| it.1).collect() };
-        let reply = match failure.take() {
+        let ids = Vec::from_iter(part.iter().map(|&(_, id)| id));
+        let said = match failure.take() {
             Some(error) => Err(error),
-            None => client.get(&asked.resource(client.task().id)).await,
+            None => patiently(client, || ask_uncounted(client, part[0].0, &ids)).await,
         };
-        match reply {
-            Ok(reply) if asked.probe.receipt().is_in(reply.headers()) && reply.body().len() == part.len() => {
-                let said = asked.ids.into_iter().zip(reply.into_body());
-                answers.extend(said.filter(|&(_, byte)| byte == 1).map(|(id, _)| (id, Ok(()))));
-            }
-            Err(error) if error.is_transient() => {
+        match said {
+            Ok(uncounted) => answers.extend(uncounted.into_iter().map(|id| (id, Ok(())))),
+            Err(error) => {
                 let cause = error.clone().context("cannot tell yet whether a refused report has counted");
-                let bucket_end = asked.probe.date.plus(client.task().time_precision_secs);
-                if crate::now() < bucket_end.plus(ANSWER_AWAITED_SECS) {
-                    answers.extend(asked.ids.into_iter().map(|id| (id, Err(cause.clone()))));
-                }
-                failure = Some(error);
+                answers.extend(ids.into_iter().map(|id| (id, Err(cause.clone()))));
+                *failure = Some(error);
             }
-            _ => {}
         }
     }
     answers
+}
+
+async fn ask_uncounted(client: &Client, date: Time, ids: &[ReportId]) -> Result<Vec<ReportId>, Error> {
+    let asked = Uncounted { probe: Probe::new(date), ids: ids.into() };
+    let reply = client.get(&asked.resource(client.task().id)).await?;
+    if asked.probe.receipt().is_in(reply.headers()) && reply.body().len() == ids.len() {
+        return Ok(ids
+            .iter()
+            .zip(reply.into_body())
+            .filter(|&(_, byte)| byte == 1)
+            .map(|(&id, _)| id)
+            .collect());
+    }
+    // A Leader that does not know the question gives its keys.
+    HpkeConfig::decode_list(reply.body()).map(|_| Vec::new()).map_err(|_| Error::page("the Leader's answer"))
 }
 
 /// A browser hides the Leader's `Date` from a page unless the Leader exposes it, but never that of the page's own site.

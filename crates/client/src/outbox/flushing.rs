@@ -1,9 +1,13 @@
 //! A flush, which dates and sends a queue in rounds.
 //!
 //! An ID counts once only under one date. So a date is stored before its report is sent, and is taken back only if that report
-//! never left the device, or the Leader shows that its batch was collected without it. Flushes that overlap repeat each other's work, but count nothing twice.
+//! never left the device. It is replaced, once, if the Leader says that its batch was collected without it. Flushes that overlap
+//! repeat each other's work, but count nothing twice.
 
-use std::{collections::HashSet, mem::take};
+use std::{
+    collections::{HashMap, HashSet},
+    mem::take,
+};
 
 use dap::{ReportId, Shape, Time};
 use transport::random;
@@ -11,7 +15,7 @@ use transport::random;
 use super::{
     Flush, Queue, Store,
     dating::{self, Clearance},
-    gate::{DateGate, Passage},
+    gate::DateGate,
     queue::{Round, RoundEnd, RoundItems},
     rounded,
 };
@@ -57,40 +61,46 @@ pub async fn flush<S: Store>(
         let last = std::mem::replace(&mut flusher.end, RoundEnd::of(&round));
         let advance = move |queue: &mut Queue| {
             queue.end_round(&last);
-            queue.begin_round(&round)
+            queue.begin_round(&round, crate::now())
         };
-        let RoundItems { items, newly_dated, dated_by_flush } = store.change(advance).await?;
-        let gate = flusher.gate(newly_dated.clone());
+        let RoundItems { items, mut newly_dated, dated_by_flush, overdue } = store.change(advance).await?;
+        let gate = flusher.gate(newly_dated.keys().copied().collect());
         let outcomes = client.upload_items(&items, &gate).await;
         let outcomes = outcomes.map_err(|cause| flusher.stop(cause)).unwrap_or_default();
-        let mut passage = gate.end();
+        let passage = gate.end();
         let refused =
             items.iter().filter(|(id, ..)| passage.refused.contains(id) && dated_by_flush.contains(id));
-        let mut uncounted =
-            dating::uncounted(client, refused.map(|&(id, time, _)| (time, id)).collect()).await;
-        if passage.unsent.len() < newly_dated.len() && uncounted.is_empty() {
+        let refused = refused.map(|&(id, time, _)| (time, id)).collect();
+        let mut answers = dating::uncounted(client, refused, &mut flusher.failed_question).await;
+        answers.retain(|id, answer| answer.is_ok() || !overdue.contains(id));
+        if passage.unsent.len() < newly_dated.len() {
             flusher.lateness_secs = 0;
         }
-        let (mut accepted, mut staying, mut withheld) = (HashSet::new(), HashSet::new(), Vec::new());
+        let (mut accepted, mut staying, mut again) = (HashSet::new(), HashSet::new(), Vec::new());
         for (&(id, time, _), outcome) in items.iter().zip(outcomes) {
+            let is_newly_dated = newly_dated.contains_key(&id);
             if passage.has_withheld && matches!(outcome, Err(Error::Retry { after: None, .. })) {
-                withheld.push(id);
+                again.push((id, !passage.unsent.contains(&id)));
                 staying.insert(id);
                 continue;
             }
-            if let Some(answer) = uncounted.remove(&id).filter(|_| outcome.is_err()) {
-                match answer {
-                    Ok(()) => {
-                        passage.unsent.insert(id);
-                        withheld.push(id);
-                    }
-                    // It holds up no other value.
-                    Err(cause) => _ = flusher.cause.get_or_insert(cause),
+            match answers.remove(&id).filter(|_| outcome.is_err()) {
+                Some(Ok(())) => {
+                    flusher.uncounted.insert(id, time);
+                    again.push((id, false));
+                    continue;
                 }
-                continue;
+                Some(Err(cause)) => {
+                    flusher.await_answer(id, cause, is_newly_dated);
+                    continue;
+                }
+                None => {}
             }
             let is_final = Queue::is_final(&outcome, time, crate::now());
-            flusher.note(&outcome, time, is_final, newly_dated.contains(&id));
+            if !(is_newly_dated && is_final && passage.refused.contains(&id) && flusher.may_have_ended(time))
+            {
+                flusher.note(&outcome, time, is_final, is_newly_dated);
+            }
             if is_final {
                 let is_twin = outcome.is_ok() && !accepted.insert(id);
                 settled(id, if is_twin { Err(Error::unknown(TWIN)) } else { outcome.map(drop) })?;
@@ -101,7 +111,12 @@ pub async fn flush<S: Store>(
         }
         // Twins are removed together.
         flusher.end.settled.retain(|id| !staying.contains(id));
-        flusher.take_back(withheld, passage);
+        newly_dated.retain(|id, _| passage.unsent.contains(id));
+        flusher.end.unsent = newly_dated;
+        if passage.was_refused {
+            (flusher.clearance, flusher.has_proof) = (None, false);
+        }
+        flusher.try_again(again);
     }
     flusher.finish(store).await
 }
@@ -118,12 +133,17 @@ struct Flusher<'a> {
     /// How long after its bucket's end a report may first leave. It grows while none does, since the link may be slower than a
     /// short bucket.
     lateness_secs: u64,
-    /// The new date that was last refused. If the Leader clears it again, the task has ended, and every value is to hear that.
+    /// The new date under which a lone value was refused for good. If the Leader clears it again, the task has ended, and every value is to hear that.
     refused_date: Option<Time>,
+    /// The dates under which, as the Leader has said, these items have not counted.
+    uncounted: HashMap<ReportId, Time>,
+    /// Why it has not said whether some item has.
+    failed_question: Option<Error>,
     /// What has yet to be stored of the last round.
     end: RoundEnd,
     /// Why some item stays in the queue.
     cause: Option<Error>,
+    has_stopped: bool,
 }
 
 impl<'a> Flusher<'a> {
@@ -137,8 +157,11 @@ impl<'a> Flusher<'a> {
             has_proof: false,
             lateness_secs: 0,
             refused_date: None,
+            uncounted: HashMap::new(),
+            failed_question: None,
             end: RoundEnd::default(),
             cause: None,
+            has_stopped: false,
         }
     }
 
@@ -172,7 +195,12 @@ impl<'a> Flusher<'a> {
         }
         let ids = HashSet::from_iter(self.left.drain(..most.min(self.left.len())).map(|(id, _)| id));
         let date = self.clearance.map(|clearance| clearance.date);
-        (!ids.is_empty()).then(|| Round { mark: random::number(), ids, date })
+        (!ids.is_empty()).then(|| Round {
+            mark: random::number(),
+            ids,
+            date,
+            uncounted: self.uncounted.clone(),
+        })
     }
 
     fn gate(&self, newly_dated: HashSet<ReportId>) -> DateGate {
@@ -181,17 +209,13 @@ impl<'a> Flusher<'a> {
         DateGate::new(newly_dated, bucket_end.plus(self.lateness_secs), self.refused_date != date)
     }
 
-    /// Has the items that a round has `withheld` tried again, after a new question to the Leader.
-    fn take_back(&mut self, withheld: Vec<ReportId>, passage: Passage) {
-        self.end.void = passage.unsent;
-        if withheld.is_empty() || self.cause.as_ref().is_some_and(Error::is_transient) {
+    /// Has these items tried again, after a new question to the Leader. Each comes with whether it keeps its date.
+    fn try_again(&mut self, items: Vec<(ReportId, bool)>) {
+        if items.is_empty() || self.has_stopped {
             return;
         }
-        let date = self.clearance.take().map(|clearance| clearance.date);
-        if passage.was_refused {
-            (self.refused_date, self.has_proof) = (date, false);
-        }
-        self.left.splice(..0, withheld.into_iter().map(|id| (id, !self.end.void.contains(&id))));
+        self.clearance = None;
+        self.left.splice(..0, items);
         self.lateness_secs = (2 * self.lateness_secs).max(1);
         if self.lateness_secs > MAX_LATENESS_SECS {
             self.stop(Error::Retry {
@@ -201,18 +225,29 @@ impl<'a> Flusher<'a> {
         }
     }
 
+    /// Whether a value whose new `date` is refused went alone, so that a new question can tell a closed bucket from the task's end.
+    fn may_have_ended(&mut self, date: Time) -> bool {
+        let was_promised = self.clearance.is_some_and(|it| it.is_promised);
+        let is_first = was_promised && !self.has_proof && self.refused_date.is_none();
+        self.refused_date = self.refused_date.or(is_first.then_some(date));
+        is_first
+    }
+
+    /// Keeps an item until the Leader says whether it has counted. That holds up no other value, unless it would get the same date.
+    fn await_answer(&mut self, id: ReportId, cause: Error, is_newly_dated: bool) {
+        self.end.unanswered.insert(id, crate::now());
+        if is_newly_dated {
+            self.stop_dating(cause.clone());
+        }
+        self.cause.get_or_insert(cause);
+    }
+
     fn note(&mut self, outcome: &Result<ReportId, Error>, date: Time, is_final: bool, is_newly_dated: bool) {
         let Err(error) = outcome else {
             self.has_proof |= is_newly_dated;
             self.end.has_success = true;
             return;
         };
-        let was_promised = self.clearance.is_some_and(|it| it.is_promised);
-        if is_newly_dated && is_final && was_promised && !self.has_proof && self.refused_date.is_none() {
-            // The value that went alone has been refused. A new question tells a closed bucket from the task's end.
-            (self.refused_date, self.clearance) = (Some(date), None);
-            return;
-        }
         // If a date that has come is too early, so is the present one.
         if is_newly_dated || error.is_too_early() && date <= crate::now() {
             self.stop_dating(error.clone());
@@ -227,6 +262,7 @@ impl<'a> Flusher<'a> {
 
     fn stop(&mut self, cause: Error) {
         self.left.clear();
+        self.has_stopped = true;
         self.cause = self.cause.take().filter(Error::is_transient).or(Some(cause));
     }
 

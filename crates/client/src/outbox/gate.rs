@@ -67,7 +67,10 @@ impl Gate for DateGate {
 
     fn note_sent(&self, reports: &[SealedReport], reply: &Reply) {
         let refuses_date = |id| match reply {
-            Ok(refused) => matches!(refused.get(id), Some(Reason::BatchCollected | Reason::ReportDropped)),
+            Ok(refused) => matches!(
+                refused.get(id),
+                Some(Reason::BatchCollected | Reason::ReportDropped | Reason::TaskExpired)
+            ),
             Err(error) => matches!(error, Error::Refused(problem) if problem.is(ProblemType::ReportRejected)),
         };
         let mut passage = self.passage();

@@ -3,10 +3,12 @@
 //! A store keeps a [`Queue`]'s bytes, and changes them under a lock. Recording appends an [`Item`]'s line. A flusher calls
 //! [`Queue::begin_round`], stores the queue, sends those items, and then calls [`Queue::end_round`] and stores it again.
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
-use dap::{Measurement, ProblemType, ReportId, Time, Vdaf};
-use http::StatusCode;
+use dap::{Measurement, ReportId, Time, Vdaf};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Error;
@@ -17,6 +19,9 @@ const FIRST_PAUSE_SECS: u64 = 30;
 const MAX_PAUSE_SECS: u64 = 3600;
 /// How far ahead of the device's own clock a date is still waited for. Later ones would fill the outbox.
 const MAX_WAIT_SECS: u64 = 86_400;
+/// For how long a refused report waits for word of whether it has counted. A proxy may bar that question for good, and a recorder
+/// sends nothing else meanwhile.
+const ANSWER_AWAITED_SECS: u64 = 86_400;
 /// What a disk loses together. No block of this size holds parts of both copies of an attachment.
 pub(super) const BLOCK_BYTES: usize = 4096;
 
@@ -47,11 +52,11 @@ enum StoredMeasurement {
 impl Item {
     /// What is appended to a queue's bytes to add it.
     pub fn line(&self) -> Vec<u8> {
-        self.line_with(false)
+        self.line_with(false, None)
     }
 
-    fn line_with(&self, is_flush_s_date: bool) -> Vec<u8> {
-        line(&Checked { item: self.clone(), crc: Some(self.crc()), is_flush_s_date })
+    fn line_with(&self, is_flush_s_date: bool, asked: Option<Time>) -> Vec<u8> {
+        line(&Checked { item: self.clone(), crc: Some(self.crc()), is_flush_s_date, asked })
     }
 
     fn crc(&self) -> u32 {
@@ -68,6 +73,8 @@ struct Checked {
     /// The checksum leaves this out, so that release 0.7.0 reads the line. Damage can only clear it.
     #[serde(rename = "auto", default, skip_serializing_if = "std::ops::Not::not")]
     is_flush_s_date: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    asked: Option<Time>,
 }
 
 /// The whole objects in `bytes` that begin with `start`. Damage to what is around one, its line breaks included, does not hide it.
@@ -97,15 +104,19 @@ pub(super) struct Round {
     pub ids: HashSet<ReportId>,
     /// The date for those that have none. Without it they are left out.
     pub date: Option<Time>,
+    /// The dates under which, as the Leader says, these items have not counted and never can. They count as none.
+    pub uncounted: HashMap<ReportId, Time>,
 }
 
 /// What a round sends.
 pub(super) struct RoundItems {
     pub items: Vec<(ReportId, Time, Measurement)>,
-    /// Those that have only now got their date.
-    pub newly_dated: HashSet<ReportId>,
-    /// Those that have it from this or an earlier flush.
+    /// Those that have only now got their date, each with the one that it had.
+    pub newly_dated: HashMap<ReportId, Option<Time>>,
+    /// Those that may yet get another.
     pub dated_by_flush: HashSet<ReportId>,
+    /// Those about which the Leader has been asked in vain for too long.
+    pub overdue: HashSet<ReportId>,
 }
 
 /// What has come of a round.
@@ -114,8 +125,10 @@ pub(super) struct RoundEnd {
     pub mark: Option<u64>,
     /// The items whose final outcome the caller has been told.
     pub settled: HashSet<ReportId>,
-    /// The items whose date is void: no report with it has left the device, or the Leader has said that none has counted.
-    pub void: HashSet<ReportId>,
+    /// The items of which no report with their new date has left the device, each with the one that it had.
+    pub unsent: HashMap<ReportId, Option<Time>>,
+    /// The items of which the Leader has not said whether they have counted, each with when it was asked.
+    pub unanswered: HashMap<ReportId, Time>,
     pub has_success: bool,
 }
 
@@ -150,8 +163,11 @@ impl StoredAttachment {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Queue {
     pub(crate) items: Vec<Item>,
-    /// The items that a flush has dated. Any other date is the app's own choice, and is kept.
+    /// The items that have their first date from a flush. Any other date is kept: it is the app's own choice, or a second one.
+    /// The device cannot check the Leader's word, so that must not get a value into ever more batches.
     pub(crate) dated_by_flush: HashSet<ReportId>,
+    /// When the Leader first failed to say whether each of these has counted.
+    asked: HashMap<ReportId, Time>,
     /// What a recorder changes together with the items. It is stored twice, so that damage to one copy costs nothing.
     pub(crate) attachment: Option<String>,
     /// Whether it was read from something, however damaged.
@@ -176,6 +192,7 @@ impl Queue {
                 .filter(|line| line.is_flush_s_date)
                 .map(|line| line.item.id)
                 .collect(),
+            asked: sound.iter().filter_map(|line| Some((line.item.id, line.asked?))).collect(),
             items: sound.into_iter().map(|line| line.item).collect(),
             damaged: damaged.into_iter().map(|line| line.item.id).collect(),
             attachment: objects(bytes, r#"{"attachment":"#).find_map(StoredAttachment::sound),
@@ -195,9 +212,9 @@ impl Queue {
             bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), b' ');
             bytes.extend(copy);
         }
-        bytes.extend(
-            self.items.iter().flat_map(|item| item.line_with(self.dated_by_flush.contains(&item.id))),
-        );
+        bytes.extend(self.items.iter().flat_map(|item| {
+            item.line_with(self.dated_by_flush.contains(&item.id), self.asked.get(&item.id).copied())
+        }));
         bytes
     }
 
@@ -238,32 +255,42 @@ impl Queue {
     }
 
     /// Dates the round's items. Store the queue before sending any.
-    pub(super) fn begin_round(&mut self, round: &Round) -> RoundItems {
+    pub(super) fn begin_round(&mut self, round: &Round, now: Time) -> RoundItems {
         self.mark = Some(round.mark);
-        let (mut items, mut newly_dated) = (Vec::new(), HashSet::new());
+        let (mut items, mut newly_dated) = (Vec::new(), HashMap::new());
         let date = round.date.filter(|&date| date >= self.earliest_date);
         for item in self.items.iter_mut().filter(|item| round.ids.contains(&item.id)) {
-            let Some(time) = item.time.or(date) else { continue };
-            if item.time.replace(time).is_none() {
-                newly_dated.insert(item.id);
+            let void = round.uncounted.get(&item.id).filter(|_| self.dated_by_flush.contains(&item.id));
+            let Some(time) = item.time.filter(|time| Some(time) != void).or(date) else { continue };
+            if item.time != Some(time) {
+                newly_dated.insert(item.id, item.time.replace(time));
             }
             items.push((item.id, time, item.measurement.clone()));
         }
-        self.dated_by_flush.extend(&newly_dated);
-        RoundItems { items, newly_dated, dated_by_flush: &round.ids & &self.dated_by_flush }
+        newly_dated.iter().for_each(|(&id, former)| self.note_date(id, former.is_none()));
+        // A clock that has been set back does not prolong the wait.
+        self.asked.retain(|_, &mut asked| asked <= now);
+        let overdue = self.asked.iter().filter(|(_, asked)| asked.plus(ANSWER_AWAITED_SECS) <= now);
+        let overdue = overdue.map(|(&id, _)| id).collect();
+        RoundItems { items, newly_dated, dated_by_flush: &round.ids & &self.dated_by_flush, overdue }
     }
 
-    /// Removes what is settled, and takes back the dates that are void. Only a success starts the pauses afresh.
+    fn note_date(&mut self, id: ReportId, is_first: bool) {
+        _ = if is_first { self.dated_by_flush.insert(id) } else { self.dated_by_flush.remove(&id) };
+        self.asked.remove(&id);
+    }
+
+    /// Removes what is settled, and takes back the dates that have not left. Only a success starts the pauses afresh.
     pub(super) fn end_round(&mut self, end: &RoundEnd) {
         self.items.retain(|item| !end.settled.contains(&item.id));
         self.pause = self.pause.filter(|_| !end.has_success);
+        end.unanswered.iter().for_each(|(&id, &asked)| _ = self.asked.entry(id).or_insert(asked));
         // A round of another flush may have read those dates since, and sent them.
         if self.mark.take() == end.mark {
-            self.items
-                .iter_mut()
-                .filter(|item| end.void.contains(&item.id))
-                .for_each(|item| item.time = None);
-            self.dated_by_flush.retain(|id| !end.void.contains(id));
+            for item in &mut self.items {
+                item.time = end.unsent.get(&item.id).copied().unwrap_or(item.time);
+            }
+            end.unsent.iter().for_each(|(&id, former)| self.note_date(id, former.is_some()));
         }
     }
 
@@ -272,13 +299,7 @@ impl Queue {
         match outcome {
             Ok(_) => true,
             Err(Error::Input(_) | Error::Reply(_)) => false,
-            // An operator can mend these: a restored Leader is given the task again, and a proxy's limit is raised.
-            Err(Error::Refused(problem))
-                if problem.is(ProblemType::UnrecognizedTask)
-                    || problem.status == StatusCode::PAYLOAD_TOO_LARGE =>
-            {
-                false
-            }
+            Err(error) if error.can_be_mended() => false,
             Err(error) if error.is_too_early() => time > now.plus(MAX_WAIT_SECS),
             Err(error) => !error.is_transient() && !error.needs_new_key(),
         }
@@ -332,17 +353,49 @@ mod tests {
         assert_eq!(Queue::decode(&queue.encode()), queue);
     }
 
+    /// It has the first item, and its mark is its date.
+    fn round(mark: u64) -> Round {
+        Round { mark, ids: [item(1).id].into(), date: Some(Time(mark)), uncounted: HashMap::new() }
+    }
+
+    #[test]
+    fn the_leaders_word_gets_an_item_one_new_date_that_leaves_and_only_in_place_of_the_date_it_is_about() {
+        let mut queue = Queue::decode(&item(1).line());
+        let mut date_after = |mark, void, leaves: bool| {
+            let round = Round { uncounted: [(item(1).id, Time(void))].into(), ..round(mark) };
+            let mut unsent = queue.begin_round(&round, Time(0)).newly_dated;
+            unsent.retain(|_, _| !leaves);
+            queue = Queue::decode(&queue.encode());
+            queue.end_round(&RoundEnd { unsent, ..RoundEnd::of(&round) });
+            queue.items[0].time.unwrap().0
+        };
+        let rounds = [(1, 0, true), (2, 9, true), (3, 1, false), (4, 1, true), (5, 4, true), (6, 1, true)];
+        assert_eq!(rounds.map(|(mark, void, leaves)| date_after(mark, void, leaves)), [1, 1, 1, 4, 4, 4]);
+    }
+
+    #[test]
+    fn an_answer_is_awaited_for_a_day_from_the_first_question_however_old_the_date_is() {
+        let mut queue = Queue::decode(&item(1).line());
+        let mut is_overdue = |hours: u64| {
+            let now = Time(3600 * hours);
+            let overdue = queue.begin_round(&round(1), now).overdue;
+            queue.end_round(&RoundEnd { unanswered: [(item(1).id, now)].into(), ..RoundEnd::of(&round(1)) });
+            queue = Queue::decode(&queue.encode());
+            !overdue.is_empty()
+        };
+        assert_eq!([9000, 100, 123, 124].map(&mut is_overdue), [false, false, false, true]);
+    }
+
     #[test]
     fn an_unsent_date_is_taken_back_unless_another_flush_has_read_it() {
-        let round = |mark| Round { mark, ids: [item(1).id].into(), date: Some(Time(mark)) };
         for is_overtaken in [false, true] {
             let mut queue = Queue::decode(&item(1).line());
-            let void = queue.begin_round(&round(1)).newly_dated;
+            let unsent = queue.begin_round(&round(1), Time(0)).newly_dated;
             if is_overtaken {
-                assert!(queue.begin_round(&round(2)).newly_dated.is_empty());
+                assert!(queue.begin_round(&round(2), Time(0)).newly_dated.is_empty());
             }
             queue = Queue::decode(&queue.encode());
-            queue.end_round(&RoundEnd { void, ..RoundEnd::of(&round(1)) });
+            queue.end_round(&RoundEnd { unsent, ..RoundEnd::of(&round(1)) });
             assert_eq!(queue.items[0].time, is_overtaken.then_some(Time(1)));
         }
     }

@@ -7,6 +7,7 @@ mod keys;
 mod outbox;
 mod public_file;
 mod recorder;
+mod redating;
 mod relay;
 mod stand_in;
 mod transport;

@@ -1,9 +1,13 @@
 use std::{io::ErrorKind, path::Path, time::Duration};
 
-use dap::{Draft, ProblemType, Report, ReportId, Task, Time};
+use dap::{Draft, HpkeConfig, ProblemType, Report, ReportId, Task, Time};
 use splitsum_client::{
     Aggregator, Client, LeaderSoftware, LeaderTraits, Measurement, Outbox, now,
     outbox::{Flush, Item, Queue},
+};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpListener,
 };
 
 use crate::{
@@ -11,9 +15,9 @@ use crate::{
     stand_in::{StandIn, dead_url, reply},
 };
 
-const SLOW_PAGE: Measurement = Measurement::Histogram(3);
+pub(super) const SLOW_PAGE: Measurement = Measurement::Histogram(3);
 
-fn task(server: &StandIn) -> Task {
+pub(super) fn task(server: &StandIn) -> Task {
     Task { time_precision_secs: 1, ..server.task(Draft::V09) }
 }
 
@@ -25,15 +29,17 @@ fn open(folder: &Path, server: &StandIn, urls: [&str; 2]) -> Outbox {
 }
 
 /// Lets any pause pass, and returns the stored items.
-fn end_pause(folder: &Path, server: &StandIn) -> Vec<Item> {
+pub(super) fn end_pause(folder: &Path, server: &StandIn) -> Vec<Item> {
     let path = folder.join(format!("{}/queue", task(server).id));
-    let items = Queue::decode(&std::fs::read(&path).unwrap()).items().to_vec();
-    std::fs::write(path, Vec::from_iter(items.iter().flat_map(Item::line))).unwrap();
-    items
+    let text = std::fs::read_to_string(&path).unwrap();
+    let text =
+        String::from_iter(text.split_inclusive('\n').filter(|line| !line.starts_with(r#"{"failures":"#)));
+    std::fs::write(path, &text).unwrap();
+    Queue::decode(text.as_bytes()).items().to_vec()
 }
 
 /// How a flush ends, and whether each report that it settles was accepted.
-async fn flush(outbox: &Outbox) -> (Flush, Vec<(ReportId, bool)>) {
+pub(super) async fn flush(outbox: &Outbox) -> (Flush, Vec<(ReportId, bool)>) {
     let mut settled = Vec::new();
     (outbox.flush(|id, outcome| settled.push((id, outcome.is_ok()))).await.unwrap(), settled)
 }
@@ -159,15 +165,58 @@ async fn a_leader_that_answers_no_probe_gets_one_value_until_it_has_taken_that()
 }
 
 /// An outbox of five undated values, whose Leader says yes to each probe.
-fn at_a_splitsum_leader(folder: &Path, server: &StandIn) -> Outbox {
-    server.seen.lock().unwrap().clears_dates = true;
-    let leader = LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..LeaderTraits::default() };
+pub(super) fn at_a_splitsum_leader(folder: &Path, server: &StandIn) -> Outbox {
     // The longest bucket, so that none ends during a test.
-    let task = Task { time_precision_secs: 365 * 86_400, ..task(server) };
-    let client = Client::new(task, http(), http()).unwrap().with_leader(leader);
+    let client = client_of_splitsum(server, Task { time_precision_secs: 365 * 86_400, ..task(server) });
     let outbox = Outbox::open(folder, client.with_patience(Duration::ZERO)).unwrap();
     (0..5).for_each(|_| _ = outbox.record_measurement(SLOW_PAGE, None).unwrap());
     outbox
+}
+
+pub(super) fn client_of_splitsum(server: &StandIn, task: Task) -> Client {
+    server.seen.lock().unwrap().clears_dates = true;
+    let leader = LeaderTraits { software: Some(LeaderSoftware::Splitsum), ..LeaderTraits::default() };
+    Client::new(task, http(), http()).unwrap().with_leader(leader)
+}
+
+#[tokio::test]
+async fn a_refusal_that_is_not_of_the_date_passes_for_no_end_and_one_of_the_media_type_costs_no_value() {
+    for (status, left) in [(400, 4), (415, 5)] {
+        let mut refusal = problem(Draft::V09, ProblemType::InvalidMessage).unwrap();
+        *refusal.status_mut() = status.try_into().unwrap();
+        let server = StandIn::start(move |_, _| Some(refusal.clone())).await;
+        let folder = tempfile::tempdir().unwrap();
+        let outbox = at_a_splitsum_leader(folder.path(), &server);
+        assert!(matches!(flush(&outbox).await.0, Flush::Paused { .. }));
+        assert_eq!((server.bodies().len(), outbox.queued().unwrap().len()), (1, left));
+    }
+}
+
+#[tokio::test]
+async fn a_head_that_gets_a_success_or_no_reply_fixes_no_date() {
+    for answer in ["", "HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n"] {
+        let (server, folder) = (StandIn::start(|_, _| None).await, tempfile::tempdir().unwrap());
+        let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", proxy.local_addr().unwrap());
+        let outbox = open(folder.path(), &server, [&url, &server.url]);
+        outbox.record_measurement(SLOW_PAGE, None).unwrap();
+        let keys = HpkeConfig::encode_list(&[crypto::hpke::PrivateKey::generate().config(1)]);
+        let with_keys =
+            format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", keys.len());
+        let mut uploads = 0;
+        let serve = async {
+            loop {
+                let (mut link, mut head) = (BufReader::new(proxy.accept().await.unwrap().0), String::new());
+                while link.read_line(&mut head).await.unwrap() > 2 {}
+                let is_upload = head.starts_with("PUT");
+                uploads += u32::from(is_upload);
+                let reply = if is_upload { answer.into() } else { [with_keys.as_bytes(), &keys].concat() };
+                link.write_all(&reply).await.unwrap();
+            }
+        };
+        let (_, settled) = tokio::select! { flushed = flush(&outbox) => flushed, never = serve => never };
+        assert_eq!((uploads, settled, end_pause(folder.path(), &server)[0].time), (1, vec![], None));
+    }
 }
 
 #[tokio::test]

@@ -120,6 +120,19 @@ async fn a_header_goes_to_no_leader_but_that_of_the_file_it_came_with() {
 }
 
 #[tokio::test]
+async fn a_header_goes_with_an_earlier_versions_ping_though_the_leaders_path_names_another_draft() {
+    let (server, folder) = (StandIn::start(|_, _| reply(200, "")).await, tempfile::tempdir().unwrap());
+    assert_eq!(open(folder.path(), &server, Duration::ZERO).set("crashed", true), None);
+    let next = Task { draft: Draft::V21, leader_url: server.task(Draft::V21).leader_url, ..task(&server) };
+    let next = serde_json::to_vec(&Task { id: next.salted_id([2; 5]), ..next }).unwrap();
+    let connect = |file: &[u8]| Client::from_json(file, http(), http())?.with_header("x-app", "secret");
+    let recorder = Recorder::open(folder.path(), &next, &[], connect).unwrap();
+    assert_eq!(next_event(&recorder).await, Tick::Sent);
+    let request = server.seen.lock().unwrap().requests.remove(0);
+    assert!(request.uri().path().starts_with("/v18/") && request.headers().contains_key("x-app"));
+}
+
+#[tokio::test]
 async fn a_state_that_cannot_be_read_is_told_as_a_loss_and_opts_nobody_in() {
     let server = StandIn::start(|_, _| reply(200, "")).await;
     for remains in [&[][..], &[0; 512]] {

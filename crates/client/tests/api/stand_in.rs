@@ -11,7 +11,7 @@ use hyper_util::{
     server::conn::auto,
 };
 use tokio::net::TcpListener;
-use transport::probe::Probe;
+use transport::probe::{Probe, Uncounted};
 
 /// No response closes the connection without one.
 pub(super) type Scripted = Option<Response<Bytes>>;
@@ -34,6 +34,8 @@ pub(super) struct Seen {
     pub key_headers: http::HeaderMap,
     /// Whether it says yes to each probe.
     pub clears_dates: bool,
+    /// Whether the script answers the question which reports have counted.
+    pub is_asked_of_refusals: bool,
     /// All other requests.
     pub requests: Vec<Request<Bytes>>,
 }
@@ -95,7 +97,9 @@ impl Seen {
         request: Request<Bytes>,
         script: &dyn Fn(usize, &Request<Bytes>) -> Scripted,
     ) -> Scripted {
-        if request.uri().path().ends_with("/hpke_config") {
+        let is_question =
+            self.is_asked_of_refusals && request.uri().query().and_then(Uncounted::in_query).is_some();
+        if request.uri().path().ends_with("/hpke_config") && !is_question {
             self.key_fetches += 1;
             self.asked_with.extend(request.headers().clone());
             let key = self.only_key.clone().unwrap_or_else(crypto::hpke::PrivateKey::generate);

@@ -74,11 +74,15 @@ async fn accept(listener: &TcpListener) -> (BufReader<TcpStream>, bool) {
     (link, head.contains("expect: 100-continue"))
 }
 
+fn asking_first(listener: &TcpListener) -> ::http::Request<Bytes> {
+    let request = ::http::Request::post(format!("http://{}/", listener.local_addr().unwrap()));
+    request.header("expect", "100-continue").body(Bytes::from("body")).unwrap()
+}
+
 /// The server says `first` to the head. Returns the status, whether the body is said to be withheld, and whether it has arrived.
 async fn send_to_one_that_says(first: &str) -> (u16, bool, bool) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let request = ::http::Request::post(format!("http://{}/", listener.local_addr().unwrap()));
-    let request = request.header("expect", "100-continue").body(Bytes::from("body")).unwrap();
+    let request = asking_first(&listener);
     let serve = async {
         let (mut link, asks) = accept(&listener).await;
         assert!(asks);
@@ -96,6 +100,15 @@ async fn send_to_one_that_says(first: &str) -> (u16, bool, bool) {
     let (response, has_arrived) = tokio::join!(http.send(request, Duration::from_secs(60)), serve);
     let response = response.unwrap();
     (response.status().as_u16(), response.extensions().get::<BodyWithheld>().is_some(), has_arrived)
+}
+
+#[tokio::test]
+async fn a_head_that_is_refused_by_closing_has_not_arrived() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (http, request) = (http(), asking_first(&listener));
+    let (sent, ()) =
+        tokio::join!(http.send(request, Duration::from_secs(60)), async { drop(accept(&listener).await) });
+    assert!(!sent.unwrap_err().may_have_arrived());
 }
 
 #[tokio::test]

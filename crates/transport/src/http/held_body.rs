@@ -39,17 +39,17 @@ impl HeldBody {
         (request.map(|_| Either::Right(BodyExt::boxed(later))), Self(Some((body, sender, invited))))
     }
 
-    /// Awaits the `response`, and meanwhile lets the body go once the server asks for it or stays silent.
+    /// Awaits the `response`, and meanwhile lets the body go once the server asks for it, or stays silent after `connected`.
     pub(super) async fn release_during<F: Future>(
         &mut self,
         response: F,
-        is_connected: impl Fn() -> bool,
+        connected: impl Future,
     ) -> F::Output {
         let mut response = pin!(response);
         if let Some((.., invited)) = &self.0 {
             let is_due = async {
-                // A slow handshake does not use up the wait.
-                while timeout(PATIENCE, invited.notified()).await.is_err() && !is_connected() {}
+                connected.await;
+                _ = timeout(PATIENCE, invited.notified()).await;
             };
             tokio::select! {
                 biased;
@@ -67,5 +67,24 @@ impl HeldBody {
     /// Whether none of it has left.
     pub(super) fn is_withheld(&self) -> bool {
         self.0.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_handshake_of_any_length_leaves_the_server_its_whole_second() {
+        for handshake in [0, 840, 1040, 2999].map(Duration::from_millis) {
+            for (answer, is_withheld) in [(990, true), (1010, false)] {
+                let request = Request::post("/").header(EXPECT, "100-continue").body(Bytes::from("body"));
+                let (_request, mut held) = HeldBody::take_from(request.unwrap());
+                held.release_during(sleep(handshake + Duration::from_millis(answer)), sleep(handshake)).await;
+                assert_eq!(held.is_withheld(), is_withheld, "{handshake:?}, {answer}");
+            }
+        }
     }
 }

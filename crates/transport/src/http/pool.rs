@@ -129,7 +129,8 @@ impl Http {
     ///
     /// Once a handshake has proved longer than a request's wait, its time is added to the waits at that address.
     ///
-    /// With `Expect: 100-continue`, the body waits up to a second for the server's word. A response that comes first has [`BodyWithheld`].
+    /// With `Expect: 100-continue`, the body waits up to a second for the server's word. A response that comes first has [`BodyWithheld`],
+    /// and a failure that does is [`Error::Withheld`]. Dropping this aborts the request.
     pub async fn send(
         &self,
         mut request: Request<Bytes>,
@@ -173,9 +174,10 @@ impl Http {
             connection.connection_metadata().as_ref()?.get_extras(&mut extras);
             extras.get::<Meter>()?.read(false)
         };
+        let (request, mut held) = HeldBody::take_from(request);
         let exchange = async {
-            let (request, mut held) = HeldBody::take_from(request);
-            let response = held.release_during(pool.request(request), is_connected).await;
+            let connected = async { _ = connection.clone().wait_for_connection_metadata().await };
+            let response = held.release_during(pool.request(request), connected).await;
             let response = response.map_err(|error| match proxy {
                 _ if !error.is_connect() => Error::Broken(cause(&error)),
                 Some(Ok(proxy)) => {
@@ -243,7 +245,12 @@ impl Http {
         if outcome.is_none() && is_named {
             self.retire(&pool);
         }
-        outcome.unwrap_or(Err(Error::Timeout(timeout)))
+        match outcome.unwrap_or(Err(Error::Timeout(timeout))) {
+            Err(error) if error.may_have_arrived() && held.is_withheld() => {
+                Err(Error::Withheld(error.to_string()))
+            }
+            outcome => outcome,
+        }
     }
 
     /// Starts a new pool, because each kept connection to an address that hangs would cost a timeout of its own.
