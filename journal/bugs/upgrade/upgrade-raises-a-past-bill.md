@@ -6,7 +6,7 @@
 **Cause.** 0.8.0 takes duplicates off at the mean size, which is wrong if sizes differ. The fix for that had each job take its duplicates' extra
 bytes off, and the bill assume so. That is untrue of every bucket that 0.8.0 has counted, and nothing stored says which those are.
 
-**Fix.** That fix is undone: it made a plain retry 80% too dear, to mend 12% among mixed keys. A whole one must store how many duplicates
+**Fix.** That fix is undone: it made a plain retry 80% too dear, to mend 12 to 19% among mixed keys. A whole one must store how many duplicates
 have been taken off, and use the mean for the rest. `usage-ignores-x-wing --twice` is expected to fail until then.
 
 **Test.** `upgrade-raises-a-past-bill`.

@@ -32,6 +32,8 @@ pub(super) struct State {
     /// The lines that need not be sent again.
     #[serde(with = "As::<Option<DisplayFromStr>>")]
     pub accepted: Option<Lines>,
+    /// It is not used, but release 0.8.0 takes a line without it for a torn one, and would go back to an earlier state.
+    is_settled: bool,
     #[serde(default)]
     pub task: Option<Destination>,
     /// Whether it is certain that no run has stored a line.
@@ -71,6 +73,7 @@ impl State {
             selected,
             digest,
             accepted: None,
+            is_settled: false,
             task: Some(Destination { id: task.id, parameters }),
             is_unsent: true,
             may_be_retry: false,

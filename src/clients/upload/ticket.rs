@@ -98,7 +98,7 @@ impl Ticket {
                     text += &format!("\nto finish them, add `--lines {lines}`");
                 }
             }
-            anyhow!("{text}\na new upload needs a new ticket")
+            anyhow!("{text}\na new upload needs a new ticket, and `--lines` that leave out all that any earlier ticket has had")
         })?;
         Ok(Self { path: path.into(), file, is_resumed: !state.is_unsent, state, is_named: true })
     }
@@ -252,7 +252,9 @@ fn read(mut file: &File, path: &Path) -> Result<Option<State>> {
     let mut bytes = Vec::new();
     io::copy(&mut file, &mut bytes).with_context(|| format!("cannot read {}", path.display()))?;
     let text = String::from_utf8_lossy(&bytes);
-    let state = text.lines().rev().find_map(|line| serde_json::from_str(line).ok());
+    // A whole line that is no state is not passed over, since an earlier one could say that nothing has been sent.
+    let last = text.lines().rev().find_map(|line| serde_json::from_str(line).ok());
+    let state = last.and_then(|line| serde_json::from_value(line).ok());
     let first = text.strip_prefix('\n').unwrap_or(&text);
     let is_torn = !first.contains('\n') && (START.starts_with(first) || first.starts_with(START));
     ensure!(
@@ -303,6 +305,15 @@ mod tests {
             assert!(open(&path).await.is_err() && fs::read_to_string(&path).unwrap() == text, "{text:?}");
         }
         assert!(open("/dev/null".as_ref()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_whole_line_that_is_not_understood_brings_no_earlier_state_back() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        let first = open(&path).await.unwrap();
+        (&first.file).write_all(b"\n{\"origin\":\"of a later release\"}\n").unwrap();
+        drop(first);
+        assert!(open(&path).await.err().unwrap().to_string().contains("is damaged"));
     }
 
     #[tokio::test]
