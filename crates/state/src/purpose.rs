@@ -5,8 +5,8 @@ use crate::{
     aggregates::{Close, CloseInPart},
     control::{NumberBatch, TakePlaces, TakeTimelyPlaces},
     lane::{
-        CreateJob, CutJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid, NoteRefusal, Resend, SiftJob,
-        SplitJob, SplitJobUnlessRevised, Store, WaiveProof, WriteOff, v1,
+        CreateJob, CreateJobWithSizes, CutJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid,
+        NoteRefusal, Resend, SiftJob, SplitJob, SplitJobUnlessRevised, Store, WaiveProof, WriteOff, v1,
     },
     refusals::CountRefusals,
     shard::{BareClaims, Claims, Commit, CommitWithSizes},
@@ -37,6 +37,7 @@ impl Purpose {
             Commit::is,
             CommitWithSizes::is,
             CreateJob::is,
+            CreateJobWithSizes::is,
             FinishJob::is,
             SplitJob::is,
             SplitJobUnlessRevised::is,
@@ -77,6 +78,7 @@ pub fn concerns_partner(command: &[u8]) -> bool {
     let has_one = |all: Vec<bytes::Bytes>| all.iter().any(|one| concerns_partner(one));
     [
         CreateJob::is,
+        CreateJobWithSizes::is,
         Resend::is,
         Commit::is,
         CommitWithSizes::is,

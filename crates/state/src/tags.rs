@@ -215,6 +215,7 @@ pub(crate) enum Tag {
     ReadWaiting = 217,
     GateJob = 218,
     HoldUploads = 219,
+    CreateJobWithSizes = 220,
     ReadRenewals = 223,
     ListEndedBatches = 224,
     CommitWithSizes = 225,

@@ -38,11 +38,13 @@ pub struct Sizes {
 }
 
 impl Sizes {
-    /// The bytes of `billed` of the `stored` reports, which include these. The others that are stored have `usual_bytes` each.
-    /// Those that are left out count as of the mean size.
-    pub fn bill(self, billed: u64, stored: u64, usual_bytes: u64) -> u64 {
-        let all = self.bytes + stored.saturating_sub(self.reports) * usual_bytes;
-        (u128::from(all) * u128::from(billed) / u128::from(stored.max(1))) as u64
+    /// The bytes of the `billed` reports. One that is not among these has `usual_bytes`. If these are more, they include duplicates
+    /// that were found before format 9, and so not [taken off](crate::lane::CreateJobWithSizes). Those count as of the mean size.
+    pub fn bill(self, billed: u64, usual_bytes: u64) -> u64 {
+        match billed.checked_sub(self.reports) {
+            Some(unmeasured) => self.bytes + unmeasured * usual_bytes,
+            None => (u128::from(self.bytes) * u128::from(billed) / u128::from(self.reports)) as u64,
+        }
     }
 }
 
@@ -57,6 +59,15 @@ impl ByBucket<Sizes> {
         let sizes = self.get_or_default(task, bucket);
         *sizes = [*sizes, more].into_iter().sum();
     }
+
+    /// Takes reports off a bucket whose sizes have not been archived.
+    pub(crate) fn take_off(&mut self, task: TaskKey, bucket: Bucket, less: Sizes) {
+        if self.get(task, bucket).is_some() {
+            let sizes = self.get_or_default(task, bucket);
+            sizes.reports = sizes.reports.saturating_sub(less.reports);
+            sizes.bytes = sizes.bytes.saturating_sub(less.bytes);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -64,9 +75,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reports_that_were_not_measured_have_the_usual_size_and_duplicates_the_mean() {
+    fn reports_that_were_not_measured_have_the_usual_size_and_duplicates_that_are_still_in_the_mean() {
         let measured = Sizes { reports: 2, bytes: 700 };
-        assert_eq!([5, 4].map(|billed| measured.bill(billed, 5, 100)), [1000, 800]);
-        assert_eq!(Sizes::default().bill(0, 0, 100), 0);
+        assert_eq!([5, 2, 1].map(|billed| measured.bill(billed, 100)), [1000, 700, 350]);
+        assert_eq!(Sizes::default().bill(0, 100), 0);
     }
 }

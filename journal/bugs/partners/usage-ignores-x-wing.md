@@ -23,7 +23,7 @@ Leader alone. Its job had 459 bytes both times. So no rule at the Helper can pas
 **Duplicates, later.** The mean was thought to be slightly off. Then the case failed on a busy machine: the Leader billed 612,000 bytes of 693,600. That is
 just what the mean gives if the first 100 reports were stored twice, as when a lane stalls and an entry goes to another too. Now a duplicate is taken off at
 the usual size, and a job that finds any of another size tells its lane the difference, in the command that makes it. Other jobs' entries are unchanged.
-Taking the mean of each run would need no new command, but a run can mix sizes too. `--twice` pins it. That fix was [later undone](../upgrade/upgrade-raises-a-past-bill.md).
+Taking the mean of each run would need no new command, but a run can mix sizes too. `--twice` pins it. That fix was [later changed](../upgrade/upgrade-raises-a-past-bill.md).
 
 **Cost.** A lane keeps 24 bytes more for each open bucket, and makes one more look-up for each bucket of an entry.
 

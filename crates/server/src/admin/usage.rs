@@ -40,7 +40,7 @@ impl Session<'_> {
         let rows = tasks.into_iter().zip(results).enumerate().map(|(at, ((key, label), batches))| {
             let mut counts = Counts::default();
             parts.iter().for_each(|part| counts.add(&part[at]));
-            let (stored, sizes) = (counts.stored, sizes.iter().map(|part| part[at]).sum::<Sizes>());
+            let sizes = sizes.iter().map(|part| part[at]).sum::<Sizes>();
             if leads {
                 counts.stored -= std::mem::take(&mut counts.duplicate);
             }
@@ -51,7 +51,7 @@ impl Session<'_> {
                 usage: api::Usage {
                     reports: counts.stored,
                     rejected: counts.rejected.values().sum::<u64>() + counts.duplicate,
-                    bytes: sizes.bill(counts.stored, stored, label.report_bytes),
+                    bytes: sizes.bill(counts.stored, label.report_bytes),
                     batches,
                     incomplete: Some(call.from) <= metadata.counts_lost_until(),
                 },

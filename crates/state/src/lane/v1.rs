@@ -170,7 +170,7 @@ impl Source {
 
 impl Lane {
     pub(super) fn create_job_v1(&mut self, command: CreateJob) -> io::Result<Option<Job>> {
-        Ok(self.create_job(command.into())?.and_then(|job| Job::of(&job)))
+        Ok(self.create_job(command.into(), Default::default())?.and_then(|job| Job::of(&job)))
     }
 
     pub(super) fn finish_job_v1(

@@ -3,14 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use dap::{JobId, Time};
+use dap::{Bucket, JobId, Time};
 use futures::future::try_join_all;
 use state::{
-    Command, GroupId, Several, Stamped, TaskKey,
+    Capability, Command, GroupId, Several, Stamped, TaskKey,
     lane::{
-        CreateJob, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldestMany, ReadPending, ReadWork, Source,
-        TaskWork, Waiting, WaiveProof, WriteOff,
+        CreateJob, CreateJobWithSizes, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldestMany,
+        ReadPending, ReadWork, Source, TaskWork, Waiting, WaiveProof, WriteOff,
     },
+    usage::Sizes,
 };
 
 use crate::{batching::proposals::ProposalBatcher, core::Core, error::TransientError};
@@ -93,15 +94,19 @@ impl LaneClient {
         self.core.read_stale(lane, &ReadOldestMany(count)).await
     }
 
-    /// Makes a job. The lane counts its first send only with `counts_send`.
+    /// Makes a job. The lane counts its first send only with `counts_send`. For `duplicates`, see [`CreateJobWithSizes`].
     pub(super) async fn create_job(
         &self,
         lane: GroupId,
-        command: &CreateJob,
+        command: CreateJob,
+        duplicates: BTreeMap<Bucket, Sizes>,
         counts_send: bool,
     ) -> Result<Option<Job>, TransientError> {
         let take_back = (!counts_send).then_some(NoteRefusal { id: command.id, may_have_acted: false });
-        self.propose_before(lane, command, take_back).await
+        if duplicates.is_empty() || !self.core.can(Capability::Format9) {
+            return self.propose_before(lane, &command, take_back).await;
+        }
+        self.propose_before(lane, &CreateJobWithSizes(command, duplicates), take_back).await
     }
 
     /// Puts `command` and any `refusal` in one entry, so that no crash can part them. A refusal is not safe to
