@@ -33,5 +33,8 @@ Each run was six seeds of six rounds, at once, on a machine with two to five tim
 
 It also found [a new bug](../bugs/replication/snapshot-over-a-later-tail.md), in its first full run.
 
+**A false alarm.** In 2 of 36 seeds, one entry of a long tail seemed to be synced on its leader alone. A large batch takes several writes, and the gate missed a number that two of them split.
+The followers had been sent the same batches, so all missed the same one. A tail of 3 MB has three such ends, and a name is 34 bytes of each 10,000, so two were to be expected in 180 tails. A body now has its number twice, and a test of the gate fails with one.
+
 **A wrong guess.** At first the second ambush reached its end 33 times and never showed the halt. When the link came back, the deposed leader's heartbeat was answered before its
 entry was sent again, so it stepped down first. Uneven delays of new connections let the entry win that race in some of them.

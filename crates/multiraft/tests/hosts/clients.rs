@@ -8,8 +8,13 @@ use parking_lot::Mutex;
 
 use super::rig::*;
 
-/// A body starts with this and its entry's number, in eight bytes.
+/// In a body, this is followed by its entry's number, in eight bytes.
 pub const TAG: &[u8] = b"the entry with the number ";
+
+/// The start of a body. It names the entry twice, since a large batch takes several writes, and the end of one may split a name.
+pub fn tagged(number: usize) -> Vec<u8> {
+    [TAG, &number.to_le_bytes()].concat().repeat(2)
+}
 
 #[derive(Clone, Default)]
 struct History {
@@ -56,7 +61,7 @@ impl Clients {
             history.sent += 1;
             history.sent
         };
-        let body = [TAG, &number.to_le_bytes(), &vec![7; number * 7919 % 20_000]].concat();
+        let body = [tagged(number), vec![7; number * 7919 % 20_000]].concat();
         match host
             .propose(GROUP, Entry { head: number.to_string().into(), body: body.into() }, self.timeout)
             .await

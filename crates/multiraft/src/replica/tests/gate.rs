@@ -8,12 +8,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::EntryPayload;
 use parking_lot::{Condvar, Mutex};
 
-use super::clients::TAG;
+use super::clients::{TAG, tagged};
 use super::machine::Diaries;
 use super::rig::*;
 use crate::disk::{Disk, Kernel, SEGMENT_BYTES, Sectors, Storage};
+use crate::raft::{LogEntry, log_id, term_of};
 
 /// What becomes of a node's syncs.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -44,7 +46,7 @@ struct Gate {
 struct State {
     syncs: Syncs,
     /// The numbers of the clients' entries that have been written to each inode since its last sync.
-    written: BTreeMap<u64, Vec<usize>>,
+    written: BTreeMap<u64, BTreeSet<usize>>,
     synced: BTreeSet<usize>,
 }
 
@@ -165,4 +167,20 @@ impl Storage for Gate {
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         self.sync(&File::open(dir)?)
     }
+}
+
+#[test]
+fn a_gate_finds_every_entry_of_a_batch_that_takes_many_writes() {
+    let (rig, gates) = Gates::grown(1, timing());
+    let log = super::replica_of(&rig, 1).unwrap().log.clone();
+    let append = log.write(|store| {
+        let last = store.synced.unwrap();
+        let entry = |number: usize| LogEntry {
+            log_id: log_id(term_of(&last), last.index + 1 + number as u64),
+            payload: EntryPayload::Normal(Entry { head: "".into(), body: tagged(number).into() }),
+        };
+        store.append(&Vec::from_iter((0..100_000).map(entry)))
+    });
+    rig.runtime.block_on(append).unwrap();
+    assert_eq!((0..100_000).filter(|&number| gates.holders(number).is_empty()).count(), 0);
 }
