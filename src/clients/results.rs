@@ -1,13 +1,16 @@
 //! `splitsum results`: questions about saved batches. It asks no server.
 
-use std::{path::PathBuf, time::Duration};
+mod table;
+
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use admin::{
     files::{self, Access},
     setup::{read_public_file, task_name},
 };
-use analysis::{Figure, Question, Statistic};
+use analysis::{Figure, Installs, Question};
 use anyhow::{Result, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use client::metric::Percent;
 use dap::Time;
 
@@ -53,6 +56,9 @@ pub(crate) struct Args {
     /// Compare each other label of this dimension with this one, such as branch=control
     #[arg(long, value_name = "NAME=LABEL", value_parser = parse_label)]
     compare: Option<(String, String)>,
+    /// Whether the same installs report in every bucket, which widens the intervals [default: same for a ping, or else different]
+    #[arg(long, value_parser = PossibleValuesParser::new(["same", "different"]).map(installs))]
+    installs: Option<Installs>,
     /// Also draw the figures in this SVG file
     #[arg(long, value_name = "FILE")]
     chart: Option<PathBuf>,
@@ -72,6 +78,10 @@ pub(crate) struct Args {
 
 const DAY: Duration = Duration::from_hours(24);
 
+fn installs(word: String) -> Installs {
+    if word == "same" { Installs::Same } else { Installs::Different }
+}
+
 pub(crate) fn run(args: Args) -> Result<()> {
     let tasks: Vec<_> = args.tasks.iter().map(|path| read_public_file(path)).collect::<Result<_>>()?;
     let precisions = tasks.iter().map(|file| file.parameters().time_precision_secs);
@@ -90,6 +100,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         by: names(args.by),
         only: args.only.iter().cloned().collect(),
         compare: args.compare,
+        installs: args.installs,
     };
     ensure!(
         question.only.len() == args.only.len(),
@@ -101,72 +112,23 @@ pub(crate) fn run(args: Args) -> Result<()> {
         "a chart is SVG, so give --chart a name that ends in .svg"
     );
     let answer = analysis::analyze(&tasks, &args.saved, &question)?;
-    if let Some(path) = &args.chart {
-        files::write(path, analysis::chart(&answer.figures)?, Access::Public)?;
-    }
     let figures = answer.figures.iter();
     print::text(match args.format {
-        Format::Table => print::table(
-            ["metric", "labels", "from", "reports", "", "estimate", "95% interval", "change", ""],
-            figures.map(table_row),
-        ),
+        Format::Table => table::table(&answer.figures),
         Format::Json => figures.map(|it| Ok(serde_json::to_string(it)? + "\n")).collect::<Result<_>>()?,
         Format::Csv => csv(&answer.figures),
     })?;
     answer.notes.iter().for_each(|note| say!("{note}"));
-    Ok(())
-}
-
-fn table_row(it: &Figure) -> [String; 9] {
-    let (scale, unit) = match (it.statistic, &it.unit) {
-        (Statistic::Share, _) => (100.0, "%".into()),
-        (_, unit) => (1.0, unit.as_ref().map(|unit| format!(" {unit}")).unwrap_or_default()),
-    };
-    let number = |value: f64| four_digits(scale * value);
-    let percent = |share: f64| format!("{:+.1}%", 100.0 * share);
-    let change = match (it.change, it.change_low.or(it.change_high), it.difference_low.or(it.difference_high))
-    {
-        (Some(change), ..) => {
-            format!("{} ({})", percent(change), range(it.change_low, it.change_high, percent))
+    // Users' databases have no column for it.
+    if args.format == Format::Csv {
+        for (task, installs) in BTreeSet::from_iter(answer.figures.iter().map(|it| (&it.task, it.installs))) {
+            say!("the intervals of {task:?} assume that {installs}");
         }
-        (_, Some(_), _) => range(it.change_low, it.change_high, percent),
-        (.., Some(_)) => range(it.difference_low, it.difference_high, number) + &unit,
-        _ => String::new(),
-    };
-    let marks = [
-        it.incomplete.then(|| "INCOMPLETE".into()),
-        (it.missing_slices > 0).then(|| format!("lacks slices: {}", it.missing_slices)),
-    ];
-    [
-        it.name(),
-        it.group(),
-        print::time(Time(it.period.unwrap_or(it.reports_start))),
-        it.reports.to_string(),
-        it.label.as_ref().map_or(it.statistic.to_string(), |label| format!("{} of {label}", it.statistic)),
-        it.estimate.map(|value| number(value) + &unit).unwrap_or_default(),
-        if it.low.or(it.high).is_some() {
-            range(it.low, it.high, number) + &unit
-        } else {
-            "too few reports".into()
-        },
-        change,
-        Vec::from_iter(marks.into_iter().flatten()).join(", "),
-    ]
-}
-
-fn range(low: Option<f64>, high: Option<f64>, show: impl Fn(f64) -> String) -> String {
-    match (low.map(&show), high.map(&show)) {
-        (Some(low), Some(high)) => format!("{low} to {high}"),
-        (Some(low), None) => format!("over {low}"),
-        (None, Some(high)) => format!("up to {high}"),
-        (None, None) => "any".into(),
     }
-}
-
-/// With four significant digits, or all of a whole number's.
-fn four_digits(value: f64) -> String {
-    let decimals = if value == 0.0 { 0.0 } else { (3.0 - value.abs().log10().floor()).clamp(0.0, 9.0) };
-    format!("{value:.*}", decimals as usize)
+    match &args.chart {
+        Some(path) => files::write(path, analysis::chart(&answer.figures, question.every)?, Access::Public),
+        None => Ok(()),
+    }
 }
 
 fn csv(figures: &[Figure]) -> String {
@@ -179,7 +141,8 @@ fn csv(figures: &[Figure]) -> String {
         [
             ("task", csv_text(&it.task)),
             ("metric", csv_text(&it.metric)),
-            ("labels", csv_text(&serde_json::json!(it.labels).to_string())),
+            // DuckDB guesses the quote from the first rows, so even `{}` has it.
+            ("labels", format!("\"{}\"", serde_json::json!(it.labels).to_string().replace('"', "\"\""))),
             ("period", cell(it.period.map(time))),
             ("reports_start", time(it.reports_start)),
             ("reports_end", time(it.reports_end)),

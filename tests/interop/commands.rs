@@ -78,7 +78,9 @@ fn a_short_batch_is_withheld_then_collected_in_every_format(clusters: &Clusters,
         "task": "page-load", "start": hour, "end": hour + 3600, "count": 3, "totals": [0, 1, 0, 2],
         "reports_start": hour, "reports_end": hour + 3600, "incomplete": false,
     });
-    assert_eq!(clusters.json(&collect), expected);
+    let mut row = clusters.json(&collect);
+    assert!(row.as_object_mut().unwrap().remove("task_id").is_some_and(|id| id.is_string()));
+    assert_eq!(row, expected);
     let csv = clusters.run(&format!("{collect} --format csv")).unwrap();
     let edges = Vec::from_iter(csv.lines().last().unwrap().split(',').take(2)).join(",");
     assert!(csv.starts_with("start,end,count,index,total,reports_start,reports_end,incomplete\n"), "{csv}");

@@ -16,13 +16,14 @@ const MARGIN: f64 = 0.08;
 
 type Lines<'a> = BTreeMap<String, Vec<&'a Figure>>;
 
-/// The figures in SVG. Each has a bar for its interval, and a cross if it is incomplete or lacks a slice.
-pub fn chart(figures: &[Figure]) -> Result<String, Error> {
+/// The figures in SVG, for periods of `every` seconds. Each has a bar for its interval, and a cross if it is incomplete or lacks a slice.
+pub fn chart(figures: &[Figure], every: Option<u64>) -> Result<String, Error> {
     let mut panels = BTreeMap::<_, Lines<'_>>::new();
     for figure in figures.iter().filter(|it| it.low.or(it.high).is_some()) {
         let unit = figure.unit.as_deref().or((figure.statistic == Statistic::Share).then_some("%"));
         let unit = unit.map(|unit| format!(", in {unit}")).unwrap_or_default();
-        let lines = panels.entry(format!("{}: {}{unit}", figure.name(), figure.statistic)).or_default();
+        let title = format!("{}: {}{unit}, if {}", figure.name(), figure.statistic, figure.installs);
+        let lines = panels.entry(title).or_default();
         let name = format!("{} {}", figure.label.as_deref().unwrap_or_default(), figure.group());
         lines.entry(name.trim().to_owned()).or_default().push(figure);
     }
@@ -34,28 +35,28 @@ pub fn chart(figures: &[Figure]) -> Result<String, Error> {
         ));
     }
     let mut svg = String::new();
-    draw(&mut svg, &panels).or_else(|error| refuse(format!("cannot draw the chart: {error}")))?;
-    Ok(svg)
+    draw(&mut svg, &panels, every.unwrap_or(1))
+        .or_else(|error| refuse(format!("cannot draw the chart: {error}")))?;
+    // XML has no way to write these two.
+    Ok(svg.replace(['\u{fffe}', '\u{ffff}'], "\u{fffd}"))
 }
 
 type Drawn = Result<(), Box<dyn std::error::Error>>;
 
-fn draw(svg: &mut String, panels: &BTreeMap<String, Lines<'_>>) -> Drawn {
+fn draw(svg: &mut String, panels: &BTreeMap<String, Lines<'_>>, step: u64) -> Drawn {
     let (width, height) = PANEL_PIXELS;
     let whole = SVGBackend::with_string(svg, (width, height * panels.len() as u32)).into_drawing_area();
     whole.fill(&WHITE)?;
     for (area, (title, lines)) in whole.split_evenly((panels.len(), 1)).iter().zip(panels) {
-        draw_panel(area, title, lines)?;
+        draw_panel(area, title, lines, step)?;
     }
     Ok(whole.present()?)
 }
 
-fn draw_panel(area: &DrawingArea<SVGBackend<'_>, Shift>, title: &str, lines: &Lines<'_>) -> Drawn {
+fn draw_panel(area: &DrawingArea<SVGBackend<'_>, Shift>, title: &str, lines: &Lines<'_>, step: u64) -> Drawn {
     let all = || lines.values().flatten();
-    let periods = Vec::from_iter(std::collections::BTreeSet::from_iter(all().filter_map(|it| it.period)));
-    // Time counts in the shortest step between periods, so that each tick is a period's start. Without periods, each line has a place.
-    let first = periods.first().copied();
-    let step = periods.windows(2).map(|pair| pair[1] - pair[0]).min().unwrap_or(1);
+    // Time counts in periods, so that each tick is the start of one. Without periods, each line has a place.
+    let first = all().filter_map(|it| it.period).min();
     let x = |place: usize, figure: &Figure| {
         figure.period.zip(first).map_or(place as u64, |(period, first)| (period - first) / step) as i64
     };

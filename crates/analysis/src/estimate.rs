@@ -33,13 +33,22 @@ impl Estimate {
         Self::of(difference(self.numbers(), baseline.numbers()))
     }
 
-    /// The same as a share of `baseline`, so that 0.1 is a rise of 10%. Only positive values have one.
+    /// The same as a share of `baseline`, so that 0.1 is a rise of 10%. Values that may be negative have none.
     pub(crate) fn change_from(self, baseline: Self) -> Self {
-        let is_positive = |it: Self| it.high != Some(0.0) && it.value != Some(0.0) && it.low >= Some(0.0);
-        if !(is_positive(self) && is_positive(baseline)) {
+        if self.low < Some(0.0) || baseline.low < Some(0.0) {
             return Self::default();
         }
-        Self::of(difference(self.numbers().map(f64::ln), baseline.numbers().map(f64::ln)).map(f64::exp_m1))
+        let (own, base) = (self.numbers(), baseline.numbers());
+        // A value of 0 has no logarithm. This is then the bound of Donner and Zou for its ratio to the other.
+        let most_of_zero =
+            |[.., high]: [f64; 3], [low, value, _]: [f64; 3]| high / (low * (2.0 * value - low)).sqrt();
+        let ratio = match (own[1] == 0.0, base[1] == 0.0) {
+            (true, true) => return Self::default(),
+            (true, false) => [0.0, 0.0 / base[1], most_of_zero(own, base)],
+            (false, true) => [1.0 / most_of_zero(base, own), f64::NAN, f64::INFINITY],
+            (false, false) => difference(own.map(f64::ln), base.map(f64::ln)).map(f64::exp),
+        };
+        Self::of(ratio.map(|it| it - 1.0))
     }
 }
 
@@ -58,11 +67,15 @@ fn difference([low, value, high]: [f64; 3], [base_low, base, base_high]: [f64; 3
 }
 
 /// A total over a count, where each report adds from 0 to `most`, and both may have noise.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Ratio {
     pub total: f64,
     pub count: f64,
     pub most: f64,
+    /// The usual weight of a report.
+    pub weight: f64,
+    /// How many times more than `count` independent reports of weight 1 chance varies the total, as a variance.
+    pub chance: f64,
     pub total_variance: f64,
     pub count_variance: f64,
     pub covariance: f64,
@@ -84,7 +97,8 @@ impl Ratio {
             return Some([0.0, value, self.most]);
         }
         // Half a report on each side, since totals move in whole ones.
-        let (least, greatest) = (self.total - self.most / 2.0, self.total + self.most / 2.0);
+        let half = self.most * self.weight / 2.0;
+        let (least, greatest) = (self.total - half, self.total + half);
         let low = if least > 0.0 { self.means_for(least)[0] } else { 0.0 };
         let high = if greatest < self.most * self.count { self.means_for(greatest)[1] } else { self.most };
         Some([low.min(value).max(0.0), value, high.max(value).min(self.most)])
@@ -92,13 +106,14 @@ impl Ratio {
 
     /// The two means `m` at which `total - m * count` is [`DEVIATIONS`] from 0. They are NaN if there are none.
     ///
-    /// Chance gives that the variance `count * m * (most - m)`, which is exact for a rate, and the most that a mean's numbers can have.
+    /// Chance gives that the variance `chance * count * m * (most - m)`, which is exact for a rate, and the most that a mean's numbers can have.
     /// Noise adds `total_variance - 2 * m * covariance + m * m * count_variance`.
     fn means_for(&self, total: f64) -> [f64; 2] {
         let (Self { count, most, total_variance, count_variance, covariance, .. }, z2) =
             (*self, DEVIATIONS.powi(2));
-        let square = count * count + z2 * (count - count_variance);
-        let middle = (total * count + z2 * (count * most / 2.0 - covariance)) / square;
+        let chance = self.chance * count;
+        let square = count * count + z2 * (chance - count_variance);
+        let middle = (total * count + z2 * (chance * most / 2.0 - covariance)) / square;
         let reach = (middle * middle - (total * total - z2 * total_variance) / square).sqrt();
         [middle - reach, middle + reach]
     }

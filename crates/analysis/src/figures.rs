@@ -1,22 +1,19 @@
 //! The rows of an answer.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
-    fmt,
-};
+use std::{collections::BTreeSet, fmt};
 
-use client::{
-    PublicFile,
-    metric::{Metric, Percent},
-};
+use client::metric::Percent;
 use serde::Serialize;
 
 use crate::{
-    Error, Labels, Question,
+    Answer, Error, Installs, Labels, Question,
+    dimensions::Dimensions,
+    due::Table,
     estimate::{Distribution, Estimate},
-    list, refuse,
+    list,
     sample::Sample,
-    saved::{Basis, Sum, Sums},
+    saved::Saved,
+    sums,
 };
 
 /// What a figure is of.
@@ -67,9 +64,10 @@ pub struct Figure {
     pub batches: u64,
     /// The number of reports that have the metric, which may have noise.
     pub reports: i128,
-    /// Whether a batch is marked as incomplete, was skipped, or is missing between two others. It holds for the baseline too.
+    /// Whether a batch is marked as incomplete, was skipped or is missing between two others, or whether some of the time is before
+    /// the task's first saved batch or after its last. It holds for the baseline too.
     pub incomplete: bool,
-    /// How many slices have no batch of their own for some of the time, with those of the baseline.
+    /// How many slices have no batch of their own for some of the time, with those of the baseline. A task without slices is one.
     pub missing_slices: u64,
     /// What the estimate is of.
     pub statistic: Statistic,
@@ -86,7 +84,7 @@ pub struct Figure {
     /// For a quantile, an interval that assumes nothing about the values inside a bucket.
     pub bucket_low: Option<f64>,
     pub bucket_high: Option<f64>,
-    /// How far the estimate is above the baseline's.
+    /// How far the statistic is above the baseline's, if both are given the same mixture of times and slices.
     pub difference: Option<f64>,
     pub difference_low: Option<f64>,
     pub difference_high: Option<f64>,
@@ -94,14 +92,8 @@ pub struct Figure {
     pub change: Option<f64>,
     pub change_low: Option<f64>,
     pub change_high: Option<f64>,
-}
-
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Key {
-    task: String,
-    metric: String,
-    labels: Labels,
-    period: Option<u64>,
+    /// What the intervals assume.
+    pub installs: Installs,
 }
 
 /// One statistic of a sample.
@@ -113,59 +105,52 @@ struct Measured {
     buckets: Estimate,
 }
 
-pub(crate) fn figures(
-    tasks: &[PublicFile],
-    sums: &Sums,
-    question: &Question,
-    notes: &mut Vec<String>,
-) -> Result<Vec<Figure>, Error> {
-    let samples = samples(tasks, sums, question)?;
-    let coarsened = BTreeSet::from_iter(
-        samples.iter().filter(|(_, (sample, _))| sample.is_coarsened).map(|(key, _)| key.metric.clone()),
-    );
-    notes.extend(
-        (!coarsened.is_empty())
-            .then(|| format!("only the edges that their versions share were used of {}", list(coarsened))),
-    );
-    // The baseline's label as the task spells it.
-    let baseline = question.compare.as_ref().and_then(|(name, label)| {
-        Some((name, samples.keys().map(|key| &key.labels[name]).find(|it| it.eq_ignore_ascii_case(label))?))
-    });
-    if let (Some((name, label)), None) = (&question.compare, baseline) {
-        return refuse(format!(
-            "no saved batch of that time has {name}={label}, so there is nothing to compare with"
-        ));
-    }
-    let mut figures = Vec::new();
-    for (key, (sample, basis)) in &samples {
-        let baseline =
-            baseline.filter(|&(name, label)| key.labels[name] != *label).and_then(|(name, label)| {
-                let mut key = key.clone();
-                key.labels.insert(name.clone(), label.clone());
-                samples.get(&key)
+/// Adds the figures of one name's tasks, and their notes.
+pub(crate) fn add_to(
+    answer: &mut Answer,
+    task: &Saved<'_>,
+    dimensions: &Dimensions<'_>,
+) -> Result<(), Error> {
+    let (question, strata) = (&task.question, sums::counted(task, dimensions));
+    let sums = sums::add_up(task, dimensions, &strata)?;
+    let table = Table::new(task, dimensions, &Vec::from_iter(sums.keys()));
+    let (mut coarsened, mut partial, mut uncompared, mut joined) = (BTreeSet::new(), 0, 0, 0);
+    for (key, sum) in &sums {
+        let baseline_key = key.baseline(task, dimensions);
+        let baseline = baseline_key.as_ref().and_then(|key| sums.get(key));
+        let alike = baseline.map_or(Ok(()), |other| sum.sample.check_alike(&other.sample));
+        let compared = alike.and_then(|()| sum.comparison.samples()).map_err(|cause| key.unlike(&cause))?;
+        let marks = table.marks(&Vec::from_iter([key].into_iter().chain(&baseline_key)));
+        let has_joined = compared.as_ref().is_some_and(|&(_, has_joined)| has_joined);
+        let leaves_out = |([own, other], _): &([Sample; 2], _)| {
+            (own.reports, Some(other.reports)) != (sum.sample.reports, baseline.map(|it| it.sample.reports))
+        };
+        coarsened.extend(sum.sample.is_coarsened.then(|| key.metric.clone()));
+        partial += u64::from(compared.as_ref().is_some_and(leaves_out));
+        uncompared += u64::from(baseline_key.is_some() && compared.is_none());
+        joined += u64::from(has_joined);
+        let pair = compared.map(|(pair, _)| pair.map(|it| measure(&it, question))).unwrap_or_default();
+        for Measured { statistic, label, total, estimate, buckets } in measure(&sum.sample, question) {
+            let [own, other] = pair.each_ref().map(|all| {
+                let same = all.iter().find(|it| it.statistic == statistic && it.label == label);
+                same.map(|it| it.estimate).unwrap_or_default()
             });
-        baseline
-            .map_or(Ok(()), |(other, _)| sample.check_alike(other).map_err(|cause| unlike(key, &cause)))?;
-        let others = baseline.map(|(sample, _)| measure(sample, question)).unwrap_or_default();
-        for Measured { statistic, label, total, estimate, buckets } in measure(sample, question) {
-            let other = others.iter().find(|it| it.statistic == statistic && it.label == label);
-            let other = other.map(|it| it.estimate).unwrap_or_default();
-            let (difference, change) = (estimate.minus(other), estimate.change_from(other));
-            figures.push(Figure {
-                task: key.task.clone(),
+            let (difference, change) = (own.minus(other), own.change_from(other));
+            answer.figures.push(Figure {
+                task: task.name.clone(),
                 metric: key.metric.clone(),
                 labels: key.labels.clone(),
-                period: key.period,
-                reports_start: basis.time.start,
-                reports_end: basis.time.end,
-                batches: basis.batches,
-                reports: sample.count,
-                incomplete: basis.incomplete || baseline.is_some_and(|(_, basis)| basis.incomplete),
-                missing_slices: basis.missing_slices + baseline.map_or(0, |(_, basis)| basis.missing_slices),
+                period: question.every.map(|_| key.period),
+                reports_start: sum.time.start,
+                reports_end: sum.time.end,
+                batches: sum.batches,
+                reports: sum.sample.reports,
+                incomplete: marks.incomplete || sum.is_marked || baseline.is_some_and(|it| it.is_marked),
+                missing_slices: marks.missing_slices.max(has_joined.into()),
                 statistic,
                 label,
                 total,
-                unit: sample.unit.clone().filter(|_| statistic != Statistic::Share),
+                unit: sum.sample.unit.clone().filter(|_| statistic != Statistic::Share),
                 estimate: estimate.value,
                 low: estimate.low,
                 high: estimate.high,
@@ -177,59 +162,45 @@ pub(crate) fn figures(
                 change: change.value,
                 change_low: change.low,
                 change_high: change.high,
+                installs: sum.sample.installs,
             });
         }
     }
-    Ok(figures)
-}
-
-fn samples(
-    tasks: &[PublicFile],
-    sums: &Sums,
-    question: &Question,
-) -> Result<BTreeMap<Key, (Sample, Basis)>, Error> {
-    let mut samples = BTreeMap::new();
-    for ((place, file), Sum { batch, basis }) in sums {
-        let metric = Metric::of(tasks[*file].parameters()).expect("the question was checked");
-        // The groups of one sum share its batches.
-        let mut based = BTreeSet::new();
-        for group in metric.groups(batch) {
-            let metric = group.part.map_or(&*place.task, |part| part.metric);
-            let is_asked = question.metrics.is_empty() || question.metrics.iter().any(|it| it == metric);
-            let labels = question.select(group.by.iter().map(|(&name, &label)| (name, label)));
-            let Some(mut labels) = labels.filter(|_| is_asked) else { continue };
-            labels.extend(place.labels.clone());
-            let key = Key { task: place.task.clone(), metric: metric.into(), labels, period: place.period };
-            let (sample, is_first) = (Sample::of(&group, basis.batches), based.insert(key.clone()));
-            match samples.entry(key) {
-                Entry::Vacant(entry) => _ = entry.insert((sample, basis.clone())),
-                Entry::Occupied(mut entry) => {
-                    entry.get_mut().0.add(sample).map_err(|cause| unlike(entry.key(), &cause))?;
-                    if is_first {
-                        entry.get_mut().1.add(basis);
-                    }
-                }
-            }
-        }
-    }
-    Ok(samples)
-}
-
-fn unlike(key: &Key, cause: &Error) -> Error {
-    Error(format!(
-        "the versions of {:?} have {cause}: keep the versions apart, or ask for other metrics",
-        key.metric
-    ))
+    let batches = strata.values().flat_map(|it| it.values()).flatten();
+    let unmarked = batches.filter(|it| it.incomplete.is_none()).count() as u64;
+    let namesakes = BTreeSet::from_iter(task.namesakes.iter().map(|(name, _)| name.clone()));
+    let counted = |count: u64, words: &str| (count > 0).then(|| format!("{count} of the {words}"));
+    let named =
+        |words: &str, names: BTreeSet<_>| (!names.is_empty()).then(|| format!("{words} {}", list(names)));
+    let is_marked = sums.values().any(|sum| sum.is_marked);
+    let marked =
+        is_marked.then(|| "INCOMPLETE: an operator has marked a batch, since reports may be missing".into());
+    let others = [
+        named("left out, since their IDs are other tasks': batches of", namesakes),
+        counted(unmarked, "batches were saved by release 0.7.0 or earlier, which marked none as incomplete"),
+        named("only the edges that their versions share were used of", coarsened),
+        counted(partial, "comparisons leave out batches for whose time and slice the other label has none"),
+        counted(
+            uncompared,
+            "comparisons cannot be made, since the two labels have no batches of the same time and slice",
+        ),
+        counted(
+            joined,
+            "comparisons are mostly of joined batches, and are wrong if the labels' shares changed within those",
+        ),
+    ];
+    answer.notes.extend(marked.into_iter().chain(table.notes()).chain(others.into_iter().flatten()));
+    Ok(())
 }
 
 fn measure(sample: &Sample, question: &Question) -> Vec<Measured> {
     if sample.edges.is_empty() {
         let statistic = if sample.counts_reports { Statistic::Share } else { Statistic::Mean };
-        return Vec::from_iter(sample.totals.iter().map(|total| Measured {
+        return Vec::from_iter(sample.ratios().map(|(total, ratio)| Measured {
             statistic,
             label: sample.has_labels.then(|| total.label.clone()),
-            total: Some(total.value),
-            estimate: sample.ratio(total).estimate(),
+            total: Some(total.exact),
+            estimate: ratio.estimate(),
             buckets: Estimate::default(),
         }));
     }

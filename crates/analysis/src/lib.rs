@@ -1,161 +1,44 @@
 //! Adds up saved batches, and gives quantiles, means and rates with their 95% intervals. `splitsum results` and Python's
 //! `analyze` are thin covers of [`analyze`].
 //!
-//! `saved` reads the batches, and adds up those of one task. `sample` adds up a metric's groups and versions, `estimate` has the
-//! statistics, and `figures` makes the rows.
+//! Every line is read before anything is added. `lines` reads them, `saved` finds whose each is, and `coverage` keeps one copy of
+//! each batch. `due` then finds what is lacking, from the public files and the `question`. `sample` adds up one metric, `strata`
+//! makes two branches comparable, `estimate` has the statistics, and `figures` makes the rows.
 
 #![warn(missing_docs, unreachable_pub)]
 
 mod chart;
 mod coverage;
+mod dimensions;
+mod due;
 mod estimate;
 mod figures;
+mod lines;
+mod question;
 mod sample;
 mod saved;
+mod strata;
+mod sums;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    path::PathBuf,
-};
+use std::{collections::BTreeMap, path::PathBuf};
 
-use client::{PublicFile, metric::Percent};
-use serde::{Deserialize, Serialize};
+use client::PublicFile;
+use serde::Serialize;
 
+use self::saved::Saved;
 pub use self::{
     chart::chart,
     figures::{Figure, Statistic},
+    question::{Installs, Question},
 };
-
-/// The dimension that every task has, besides those of its `by` and `public_by`.
-const VERSION: &str = "version";
-const DAY_SECS: u64 = 86_400;
 
 /// Dimensions, each with a label.
 pub type Labels = BTreeMap<String, String>;
 
-/// What to add up, and how to split it. Times are Unix seconds. A batch counts where its reports begin.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Question {
-    /// The earliest time.
-    pub start: Option<u64>,
-    /// The first time that is left out.
-    pub end: Option<u64>,
-    /// Gives figures for each period of this many seconds. Periods are counted from `start`, or else from midnight in UTC.
-    pub every: Option<u64>,
-    /// The names of the metrics, or none for all. A task that is no ping is a metric of its own name.
-    pub metrics: Vec<String>,
-    /// What to give of a metric that has buckets.
-    pub quantiles: Vec<Percent>,
-    /// The dimensions whose labels are kept apart. All others are added up.
-    pub by: Vec<String>,
-    /// Only reports with these labels.
-    pub only: Labels,
-    /// A dimension, and the label that its others are compared with.
-    pub compare: Option<(String, String)>,
-}
-
-impl Question {
-    fn keeps_apart(&self, dimension: &str) -> bool {
-        self.by.iter().chain(self.compare.iter().map(|it| &it.0)).any(|it| it == dimension)
-    }
-
-    /// Those of `labels` that are kept apart, or `None` if reports with them are left out.
-    fn select<'a>(&self, labels: impl Iterator<Item = (&'a str, &'a str)> + Clone) -> Option<Labels> {
-        let is_wanted =
-            |(name, label): (&str, &str)| self.only.get(name).is_none_or(|it| it.eq_ignore_ascii_case(label));
-        let kept = labels.clone().filter(|(name, _)| self.keeps_apart(name));
-        labels
-            .into_iter()
-            .all(is_wanted)
-            .then(|| kept.map(|(name, label)| (name.into(), label.into())).collect())
-    }
-
-    fn span(&self) -> Range<u64> {
-        self.start.unwrap_or(0)..self.end.unwrap_or(u64::MAX)
-    }
-
-    /// The start of the period that holds `time`, which is in the span.
-    fn period_of(&self, time: u64) -> Option<u64> {
-        self.every.map(|every| time - (time - self.span().start) % every)
-    }
-
-    fn period(&self, start: Option<u64>) -> Range<u64> {
-        let span = self.span();
-        start
-            .zip(self.every)
-            .map_or(span.clone(), |(start, every)| start..start.saturating_add(every).min(span.end))
-    }
-
-    fn check(&self, tasks: &[PublicFile]) -> Result<(), Error> {
-        if self.span().is_empty() {
-            return refuse("the span ends before it begins");
-        }
-        match self.every {
-            Some(0) => return refuse("a period is at least a second"),
-            Some(every) if self.start.is_none() && !DAY_SECS.is_multiple_of(every) => {
-                return refuse(
-                    "periods of that length do not begin each midnight, so give the start of the first",
-                );
-            }
-            _ => {}
-        }
-        let mut metrics = BTreeSet::new();
-        for file in tasks {
-            let (name, task) = (file.name(), file.parameters());
-            let Some(meaning) = &task.options.meaning else {
-                return refuse(format!("{:?} has no buckets, labels, mean or rate", name.name));
-            };
-            if self.every.is_some_and(|every| !every.is_multiple_of(task.time_precision_secs)) {
-                return refuse(format!(
-                    "a period must be a multiple of the time precision of {:?}",
-                    name.name
-                ));
-            }
-            metrics.extend(meaning.metrics.iter().map(|metric| metric.name.clone()));
-            metrics.extend((!meaning.is_ping()).then_some(name.name));
-        }
-        if let Some(unknown) = self.metrics.iter().find(|&name| !metrics.contains(name)) {
-            return refuse(format!("there is no metric {unknown:?}: the files have {}", list(metrics)));
-        }
-        let labelled = self.only.iter().chain(self.compare.iter().map(|(name, label)| (name, label)));
-        for (name, label) in
-            labelled.map(|(name, label)| (name, Some(label))).chain(self.by.iter().map(|it| (it, None)))
-        {
-            let mut labels = BTreeSet::new();
-            for file in tasks {
-                let Some(own) = dimensions(file).remove(name) else {
-                    let (task, known) = (file.name().whole(), list(dimensions(file).into_keys()));
-                    return refuse(format!("{task:?} has no dimension {name:?}: it has {known}"));
-                };
-                labels.extend(own);
-            }
-            if let Some(label) = label.filter(|label| !labels.iter().any(|it| it.eq_ignore_ascii_case(label)))
-            {
-                return refuse(format!("{name:?} has no label {label:?}: it has {}", list(labels)));
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Every dimension of a task, with its labels.
-fn dimensions(file: &PublicFile) -> BTreeMap<String, BTreeSet<String>> {
-    let mut all = BTreeMap::from([(VERSION.to_owned(), BTreeSet::from([file.name().version.to_string()]))]);
-    for (name, labels) in file.parameters().options.meaning.iter().flat_map(|meaning| &meaning.by) {
-        all.entry(name.clone()).or_default().extend(labels.iter().cloned());
-    }
-    for (name, label) in file.slices().flat_map(|slice| slice.name().labels.clone()) {
-        all.entry(name).or_default().insert(label);
-    }
-    all
-}
-
 /// What the batches say.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Answer {
     /// By task, metric, labels and period.
     pub figures: Vec<Figure>,
@@ -166,26 +49,33 @@ pub struct Answer {
 /// Answers `question` about `tasks`. Each of `saved` is a file of JSON lines that a collector wrote, or a folder of such `*.jsonl`.
 pub fn analyze(tasks: &[PublicFile], saved: &[PathBuf], question: &Question) -> Result<Answer, Error> {
     question.check(tasks)?;
-    let mut reader = saved::Reader::new(tasks, question)?;
-    saved.iter().try_for_each(|path| reader.read(path))?;
-    let (sums, mut notes) = reader.finish();
-    if sums.is_empty() {
-        let (from, to) = (
-            question.start.map(|it| format!(" from {}", date(it))),
-            question.end.map(|it| format!(" before {}", date(it))),
-        );
-        notes.insert(
-            0,
-            format!(
-                "no saved batch of that task and those labels begins{}{}",
-                from.unwrap_or_default(),
-                to.unwrap_or_default()
-            ),
-        );
-        return refuse(notes.join("; "));
+    let mut by_name = Saved::of_each_name(tasks, question)?;
+    for path in saved {
+        lines::read(path, &mut |line| {
+            by_name.get_mut(&line.name.name).map_or(Ok(()), |task| task.add(line))
+        })?;
     }
-    let figures = figures::figures(tasks, &sums, question, &mut notes)?;
-    Ok(Answer { figures, notes })
+    let dimensions = Vec::from_iter(by_name.values().map(dimensions::Dimensions::of));
+    dimensions::check(&dimensions, question)?;
+    let mut answer = Answer::default();
+    for (task, dimensions) in by_name.values().zip(&dimensions) {
+        figures::add_to(&mut answer, task, dimensions)?;
+    }
+    if answer.figures.is_empty() {
+        let edge =
+            |word, time: Option<u64>| time.map(|it| format!(" {word} {}", date(it))).unwrap_or_default();
+        let (from, to) = (edge("from", question.start), edge("before", question.end));
+        answer.notes.insert(0, format!("no saved batch of that task and those labels begins{from}{to}"));
+        return refuse(answer.notes.join("; "));
+    }
+    if let Some((name, label)) = &question.compare
+        && !answer.figures.iter().any(|it| it.labels[name].eq_ignore_ascii_case(label))
+    {
+        return refuse(format!(
+            "no saved batch of that time has {name}={label}, so there is nothing to compare with"
+        ));
+    }
+    Ok(answer)
 }
 
 /// Why a question has no answer.

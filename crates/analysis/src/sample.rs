@@ -1,14 +1,18 @@
 //! One metric's reports, added up over batches, groups and versions, with the variance of the noise that they carry.
 
+use std::{collections::BTreeMap, ops::Range};
+
 use client::metric::{Group, Spread};
 
-use crate::{Error, estimate::Ratio, refuse};
+use crate::{Error, Installs, estimate::Ratio, refuse};
 
 /// A total, with the variance of its noise.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Total {
     pub label: String,
-    pub value: i128,
+    /// Without any weights.
+    pub exact: i128,
+    value: f64,
     variance: f64,
     /// How much of that variance the count shares.
     shared: f64,
@@ -16,16 +20,54 @@ pub(crate) struct Total {
 
 impl Total {
     fn add(&mut self, other: &Self) {
+        self.exact += other.exact;
         self.value += other.value;
         self.variance += other.variance;
         self.shared += other.shared;
     }
 }
 
+/// How a sample's reports lie in time, on which its chance depends.
+#[derive(Clone, Debug)]
+struct Timeline {
+    /// The sum of the reports' weights.
+    weight: f64,
+    /// That of their squares, by the start and the end of their batches' reports.
+    squares: BTreeMap<(u64, u64), f64>,
+    /// The shortest bucket of their tasks.
+    bucket_secs: u64,
+}
+
+impl Timeline {
+    /// The most that chance can give a total as its variance, in that of one report's value. Within a bucket the reports are
+    /// independent, so their variances add up. Between buckets they may be the same installs', so at worst their deviations do.
+    /// That is greatest if a batch of several buckets has as many in each.
+    fn if_installs_repeat(&self) -> f64 {
+        let mut steps = BTreeMap::<_, f64>::new();
+        for (&(start, end), squares) in &self.squares {
+            let each_bucket = squares / ((end - start) as f64 / self.bucket_secs as f64);
+            *steps.entry(start).or_default() += each_bucket;
+            *steps.entry(end).or_default() -= each_bucket;
+        }
+        let (mut each_bucket, mut deviation) = (0.0, 0.0);
+        for ((start, step), end) in steps.iter().zip(steps.keys().skip(1)) {
+            each_bucket += step;
+            deviation += each_bucket.max(0.0).sqrt() * (end - start) as f64 / self.bucket_secs as f64;
+        }
+        deviation * deviation
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Sample {
-    pub count: i128,
+    /// How many there are, without any weights.
+    pub reports: i128,
+    pub count: f64,
     count_variance: f64,
+    /// How many reports its batches have in all groups together. That has no noise.
+    pub in_batches: f64,
+    pub installs: Installs,
+    timeline: Timeline,
     /// One for each bucket, or each label.
     pub totals: Vec<Total>,
     /// The upper edge of each bucket but the last. Without buckets there are none.
@@ -41,18 +83,28 @@ pub(crate) struct Sample {
 }
 
 impl Sample {
-    /// `group` is of the sum of this many batches, each of which has noise of its own.
-    pub(crate) fn of(group: &Group<'_>, batches: u64) -> Self {
+    /// `group` is of the sum of this many `batches`, each of which has noise of its own. Their reports are from `time`.
+    pub(crate) fn of(
+        group: &Group<'_>,
+        (batches, in_batches, time): (u64, u64, Range<u64>),
+        (installs, bucket_secs): (Installs, u64),
+    ) -> Self {
+        let weight = group.count.max(0) as f64;
         let Spread { noise, count_noise, count_adds_totals, most } = group.spread;
         let variance = noise * noise * batches as f64;
         let shared = if count_adds_totals { variance } else { 0.0 };
         let ranges = || group.cells.iter().filter_map(|cell| cell.range);
         Self {
-            count: group.count,
+            reports: group.count,
+            count: group.count as f64,
+            in_batches: in_batches as f64,
+            installs,
+            timeline: Timeline { weight, squares: [((time.start, time.end), weight)].into(), bucket_secs },
             count_variance: count_noise * count_noise * batches as f64,
             totals: Vec::from_iter(group.cells.iter().map(|cell| Total {
-                label: cell.label.to_string(),
-                value: cell.total,
+                label: if cell.range.is_some() { String::new() } else { cell.label.to_string() },
+                exact: cell.total,
+                value: cell.total as f64,
                 variance,
                 shared,
             })),
@@ -64,6 +116,21 @@ impl Sample {
             most,
             is_coarsened: false,
         }
+    }
+
+    /// The same with this weight for each report.
+    pub(crate) fn times(&self, weight: f64) -> Self {
+        let (mut it, square) = (self.clone(), weight * weight);
+        for total in &mut it.totals {
+            total.value *= weight;
+            total.variance *= square;
+            total.shared *= square;
+        }
+        it.count *= weight;
+        it.count_variance *= square;
+        it.timeline.weight *= weight;
+        it.timeline.squares.values_mut().for_each(|squares| *squares *= square);
+        it
     }
 
     /// Adds a sample of the same thing. Buckets are joined up to the edges that both have, which is exact.
@@ -82,7 +149,15 @@ impl Sample {
                 .sort_by_cached_key(|total| self.totals.iter().position(|own| own.label == total.label));
         }
         self.totals.iter_mut().zip(&other.totals).for_each(|(own, other)| own.add(other));
+        self.reports += other.reports;
         self.count += other.count;
+        self.in_batches += other.in_batches;
+        self.installs = self.installs.max(other.installs);
+        self.timeline.weight += other.timeline.weight;
+        self.timeline.bucket_secs = self.timeline.bucket_secs.min(other.timeline.bucket_secs);
+        for (time, squares) in other.timeline.squares {
+            *self.timeline.squares.entry(time).or_default() += squares;
+        }
         self.count_variance += other.count_variance;
         self.floor = self.floor.and(other.floor);
         self.is_coarsened |= other.is_coarsened;
@@ -121,26 +196,36 @@ impl Sample {
         self.edges.retain(is_kept);
     }
 
-    /// One of its totals over its count.
-    pub(crate) fn ratio(&self, total: &Total) -> Ratio {
-        Ratio {
-            total: total.value as f64,
-            count: self.count as f64,
-            most: self.most,
-            total_variance: total.variance,
-            count_variance: self.count_variance,
-            covariance: total.shared,
-        }
+    /// A ratio of its reports, which has no total and no count yet.
+    fn blank_ratio(&self) -> Ratio {
+        let squares = self.timeline.squares.values().sum();
+        let chance =
+            if self.installs == Installs::Same { self.timeline.if_installs_repeat() } else { squares };
+        let each = |sum: f64| if self.timeline.weight > 0.0 { sum / self.timeline.weight } else { 1.0 };
+        Ratio { weight: each(squares), chance: each(chance), most: self.most, ..Ratio::default() }
+    }
+
+    /// Each of its totals over its count.
+    pub(crate) fn ratios(&self) -> impl Iterator<Item = (&Total, Ratio)> {
+        let blank = Ratio { count: self.count, count_variance: self.count_variance, ..self.blank_ratio() };
+        let ratio = move |it: &Total| Ratio {
+            total: it.value,
+            total_variance: it.variance,
+            covariance: it.shared,
+            ..blank
+        };
+        self.totals.iter().map(move |total| (total, ratio(total)))
     }
 
     /// For each edge, the share of reports up to it. The buckets' own sum is the count, so that their noise partly cancels.
     pub(crate) fn shares_below(&self) -> Vec<Ratio> {
-        let count = self.totals.iter().map(|it| it.value).sum::<i128>() as f64;
+        let count = self.totals.iter().map(|it| it.value).sum();
         let count_variance = self.totals.iter().map(|it| it.variance).sum();
-        let (mut total, mut variance) = (0.0, 0.0);
+        let mut ratio = Ratio { count, count_variance, most: 1.0, ..self.blank_ratio() };
         Vec::from_iter(self.totals[..self.edges.len()].iter().map(|bucket| {
-            (total, variance) = (total + bucket.value as f64, variance + bucket.variance);
-            Ratio { total, count, most: 1.0, total_variance: variance, count_variance, covariance: variance }
+            ratio.total += bucket.value;
+            ratio.total_variance += bucket.variance;
+            Ratio { covariance: ratio.total_variance, ..ratio }
         }))
     }
 }

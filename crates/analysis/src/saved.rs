@@ -1,320 +1,193 @@
-//! Reads saved batches, and adds up the bare totals of those that belong together. Memory grows with the answer, and by a few
-//! words for each batch.
+//! The saved batches of one name: which file each belongs to, and which belong to none.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
     hash::{BuildHasher, RandomState},
-    io::{self, BufRead, BufReader, Read},
-    ops::Range,
-    path::Path,
 };
 
-use client::{Batch, Bucket, Interval, PublicFile, Slice, follow::Gap, metric::Metric};
+use client::{
+    Batch, Bucket, Interval, PublicFile, Slice, Task,
+    metric::{Group, Metric, Row},
+};
 use dap::{SliceName, TaskId};
-use serde::Deserialize;
 
 use crate::{
-    Error, Labels, Question, VERSION,
-    coverage::{Coverage, Extent, Novelty, hull, overlap},
-    date, list, refuse,
+    Error, Question,
+    coverage::{Coverage, Kept, common},
+    date,
+    lines::{Line, Outcome, Traits},
+    refuse,
 };
 
-/// Far more than the longest batch takes, with 10,000 totals and their labels.
-const MAX_LINE_BYTES: u64 = 64 << 20;
 /// More than a task with a meaning can reach, and so little that no sum overflows.
 const MAX_TOTAL: u128 = 1 << 80;
 
-/// What is read of a [`Row`](client::metric::Row).
-#[derive(Deserialize)]
-struct Line {
-    task: String,
-    version: Option<u32>,
-    #[serde(default)]
-    public_by: Labels,
-    task_id: Option<TaskId>,
-    batch: Option<u32>,
-    start: Option<u64>,
-    end: Option<u64>,
-    skipped: Option<Gap>,
-    count: Option<u64>,
-    #[serde(default)]
-    totals: Vec<i128>,
-    reports_start: Option<u64>,
-    reports_end: Option<u64>,
-    incomplete: Option<bool>,
+/// A public file, with the form of its batches.
+pub(crate) struct Version<'a> {
+    pub file: &'a PublicFile,
+    pub metric: Metric<'a>,
+    pub empty: Batch,
+    /// Those of the `empty` batch.
+    pub groups: Vec<Group<'a>>,
+    traits: Traits,
 }
 
-/// What shows whether a line without a task's ID has the task's meaning.
-#[derive(Deserialize, PartialEq)]
-struct Names {
-    #[serde(default)]
-    groups: Vec<GroupNames>,
+/// How a slice is known. A task without slices is one. The number is its place among the [`Saved::versions`].
+pub(crate) enum Origin<'a> {
+    Listed(usize, Slice<'a>),
+    /// Its file lacks it, as after its deletion, but its lines have that file's parameters. It has this ID, if any has said so.
+    Unlisted(usize, Option<TaskId>),
+    /// Its version's file was not given, so its batches are not added.
+    Ungiven,
 }
 
-#[derive(Deserialize, PartialEq)]
-struct GroupNames {
-    metric: Option<String>,
-    #[serde(default)]
-    by: Labels,
-    cells: Vec<CellName>,
-}
-
-#[derive(Deserialize, PartialEq)]
-struct CellName {
-    label: String,
-}
-
-/// What batches share if they are added up.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Place {
-    pub task: String,
-    /// The slice's labels and version, as far as they are kept apart.
-    pub labels: Labels,
-    pub period: Option<u64>,
-}
-
-/// What a sum was made of.
-#[derive(Clone, Debug)]
-pub(crate) struct Basis {
-    pub batches: u64,
-    /// The seconds that had reports.
-    pub time: Range<u64>,
-    pub incomplete: bool,
-    pub missing_slices: u64,
-}
-
-impl Basis {
-    pub(crate) fn add(&mut self, other: &Self) {
-        self.batches += other.batches;
-        self.time = hull(self.time.clone(), other.time.clone());
-        self.incomplete |= other.incomplete;
-        self.missing_slices += other.missing_slices;
+impl Origin<'_> {
+    pub(crate) fn version(&self) -> Option<usize> {
+        match *self {
+            Self::Listed(version, _) | Self::Unlisted(version, _) => Some(version),
+            Self::Ungiven => None,
+        }
     }
 }
 
-pub(crate) struct Sum {
-    pub batch: Batch,
-    pub basis: Basis,
-}
-
-/// By their place, and their task's position among the files.
-pub(crate) type Sums = BTreeMap<(Place, usize), Sum>;
-
-struct KnownSlice<'a> {
-    file: usize,
-    slice: Slice<'a>,
-    /// `None` if the question leaves it out.
-    labels: Option<Labels>,
-    coverage: Coverage,
-}
-
-pub(crate) struct Reader<'a> {
-    tasks: &'a [PublicFile],
-    question: &'a Question,
-    slices: BTreeMap<SliceName, KnownSlice<'a>>,
-    /// For each task, its number of totals and their names.
-    shapes: Vec<(usize, Names)>,
+pub(crate) struct Saved<'a> {
+    pub name: String,
+    /// With times that are edges of these tasks' buckets.
+    pub question: Question,
+    /// The oldest first.
+    pub versions: Vec<Version<'a>>,
+    pub slices: BTreeMap<SliceName, (Origin<'a>, Coverage)>,
+    /// The other tasks that have the name of one of these, and lines among theirs.
+    pub namesakes: BTreeSet<(String, TaskId)>,
     hasher: RandomState,
-    sums: Sums,
-    /// The names of the batches that share a name with one of the tasks, and belong to none.
-    strangers: BTreeSet<String>,
-    is_marked: bool,
-    unmarked: u64,
 }
 
-impl<'a> Reader<'a> {
-    pub(crate) fn new(tasks: &'a [PublicFile], question: &'a Question) -> Result<Self, Error> {
+impl<'a> Saved<'a> {
+    pub(crate) fn of_each_name(
+        files: &'a [PublicFile],
+        question: &Question,
+    ) -> Result<BTreeMap<String, Self>, Error> {
+        let mut by_name = BTreeMap::<_, Vec<_>>::new();
+        files.iter().for_each(|file| by_name.entry(file.name().name).or_default().push(file));
+        by_name
+            .into_iter()
+            .map(|(name, files)| Ok((name.clone(), Self::new(name, files, question)?)))
+            .collect()
+    }
+
+    fn new(name: String, mut files: Vec<&'a PublicFile>, question: &Question) -> Result<Self, Error> {
+        files.sort_by_key(|file| file.name());
         let mut slices = BTreeMap::new();
-        for (file, slice) in
-            tasks.iter().enumerate().flat_map(|(place, file)| file.slices().map(move |it| (place, it)))
+        for (version, slice) in (0..).zip(&files).flat_map(|(at, file)| file.slices().map(move |it| (at, it)))
         {
             let name = slice.name().clone();
-            let version = name.version.to_string();
-            let labels =
-                name.labels.iter().map(|(name, label)| (&**name, &**label)).chain([(VERSION, &*version)]);
-            let known =
-                KnownSlice { file, slice, labels: question.select(labels), coverage: Coverage::default() };
-            if slices.insert(name.clone(), known).is_some() {
+            if slices.insert(name.clone(), (Origin::Listed(version, slice), Coverage::default())).is_some() {
                 return refuse(format!("two files are of {:?}", name.whole()));
             }
         }
-        let shapes = tasks.iter().map(shape).collect::<Result<_, _>>()?;
-        let (hasher, sums, strangers) = Default::default();
-        Ok(Self { tasks, question, slices, shapes, hasher, sums, strangers, is_marked: false, unmarked: 0 })
+        let longest_bucket = files.iter().map(|file| file.parameters().time_precision_secs).fold(1, u64::max);
+        Ok(Self {
+            name,
+            question: question.in_buckets_of(longest_bucket),
+            versions: files.into_iter().map(Version::of).collect::<Result<_, _>>()?,
+            slices,
+            namesakes: BTreeSet::new(),
+            hasher: RandomState::new(),
+        })
     }
 
-    /// Reads a file, or a folder's `*.jsonl`.
-    pub(crate) fn read(&mut self, path: &Path) -> Result<(), Error> {
-        let failed = |error: io::Error| Error(format!("{}: {error}", path.display()));
-        if path.is_dir() {
-            let paths: io::Result<BTreeSet<_>> =
-                fs::read_dir(path).map_err(failed)?.map(|it| Ok(it?.path())).collect();
-            let is_saved = |path: &&std::path::PathBuf| {
-                path.extension().is_some_and(|it| it == "jsonl") && !path.is_dir()
-            };
-            return paths.map_err(failed)?.iter().filter(is_saved).try_for_each(|path| self.read(path));
-        }
-        let (mut file, mut line) = (BufReader::new(File::open(path).map_err(failed)?), Vec::new());
-        for number in 1u64.. {
-            line.clear();
-            if file.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut line).map_err(failed)? == 0 {
-                break;
-            }
-            let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).trim_ascii();
-            if !text.is_empty() {
-                self.add(text)
-                    .map_err(|cause| Error(format!("{}, line {number}: {cause}", path.display())))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn add(&mut self, text: &[u8]) -> Result<(), Error> {
-        let line: Line = parse(text)?;
-        let name = SliceName { name: line.task, version: line.version.unwrap_or(1), labels: line.public_by };
-        let known =
-            self.slices.get_mut(&name).filter(|it| line.task_id.is_none_or(|id| it.slice.may_have(id)));
-        let Some(KnownSlice { file, labels, coverage, .. }) = known else {
-            if self.tasks.iter().any(|file| file.name().name == name.name) {
-                self.strangers.insert(name.to_string());
-            }
+    pub(crate) fn add(&mut self, line: Line<'_>) -> Result<(), Error> {
+        if let Some(id) = line.id.filter(|&id| !self.is_own(&line.name, id)) {
+            self.namesakes.insert((line.name.to_string(), id));
             return Ok(());
-        };
-        let Some(labels) = labels else { return Ok(()) };
-        let time = line.start.zip(line.end).map(|(start, end)| start..end).filter(|it| !it.is_empty());
-        let place = line.batch.map(u64::from).map(|number| number..number + 1).or(time.clone());
-        let (place, time, count) = match (place, time, line.count) {
-            (Some(place), ..) if line.skipped.is_some() => {
-                coverage.expect(place);
+        }
+        let (origin, coverage) = self.slices.entry(line.name.clone()).or_insert_with(|| {
+            let version = sliced_version(&self.versions, &line.name);
+            (version.map_or(Origin::Ungiven, |it| Origin::Unlisted(it, None)), Coverage::default())
+        });
+        if let Origin::Unlisted(_, id) = origin {
+            *id = id.or(line.id);
+        }
+        let (place, outcome) = line.outcome()?;
+        let version = origin.version().map(|it| &self.versions[it]);
+        version.map_or(Ok(()), |version| version.check(&line, &outcome))?;
+        let (time, reports, incomplete, count, totals) = match outcome {
+            Outcome::Batch { time, reports, incomplete, count, totals } => {
+                (time, reports, incomplete, count, totals)
+            }
+            Outcome::Skipped(gap) => {
+                coverage.skip(place, gap);
                 return Ok(());
             }
-            (Some(place), Some(time), Some(count)) => (place, time, count),
-            _ => return refuse("a batch needs a start, a later end and a count"),
         };
-        let (length, names) = &self.shapes[*file];
-        if line.totals.len() != *length || (line.task_id.is_none() && parse::<Names>(text)? != *names) {
+        let (start, digest) = (time.start, self.hasher.hash_one(totals));
+        let may_count = version.is_some() && common(&time, &self.question.span()).is_some();
+        let packed = postcard::to_stdvec(if may_count { totals } else { &[] }).expect("they are plain data");
+        let batch = Kept { place, time, reports, incomplete, count, digest, packed: packed.into() };
+        // Without their files, nothing shows whether two batches are of one task.
+        if !coverage.add(batch) && version.is_some() {
+            let name = line.name.to_string();
             return refuse(format!(
-                "this batch has other buckets or labels than the file of {:?}",
-                name.whole()
+                "another batch of {name:?} overlaps this one, which begins {}",
+                date(start)
             ));
-        } else if line.totals.iter().any(|total| total.unsigned_abs() > MAX_TOTAL) {
-            return refuse("a total is larger than the task allows");
         }
-        let digest = self.hasher.hash_one((count, &line.totals));
-        let is_new = match coverage.add(Extent { place, time: time.clone(), digest }) {
-            Novelty::New => true,
-            Novelty::Repeated => false,
-            Novelty::Conflicting => {
-                return refuse(format!(
-                    "another batch of {:?} overlaps this one, which begins {}",
-                    name.to_string(),
-                    date(time.start)
-                ));
-            }
-        };
-        let time = line.reports_start.unwrap_or(time.start)..line.reports_end.unwrap_or(time.end);
-        let span = self.question.span();
-        let counts_until = match span.contains(&time.start) {
-            true => self.question.period(self.question.period_of(time.start)).end,
-            false => span.start,
-        };
-        coverage.spills.extend(
-            (is_new && time.start < counts_until && counts_until < time.end)
-                .then_some(counts_until..time.end),
-        );
-        if !span.contains(&time.start) {
-            return Ok(());
-        }
-        coverage.is_counted = true;
-        self.is_marked |= line.incomplete == Some(true);
-        self.unmarked += u64::from(is_new && line.incomplete.is_none());
-        let place =
-            Place { task: name.name, labels: labels.clone(), period: self.question.period_of(time.start) };
-        let basis = Basis {
-            batches: is_new.into(),
-            time,
-            incomplete: line.incomplete == Some(true),
-            missing_slices: 0,
-        };
-        let empty = || Sum { batch: empty_batch(*length), basis: Basis { batches: 0, ..basis.clone() } };
-        let sum = self.sums.entry((place, *file)).or_insert_with(empty);
-        // A mark may have come since the batch was first saved.
-        sum.basis.add(&basis);
-        if !is_new {
-            return Ok(());
-        }
-        sum.batch.count =
-            sum.batch.count.checked_add(count).map_or_else(|| refuse("the count is too large"), Ok)?;
-        sum.batch.totals.iter_mut().zip(line.totals).for_each(|(sum, total)| *sum += total);
         Ok(())
     }
 
-    /// The sums, marked with what they lack, and the same in words.
-    pub(crate) fn finish(mut self) -> (Sums, Vec<String>) {
-        let (question, mut holes, mut missing) = (self.question, BTreeSet::new(), BTreeSet::new());
-        let mut spills = 0;
-        let first_added = Vec::from_iter(
-            self.tasks.iter().map(|file| file.slices().filter_map(|it| it.traits().added_at).min()),
-        );
-        let versions = Vec::from_iter(self.tasks.iter().map(|file| file.name().version));
-        for (name, KnownSlice { file, slice, labels, coverage }) in &self.slices {
-            let Some(labels) = labels else { continue };
-            let is_numbered = self.tasks[*file].parameters().is_leader_selected();
-            let mut own = coverage.holes(is_numbered);
-            own.retain(|hole| overlap(hole, &question.span()));
-            holes.extend(own.iter().map(|hole| (hole.start, name.to_string())));
-            let mut counted_in = None;
-            spills += coverage.spills.len();
-            missing.extend((!coverage.is_counted).then(|| name.to_string()));
-            // A slice that came with its task is due from the first report on, even one that is dated before the task.
-            let added_at =
-                slice.traits().added_at.filter(|&at| Some(at) > first_added[*file]).map_or(0, |time| time.0);
-            let place = |period| Place { task: name.name.clone(), labels: labels.clone(), period };
-            for ((place, its_file), Sum { basis, .. }) in
-                self.sums.range_mut((place(None), 0)..=(place(Some(u64::MAX)), usize::MAX))
-            {
-                basis.incomplete |= own.iter().any(|hole| overlap(hole, &question.period(place.period)));
-                let since_added = basis.time.start.max(added_at)..basis.time.end;
-                let is_due =
-                    !name.labels.is_empty() && versions[*its_file] == name.version && !since_added.is_empty();
-                if is_due
-                    && !coverage.reaches(&since_added, is_numbered)
-                    && counted_in.replace(place.period) != Some(place.period)
-                {
-                    basis.missing_slices += 1;
-                    missing.insert(name.to_string());
-                }
-            }
-        }
-        let Self { is_marked, unmarked, strangers, .. } = self;
-        let notes = [
-            is_marked.then(|| "INCOMPLETE: an operator has marked a batch, since reports may be missing".into()),
-            (spills > 0).then(|| format!("{spills} of the batches cross an edge of the span or of a period, and count whole where they begin")),
-            holes.first().map(|(start, name)| {
-                let (count, start) = (holes.len(), date(*start));
-                format!("INCOMPLETE: batches were skipped or are not among the files (gaps: {count}; the first is of {name:?}, from {start})")
+    /// Whether `id` is that of the slice `name`, as far as the files can tell.
+    fn is_own(&self, name: &SliceName, id: TaskId) -> bool {
+        match self.slices.get(name) {
+            Some((Origin::Listed(_, slice), _)) => slice.may_have(id),
+            Some((Origin::Unlisted(_, Some(own)), _)) if *own == id => true,
+            // An ID takes a millisecond to derive.
+            _ if self.namesakes.contains(&(name.to_string(), id)) => false,
+            _ => sliced_version(&self.versions, name).is_none_or(|version| {
+                let task = self.versions[version].file.parameters();
+                id.is_salted() && Task { id, name: name.to_string(), ..task.clone() }.check_id().is_ok()
             }),
-            (!missing.is_empty()).then(|| format!("these slices or versions have no batch of their own for some of the time: {}", list(missing))),
-            (!strangers.is_empty()).then(|| format!("left out, since no given file has their version, slice or ID: batches of {}", list(strangers))),
-            (unmarked > 0).then(|| format!("{unmarked} of the batches were saved by release 0.7.0 or earlier, which marked none as incomplete")),
-        ];
-        (self.sums, notes.into_iter().flatten().collect())
+        }
     }
 }
 
-fn parse<'t, T: Deserialize<'t>>(text: &'t [u8]) -> Result<T, Error> {
-    serde_json::from_slice(text)
-        .or_else(|error| refuse(format!("not a batch in JSON, as `collect --json` writes: {error}")))
+/// The place of the file that has the version and the dimensions of the slice `name`.
+fn sliced_version(versions: &[Version<'_>], name: &SliceName) -> Option<usize> {
+    let is_alike =
+        |it: Slice<'_>| it.name().version == name.version && it.name().labels.keys().eq(name.labels.keys());
+    versions.iter().position(|it| it.file.is_sliced() && it.file.slices().next().is_some_and(is_alike))
 }
 
-fn empty_batch(totals: usize) -> Batch {
-    Batch { count: 0, span: Interval::of(Bucket(0)), totals: vec![0; totals], incomplete: false }
-}
+impl<'a> Version<'a> {
+    fn of(file: &'a PublicFile) -> Result<Self, Error> {
+        let task = file.parameters();
+        let length = dap::Shape::of_task(task).or_else(|error| refuse(error.to_string()))?.output_len;
+        let metric = Metric::of(task).or_else(|error| refuse(error.to_string()))?;
+        let empty =
+            Batch { count: 0, span: Interval::of(Bucket(1)), totals: vec![0; length], incomplete: false };
+        let traits = Line::parse(Row::new(task, empty.span, Ok(&empty), &[]).line().as_bytes())?.traits()?;
+        Ok(Self { file, metric, groups: metric.groups(&empty), empty, traits })
+    }
 
-fn shape(file: &PublicFile) -> Result<(usize, Names), Error> {
-    let task = file.parameters();
-    let length = dap::Shape::of_task(task).or_else(|error| refuse(error.to_string()))?.output_len;
-    let groups = Metric::of(task).or_else(|error| refuse(error.to_string()))?.groups(&empty_batch(length));
-    Ok((length, parse(serde_json::json!({ "groups": groups }).to_string().as_bytes())?))
+    /// Refuses a line that this task cannot have given.
+    fn check(&self, line: &Line<'_>, outcome: &Outcome<'_>) -> Result<(), Error> {
+        let (task, name) = (self.file.parameters(), line.name.whole());
+        if line.is_numbered() != task.is_leader_selected() {
+            return refuse(format!("only one of this line and the file of {name:?} has a batch_size"));
+        }
+        let Outcome::Batch { count, totals, .. } = *outcome else { return Ok(()) };
+        let passes_max = |group: &Group<'_>| {
+            let most = count as f64 * group.spread.most;
+            group.spread.noise == 0.0 && group.cells.iter().any(|cell| totals[cell.index] as f64 > most)
+        };
+        if totals.len() != self.empty.totals.len()
+            || (line.id.is_none() && (line.traits()? != self.traits || self.groups.iter().any(passes_max)))
+        {
+            return refuse(format!(
+                "this batch has other buckets, labels, units, noise or max than the file of {name:?}"
+            ));
+        } else if totals.iter().any(|total| total.unsigned_abs() > MAX_TOTAL) {
+            return refuse("a total is larger than the task allows");
+        }
+        Ok(())
+    }
 }

@@ -1,9 +1,13 @@
-use std::{fs, time::Duration};
+mod due;
+mod intervals;
+mod naive;
+mod released;
 
-use client::{Batch, Bucket, Interval, Task, follow::Gap, metric::Row};
-use dap::{Draft, Layout, Meaning, Part, TaskId, Vdaf};
+use std::{fs, ops::Range, time::Duration};
+
+use client::{Batch, Bucket, Interval, SliceList, Task, Time, follow::Gap, metric::Row};
+use dap::{Draft, Layout, Meaning, Part, PublicBy, SliceName, TaskId, Vdaf};
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rand_distr::{Binomial, Distribution, Exp, Gamma, LogNormal, Normal};
 use serde_json::{Value, json};
 
 use super::*;
@@ -39,13 +43,56 @@ fn line(task: &Task, span: Range<u64>, count: u64, totals: &[i128]) -> String {
     Row::new(task, batch.span, Ok(&batch), &[]).line()
 }
 
+fn file_of(task: &Task) -> PublicFile {
+    PublicFile::from_json(&serde_json::to_vec(task).unwrap()).unwrap()
+}
+
+/// The public file of a version that is sliced by country, or not at all if its one slice has no label. Each slice comes with the hours
+/// from when it was added to when it ends. The tasks are those of the slices.
+fn publish(task: &Task, slices: &[(&str, Range<u64>)]) -> (PublicFile, Vec<Task>) {
+    let whole = SliceName::of(&task.name);
+    let (mut added, mut ends, mut tasks) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+    for (label, life) in slices {
+        let labels = Labels::from_iter((!label.is_empty()).then(|| ("country".into(), (*label).into())));
+        let name = SliceName { labels, ..whole.clone() };
+        let mut task = Task { name: name.to_string(), ..task.clone() };
+        task.id = task.salted_id([1; TaskId::SALT_BYTES].map(|it| it + label.len() as u8));
+        added.insert(name.clone(), (task.id, Some(Time(life.start * HOUR))));
+        ends.extend(life.end.checked_mul(HOUR).map(|end| (name, (task.id, Time(end)))));
+        tasks.push(task);
+    }
+    let added_at = added.values().filter_map(|it| it.1).min();
+    let mut members = json!(tasks[0]).as_object().unwrap().clone();
+    if !slices[0].0.is_empty() {
+        let shared = Task { name: whole.name, ..task.clone() };
+        let public_by = PublicBy([("country".into(), slices.iter().map(|it| it.0.into()).collect())].into());
+        let list = SliceList::new((&shared, whole.version, &public_by), added_at, &added);
+        members
+            .extend([json!(shared), json!(list)].into_iter().flat_map(|it| it.as_object().unwrap().clone()));
+    }
+    members.insert("added_at".into(), json!(added_at));
+    let read = |members: &_| PublicFile::from_json(&serde_json::to_vec(members).unwrap()).unwrap();
+    members.extend(read(&members).members_for_ends(&ends).unwrap_or_default());
+    (read(&members), tasks)
+}
+
+/// The line as an earlier release wrote it, without these fields.
+fn without(line: &str, fields: &[&str]) -> String {
+    let mut row: serde_json::Map<_, _> = serde_json::from_str(line).unwrap();
+    row.retain(|key, _| !fields.contains(&&**key));
+    format!("{}\n", json!(row))
+}
+
+const ADDED_IN_0_8: [&str; 3] = ["reports_start", "reports_end", "incomplete"];
+
 fn ask(tasks: &[&Task], lines: &[String], question: &Question) -> Result<Answer, Error> {
-    let files = Vec::from_iter(
-        tasks.iter().map(|it| PublicFile::from_json(&serde_json::to_vec(it).unwrap()).unwrap()),
-    );
+    ask_files(&Vec::from_iter(tasks.iter().copied().map(file_of)), lines, question)
+}
+
+fn ask_files(files: &[PublicFile], lines: &[String], question: &Question) -> Result<Answer, Error> {
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("batches.jsonl"), lines.concat()).unwrap();
-    analyze(&files, &[folder.path().into()], question)
+    analyze(files, &[folder.path().into()], question)
 }
 
 fn quantile(percent: f64) -> Question {
@@ -60,148 +107,6 @@ fn rate() -> Task {
     task("crashed", json!({ "rate": true }), None)
 }
 
-fn holds(low: Option<f64>, truth: f64, high: Option<f64>) -> bool {
-    low.is_none_or(|low| low <= truth) && high.is_none_or(|high| truth <= high)
-}
-
-/// Adds both operators' noise: for each, a discrete Laplace, which is the difference of two geometric numbers.
-fn with_noise(task: &Task, mut totals: Vec<i128>, rng: &mut StdRng) -> Vec<i128> {
-    for (total, scale) in totals.iter_mut().zip(task.noise_scales().unwrap_or_default()) {
-        // The variance of four geometric numbers is 4q / (1 - q)^2.
-        let variance = scale.stddev().powi(2);
-        let q = (variance + 2.0 - 2.0 * (variance + 1.0).sqrt()) / variance;
-        *total += [1, -1, 1, -1]
-            .map(|sign| sign * Exp::new(-q.ln()).unwrap().sample(rng) as i128)
-            .iter()
-            .sum::<i128>();
-    }
-    totals
-}
-
-/// 31 edges, each 27.6% above the last.
-fn edges() -> Vec<f64> {
-    (0..31).map(|step| (20.0 * 1.276f64.powi(step)).round()).collect()
-}
-
-/// A population, as the share of each bucket, and as its sorted values.
-struct Population(Vec<f64>);
-
-impl Population {
-    fn of(mut draw: impl FnMut(&mut StdRng) -> f64) -> Self {
-        let mut rng = StdRng::seed_from_u64(1);
-        let mut values = Vec::from_iter((0..400_000).map(|_| draw(&mut rng).max(0.0)));
-        values.sort_by(f64::total_cmp);
-        Self(values)
-    }
-
-    fn quantile(&self, percent: f64) -> f64 {
-        self.0[(self.0.len() as f64 * percent / 100.0) as usize]
-    }
-
-    /// The buckets of `count` random members.
-    fn sample(&self, mut count: u64, rng: &mut StdRng) -> Vec<i128> {
-        let mut passed = 0;
-        Vec::from_iter(edges().into_iter().chain([f64::INFINITY]).map(|edge| {
-            let up_to = self.0.partition_point(|&value| value <= edge);
-            let share = (up_to - passed) as f64 / (self.0.len() - passed).max(1) as f64;
-            let drawn = Binomial::new(count, share).unwrap().sample(rng);
-            (passed, count) = (up_to, count - drawn);
-            drawn.into()
-        }))
-    }
-}
-
-const TRIALS: u64 = 1000;
-
-#[track_caller]
-fn assert_covers(what: &str, figures: &[&Figure], is_right: impl Fn(&Figure) -> bool) {
-    let right = figures.iter().filter(|it| is_right(it)).count() as u64;
-    println!("{what}: {right} of {}", figures.len());
-    assert!(
-        figures.len() as u64 == TRIALS && right * 100 >= TRIALS * 93,
-        "{what}: {right} of {}",
-        figures.len()
-    );
-}
-
-/// One trial in each period, which adds up two batches.
-fn trials(
-    task: &Task,
-    question: Question,
-    mut draw: impl FnMut(&mut StdRng) -> (u64, Vec<i128>),
-) -> Vec<Figure> {
-    let mut rng = StdRng::seed_from_u64(2);
-    let lines = Vec::from_iter((0..2 * TRIALS).map(|hour| {
-        let (count, totals) = draw(&mut rng);
-        line(task, hour..hour + 1, count, &with_noise(task, totals, &mut rng))
-    }));
-    ask(&[task], &lines, &Question { every: Some(2 * HOUR), ..question }).unwrap().figures
-}
-
-#[test]
-fn the_intervals_of_quantiles_and_of_their_changes_hold_the_truth() {
-    let lognormal = LogNormal::new(6.5, 0.9).unwrap();
-    let populations = [
-        ("lognormal", Population::of(|rng| lognormal.sample(rng))),
-        ("exponential", Population::of(|rng| Exp::new(0.001).unwrap().sample(rng))),
-        ("gamma", Population::of(|rng| Gamma::new(4.0, 200.0).unwrap().sample(rng))),
-        ("tight normal", Population::of(|rng| Normal::new(540.0, 45.0).unwrap().sample(rng))),
-        ("tight lognormal", Population::of(|rng| LogNormal::new(6.27, 0.2).unwrap().sample(rng))),
-        ("normal", Population::of(|rng| Normal::new(900.0, 200.0).unwrap().sample(rng))),
-        (
-            "two humps",
-            Population::of(|rng| lognormal.sample(rng) / if rng.random_bool(0.6) { 12.0 } else { 1.0 }),
-        ),
-        (
-            "timeouts",
-            Population::of(|rng| if rng.random_bool(0.04) { 3000.0 } else { lognormal.sample(rng) }),
-        ),
-    ];
-    for (name, control) in &populations {
-        let treatment = Population(control.0.iter().map(|value| value * 1.108).collect());
-        for (count, epsilon) in [(250, None), (25_000, None), (5_000, Some(1.0)), (500_000, Some(0.1))] {
-            let task = task("load", json!({ "buckets": edges(), "by": { "arm": ["a", "b"] } }), epsilon);
-            let question = Question {
-                quantiles: [50.0, 95.0].map(|it| it.try_into().unwrap()).into(),
-                ..Question::default()
-            };
-            let draw = |rng: &mut StdRng| {
-                (2 * count, [control.sample(count, rng), treatment.sample(count, rng)].concat())
-            };
-            let figures = trials(&task, against("arm", "a", question.clone()), draw);
-            for percent in question.quantiles {
-                let what = format!("{name}, {count} reports, epsilon {epsilon:?}, p{percent}");
-                let is_wanted =
-                    |it: &&Figure| it.statistic == Statistic::Quantile(percent) && it.labels["arm"] == "b";
-                let (figures, truth) =
-                    (Vec::from_iter(figures.iter().filter(is_wanted)), treatment.quantile(percent.into()));
-                assert_covers(&what, &figures, |it| it.low.is_some() && holds(it.low, truth, it.high));
-                assert_covers(&format!("{what}, buckets"), &figures, |it| {
-                    holds(it.bucket_low, truth, it.bucket_high)
-                });
-                assert_covers(&format!("{what}, change"), &figures, |it| {
-                    holds(it.change_low, 0.108, it.change_high)
-                });
-            }
-        }
-    }
-}
-
-#[test]
-fn values_that_crowd_into_a_few_buckets_have_bounds_but_no_estimate() {
-    let task = task(
-        "load",
-        json!({ "buckets": [320, 400, 500, 630, 800, 1000], "by": { "arm": ["a", "b"] } }),
-        None,
-    );
-    let totals = [[0, 0, 5000, 5000, 0, 0, 0], [0, 0, 5000, 5000, 1, 0, 0]].concat();
-    let answer =
-        ask(&[&task], &[line(&task, 0..1, 20_001, &totals)], &against("arm", "a", quantile(95.0))).unwrap();
-    let [_, it] = &answer.figures[..] else { panic!("{answer:?}") };
-    assert_eq!((it.estimate, it.low, it.high), (None, Some(500.0), Some(630.0)));
-    assert_eq!((it.change, it.difference_low, it.difference_high), (None, Some(-130.0), Some(130.0)));
-}
-
 #[test]
 fn a_slice_whose_reports_count_in_an_earlier_period_or_nowhere_is_missing_also_from_a_comparison() {
     let slices = ["a,country=DE", "a,country=IS", "b,country=DE", "c,country=DE"];
@@ -213,7 +118,7 @@ fn a_slice_whose_reports_count_in_an_earlier_period_or_nowhere_is_missing_also_f
     assert_eq!(missing(&ask(Question::default())), [0, 0]);
     let answer = ask(Question { start: Some(HOUR), ..Question::default() });
     assert_eq!(missing(&answer), [1, 1]);
-    assert!(answer.notes[0].contains("cross an edge") && answer.notes[1].contains("arm=c"), "{answer:?}");
+    assert!(answer.notes[1].contains("cross an edge") && answer.notes[0].contains("arm=c"), "{answer:?}");
 }
 
 #[test]
@@ -223,67 +128,6 @@ fn a_mark_holds_whichever_copy_of_a_batch_has_it() {
     for lines in [[sound.clone(), marked.clone()], [marked, sound]] {
         let figures = ask(&[&rate()], &lines, &Question::default()).unwrap().figures;
         assert_eq!((figures[0].reports, figures[0].batches, figures[0].incomplete), (10, 1, true));
-    }
-}
-
-#[test]
-fn a_rise_of_p95_inside_one_bucket_is_found() {
-    let control = Population::of(|rng| LogNormal::new(6.48, 0.9).unwrap().sample(rng));
-    let treatment = Population(control.0.iter().map(|value| value * 1.108).collect());
-    let bucket = |it: &Population| edges().partition_point(|&edge| edge < it.quantile(95.0));
-    assert_eq!(bucket(&control), bucket(&treatment));
-    for epsilon in [None, Some(1.0)] {
-        let task = task("load", json!({ "buckets": edges(), "by": { "arm": ["a", "b"] } }), epsilon);
-        let draw = |rng: &mut StdRng| {
-            (50_000, [control.sample(25_000, rng), treatment.sample(25_000, rng)].concat())
-        };
-        let figures = trials(&task, against("arm", "A", quantile(95.0)), draw);
-        let figures = Vec::from_iter(figures.iter().filter(|it| it.labels["arm"] == "b"));
-        println!("{:?}", (figures[0].change_low, figures[0].change, figures[0].change_high));
-        assert_covers("the rise", &figures, |it| it.change_low > Some(0.03) && it.change_high.unwrap() < 0.2);
-    }
-}
-
-#[test]
-fn the_intervals_of_rates_and_of_their_differences_hold_the_truth_and_are_not_much_wider_than_they_must_be() {
-    for (count, rate, epsilon) in [
-        (20, 0.01, None),
-        (50, 0.5, None),
-        (10_000, 0.01, None),
-        (10_000, 0.01, Some(0.1)),
-        (2_000, 0.6, Some(0.1)),
-    ] {
-        let task = task("crashed", json!({ "rate": true, "by": { "arm": ["a", "b"] } }), epsilon);
-        let draw = |rng: &mut StdRng| {
-            let yes =
-                [rate, 1.5 * rate].map(|rate| i128::from(Binomial::new(count, rate).unwrap().sample(rng)));
-            (2 * count, yes.into_iter().flat_map(|yes| [i128::from(count) - yes, yes]).collect())
-        };
-        let figures = trials(&task, against("arm", "a", Question::default()), draw);
-        let figures = Vec::from_iter(figures.iter().filter(|it| it.labels["arm"] == "b"));
-        let what = format!("{count} reports at {rate}, epsilon {epsilon:?}");
-        assert_covers(&what, &figures, |it| it.estimate.is_some() && holds(it.low, 1.5 * rate, it.high));
-        assert_covers(&format!("{what}, difference"), &figures, |it| {
-            holds(it.difference_low, 0.5 * rate, it.difference_high)
-        });
-        assert_covers(&format!("{what}, change"), &figures, |it| holds(it.change_low, 0.5, it.change_high));
-        let missed = figures.iter().filter(|it| !holds(it.low, 1.5 * rate, it.high)).count();
-        assert!(count < 1000 || missed > 20, "{what}: only {missed} intervals miss");
-    }
-}
-
-#[test]
-fn the_interval_of_a_pings_mean_holds_the_truth_even_if_every_value_is_0_or_the_most() {
-    for epsilon in [None, Some(1.0), Some(0.05)] {
-        let metrics = json!({ "metrics": [{ "name": "tabs", "mean": { "max": 100 } }] });
-        let task = task("daily", metrics, epsilon);
-        let draw = |rng: &mut StdRng| {
-            (5_000, vec![100 * i128::from(Binomial::new(2_000, 0.3).unwrap().sample(rng)), 2_000])
-        };
-        let figures = trials(&task, Question::default(), draw);
-        assert_covers(&format!("epsilon {epsilon:?}"), &Vec::from_iter(&figures), |it| {
-            it.high < Some(60.0) && holds(it.low, 30.0, it.high)
-        });
     }
 }
 
@@ -340,13 +184,21 @@ fn unlike_versions_are_neither_added_up_nor_compared() {
 
 #[test]
 fn a_batch_of_another_task_with_the_same_name_is_never_added() {
-    let [own, other] = [1, 2].map(|edge| task("load", json!({ "buckets": [edge] }), None));
-    let error = ask(&[&own], &[line(&other, 0..1, 2, &[1, 1])], &quantile(50.0)).unwrap_err();
-    assert!(error.to_string().contains("line 1: this batch has other buckets"), "{error}");
+    let own = task("load", json!({ "mean": { "max": 60 }, "unit": "s" }), None);
+    for (meaning, epsilon, total) in [
+        (json!({ "labels": ["a"], "mean": { "max": 60 }, "unit": "s" }), None, 4),
+        (json!({ "mean": { "max": 60 }, "unit": "ms" }), None, 4),
+        (json!({ "mean": { "max": 60 }, "unit": "s" }), Some(1.0), 4),
+        (json!({ "mean": { "max": 600 }, "unit": "s" }), None, 121),
+    ] {
+        let old = without(&line(&task("load", meaning, epsilon), 0..1, 2, &[total]), &["task_id"]);
+        let error = ask(&[&own], &[old], &quantile(50.0)).unwrap_err();
+        assert!(error.to_string().contains("line 1: this batch has other buckets"), "{error}");
+    }
 
-    let with_id =
-        line(&own, 1..2, 2, &[1, 1]).replacen('{', &format!(r#"{{"task_id":"{}","#, TaskId([9; 32])), 1);
-    let answer = ask(&[&own], &[line(&own, 0..1, 2, &[1, 1]), with_id], &quantile(50.0)).unwrap();
+    let with_id = line(&Task { id: TaskId([9; 32]), ..own.clone() }, 1..2, 2, &[1]);
+    let answer =
+        ask(&[&own], &[without(&line(&own, 0..1, 2, &[1]), &["task_id"]), with_id], &quantile(50.0)).unwrap();
     assert!(answer.figures[0].reports == 2 && answer.notes[0].starts_with("left out"), "{answer:?}");
 }
 
@@ -413,10 +265,10 @@ fn slices_are_added_up_and_one_that_lags_is_counted() {
     };
     assert_eq!(totals(Question::default()), [(7, 1)]);
     assert_eq!(totals(Question { every: Some(HOUR), ..Question::default() }), [(5, 0), (2, 1)]);
-    assert_eq!(totals(Question { by: vec!["country".into()], ..Question::default() }), [(3, 0), (4, 0)]);
+    assert_eq!(totals(Question { by: vec!["country".into()], ..Question::default() }), [(3, 0), (4, 1)]);
     assert_eq!(
         totals(Question { only: [("country".into(), "us".into())].into(), ..Question::default() }),
-        [(4, 0)]
+        [(4, 1)]
     );
 }
 
@@ -446,8 +298,79 @@ fn a_chart_shows_labels_as_text() {
             ask(&[&task], &lines, &Question { every, by: vec!["arm".into()], ..Question::default() })
                 .unwrap()
                 .figures;
-        let svg = chart(&figures).unwrap();
+        let svg = chart(&figures, every).unwrap();
         assert!(svg.contains("arm=&lt;a&gt;") && svg.contains("arm=b&amp;c"), "{svg}");
+    }
+}
+
+#[test]
+fn a_chart_draws_each_period_at_its_own_time_and_joins_only_neighbours() {
+    let lines = [0, 2, 5, 7].map(|hour| line(&rate(), hour..hour + 1, 40, &[10]));
+    let question = Question { every: Some(HOUR), ..Question::default() };
+    let svg = chart(&ask(&[&rate()], &lines, &question).unwrap().figures, question.every).unwrap();
+    let places =
+        svg.split("<circle cx=\"").skip(1).map(|rest| rest.split('"').next().unwrap().parse().unwrap());
+    let places: Vec<f64> = places.collect();
+    let hours = places.iter().map(|x| (7.0 * (x - places[0]) / (places[3] - places[0])).round());
+    assert_eq!(Vec::from_iter(hours), [0.0, 2.0, 5.0, 7.0]);
+    assert!(!svg.contains(r#"stroke-width="2""#), "{svg}");
+}
+
+#[test]
+fn a_dimension_named_version_is_the_tasks_own() {
+    let task = task("crashed", json!({ "rate": true, "by": { "version": ["1", "2"] } }), None);
+    let totals = |question: Question| {
+        let figures = ask(&[&task], &[line(&task, 0..1, 200, &[99, 1, 50, 50])], &question).unwrap().figures;
+        Vec::from_iter(figures.iter().map(|it| format!("{} {}", it.group(), it.total.unwrap())))
+    };
+    assert_eq!(
+        totals(Question { by: vec!["version".into()], ..Question::default() }),
+        ["version=1 1", "version=2 50"]
+    );
+    assert_eq!(
+        totals(Question { only: [("version".into(), "2".into())].into(), ..Question::default() }),
+        [" 50"]
+    );
+    assert_eq!(
+        totals(Question { by: vec!["task_version".into()], ..Question::default() }),
+        ["task_version=1 51"]
+    );
+}
+
+#[test]
+fn a_label_is_the_same_in_another_case() {
+    let old = task("crashed", json!({ "rate": true, "by": { "arm": ["Control", "b"] } }), None);
+    let new = task("crashed::version=2", json!({ "rate": true, "by": { "arm": ["control", "b"] } }), None);
+    let lines = [line(&old, 0..1, 200, &[90, 10, 90, 10]), line(&new, 0..1, 200, &[50, 50, 50, 50])];
+    let figures =
+        ask(&[&new, &old], &lines, &against("arm", "control", Question::default())).unwrap().figures;
+    let rows = Vec::from_iter(figures.iter().map(|it| (&*it.labels["arm"], it.reports, it.change)));
+    assert_eq!(rows, [("Control", 200, None), ("b", 200, Some(0.0))]);
+}
+
+#[test]
+fn a_file_whose_labels_have_been_edited_is_refused() {
+    let [own, edited] =
+        [["b", "a"], ["a", "b"]].map(|arms| task("t", json!({ "rate": true, "by": { "arm": arms } }), None));
+    let id = own.salted_id([1; TaskId::SALT_BYTES]);
+    let [own, edited] = [own, edited].map(|task| Task { id, ..task });
+    let lines = [line(&own, 0..1, 4, &[1; 4])];
+    assert!(ask(&[&own], &lines, &Question::default()).is_ok());
+    let error = ask(&[&edited], &lines, &Question::default()).unwrap_err().to_string();
+    assert!(error.contains("they have been changed"), "{error}");
+}
+
+#[test]
+fn a_batch_is_dated_by_the_copy_that_knows_its_reports() {
+    let batch = Batch { count: 10, span: hours(2..3), totals: vec![1], incomplete: false };
+    let new = Row::new(&rate(), hours(0..3), Ok(&batch), &[]).line();
+    let old = without(&new, &ADDED_IN_0_8);
+    for lines in [[old.clone(), new.clone()], [new, old]] {
+        let answer = ask(&[&rate()], &lines, &Question { start: Some(HOUR), ..Question::default() }).unwrap();
+        assert_eq!(
+            (answer.figures[0].reports, answer.figures[0].reports_start, answer.notes.len()),
+            (10, 2 * HOUR, 0)
+        );
     }
 }
 
@@ -477,6 +400,7 @@ fn no_damaged_line_panics() {
         "reports_end",
         "skipped",
         "incomplete",
+        "task_id",
     ];
     let (mut rng, mut answered) = (StdRng::seed_from_u64(3), 0);
     for _ in 0..2000 {
@@ -494,7 +418,8 @@ fn no_damaged_line_panics() {
         let question = against("arm", "a", Question { every: Some(HOUR), ..quantile(50.0) });
         for lines in [vec![damage()], vec![damage(), damage()]] {
             answered += u32::from(
-                ask(&[&task], &lines, &question).is_ok_and(|answer| chart(&answer.figures).is_ok()),
+                ask(&[&task], &lines, &question)
+                    .is_ok_and(|answer| chart(&answer.figures, question.every).is_ok()),
             );
         }
     }

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping
 from datetime import datetime, timedelta
 from os import PathLike
 from pathlib import Path
-from typing import TypeAlias, TypedDict
+from typing import Literal, TypeAlias, TypedDict
 
 from . import _core
 from ._values import labels, seconds
@@ -42,6 +42,7 @@ class Figure(TypedDict):
     change: float | None
     change_low: float | None
     change_high: float | None
+    installs: Literal["same", "different"]
 
 
 def analyze(
@@ -52,15 +53,17 @@ def analyze(
     end: datetime | None = None,
     every: timedelta | None = None,
     metrics: str | Iterable[str] = (),
-    quantiles: Iterable[float] = (50, 95),
+    quantiles: float | Iterable[float] = (50, 95),
     by: str | Iterable[str] = (),
     only: Mapping[str, str] | None = None,
     compare: Mapping[str, str] | None = None,
+    installs: Literal["same", "different"] | None = None,
     chart: _Path | None = None,
 ) -> list[Figure]:
     """Adds up the batches of the public files `tasks` that are in `saved`: files of JSON lines, or folders of them.
 
     `compare` is one dimension with its baseline, such as `{"branch": "control"}`. `chart` is an SVG file to draw.
+    `installs` says whether the same ones report in every bucket, which is the default for a ping.
     A question that cannot be answered raises `ValueError`. What the figures lack is logged as a warning.
     """
     baselines = list(labels(compare, "compare").items())
@@ -71,10 +74,11 @@ def analyze(
         "end": None if end is None else seconds(end),
         "every": None if every is None else max(0, int(every.total_seconds())),
         "metrics": [metrics] if isinstance(metrics, str) else list(metrics),
-        "quantiles": [float(percent) for percent in quantiles],
+        "quantiles": [float(percent) for percent in ([quantiles] if isinstance(quantiles, str | int | float) else quantiles)],
         "by": [by] if isinstance(by, str) else list(by),
         "only": labels(only, "only"),
         "compare": baselines[0] if baselines else None,
+        "installs": installs,
     }
     files = [path.read_text(encoding="utf-8-sig") for path in _paths(tasks)]
     text, notes, svg = _core.analyze(files, _paths(saved), json.dumps(question), chart is not None)

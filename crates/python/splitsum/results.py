@@ -45,6 +45,7 @@ class Batch(TypedDict):
     task: str
     version: NotRequired[int]
     public_by: NotRequired[dict[str, str]]
+    task_id: str
     batch: NotRequired[int]
     start: int
     end: int

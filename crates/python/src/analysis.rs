@@ -19,9 +19,12 @@ pub(crate) fn analyze(
     py.detach(|| {
         let tasks: Result<Vec<_>, _> =
             tasks.iter().map(|json| PublicFile::from_json(json.as_bytes())).collect();
-        let question = serde_json::from_str(question).map_err(invalid)?;
+        let question: ::analysis::Question = serde_json::from_str(question).map_err(invalid)?;
         let answer = ::analysis::analyze(&tasks.map_err(raised)?, &saved, &question).map_err(invalid)?;
-        let chart = with_chart.then(|| ::analysis::chart(&answer.figures)).transpose().map_err(invalid)?;
+        let chart = with_chart
+            .then(|| ::analysis::chart(&answer.figures, question.every))
+            .transpose()
+            .map_err(invalid)?;
         Ok((serde_json::to_string(&answer.figures).map_err(invalid)?, answer.notes, chart))
     })
 }

@@ -31,6 +31,8 @@ pub(crate) enum Format {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fields {
     All,
+    /// For a batch that release 0.8.0 began to write. Its JSON had no ID.
+    OfRelease0_8,
     /// For a file of CSV that has the heading of release 0.7.0 or earlier, and for a batch that such a release began to write.
     OfRelease0_7,
 }
@@ -99,7 +101,19 @@ impl<'a> Printer<'a> {
 
     fn row(&self, interval: Interval, result: Result<&'a Batch, &Gap>) -> Row<'a> {
         let row = Row::new(self.task, interval, result, self.quantiles);
-        if self.fields == Fields::All { row } else { row.as_in_release_0_7() }
+        match self.fields {
+            Fields::All => row,
+            Fields::OfRelease0_8 => row.as_in_release_0_8(),
+            Fields::OfRelease0_7 => row.as_in_release_0_7(),
+        }
+    }
+
+    /// The task's name, in the parts that are written.
+    fn name(&self) -> SliceName {
+        match self.fields {
+            Fields::OfRelease0_7 => SliceName { name: self.task.name.clone(), version: 1, labels: [].into() },
+            _ => SliceName::of(&self.task.name),
+        }
     }
 
     fn groups(&self, batch: &Batch) -> Vec<Group<'a>> {
@@ -117,14 +131,14 @@ impl<'a> Printer<'a> {
             return String::new();
         }
         let number = if self.task.is_leader_selected() { "batch," } else { "" };
-        let added = if self.fields == Fields::All { ADDED_COLUMNS } else { "" };
+        let added = if self.fields == Fields::OfRelease0_7 { "" } else { ADDED_COLUMNS };
         let slice = String::from_iter(self.slice_cells().map(|(column, _)| format!(",{column}")));
         format!("{number}start,end,count,{}{added}{slice}\n", self.columns())
     }
 
     /// The last columns of CSV, with their cells, if the task is a slice or a later version.
     fn slice_cells(&self) -> impl Iterator<Item = (String, String)> {
-        let SliceName { version, labels, .. } = SliceName::of(&self.task.name);
+        let SliceName { version, labels, .. } = self.name();
         let version = (version > 1 || !labels.is_empty()).then(|| ("version".into(), version.to_string()));
         version
             .into_iter()
@@ -165,8 +179,8 @@ impl<'a> Printer<'a> {
         let (number, [start, end]) = self.extent(query, batch, ["", ","]);
         let head = format!("{number}{start},{end},{}", batch.count);
         let added = match self.fields {
-            Fields::All => format!(",{},{}", edges(self.task, batch.span).join(","), batch.incomplete),
             Fields::OfRelease0_7 => String::new(),
+            _ => format!(",{},{}", edges(self.task, batch.span).join(","), batch.incomplete),
         };
         let added = added + &String::from_iter(self.slice_cells().map(|(_, cell)| format!(",{cell}")));
         if self.task.options.meaning.is_none() {
@@ -174,7 +188,7 @@ impl<'a> Printer<'a> {
                 .zip(&batch.totals)
                 .try_for_each(|(index, total)| writeln!(out, "{head},{index},{total}{added}"));
         }
-        let name = SliceName::of(&self.task.name).name;
+        let name = self.name().name;
         for group in self.groups(batch) {
             let unit = csv_text(group.unit.unwrap_or_default());
             let ends = |range: Option<Range>| {
@@ -220,7 +234,7 @@ impl<'a> Printer<'a> {
                 "INCOMPLETE: an operator has recovered or restored its cluster, so reports may be missing."
             )?;
         }
-        if self.fields == Fields::All && !task.is_leader_selected() && batch.span != query {
+        if self.fields != Fields::OfRelease0_7 && !task.is_leader_selected() && batch.span != query {
             writeln!(out, "They are all from {}.", edges(task, batch.span).join(" to "))?;
         }
         if let Some(stddev) = task.noise_stddev() {

@@ -56,6 +56,9 @@ struct Contents {
     /// The quantiles that it is written with. With the next run's, a line that is there already would look new.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     quantiles: Vec<Percent>,
+    /// Whether it is written with its task's ID, which release 0.8.0 left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_id: bool,
     /// The record's length before that entry.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     recording_at: Option<u64>,
@@ -111,6 +114,7 @@ impl<'a> PositionFile<'a> {
                 other_slices: BTreeMap::new(),
                 unwritten,
                 quantiles,
+                has_id: false,
                 recording_at,
                 is_in_new_record: false,
                 printing_at,
@@ -172,15 +176,18 @@ impl<'a> PositionFile<'a> {
     pub(super) fn record(&mut self, task: &'a Task, entry: Entry, next: &Position) -> Result<()> {
         self.turn_to(task, next);
         (self.saved.recording_at, self.saved.unwritten) = (None, Some(entry));
-        self.saved.quantiles = self.printer.quantiles.into();
+        (self.saved.quantiles, self.saved.has_id) = (self.printer.quantiles.into(), true);
         self.finish_entry()
     }
 
     fn finish_entry(&mut self) -> Result<()> {
         if let Some(entry) = self.saved.unwritten.clone() {
             let quantiles = &self.saved.quantiles.clone();
-            let is_old = self.saved.version == OLD_FIELDS_VERSION;
-            let fields = if is_old { Fields::OfRelease0_7 } else { Fields::All };
+            let fields = match (self.saved.version, self.saved.has_id) {
+                (OLD_FIELDS_VERSION, _) => Fields::OfRelease0_7,
+                (_, false) => Fields::OfRelease0_8,
+                (_, true) => Fields::All,
+            };
             let printer = Printer { quantiles, fields, ..self.printer };
             let printed = Printer { fields: self.head(printer)?, ..printer };
             // Only a follower that was killed has noted where this very batch was being printed.
@@ -198,7 +205,7 @@ impl<'a> PositionFile<'a> {
             }
             self.output.append_once(&text, self.saved.printing_at.take())?;
             (self.saved.unwritten, self.saved.quantiles, self.saved.recording_at) = Default::default();
-            self.saved.is_in_new_record = false;
+            (self.saved.is_in_new_record, self.saved.has_id) = (false, false);
         }
         if self.saved.printing_at.is_none() {
             self.saved.version = VERSION;

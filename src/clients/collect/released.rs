@@ -1,4 +1,4 @@
-//! Tests that go on from the files which release 0.7.0's collectors left.
+//! Tests that go on from the files which earlier releases' collectors left.
 
 use std::{fs, path::Path, process::Command};
 
@@ -20,8 +20,12 @@ use super::{
 pub(super) const NEXT: Bucket = Bucket(499_868);
 
 pub(super) fn unpack() -> TempDir {
+    unpack_fixture("followers-0.7.0")
+}
+
+fn unpack_fixture(name: &str) -> TempDir {
     let folder = tempfile::tempdir().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/followers-0.7.0.tar.gz");
+    let archive = &format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     let tar = Command::new("tar").args(["--no-same-owner", "-xzf", archive]).current_dir(&folder).status();
     assert!(tar.unwrap().success());
     folder
@@ -76,6 +80,29 @@ async fn a_batch_that_was_half_written_is_finished_once_and_its_file_keeps_its_c
             .record(printer.task, Entry { interval, result }, &Position::at(interval.end))
             .unwrap();
         assert!(read(name).contains(",incomplete\n") && read(name).ends_with(",true\n"), "{}", read(name));
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_an_earlier_release_recorded_and_could_not_print_is_not_recorded_again() {
+    let folder = unpack_fixture("saved-batches");
+    for (release, name) in [("0.7.0", "exp__branch_a"), ("0.8.0", "crashed")] {
+        let file = |name| folder.path().join(release).join(name);
+        let (tasks, path) = ([task(&file(""), name)], file("position"));
+        let read = |name| fs::read_to_string(file(name)).unwrap();
+        let record = read("position.record.jsonl");
+        fs::write(file("output"), "").unwrap();
+        let printer = Printer { task: &tasks[0], format: Format::Json, quantiles: &[], fields: Fields::All };
+        let output = Sink::open(&file("output")).unwrap();
+        let mut opened =
+            PositionFile::open(&path, &tasks, printer, output, |_, _| unreachable!()).await.unwrap();
+        assert_eq!(read("position.record.jsonl"), record);
+        assert_eq!(read("output").lines().count(), 1);
+
+        let interval = Interval::of(opened.position(&tasks[0]).start());
+        let entry = Entry { interval, result: Err(client::follow::Gap::Lost) };
+        opened.record(&tasks[0], entry, &Position::at(interval.end)).unwrap();
+        assert!(read("position.record.jsonl").contains(&tasks[0].id.to_string()));
     }
 }
 

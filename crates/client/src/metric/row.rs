@@ -17,7 +17,7 @@ pub struct Row<'a> {
     version: Option<u32>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     public_by: BTreeMap<String, String>,
-    /// Set it where the rows of many tasks meet, since their names need not differ.
+    /// Two tasks may have one name.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub task_id: Option<TaskId>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -98,7 +98,7 @@ impl<'a> Row<'a> {
             task: name,
             version: Some(version).filter(|&version| version > 1 || !labels.is_empty()),
             public_by: labels,
-            task_id: None,
+            task_id: Some(task.id),
             batch,
             start,
             end,
@@ -107,9 +107,23 @@ impl<'a> Row<'a> {
         }
     }
 
-    /// The row as release 0.7.0 wrote it, to finish a line that it had begun.
+    /// The row as release 0.8.0 wrote it, to finish a line that it had begun.
+    pub fn as_in_release_0_8(self) -> Self {
+        Self { task_id: None, ..self }
+    }
+
+    /// The same for release 0.7.0, which took no name apart.
     pub fn as_in_release_0_7(self) -> Self {
-        Self { result: self.result.map(|totals| Totals { added: None, ..totals }), ..self }
+        let name = SliceName { name: self.task, version: self.version.unwrap_or(1), labels: self.public_by };
+        let result = self.result.map(|totals| Totals { added: None, ..totals });
+        Self {
+            task: name.to_string(),
+            version: None,
+            public_by: BTreeMap::new(),
+            task_id: None,
+            result,
+            ..self
+        }
     }
 
     /// As a line of JSON.

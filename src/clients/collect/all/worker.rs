@@ -283,9 +283,7 @@ impl Worker {
                         output::name(task, entry.interval)
                     );
                 }
-                let mut row = Row::new(task, entry.interval, entry.result.as_ref(), &self.shared.quantiles);
-                row.task_id = Some(task.id);
-                row.line()
+                Row::new(task, entry.interval, entry.result.as_ref(), &self.shared.quantiles).line()
             }
         };
         journal.put(task.id, standing, &line).await;

@@ -1,0 +1,108 @@
+//! What a figure is said to lack, and what a comparison is made of.
+
+use super::*;
+
+const NEVER: u64 = u64::MAX;
+
+fn hourly() -> Question {
+    Question { every: Some(HOUR), ..Question::default() }
+}
+
+fn marks(answer: Result<Answer, Error>) -> Vec<(bool, u64)> {
+    Vec::from_iter(answer.unwrap().figures.iter().map(|it| (it.incomplete, it.missing_slices)))
+}
+
+const WHOLE: (bool, u64) = (false, 0);
+const LACKS_ONE: (bool, u64) = (false, 1);
+const INCOMPLETE: (bool, u64) = (true, 0);
+
+/// A batch of 100 reports for each of these slices and hours, of which `yes` say so.
+fn batches(tasks: &[Task], all: &[(usize, Range<u64>, i128)]) -> Vec<String> {
+    Vec::from_iter(all.iter().map(|(slice, hours, yes)| line(&tasks[*slice], hours.clone(), 100, &[*yes])))
+}
+
+#[test]
+fn a_baseline_that_is_short_is_missed_and_only_the_hours_of_both_are_compared() {
+    let (file, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("US", 0..NEVER)]);
+    let lines = batches(&tasks, &[(0, 0..1, 10), (1, 0..1, 10), (1, 1..2, 90)]);
+    let answer = ask_files(&[file], &lines, &against("country", "DE", Question::default()));
+    assert_eq!(answer.as_ref().unwrap().figures[1].change, Some(0.0));
+    assert_eq!(marks(answer), [LACKS_ONE; 2]);
+}
+
+#[test]
+fn joined_batches_are_compared_only_for_want_of_others_and_with_a_mark() {
+    let (file, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("US", 0..NEVER)]);
+    let compare = |question, more: &[_]| {
+        let lines = batches(&tasks, &[&[(0, 0..2, 20), (1, 0..1, 30), (1, 1..2, 30)], more].concat());
+        let answer = ask_files(std::slice::from_ref(&file), &lines, &against("country", "DE", question));
+        let it = answer.unwrap().figures.into_iter().find(|it| it.labels["country"] == "US").unwrap();
+        (it.change.map(|it| (100.0 * it).round()), it.missing_slices)
+    };
+    assert_eq!(compare(Question::default(), &[]), (Some(50.0), 1));
+    assert_eq!(compare(hourly(), &[]), (None, 1));
+    let matched = [(0, 2..3, 10), (1, 2..3, 10), (0, 3..4, 10), (1, 3..4, 10)];
+    assert_eq!(compare(Question::default(), &matched), (Some(0.0), 0));
+}
+
+#[test]
+fn a_slice_that_both_branches_lack_counts_once() {
+    let task = task("crashed", json!({ "rate": true, "by": { "arm": ["a", "b"] } }), None);
+    let (file, tasks) = publish(&task, &[("DE", 0..NEVER), ("US", 0..NEVER)]);
+    let lines = [line(&tasks[0], 0..1, 4, &[1; 4])];
+    assert_eq!(marks(ask_files(&[file], &lines, &against("arm", "a", Question::default()))), [LACKS_ONE; 2]);
+}
+
+#[test]
+fn a_version_is_due_from_its_launch_to_its_end_even_if_it_has_no_batch_or_no_file() {
+    let (old, mut tasks) = publish(&rate(), &[("", 0..3)]);
+    let (new, more) = publish(&task("crashed::version=2", json!({ "rate": true }), None), &[("", 1..NEVER)]);
+    tasks.extend(more);
+    let lines = batches(&tasks, &[(0, 0..1, 1), (0, 1..2, 1), (0, 2..3, 1), (1, 2..3, 1), (1, 3..4, 1)]);
+    let files = [old, new];
+    assert_eq!(marks(ask_files(&files, &lines, &hourly())), [WHOLE, LACKS_ONE, WHOLE, WHOLE]);
+    assert_eq!(marks(ask_files(&files[..1], &lines, &hourly())), [WHOLE, WHOLE, LACKS_ONE]);
+    let first_alone = Question { only: [("version".into(), "1".into())].into(), ..hourly() };
+    assert_eq!(marks(ask_files(&files[..1], &lines, &first_alone)), [WHOLE; 3]);
+}
+
+#[test]
+fn a_label_that_has_ended_is_due_no_longer_and_its_batches_count_after_it_is_deleted() {
+    let (file, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("IS", 0..1)]);
+    let (pruned, _) = publish(&rate(), &[("DE", 0..NEVER)]);
+    let mut lines = batches(&tasks, &[(0, 0..1, 1), (0, 1..2, 1), (1, 0..1, 50)]);
+    let other = Task { min_batch_size: 2, ..tasks[1].clone() };
+    lines.push(line(&Task { id: other.salted_id([7; TaskId::SALT_BYTES]), ..other }, 1..2, 100, &[9]));
+    for file in [file, pruned] {
+        let answer = ask_files(&[file], &lines, &hourly());
+        let totals = Vec::from_iter(answer.as_ref().unwrap().figures.iter().map(|it| it.total.unwrap()));
+        assert_eq!((totals, marks(answer)), (vec![51, 1], vec![WHOLE; 2]));
+    }
+}
+
+#[test]
+fn time_that_is_asked_about_before_the_first_batch_or_after_the_last_is_missed_if_the_task_existed() {
+    let (file, tasks) = publish(&rate(), &[("", 2..NEVER)]);
+    let ask = |saved: &[_], hours: Range<u64>| {
+        let mut lines = batches(&tasks, saved);
+        lines.push(Row::new(&tasks[0], super::hours(0..1), Err(&Gap::Expired), &[]).line());
+        let question =
+            Question { start: Some(hours.start * HOUR), end: Some(hours.end * HOUR), ..Question::default() };
+        marks(ask_files(std::slice::from_ref(&file), &lines, &question))
+    };
+    assert_eq!(ask(&[(0, 2..3, 1), (0, 3..4, 1)], 0..4), [WHOLE]);
+    assert_eq!(ask(&[(0, 2..3, 1), (0, 3..4, 1)], 0..5), [INCOMPLETE]);
+    assert_eq!(ask(&[(0, 3..4, 1)], 0..4), [INCOMPLETE]);
+    let day = Question { every: Some(24 * HOUR), ..Question::default() };
+    assert_eq!(marks(ask_files(&[file], &batches(&tasks, &[(0, 2..3, 1)]), &day)), [INCOMPLETE]);
+}
+
+#[test]
+fn a_time_inside_a_bucket_stands_for_its_end() {
+    let (file, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("US", 0..NEVER)]);
+    let lines = batches(&tasks, &Vec::from_iter((0..8).map(|at| (at as usize % 2, at / 2..at / 2 + 1, 1))));
+    let answer =
+        ask_files(&[file], &lines, &Question { start: Some(420), end: Some(2 * HOUR + 420), ..hourly() });
+    let periods = Vec::from_iter(answer.as_ref().unwrap().figures.iter().map(|it| it.period.unwrap()));
+    assert_eq!((periods, marks(answer)), (vec![HOUR, 2 * HOUR], vec![WHOLE; 2]));
+}
