@@ -1,4 +1,8 @@
-# `collect --each` asks ahead, where results are kept for good
+# `collect --each` does not ask ahead
+
+**The design below was taken out before any release.** It could still lose totals, as "What is left" says: no word of the Leader's holds
+past an operator's next command. So 720 hours take about 200 s again, in place of 12. `collect --all` and slices are as fast as before.
+Its two cases about connections went with it. `each-misses-a-new-keep-results` and `each-ahead-outlives-keep-results` guard against a third try.
 
 ## The problem
 

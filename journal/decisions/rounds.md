@@ -42,7 +42,7 @@ A batch keeps its driver, with all the rare cases that this handles, but has no 
 - **`--each` asked ahead, and that was taken out** (c33bce79). It asked for 32 more buckets with each printed result, up to 256, each on its own
   connection. A model tester found that a stopped run left them closed and unprinted, and that `keep_results` then deleted them: 10 of 10 totals
   were lost. It also ran out of files, and starved a narrow link. Its figure below is of that build.
-  [A second design](each-asks-ahead.md) has replaced it.
+  [A second design](each-asks-ahead.md) was taken out too.
 
 These were measured together. Only the prototypes above show what single parts gain.
 

@@ -23,7 +23,7 @@ use http::{
 use serde::{Deserialize, Serialize};
 use transport::{
     fingerprint::{ConfirmedCredential, NamedCollector},
-    incomplete, lasting,
+    incomplete,
     receipt::PROMISE_HEADER,
 };
 
@@ -82,8 +82,6 @@ struct Trust {
     was_splitsum: AtomicBool,
     /// No poll has been answered without a stage since. The task may move to other software, under the same ID and URL.
     is_splitsum: AtomicBool,
-    /// The latest result came with the [mark](lasting) of a task whose results are never deleted.
-    keeps_results: AtomicBool,
 }
 
 impl Trust {
@@ -603,11 +601,6 @@ impl Collector {
         self.task.id.is_bound() || self.trust.was_splitsum.load(Relaxed)
     }
 
-    /// Whether the Leader has said, with the latest result, that it never deletes this task's results.
-    pub fn are_results_kept(&self) -> bool {
-        self.trust.keeps_results.load(Relaxed)
-    }
-
     /// Whether a Leader that may be of other software has finished the job. It never makes a request.
     async fn holds_only_result(&self, job: &CollectionJob) -> Result<bool, Error> {
         let path = self.known_path(job);
@@ -769,7 +762,6 @@ impl Collector {
         collection: Collection<'_>,
         headers: &HeaderMap,
     ) -> Result<Batch, Error> {
-        self.trust.keeps_results.store(lasting::is_marked(headers), Relaxed);
         let query = job.query;
         let Collection { batch, count, span, leader_share, helper_share } = collection;
         if count < self.task.min_batch_size {

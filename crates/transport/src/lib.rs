@@ -10,7 +10,6 @@ pub mod fingerprint;
 mod headers;
 pub mod http;
 pub mod incomplete;
-pub mod lasting;
 pub mod long_poll;
 #[cfg(not(target_family = "wasm"))]
 mod meter;

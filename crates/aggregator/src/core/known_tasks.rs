@@ -34,8 +34,6 @@ pub struct KnownTask {
     /// Its closed buckets, as of this version. Buckets never reopen, so "closed" is certain and "open" is only a
     /// hint.
     pub closed: Closed,
-    /// Whether its results are never deleted, since it has no `keep_results`.
-    pub has_lasting_results: bool,
     /// When it starts, if it was imported.
     pub starts_at: Option<Time>,
     /// When it stops taking reports, if either operator has ended it.
@@ -74,7 +72,6 @@ impl KnownTask {
             key,
             settings: record.settings.clone(),
             closed: record.closed.clone(),
-            has_lasting_results: record.keep_results_secs.is_none(),
             starts_at: record.starts_at,
             ends_at: record.first_end(),
             lasting_end: match partner.software {

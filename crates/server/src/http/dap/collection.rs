@@ -6,7 +6,7 @@ use aggregator::{KnownTask, leader::CollectionState};
 use dap::{JobNaming, Media, Obstacle};
 use http::{HeaderMap, HeaderValue, StatusCode, header::RETRY_AFTER};
 use state::control::BatchError;
-use transport::{Stage, incomplete, lasting};
+use transport::{Stage, incomplete};
 
 use super::reply::{Refusal, Reply, batch_problem, empty, message};
 
@@ -26,9 +26,6 @@ pub(super) fn answer(task: &KnownTask, state: CollectionState, asked_with: &Head
             let mut reply = message(StatusCode::OK, task.dap().draft, Media::Collection, body.message);
             if body.is_incomplete {
                 incomplete::mark(reply.headers_mut(), incomplete::is_accepted(asked_with));
-            }
-            if task.has_lasting_results {
-                lasting::mark(reply.headers_mut());
             }
             reply
         }
