@@ -123,11 +123,11 @@ impl Source {
     }
 
     /// Whether a collector wants the task with this name. `--public-by` may give some of a slice's labels, and may give several
-    /// for one dimension.
+    /// for one dimension. It says nothing of a task that lacks the dimension.
     fn wants(&self, task: &SliceName) -> bool {
         let has =
             |name: &String| self.public_by.iter().any(|given| given.0 == *name && has_label(task, given));
-        self.public_by.iter().all(|(name, _)| has(name))
+        self.public_by.iter().all(|(name, _)| has(name) || !task.labels.contains_key(name))
     }
 
     /// Refuses a collector's label that none of these slices has. Beside a known one, it would leave totals out unnoticed.

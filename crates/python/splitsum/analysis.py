@@ -74,7 +74,9 @@ def analyze(
         "end": None if end is None else seconds(end),
         "every": None if every is None else max(0, int(every.total_seconds())),
         "metrics": [metrics] if isinstance(metrics, str) else list(metrics),
-        "quantiles": [float(percent) for percent in ([quantiles] if isinstance(quantiles, str | int | float) else quantiles)],
+        "quantiles": [
+            float(percent) for percent in ([quantiles] if isinstance(quantiles, str | int | float) else quantiles)
+        ],
         "by": [by] if isinstance(by, str) else list(by),
         "only": labels(only, "only"),
         "compare": baselines[0] if baselines else None,

@@ -55,6 +55,8 @@ struct Pipeline<'a> {
     files: BTreeMap<PathBuf, (Stamp, Option<Vec<TaskId>>)>,
     /// Each task's file and worker. A task that has two files has one worker.
     workers: HashMap<TaskId, (PathBuf, JoinHandle<bool>)>,
+    /// How many workers have gone on from an earlier position.
+    under_way: usize,
 }
 
 pub(super) async fn run(args: &Args) -> Result<()> {
@@ -69,8 +71,13 @@ pub(super) async fn run(args: &Args) -> Result<()> {
     }
     if !args.source.public_by.is_empty() {
         let files = Vec::from_iter(list(tasks)?.keys().filter_map(|path| read_public_file(path).ok()));
-        let slices = files.iter().flat_map(PublicFile::slices).map(|slice| slice.name().clone());
-        args.source.check_labels(&Vec::from_iter(slices))?;
+        let slices =
+            Vec::from_iter(files.iter().flat_map(PublicFile::slices).map(|slice| slice.name().clone()));
+        args.source.check_labels(&slices)?;
+        ensure!(
+            slices.iter().any(|slice| slice.is_slice() && args.source.wants(slice)),
+            "--public-by: no task has a slice with these labels"
+        );
     }
     let http = trusting(args.source.ca.as_deref())?;
     let _lock = position::lock(&store::positions_path(&folder)).await?;
@@ -83,7 +90,7 @@ pub(super) async fn run(args: &Args) -> Result<()> {
         patience: args.patience(),
     });
     let (leaders, files, workers) = Default::default();
-    let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers };
+    let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers, under_way: 0 };
     let outcome = interruptible_despite_output(pipeline.follow(tasks)).await;
     // After a failed write, only the next start can tell what is on the disk.
     if pipeline.store.is_sound() {
@@ -96,10 +103,9 @@ pub(super) async fn run(args: &Args) -> Result<()> {
 impl Pipeline<'_> {
     async fn follow(&mut self, tasks: &Path) -> Result<()> {
         self.scan(tasks).await?;
-        ensure!(
-            self.args.source.public_by.is_empty() || !self.workers.is_empty(),
-            "--public-by: no task has a slice with these labels"
-        );
+        if self.args.from.is_some() && self.under_way > 0 {
+            say!("--from is not used for the {} tasks that are under way in this --state", self.under_way);
+        }
         let mut scanned = Instant::now();
         while !(self.args.once && self.workers.values().all(|(_, worker)| worker.is_finished())) {
             if !self.args.once && scanned.elapsed() >= SCAN_EVERY {
@@ -168,7 +174,13 @@ impl Pipeline<'_> {
         let (id, settings) = (task.id, self.args.settings(&task, traits)?);
         let position = match self.shared.journal.standing(id) {
             _ if self.workers.contains_key(&id) => return Ok(id),
-            Some(Standing::At(position) | Standing::Ended(position)) => position,
+            Some(Standing::At(position)) if self.shared.journal.is_unanswered(id) => {
+                self.args.corrected_position(&task, &settings, &position)?.unwrap_or(position)
+            }
+            Some(Standing::At(position) | Standing::Ended(position)) => {
+                self.under_way += 1;
+                position
+            }
             None => {
                 self.args.first_position(&task, &settings, self.first_bucket(&task, traits, is_later)?)?
             }

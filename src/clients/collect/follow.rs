@@ -66,8 +66,12 @@ async fn follow_all(
         _ => Ok(Position::at(settings.start_of_span(task, usual))),
     };
     let mut file = PositionFile::open(path, tasks, args.printer(task), Sink::standard()?, first).await?;
+    let is_unanswered = file.is_unanswered();
     for (task, skip_to) in tasks.iter().zip(skips) {
-        let follower = kept.push_mut(Follower::new(task.clone(), settings, file.position(task).clone()));
+        let stored = file.position(task);
+        let corrected = if is_unanswered { args.corrected_position(task, &settings, stored)? } else { None };
+        let follower =
+            kept.push_mut(Follower::new(task.clone(), settings, corrected.unwrap_or(stored.clone())));
         if let Some(entry) = skip_to.and_then(|edge| follower.skip_to(edge)) {
             file.record(task, entry, follower.position())?;
         }
@@ -117,6 +121,7 @@ async fn follow<'a>(
             // A refused token looks like an outage from the second poll on.
             if !matches!(answer, Answer::Outage(_)) {
                 going.set(going.get() + usize::from(std::mem::take(&mut is_refused)));
+                file.borrow_mut().note_answer()?;
             }
             let job = follower.job().clone();
             match follower.hear(answer, client::now()) {

@@ -50,6 +50,9 @@ struct Contents {
     /// The position of each other slice.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     other_slices: BTreeMap<TaskId, Position>,
+    /// Whether every slice is still at its start, and no Leader has ever answered.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_unanswered: bool,
     /// The entry before the position, until both outputs surely have it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     unwritten: Option<Entry>,
@@ -112,6 +115,7 @@ impl<'a> PositionFile<'a> {
                 task: printer.task.id,
                 position,
                 other_slices: BTreeMap::new(),
+                is_unanswered: true,
                 unwritten,
                 quantiles,
                 has_id: false,
@@ -155,6 +159,14 @@ impl<'a> PositionFile<'a> {
         self.saved.position_of(task).expect("the file was opened with this task")
     }
 
+    pub(super) fn is_unanswered(&self) -> bool {
+        self.saved.is_unanswered
+    }
+
+    pub(super) fn note_answer(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.saved.is_unanswered) { self.write() } else { Ok(()) }
+    }
+
     /// Makes `task` the one that the file is about, at `position`. No entry is unwritten.
     fn turn_to(&mut self, task: &'a Task, position: &Position) {
         let saved = &mut self.saved;
@@ -175,7 +187,8 @@ impl<'a> PositionFile<'a> {
     /// Records and prints an entry, and moves on to `next`.
     pub(super) fn record(&mut self, task: &'a Task, entry: Entry, next: &Position) -> Result<()> {
         self.turn_to(task, next);
-        (self.saved.recording_at, self.saved.unwritten) = (None, Some(entry));
+        (self.saved.recording_at, self.saved.unwritten, self.saved.is_unanswered) =
+            (None, Some(entry), false);
         (self.saved.quantiles, self.saved.has_id) = (self.printer.quantiles.into(), true);
         self.finish_entry()
     }

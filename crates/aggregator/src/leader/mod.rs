@@ -73,7 +73,7 @@ impl Leader {
         let censuses = Arc::new(Censuses::new(core));
         Self {
             uploads: Uploads::new(core, &throttles),
-            collection_jobs: CollectionJobs::new(core, &censuses),
+            collection_jobs: CollectionJobs::new(&helper, &censuses),
             launcher: Launcher::new(&helper),
             jobs: Arc::new(JobContext::new(core, &helper, &throttles)),
             batches: Arc::new(BatchContext::new(helper, censuses)),

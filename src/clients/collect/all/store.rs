@@ -5,7 +5,7 @@
 //! is gone, it was published, whatever its readers have done with it since.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::ErrorKind,
     os::unix::fs::FileExt,
@@ -51,6 +51,9 @@ struct Positions {
     /// Where `--last` has put the start of each task that the first such run found, until it has a position.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     starts: BTreeMap<TaskId, Time>,
+    /// The tasks that are still at their start, and for which no Leader has ever answered.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    unanswered: BTreeSet<TaskId>,
 }
 
 /// What the next commit will store. Workers write here.
@@ -73,6 +76,15 @@ impl Journal {
 
     pub(super) fn standing(&self, task: TaskId) -> Option<Standing> {
         self.draft().positions.tasks.get(&task).cloned()
+    }
+
+    pub(super) fn is_unanswered(&self, task: TaskId) -> bool {
+        self.draft().positions.unanswered.contains(&task)
+    }
+
+    pub(super) fn note_answer(&self, task: TaskId) {
+        let mut draft = self.draft();
+        draft.changes += u64::from(draft.positions.unanswered.remove(&task));
     }
 
     /// The start of a task that has no position, if the very first scan has found it. That scan `asks` for one.
@@ -98,7 +110,12 @@ impl Journal {
         rows: &str,
     ) -> impl Future<Output = ()> + use<> {
         let mut draft = self.draft();
-        draft.positions.tasks.insert(task, standing);
+        if draft.positions.tasks.insert(task, standing).is_none() {
+            draft.positions.unanswered.insert(task);
+        }
+        if !rows.is_empty() {
+            draft.positions.unanswered.remove(&task);
+        }
         draft.positions.starts.remove(&task);
         draft.rows += rows;
         draft.changes += 1;

@@ -310,6 +310,9 @@ impl Worker {
             }
             (_, since) => *since = None,
         }
+        if answer.as_ref().is_ok_and(|answer| !matches!(answer, Answer::Outage(_))) {
+            self.shared.journal.note_answer(collector.task().id);
+        }
         if matches!(answer, Ok(Answer::Released(_))) {
             Box::pin(super::jobs::keep(&self.shared.folder, &collector, self.follower.job())).await?;
         }
