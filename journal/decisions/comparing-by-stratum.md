@@ -34,4 +34,10 @@ fail to load it. Standard error says it there.
 
 ## Seeded trials
 
-FIGURES
+Each has 1,000 trials, in `crates/analysis/src/tests/intervals.rs`.
+
+| Trial | Intervals that held the truth |
+|---|---|
+| Shares from 5% to 80% over two slices and two buckets, as slices or as groups, with and without noise | Rates 956 to 972, medians 958 to 988 |
+| The same 2,000 installs in seven buckets, with and without noise | 935 to 957. Taken as independent, fewer than 700 without noise. |
+| The same 20,000 installs in seven buckets, with a rise of 15% in p95 | 971 to 985. The rise was found 990 times with noise, and 992 without. |
