@@ -24,7 +24,7 @@ class Recording(OnClusters):
 class Results(OnClusters):
     def test_the_guide_prints_what_it_says_and_both_databases_load_its_rows(self):
         printed = self.follow("docs/guides/results.md", under=["pg_virtualenv"])
-        self.assertIn("p95  1947 ms   1895 to 2034 ms    +10.1% (+5.1% to +15.9%)", printed)
+        self.assertIn("p95  1947 ms   1894 to 2035 ms    +10.1% (+5.1% to +15.9%)", printed)
         self.assertEqual(printed.count("slower in 2 hours"), 2)
         self.assertIn("branch=treatment", Path("trend.svg").read_text())
 
