@@ -38,7 +38,7 @@ pub const OUT_OF_TOUCH: &str = "the node has not yet reached its cluster's contr
 pub const NO_CONTROL: &str = "the node cannot reach a majority of the control group";
 
 /// A request to the admin endpoint. The value is the request's body.
-pub trait Call: Serialize + DeserializeOwned {
+pub trait Call: Serialize + DeserializeOwned + 'static {
     /// The last segment of the call's path.
     const NAME: &str;
     /// The body of a successful reply.

@@ -1,6 +1,6 @@
 //! Writing each admin change to control's audit log, and reading that.
 
-use std::collections::BTreeSet;
+use std::{any::Any, collections::BTreeSet};
 
 use admin::api::{self, Call};
 use aggregator::wire::agreement::MAX_TASKS;
@@ -107,11 +107,9 @@ impl Session<'_> {
 
     /// A launch lists a whole task file, of which most is as it was. So only the tasks that it changes are recorded.
     pub(super) fn summarize<C: Call>(&self, call: &C) -> Summary {
-        let (metadata, value) = (&self.cache.metadata, || serde_json::to_value(call).unwrap_or_default());
-        let (partner, tasks) = if C::NAME == api::LaunchTasks::NAME
-            && let Ok(api::LaunchTasks { partner, tasks, .. }) = serde_json::from_value(value())
-        {
-            let agreement = metadata.partner_named(&partner).ok().and_then(|(_, it)| it.agreement.as_ref());
+        let (metadata, any): (_, &dyn Any) = (&self.cache.metadata, call);
+        let (partner, tasks) = if let Some(api::LaunchTasks { partner, tasks, .. }) = any.downcast_ref() {
+            let agreement = metadata.partner_named(partner).ok().and_then(|(_, it)| it.agreement.as_ref());
             let changes = |launch: &Launch| {
                 let Some(key) = metadata.judge_launch(agreement?.id, launch).ok()? else { return Some(true) };
                 let held = &metadata.tasks[&key];
@@ -122,11 +120,9 @@ impl Session<'_> {
                         || launch.ends_after_secs.is_some_and(ends_sooner),
                 )
             };
-            let changed = tasks.into_iter().take(MAX_TASKS).filter(|it| changes(it) == Some(true));
-            (partner, Vec::from_iter(changed.map(|it| it.task.name)))
-        } else if C::NAME == api::RetireTasks::NAME
-            && let Ok(api::RetireTasks { partner, tasks }) = serde_json::from_value(value())
-        {
+            let changed = tasks.iter().take(MAX_TASKS).filter(|it| changes(it) == Some(true));
+            (partner, Vec::from_iter(changed.map(|it| it.task.name.clone())))
+        } else if let Some(api::RetireTasks { partner, tasks }) = any.downcast_ref() {
             let keys = BTreeSet::from_iter(tasks.iter().filter_map(|id| metadata.tasks.key_of(id)));
             (partner, keys.iter().map(|key| metadata.tasks[key].settings.task.id.to_string()).collect())
         } else {
@@ -140,7 +136,7 @@ impl Session<'_> {
             let objects = summary.objects.iter().map(|it| name_of(it).unwrap_or(it.clone())).collect();
             return Summary { objects, ..summary };
         };
-        Summary { objects: vec![partner], details: Vec::new(), tasks }
+        Summary { objects: vec![partner.clone()], details: Vec::new(), tasks }
     }
 
     /// Serves a call once the audit log has it, and then records its outcome. `serve` gives a reply, and the words for that.

@@ -17,6 +17,9 @@ use crate::http::RequestBody;
 const MAX_BODY_BYTES: usize = 1 << 20;
 /// How many tasks of a [`ForEach`] are served at once. They share their reads of control, and their entries in it.
 const TASKS_AT_ONCE: usize = 128;
+/// Or fewer, if they are changed and their parameters come to more than this. Each goes to every node again, which does nothing else
+/// meanwhile.
+const CHANGED_BYTES_AT_ONCE: usize = 2 << 20;
 /// No further task is begun after this long, so that the call ends in time and others get their turns.
 const ENOUGH_TIME: Duration = Duration::from_secs(1);
 /// Nor is any added to a reply of this size.
@@ -98,10 +101,16 @@ where
         parsed::<C, C>(serde_json::from_value(fields))
     };
     let calls = each.iter().map(for_task).collect::<Outcome<Vec<_>>>()?;
+    let changed = audited_in.and_then(|session| session.cache.metadata.tasks.with_id(each.first()?));
+    let bytes = changed.map_or(1, |(_, record)| record.settings.task.hashed_parameters().len());
+    let at_once = (CHANGED_BYTES_AT_ONCE / bytes).clamp(1, TASKS_AT_ONCE);
     let reply = Box::pin(async {
         let began = Instant::now();
-        let calls = calls.into_iter().take_while(|_| began.elapsed() < ENOUGH_TIME);
-        let mut replies = stream::iter(calls).map(serve).buffered(TASKS_AT_ONCE);
+        let calls = calls
+            .into_iter()
+            .enumerate()
+            .take_while(|&(place, _)| place == 0 || began.elapsed() < ENOUGH_TIME);
+        let mut replies = stream::iter(calls).map(|(_, call)| serve(call)).buffered(at_once);
         let (mut outcomes, mut bytes) = (Vec::new(), 0);
         while bytes < ENOUGH_REPLY_BYTES
             && let Some(reply) = replies.next().await

@@ -3,7 +3,7 @@
 use std::{cell::LazyCell, collections::BTreeSet, time::Duration};
 
 use admin::{api, setup::fingerprint};
-use dap::Task;
+use dap::{Task, Vdaf};
 use futures::future::join_all;
 use state::{
     TaskKey,
@@ -18,6 +18,8 @@ use super::{Outcome, Session};
 const LANE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A page ends with the task that takes its parameters past this size, since labels can make each a hundred kilobytes.
 const ENOUGH_PAGE_BYTES: usize = 2 << 20;
+/// About what each of a ping's metrics adds to a brief page.
+const PART_BYTES: usize = 50;
 
 /// How many of these tasks go in the next page. A call without a `limit` gets them all.
 fn page_len(tasks: &[(&TaskKey, &TaskRecord)], filter: &api::TaskFilter) -> usize {
@@ -25,9 +27,10 @@ fn page_len(tasks: &[(&TaskKey, &TaskRecord)], filter: &api::TaskFilter) -> usiz
     let mut bytes = 0;
     let has_room = |(_, record): &&(_, &TaskRecord)| {
         let (before, task) = (bytes, &record.settings.task);
-        bytes += match filter.is_brief {
-            true => super::json(&task.vdaf).len(),
-            false => task.hashed_parameters().len(),
+        bytes += match &task.vdaf {
+            _ if !filter.is_brief => task.hashed_parameters().len(),
+            Vdaf::Ping { layout, .. } => layout.parts().len() * PART_BYTES,
+            _ => 0,
         };
         before < ENOUGH_PAGE_BYTES
     };
