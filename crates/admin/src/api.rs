@@ -278,9 +278,10 @@ pub struct TaskInfo {
     pub fingerprint: String,
     /// The collector's public key.
     pub collector: Option<HpkeConfig>,
-    /// The [ID](TokenHash::id) of the newest token that it takes. Only the admin is told, and not by a node of 0.8.0.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub token_id: Option<u32>,
+    /// The [IDs](TokenHash::id) of the tokens that it takes, with those whose overlap may be over. Only the admin is told, and not
+    /// by a node of 0.8.0.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub token_ids: Vec<u32>,
     /// How old a report may be when it is uploaded.
     pub max_report_age_secs: u64,
     /// How long after its end a bucket expires, if it has not been collected.

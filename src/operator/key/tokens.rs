@@ -206,13 +206,13 @@ fn sharers(
     everywhere: bool,
 ) -> Result<Vec<api::TaskInfo>> {
     ensure!(
-        others.is_empty() || others.iter().chain(&meant.tasks).any(|it| it.token_id.is_some()),
+        others.is_empty() || others.iter().chain(&meant.tasks).any(|it| !it.token_ids.is_empty()),
         "other tasks have this collector, and a node of 0.8.0 does not say which take the old token: give --only, and run \
          this for each"
     );
     let old =
-        BTreeSet::from_iter(meant.tasks.iter().filter_map(|it| it.token_id).filter(|&id| id != new.id()));
-    others.retain(|other| other.token_id.is_some_and(|id| old.contains(&id)));
+        BTreeSet::from_iter(meant.tasks.iter().flat_map(|it| &it.token_ids).filter(|&&id| id != new.id()));
+    others.retain(|other| other.token_ids.iter().any(|id| old.contains(id)));
     ensure!(
         everywhere || others.is_empty(),
         "nothing has changed, since the old token also works for {}. To replace it there too, as after a leak, add \
@@ -240,6 +240,16 @@ async fn rotate_tasks(
         (Vec::from_iter(others.iter().map(|it| it.task.id)), |task| rotation(overlap, Some(task), token));
     admin.call_each(&ids, call).await?.into_iter().collect::<Result<()>>()?;
     meant.each(call).await?;
+    // A slice that was launched meanwhile may have got the old token. An agreement gives later ones the new.
+    let now = Meant::find(admin, meant.word, Effect::Changes).await?.tasks;
+    let late = now.iter().filter(|it| {
+        it.token_ids.last().is_some_and(|&id| id != token.id()) && !meant.ids.contains(&it.task.id)
+    });
+    admin
+        .call_each(&Vec::from_iter(late.map(|it| it.task.id)), call)
+        .await?
+        .into_iter()
+        .collect::<Result<()>>()?;
     if !others.is_empty() {
         print::say!("the same credential served {}, so its token was replaced there too", listed(others));
     }

@@ -116,11 +116,12 @@ impl Session<'_> {
             task: shown(&record.settings.task, &filter),
             fingerprint: fingerprint(&record.settings),
             collector: Some(record.settings.collector.clone()),
-            token_id: metadata
+            token_ids: metadata
                 .tokens(Bearer::Task(key))
-                .last()
+                .iter()
                 .filter(|_| self.grant().is_none())
-                .map(|it| it.id()),
+                .map(|it| it.id())
+                .collect(),
             max_report_age_secs: record.settings.max_report_age_secs,
             expire_after_secs: record.settings.expire_after_secs,
             added_at: metadata.task_added_at(key),
