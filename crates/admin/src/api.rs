@@ -158,7 +158,7 @@ pub struct Cluster {
     pub copies: state::control::Copies,
     /// The cluster's format version.
     pub format: state::Format,
-    /// The version of control's metadata that this shows. A node of 0.4.0 gives none.
+    /// The version of control's metadata that this shows.
     #[serde(default)]
     pub version: Option<u64>,
     /// Cluster time, if the node knows it.
@@ -187,7 +187,7 @@ pub struct Cluster {
     pub rotation_waits_for: Option<String>,
     /// The limits within which a Helper takes new tasks.
     pub policy: Policy,
-    /// The rest of that, which a node of 0.7.0 lacks.
+    /// The rest of that.
     #[serde(default)]
     pub launch_policy: state::control::LaunchPolicy,
 }
@@ -286,7 +286,7 @@ pub struct TaskInfo {
     pub max_report_age_secs: u64,
     /// How long after its end a bucket expires, if it has not been collected.
     pub expire_after_secs: u64,
-    /// The cluster added it at this time or later. A node of 0.7.0 does not say, nor does a task from before format 7.
+    /// The cluster added it at this time or later. A task from before format 7 does not say.
     pub added_at: Option<Time>,
     /// When it starts, if it may have run elsewhere. A Leader that knows the Helper's start gives the later of the two.
     pub starts_at: Option<Time>,

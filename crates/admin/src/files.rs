@@ -368,9 +368,12 @@ pub mod duration {
     pub fn deserialize_bucket<'de, D: Deserializer<'de>>(from: D) -> Result<Duration, D::Error> {
         from.deserialize_str(Text(|text| match parse_exact(text)? {
             span if units(&text.to_lowercase()).any(|unit| unit.starts_with('w')) => Err(format!(
-                "buckets of {text:?} would begin on Thursdays: write \"{}h\" to have those, or else \"1d\", and \
+                "buckets of {text:?} would begin on Thursdays: write \"{}\" to have those, or else \"1d\", and \
                  collect with `--align 1w --week-begins DAY`",
-                span.as_secs() / 3600
+                match span.as_secs() {
+                    secs if secs % 3600 == 0 => format!("{}h", secs / 3600),
+                    secs => format!("{secs}s"),
+                }
             )),
             span => Ok(span),
         }))

@@ -25,7 +25,7 @@ pub struct TokenInfo {
     pub partner: Option<String>,
     /// Whether it changes nothing. Only a partner's token can change anything.
     pub read_only: bool,
-    /// Tells it from other tokens that have had its name. Only a list has this, and not that of a node of 0.6.0.
+    /// Tells it from other tokens that have had its name. Only a list has this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub id: Option<u32>,
 }

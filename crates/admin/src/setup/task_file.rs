@@ -265,6 +265,11 @@ impl TaskSpec {
             "{key}: it cannot go with task_info, which would keep it out of the task's ID"
         );
         ensure!(self.parts.as_ref().is_none_or(|parts| !parts.name.is_empty()), "name: it is empty");
+        ensure!(
+            self.public_by.0.len() <= Task::MAX_NAME_BYTES / "a=b,".len(),
+            "public_by: so many dimensions would give each slice a name of over {} bytes",
+            Task::MAX_NAME_BYTES
+        );
         self.public_by.check()?;
         for (name, labels) in &self.public_by.0 {
             ensure!(!self.by.contains_key(name), "public_by: {name} is in `by` too: keep it in one of them");
