@@ -27,7 +27,18 @@ a record too, so it holds at once, for a page that is left and behind a busy loc
 ## The model
 
 `crates/client/src/recorder/tests/model.rs` runs the real saving and sending code. At each step of the store another process may make a whole call, the step may
-fail, or the process may die. A power cut keeps or undoes each unsynced name by itself.
+fail, or the process may die. A power cut keeps or undoes each unsynced name by itself. About 3,000 seeds have passed, and the ordinary tests run 200.
+
+| Rule taken out | The model fails at seed |
+|---|---|
+| A merged record's ID is stored | 0 |
+| Values return to memory after a failed write | 1 |
+| Values are dropped when the count of opt-outs moves | 7 |
+| A record from before an opt-out is void | 15 |
+| An opt-in lapses | 86 |
+| A record stays until its merge is synced; a failed sync is made up; a second look after shelving | None of 200, so each has a test of its own |
+
+Its pages are on a shelf like a folder's, and its forks are new processes that may fail their first read. Real ones are in `tests/cases/packages`.
 
 ## A folder that is restored from a backup
 

@@ -98,8 +98,8 @@ impl Tick {
 pub struct Core {
     ping: Arc<Ping>,
     memory: Arc<Mutex<Memory>>,
-    /// It is held during a save, so that no other returns while its values are still on their way.
-    saving: Mutex<()>,
+    /// Whether an earlier save has yet to be synced. It is held during a save, so that no other returns while values are on their way.
+    saving: Mutex<bool>,
     turned_off: Notify,
 }
 

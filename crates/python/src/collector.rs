@@ -67,7 +67,8 @@ impl Collector {
             None => Interval::of(task.bucket_of(Time(start))),
         };
         let quantiles = percents(collector.task(), quantiles)?;
-        let batch = run(py, collector.collect(query, seconds(timeout)?))?.map_err(raised)?;
+        let timeout = seconds(timeout)?;
+        let batch = run(py, async |_| collector.collect(query, timeout).await)?.map_err(raised)?;
         Ok(Row::new(task, query, Ok(&batch), &quantiles).line())
     }
 
@@ -81,9 +82,10 @@ impl Collector {
     ) -> PyResult<String> {
         let collector = self.0.get()?;
         let quantiles = percents(collector.task(), quantiles)?;
+        let timeout = seconds(timeout)?;
         let batch = match last_had {
-            Some(last) => run(py, collector.collect_batch_after(number, last, seconds(timeout)?)),
-            None => run(py, collector.collect_batch(number, seconds(timeout)?)),
+            Some(last) => run(py, async |_| collector.collect_batch_after(number, last, timeout).await),
+            None => run(py, async |_| collector.collect_batch(number, timeout).await),
         }?
         .map_err(raised)?;
         Ok(Row::new(collector.task(), CollectionJob::numbered(number).query, Ok(&batch), &quantiles).line())

@@ -6,13 +6,9 @@ mod collector;
 mod outbox;
 mod per_process;
 mod recorder;
+mod running;
 
-use std::{
-    collections::BTreeMap,
-    panic::{AssertUnwindSafe, catch_unwind},
-    pin::pin,
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use client::{Error, http::Http};
 use pyo3::{
@@ -20,10 +16,7 @@ use pyo3::{
     prelude::*,
 };
 
-/// How long Ctrl-C may go unnoticed.
-const SIGNALS_EVERY: Duration = Duration::from_millis(100);
-/// How long a call waits for its threads as it ends. One that asks a silent name server cannot be stopped.
-const THREADS_END_WITHIN: Duration = Duration::from_millis(500);
+use crate::running::run;
 
 pyo3::create_exception!(
     splitsum,
@@ -42,32 +35,6 @@ mod native {
         outbox::{Outbox, OutboxFullError},
         recorder::Recorder,
     };
-}
-
-/// Runs `work` on this thread, while Python's others go on. Nothing outlives the call but a name's lookup that hangs.
-fn run<T: Send>(py: Python<'_>, work: impl Future<Output = T> + Send) -> PyResult<T> {
-    let block = || {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let outcome = runtime.block_on(async {
-            let mut work = pin!(work);
-            loop {
-                match tokio::time::timeout(SIGNALS_EVERY, &mut work).await {
-                    Ok(outcome) => return Ok(outcome),
-                    Err(_) => call_back(|py| py.check_signals()).unwrap_or(Ok(()))?,
-                }
-            }
-        });
-        runtime.shutdown_timeout(THREADS_END_WITHIN);
-        outcome
-    };
-    // Tokio panics if it cannot start a thread. PyO3 would raise an exception that `except Exception` does not catch.
-    py.detach(|| catch_unwind(AssertUnwindSafe(block)).map_err(client::panicked)?)
-}
-
-/// Runs Python's code from within [`run`], unless Python is shutting down. It leaves the runtime, since that code may call
-/// this package again.
-fn call_back<T>(code: impl FnOnce(Python<'_>) -> T) -> Option<T> {
-    tokio::task::block_in_place(|| Python::try_attach(code))
 }
 
 /// What makes clients that trust this authority, each with connections of its own.

@@ -8,13 +8,13 @@ use std::{
 };
 
 use client::{
-    Client, Error, PublicFile, SlicedOutbox, Time,
+    Client, Error, PublicFile, ReportId, SlicedOutbox, Time,
     metric::{Value, Values},
     outbox::Flush,
 };
 use pyo3::{exceptions::PyOSError, prelude::*};
 
-use crate::{call_back, invalid, pairs, per_process::PerProcess, raised, run, seconds, trusting};
+use crate::{invalid, pairs, per_process::PerProcess, raised, run, seconds, trusting};
 
 /// A value of built-in types, as `splitsum/_values.py` makes it. A `bool` is a number too, so it is tried first.
 #[derive(FromPyObject)]
@@ -123,12 +123,15 @@ impl Outbox {
         settled: Py<PyAny>,
     ) -> PyResult<(&'static str, Option<u64>, Option<String>)> {
         let outbox = self.0.get()?;
-        let flush = outbox.try_flush(|id, outcome| {
-            let outcome = (id.to_string(), outcome.err().map(|error| error.to_string()));
-            let told = call_back(|py| settled.call1(py, outcome).map(drop).map_err(io::Error::from));
-            told.unwrap_or_else(|| Err(io::Error::other("Python is shutting down")))
+        let settled = &settled;
+        let flush = run(py, async |caller| {
+            let tell = |id: ReportId, outcome: Result<(), Error>| {
+                let outcome = (id.to_string(), outcome.err().map(|error| error.to_string()));
+                caller.ask(move |py| settled.call1(py, outcome).map(drop))
+            };
+            outbox.try_flush(tell).await
         });
-        Ok(match run(py, flush)?? {
+        Ok(match flush?? {
             Flush::Done => ("done", None, None),
             Flush::Busy => ("busy", None, None),
             Flush::Paused { until, cause } => ("paused", Some(until.0), cause.map(|cause| cause.to_string())),

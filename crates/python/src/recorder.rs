@@ -37,7 +37,7 @@ impl Recorder {
 
     /// Returns its state, time and cause.
     fn tick(&self, py: Python<'_>) -> PyResult<(&'static str, Option<u64>, Option<String>)> {
-        let (state, until, cause) = run(py, self.0.tick())??.parts();
+        let (state, until, cause) = run(py, async |_| self.0.tick().await)??.parts();
         Ok((state, until.map(|until| until.0), cause))
     }
 

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -46,12 +47,22 @@ class Api(OnClusters):
         sized = task.format("sized", 21, "rate = true\nbatch_size = 2")
         sliced = task.format("sliced", 18, "rate = true\npublic_by = { os = ['mac'], country = ['DE', 'other'] }")
         plain = "".join(task.format(name, *rest) for name, rest in TASKS.items())
-        Path("tasks.toml").write_text(sized + sliced + plain)
+        Path("tasks.toml").write_text(sized + sliced + plain + task.format("small", 18, "rate = true"))
         splitsum("local up --dir D --tasks tasks.toml --shards 2")
 
     def outbox(self, name, **options):
         trust = {"leader_ca": "D/leader/ca.pem", "helper_ca": "D/helper/ca.pem"}
         return Outbox(f"D/leader/tasks/{name}.task.json", self.id(), **trust | options)
+
+    def test_calls_work_on_a_stack_of_32_kb(self):
+        def work():
+            outbox, recorder = self.outbox("small"), Recorder("D/leader/tasks/ping.task.json", self.id())
+            outbox.record(True)
+            return outbox.flush().state, recorder.tick().state
+
+        self.addCleanup(threading.stack_size, threading.stack_size(32 << 10))
+        with ThreadPoolExecutor() as pool:
+            self.assertEqual(pool.submit(work).result(), ("done", "waiting"))
 
     def test_a_recorder_ignores_bad_values_and_logs_each_cause_once_without_them(self):
         class Hostile(dict):

@@ -43,10 +43,10 @@ impl Core {
     /// Saves all that is in memory. It returns the queue, unless the lock was busy and the shelf has had to do.
     pub(super) fn save_to(&self, disk: &impl Disk, wait: Duration) -> io::Result<Option<Queue>> {
         let lock = disk.lock(wait);
-        let _alone = locked(&self.saving);
+        let mut is_unsynced = locked(&self.saving);
         let saved = match lock {
-            Ok(_held) => self.merge_into(disk).map(Some),
-            Err(busy) if is_busy(&busy) => self.save_beside(disk, busy).map(|()| None),
+            Ok(_held) => self.merge_into(disk, &mut is_unsynced).map(Some),
+            Err(busy) if is_busy(&busy) => self.save_beside(disk, &mut is_unsynced, busy).map(|()| None),
             Err(error) => Err(error),
         };
         self.end_save();
@@ -72,24 +72,31 @@ impl Core {
         Ok(())
     }
 
-    fn merge_into(&self, disk: &impl Disk) -> io::Result<Queue> {
+    fn merge_into(&self, disk: &impl Disk, is_unsynced: &mut bool) -> io::Result<Queue> {
         let mut queue = disk.read()?;
         let merge = self.merge(&mut queue, disk)?;
-        let is_needed = merge.is_needed;
-        is_needed.then(|| disk.replace(&queue)).transpose()?;
+        if merge.is_needed {
+            disk.replace(&queue)?;
+            *is_unsynced = true;
+        }
         let spent = merge.confirm();
-        is_needed.then(|| disk.sync()).transpose()?;
+        sync(disk, is_unsynced)?;
         spent.iter().for_each(|name| disk.remove(name));
         Ok(queue)
     }
 
-    fn save_beside(&self, disk: &impl Disk, busy: io::Error) -> io::Result<()> {
+    fn save_beside(&self, disk: &impl Disk, is_unsynced: &mut bool, busy: io::Error) -> io::Result<()> {
         // A process that opts out shelves that and then looks for values. So either it finds these, or the second look finds it.
         _ = self.look_at(disk);
         self.shelve(disk)?;
+        *is_unsynced = true;
         _ = self.look_at(disk);
-        disk.sync()?;
+        sync(disk, is_unsynced)?;
         let memory = self.memory();
         if memory.has_opt_in() && !memory.stored.is_on { Err(busy) } else { Ok(()) }
     }
+}
+
+fn sync(disk: &impl Disk, is_unsynced: &mut bool) -> io::Result<()> {
+    if *is_unsynced { disk.sync().map(|()| *is_unsynced = false) } else { Ok(()) }
 }

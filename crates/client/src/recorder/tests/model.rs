@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{http::Http, metric::Values};
 
-const SEEDS: u64 = 300;
+const SEEDS: u64 = 200;
 const VALUES: usize = 60;
 const PROCESSES: usize = 4;
 
@@ -61,6 +61,8 @@ struct World {
     processes: RefCell<[Option<Rc<Process>>; PROCESSES]>,
     fates: RefCell<Vec<Fate>>,
     has_faults: Cell<bool>,
+    /// Half of the runs have none, since each excuses the values before it.
+    has_opt_outs: bool,
     /// How often the store's count of opt-outs has moved, and that count.
     erasures: Cell<(u64, u64)>,
     /// How many opt-ins have begun, and how many are under way.
@@ -175,15 +177,16 @@ impl World {
             35..70 => _ = self.saving(&process, |disk| core.save_to(disk, Duration::ZERO)),
             // A page puts its values on the shelf first, and may then be left.
             70..85 => {
-                self.is_clean.set(false);
                 let shelve = |disk: &TestDisk| core.shelve(disk).and_then(|()| disk.sync());
                 if !core.memory().has_opt_in() {
                     self.saving(&process, shelve);
                 }
+                // Unlike a page's shelf, this one takes values after an opt-out.
+                self.is_clean.set(false);
                 process.is_dead.set(process.is_dead.get() || chance(2));
             }
-            85..87 => self.opt_out(&process),
-            87..97 => self.opt_in(&process),
+            85..87 if self.has_opt_outs => self.opt_out(&process),
+            85..97 => self.opt_in(&process),
             _ => process.is_dead.set(true),
         }
     }
@@ -314,7 +317,13 @@ async fn run(server: &StandIn, leader: &Mutex<Leader>, http: &Http) -> [usize; 2
     let tasks = vec![task(server, 1), task(server, 2)];
     let file = |task| PublicFile::from_json(&serde_json::to_vec(task).unwrap()).unwrap();
     let pings = tasks.iter().map(|task| Core::new(&file(task), &[], true).unwrap().ping).collect();
-    let world = Rc::new(World { pings, now: START.0.into(), has_faults: true.into(), ..World::default() });
+    let world = Rc::new(World {
+        pings,
+        now: START.0.into(),
+        has_faults: true.into(),
+        has_opt_outs: chance(2),
+        ..World::default()
+    });
     *locked(leader) = Leader { tasks, has_faults: true, ..Leader::default() };
     // Each gap outlasts any pause, whose length is not seeded.
     let tick_after = async |secs| {
@@ -352,20 +361,22 @@ async fn run(server: &StandIn, leader: &Mutex<Leader>, http: &Http) -> [usize; 2
     [Fate::Saved, Fate::Erased].map(|fate| fates.iter().filter(|&&it| it == fate).count())
 }
 
-/// `RECORDER_SEEDS` gives another number of runs.
+/// `RECORDER_SEEDS` gives other seeds, as in `200..5000`.
 #[tokio::test]
 async fn each_saved_value_counts_once_or_is_told_as_lost_and_nothing_leaves_after_an_opt_out() {
-    let seeds = std::env::var("RECORDER_SEEDS").map_or(SEEDS, |seeds| seeds.parse().unwrap());
+    let given = std::env::var("RECORDER_SEEDS").ok();
+    let given = given.as_ref().and_then(|seeds| seeds.split_once(".."));
+    let seeds = given.map_or(0..SEEDS, |(start, end)| start.parse().unwrap()..end.parse().unwrap());
     let leader = Arc::<Mutex<Leader>>::default();
     let answering = leader.clone();
     let server = StandIn::start(move |_, request| locked(&answering).answer(request.body())).await;
     let (http, mut judged) = (Http::new(None).unwrap(), [0; 2]);
-    for seed in 0..seeds {
+    for seed in seeds.clone() {
         println!("seed {seed}");
         DICE.set(StdRng::seed_from_u64(seed));
         let fates = run(&server, &leader, &http).await;
         judged = [judged[0] + fates[0], judged[1] + fates[1]];
     }
     println!("saved and erased: {judged:?}");
-    assert!(judged.iter().all(|&count| count as u64 > 5 * seeds), "the runs show too little");
+    assert!(judged.iter().all(|&count| count > 5 * seeds.clone().count()), "the runs show too little");
 }

@@ -170,3 +170,37 @@ fn values_that_no_metric_or_no_slice_takes_are_told_once_as_lost() {
         assert_eq!(ticks.next().unwrap().0, "waiting");
     }
 }
+
+#[test]
+fn a_save_with_nothing_new_makes_one_durable_whose_sync_has_failed() {
+    let disk = TestDisk::default();
+    let core = disk.app(1);
+    set_clock(START);
+    add(&core, 1);
+    core.save_to(&disk.failing_at(&["sync"]), Duration::ZERO).unwrap_err();
+    disk.save(&core, START);
+    assert!(disk.has_values() && disk.durable == disk.files);
+}
+
+#[test]
+fn a_record_stays_until_its_merge_is_durable() {
+    let disk = TestDisk::default();
+    let core = disk.app(1);
+    add(&core, 1);
+    core.shelve(&disk).unwrap();
+    core.save_to(&disk.failing_at(&["sync"]), Duration::ZERO).unwrap_err();
+    assert_eq!(Listing::of(&disk).unwrap().values.len(), 1);
+}
+
+#[test]
+fn values_that_are_shelved_just_after_an_opt_out_are_erased_at_once() {
+    let disk = TestDisk::default();
+    let (core, other, others_disk) = (disk.app(1), disk.app(1), disk.clone());
+    let overtaken = disk.with(move |step| {
+        _ = (step == "put").then(|| other.switch_at(&others_disk, false));
+        Ok(())
+    });
+    add(&core, 1);
+    while_locked(&disk, || overtaken.save(&core, START));
+    assert!(!disk.has_values());
+}
