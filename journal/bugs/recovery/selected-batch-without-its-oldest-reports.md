@@ -5,5 +5,5 @@
   got `batchMismatch` without end, and the alarm `batch_refused` stayed.
 - **Cause.** The Helper judged whether a rollback reaches the batch by the dates of the reports that it still had.
 - **Fix.** A selected batch of which the Helper has fewer reports than the Leader may lack any date. So it is called lost.
-- **Left.** The later reports that filled it are lost with it.
+- **Left.** The later reports that filled it are lost with it. See [the decision](../../decisions/one-way-back.md).
 - **Test.** `a_recovery_of_shards_hides_no_loss_and_spoils_nothing_later`.

@@ -62,4 +62,5 @@ the check of each upload, and a slip in it shows a measurement. It is the way to
 The backup is the same whether or not the lost cluster released one, and a second release could show a measurement.
 
 **Tests.** `tests/cases/restore/restore-costs-a-sized-task` is expected to fail. `tests/cases/clocks/sized-batch-of-corrected-clocks-releases-twice` and
-the simulator's `reopening` hold the day in place, with a backup from after the fast clocks and one from before.
+the simulator's `reopening` hold the day in place, with a backup from after the fast clocks and one from before. Clocks that were over a day
+ahead defeat it: `nor_does_one_from_before_days_of_fast_clocks` shows the second release, and is expected to fail.

@@ -203,7 +203,7 @@ impl Helper {
                 }
             }
             Inquiry::Released(requests) => {
-                seal(settings, name, &rollbacks::recall(&self.core, task, &requests).await?)
+                seal(settings, name, &rollbacks::recall(&self.core, task, token, &requests).await?)
             }
             Inquiry::Compare(request) => {
                 seal(settings, name, &rollbacks::compare(&self.core, task, &request).await?)

@@ -10,6 +10,7 @@ use state::{
     aggregates::Sums,
     control::{
         Batch, BatchError, FindBatch, ListReleasesOf, ReadBatch, ReadFirstResult, RecallReleases, Release,
+        TokenHash,
     },
 };
 
@@ -73,18 +74,30 @@ async fn forgotten_batch(
 }
 
 /// Closes and lists the batches that the Leader says were released. A Leader that lies can only close its own batches.
-pub(super) async fn recall(core: &Core, task: &KnownTask, bodies: &[Bytes]) -> Result<(), RequestError> {
+pub(super) async fn recall(
+    core: &Core,
+    task: &KnownTask,
+    token: Option<TokenHash>,
+    bodies: &[Bytes],
+) -> Result<(), RequestError> {
     if !core.can(Capability::Format8) || bodies.len() > ListReleasesOf::MOST {
         return Err(Problem::plain(400, UNSOUND_INQUIRY).into());
     }
     let _turn = core.partners_in_control.take(task.owner_key).await;
-    let Some(forgot_at) = core.refresh().await?.metadata.forgot_releases_at(task.key) else { return Ok(()) };
+    let cache = core.refresh().await?;
+    let Some(forgot_at) = cache.metadata.forgot_releases_at(task.key) else { return Ok(()) };
     let mut releases = Vec::new();
     for body in bodies {
         if let Some((id, _)) = forgotten_batch(core, task, body).await? {
             begin(core, task, id, task.dap().bucket_of(forgot_at)).await?;
         }
-        releases.push(Release(decode_request(core, task, body).await?.request));
+        let request = decode_request(core, task, body).await?.request;
+        let times = task.dap().start_of(request.batch.start)..task.dap().start_of(request.batch.end);
+        if task.dap().is_leader_selected()
+            || !cache.metadata.owners(task.key).reaches_a_successor(times, token)
+        {
+            releases.push(Release(request));
+        }
     }
     Ok(core.propose_idempotent(GroupId::CONTROL, &RecallReleases(task.key, releases)).await?)
 }

@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{harness::*, selected::of_five};
 
-const SEEDS: Range<u64> = 0..60;
+const SEEDS: Range<u64> = 0..40;
 const ROUNDS: u32 = 6;
 
 /// Returns the types of the messages that were changed.

@@ -536,7 +536,7 @@ fn one_clock_that_is_weeks_ahead_dates_the_discovery_of_old_disks_at_most_a_day_
 }
 
 /// Has the Leader remember an epoch that the Helper's disks lack. Returns when the Helper is shown that.
-async fn expose_old_copy(sim: &Sim, partner: state::control::PartnerKey) -> Time {
+pub async fn expose_old_copy(sim: &Sim, partner: state::control::PartnerKey) -> Time {
     let helper = &sim.helper;
     let (_, snapshot) =
         helper.group(GroupId::CONTROL, |it| it.ask(&state::control::ReadSnapshot { now: Time(0) })).unwrap();

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::{
     harness::*,
     recovering::{lengths, put_back, recover},
-    restoring::{BUCKET_SECS, long_buckets, next_bucket},
+    restoring::{BUCKET_SECS, counted, expose_old_copy, long_buckets, next_bucket},
     selected::of_five,
 };
 
@@ -249,14 +249,6 @@ fn cross(cause: Cause, at_leader: bool) {
             continue;
         }
         for (is_selected, draft) in [(false, Draft::V09), (true, Draft::V18)] {
-            // A known issue: such a Leader goes on filling a batch that has been released.
-            if is_selected
-                && at_leader
-                && life == Life::Running
-                && matches!(cause, Cause::RecoverAll | Cause::OldDisks)
-            {
-                continue;
-            }
             let mut spec = TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(draft) };
             is_selected.then(|| of_five(&mut spec));
             let story = async |env| {
@@ -367,5 +359,61 @@ fn each_of_hundreds_of_partners_exposes_the_loss_of_two_minutes() {
         put_back(&sim.helper, &kept).await;
         sleep(secs(30)).await;
         assert_eq!(sim.helper.metadata().exposing_partners().count(), 300);
+    });
+}
+
+#[test]
+fn no_report_joins_a_batch_of_which_a_recovered_leader_has_forgotten_jobs() {
+    for kinds in [&[GroupKind::Lane][..], &[GroupKind::Lane, GroupKind::Control], &[GroupKind::Control]] {
+        each_draft_with(of_five, async |sim, task| {
+            sim.wire.is_unrecorded.store(true, Relaxed);
+            let mut story =
+                Story { sim, task: task.clone(), acknowledged: BTreeMap::new(), next: 1, collected: 0 };
+            story.add(2).await;
+            let kept = Vec::from_iter(kinds.iter().flat_map(|&kind| lengths(&sim.leader, kind)));
+            story.add(1).await;
+            recover(&sim.leader, &kept).await;
+            recover_tasks(&sim.leader, false).await;
+            // If the lanes have all three reports, their batch is sound.
+            let later = if kinds == [GroupKind::Control] { 2 } else { 5 };
+            story.count(later).await;
+            story.follow().await;
+            assert_eq!(story.collected, 5, "{kinds:?}");
+        });
+    }
+}
+
+#[test]
+fn an_old_copy_that_was_exposed_before_the_raise_marks_no_later_bucket() {
+    let spec = TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V18) };
+    scenario(Setup { format: state::Format::V8, ..Setup::new([spec, spec]) }, async |sim| {
+        let (helper, task) = (&sim.helper, &sim.task(0));
+        let (time, earlier) = sim.past(task);
+        counted(sim, task, time, 3).await;
+        expose_old_copy(sim, helper.metadata().tasks[&sim.task(1).key].partner).await;
+        helper.raise_format().await;
+        assert!(sim.collect(task, earlier).await.unwrap().incomplete);
+        next_bucket(sim, task).await;
+        let (time, later) = next_bucket(sim, task).await;
+        counted(sim, task, time, 3).await;
+        assert!(!sim.collect(task, later).await.unwrap().incomplete);
+    });
+}
+
+/// A known issue: the Leader does not hear of the recovery.
+#[test]
+#[should_panic = "later reports are lost"]
+fn nor_does_one_join_a_batch_of_which_a_recovered_helper_has() {
+    each_draft_with(of_five, async |sim, task| {
+        sim.wire.is_unrecorded.store(true, Relaxed);
+        let mut story =
+            Story { sim, task: task.clone(), acknowledged: BTreeMap::new(), next: 1, collected: 0 };
+        let kept = lengths(&sim.helper, GroupKind::Shard);
+        story.add(3).await;
+        recover(&sim.helper, &kept).await;
+        recover_tasks(&sim.helper, false).await;
+        story.count(5).await;
+        story.follow().await;
+        assert_eq!(story.collected, 5, "later reports are lost");
     });
 }

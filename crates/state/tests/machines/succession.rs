@@ -123,6 +123,9 @@ fn an_earlier_leaders_token_stands_for_no_later_leader_that_it_names() {
     let second = hand_over(&mut control, 2, 3, true).unwrap();
     claim(&mut control, SECOND, second);
     assert_eq!(spans(&control, Some(SECOND), Some(first)), None);
+    let reaches =
+        |(end, token)| metadata(&control).owners(TASK).reaches_a_successor(hour(2)..hour(end), Some(token));
+    assert_eq!([(3, first), (4, first), (4, second)].map(reaches), [false, true, false]);
     let third = hand_over(&mut control, 3, 5, true).unwrap();
     claim(&mut control, FIRST, third);
     assert_eq!(spans(&control, Some(FIRST), Some(second)), None);

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     attempt::{Attempt, JobContext},
+    doubt,
     failure::Failure,
     known_places::Delay,
     prepare::LoadedJob,
@@ -58,7 +59,8 @@ pub(super) async fn wait(attempt: &Attempt) -> Result<(), Failure> {
     let waiter = context.places.enter(task).filter(|_| !places.held.contains_key(&id));
     let (waits, began) = (waiter.is_some(), Instant::now());
     while waits && began.elapsed() < PATIENCE {
-        let has_changed = settle(core, task, &places).await?;
+        let has_changed =
+            settle(core, task, &places).await? || doubt::resolve(&context.helper, task, &places).await?;
         if has_room(&places) {
             break;
         } else if !has_changed {
@@ -151,7 +153,8 @@ pub(crate) async fn settle_after_jobs(context: Arc<JobContext>, lane: GroupId) {
 /// keeps its own.
 pub(crate) async fn settle(core: &Core, task: TaskKey, places: &Occupancy) -> Result<bool, TransientError> {
     let mut by_lane = BTreeMap::<GroupId, Vec<JobId>>::new();
-    places.held.iter().for_each(|(&job, held)| by_lane.entry(held.lane).or_default().push(job));
+    let of_jobs = places.held.iter().filter(|&(&job, _)| job != Places::IN_DOUBT);
+    of_jobs.for_each(|(&job, held)| by_lane.entry(held.lane).or_default().push(job));
     let batch = places.batch;
     let read =
         async |(lane, jobs)| Some((lane, core.read(lane, &ReadTally { task, batch, jobs }).await.ok()?));

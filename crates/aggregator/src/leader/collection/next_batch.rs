@@ -8,7 +8,7 @@ use std::time::Duration;
 use dap::{BatchNumber, Bucket, Interval, JobId, Obstacle, Problem, ProblemType, selected::Query};
 use state::{
     GroupId,
-    control::{AssignBatch, BatchError, FindBatch, FindSuccessor, ReadPlaces},
+    control::{AssignBatch, BatchError, FindBatch, FindSuccessor, Places, ReadPlaces},
 };
 use tokio::time::timeout;
 use transport::Stage;
@@ -89,5 +89,5 @@ async fn settle_all(core: &Core, task: &KnownTask) -> Result<bool, TransientErro
     if settle(core, task.key, &places).await? {
         places = core.read(GroupId::CONTROL, &ReadPlaces(task.key)).await?;
     }
-    Ok(places.held.is_empty())
+    Ok(places.held.keys().all(|&job| job == Places::IN_DOUBT))
 }

@@ -300,11 +300,23 @@ impl Owners<'_> {
         }
     }
 
-    /// Whether the task was handed to the `named` Leader only after the other one that has this `token`. A name is no secret.
-    pub fn is_impostor(&self, named: LeaderId, token: Option<TokenHash>) -> bool {
+    /// Whether the ownership at `place` came by a hand-over after that of the other Leader which has this `token`.
+    fn succeeds(&self, place: usize, token: Option<TokenHash>) -> bool {
         let own = self.of_token(token);
-        let later = self.claimed_by(named).filter(|&place| own < place && !self.is_same_leader(own, place));
-        later.is_some_and(|place| self.list[own + 1..=place].iter().any(|it| it.is_handed_over))
+        own < place
+            && !self.is_same_leader(own, place)
+            && self.list[own + 1..=place].iter().any(|it| it.is_handed_over)
+    }
+
+    /// Whether the `named` Leader was handed the task after the one that has this `token`. A name is no secret.
+    pub fn is_impostor(&self, named: LeaderId, token: Option<TokenHash>) -> bool {
+        self.claimed_by(named).is_some_and(|place| self.succeeds(place, token))
+    }
+
+    /// Whether some of these `times` belong to such a later Leader.
+    pub fn reaches_a_successor(&self, times: Range<Time>, token: Option<TokenHash>) -> bool {
+        let overlaps = |span: &Range<Time>| span.start < times.end && times.start < span.end;
+        self.stretches().iter().any(|(place, span)| overlaps(span) && self.succeeds(*place, token))
     }
 
     fn is_same_leader(&self, one: usize, other: usize) -> bool {

@@ -12,6 +12,9 @@
 //! - A batch without a result ends when the bucket of its oldest valid report expires or is lost. One that is filling also ends
 //!   with the [date](Places::first) of a job that still holds places in it.
 //!
+//! After a rollback, the batch that is filling may have more reports at the Helper, or have been released. So control itself
+//! [holds its free places](Places::IN_DOUBT), until the operators have compared it.
+//!
 //! A Helper only numbers the IDs that it is sent. Neither operator ever closes a bucket of time for a batch, so report IDs stay
 //! until they expire, and that keeps a report out of a second batch.
 
@@ -112,6 +115,11 @@ pub struct Places {
     /// The bucket of a report that the job keeps: its first, until it has been cut, and then its latest. If that expires, the job
     /// may be dropped although the Helper has counted it.
     pub first: Bucket,
+}
+
+impl Places {
+    /// Stands for a job whose lane is control, and which has all the places of a batch that a rollback has put in doubt.
+    pub const IN_DOUBT: JobId = JobId([0; 16]);
 }
 
 /// Takes back the places of jobs that their lanes have closed. It is safe to repeat, and to apply late.
@@ -305,6 +313,24 @@ impl Collection {
         }
     }
 
+    /// Gives no more [places](Places::IN_DOUBT) in the batch that is filling, from format 9 on.
+    pub(in crate::control) fn doubt_filling(&mut self, metadata: &ClusterMetadata, task: TaskKey) {
+        if let Some(Selection { filling: Some(Filling { batch, .. }), batches, held, .. }) =
+            self.selections.get_mut(&task)
+            && let Some(count) = metadata.tasks[&task].settings.task.options.batch_size
+            && metadata.format.has(Capability::Format9)
+        {
+            let places = Places {
+                batch: *batch,
+                id: batches[batch].id,
+                lane: GroupId::CONTROL,
+                count,
+                first: UNDATED,
+            };
+            held.insert(Places::IN_DOUBT, places);
+        }
+    }
+
     fn number_due(&self, ReadNumberDue(task): ReadNumberDue) -> Time {
         Time(NUMBERS_BEGAN_SECS).plus(self.selections.get(&task).map_or(0, |it| u64::from(it.skipped.0) + 1))
     }
@@ -338,7 +364,7 @@ impl Collection {
             };
         };
         let in_batch = held.values().filter(|it| it.batch == batch).map(|it| &it.count);
-        let free = size.saturating_sub(in_batch.chain(aggregated.values()).sum());
+        let free = in_batch.chain(aggregated.values()).fold(size, |free, &taken| free.saturating_sub(taken));
         Occupancy { batch, held, free }
     }
 
@@ -352,7 +378,8 @@ impl Collection {
             }
             return Some(*places);
         }
-        if free == 0 {
+        // The batch that is filling is put in doubt as the era is dated.
+        if free == 0 || metadata.is_era_undated() && metadata.format.has(Capability::Format9) {
             return None;
         }
 

@@ -90,6 +90,7 @@ impl Founded {
         for task in Vec::from_iter(at_risk.map(|(&key, _)| key)) {
             let noticed = &mut self.change_task(task).handshake.restores.recovery_noticed_at;
             *noticed = Some(now).max(*noticed);
+            self.collection.doubt_filling(&self.metadata, task);
         }
     }
 
