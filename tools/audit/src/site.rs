@@ -162,7 +162,7 @@ fn found(splitsum: &Path, dir: &Path, role: &str, subnet: u8, count: usize) -> R
             set_up.args(["join", "-"]).stdin(File::open(invitation)?);
         }
         set_up.args(["--name", &node.name, "--host", &node.address, "--set", &format!("cores={cores}")]);
-        set_up.arg("--witness-dir").arg(node.dir.join("witness"));
+        set_up.arg("--disposable").arg("--witness-dir").arg(node.dir.join("witness"));
         output(set_up.arg("--mark-dir").arg(node.marks()).current_dir(dir))?;
         node.start()?;
         operator.nodes.push(Address { url: format!("https://{}:8443/", node.address) });
