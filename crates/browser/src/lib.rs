@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use client::{
     Client, Error, Task, Time,
-    dap::Shape,
+    dap::{ReportId, Shape},
     http::Http,
     outbox::{self, DEFAULT_MAX_BYTES, Flush, Item, Store},
 };
@@ -26,6 +26,8 @@ use crate::{store::Database, value::Given};
 pub struct Core {
     file: String,
     task: Task,
+    /// It is a slice's that the app's public file does not list.
+    is_unlisted: bool,
 }
 
 #[derive(Serialize)]
@@ -41,13 +43,19 @@ impl Core {
     pub fn new(file: String) -> Result<Self, JsValue> {
         let task = Uploads::default().client(file.as_bytes()).map_err(invalid)?.task().clone();
         Shape::of_task(&task).map_err(invalid)?;
-        Ok(Self { file, task })
+        Ok(Self { file, task, is_unlisted: false })
     }
 
     /// The task's ID.
     #[wasm_bindgen(getter)]
     pub fn task(&self) -> String {
         self.task.id.to_string()
+    }
+
+    /// The task's own public file.
+    #[wasm_bindgen(getter)]
+    pub fn file(&self) -> Vec<u8> {
+        self.file.clone().into()
     }
 
     /// Stores a value, and returns its report's ID.
@@ -82,11 +90,15 @@ impl Core {
         settled: Function,
     ) -> Result<JsValue, JsValue> {
         let client = Uploads::read(uploads)?.client(self.file.as_bytes()).map_err(invalid)?;
-        let flush = outbox::flush(&client, &database, |id, outcome| {
+        let settled = |id: ReportId, outcome: Result<(), Error>| {
             let refusal = outcome.err().map(|error| error.to_string());
             settled.call2(&JsValue::NULL, &id.to_string().into(), &refusal.into()).map(drop)
-        });
-        let Flush::Paused { until, cause } = flush.await? else { return Ok(JsValue::UNDEFINED) };
+        };
+        let flushed = match self.is_unlisted {
+            true => outbox::flush_unlisted(&client, &database, settled).await?,
+            false => outbox::flush(&client, &database, settled).await?,
+        };
+        let Flush::Paused { until, cause } = flushed else { return Ok(JsValue::UNDEFINED) };
         Ok(serde_wasm_bindgen::to_value(&Pause { until, cause: cause.map(|cause| cause.to_string()) })?)
     }
 }

@@ -1,6 +1,6 @@
 //! A task's public file, from which `ts/index.ts` makes a [`Core`] for each slice that it uses.
 
-use client::{PublicFile, dap::Shape};
+use client::{PublicFile, dap::Shape, outbox::unlisted_slice};
 use wasm_bindgen::prelude::*;
 
 use crate::{Core, Uploads, invalid, labels, pairs};
@@ -38,6 +38,12 @@ impl Slices {
     #[wasm_bindgen(js_name = withId)]
     pub fn with_id(&self, id: &str) -> Option<String> {
         Some(self.0.slice_with_id(id.parse().ok()?)?.name().to_string())
+    }
+
+    /// The outbox of a slice that this file does not list, if the file that was `kept` beside its queue is one of this task's.
+    pub fn unlisted(&self, kept: &[u8]) -> Option<Core> {
+        let core = Core::new(unlisted_slice(&self.0, kept)?.slices().next()?.to_json()).ok()?;
+        Some(Core { is_unlisted: true, ..core })
     }
 
     /// The outbox of a slice that one of the other methods has named.

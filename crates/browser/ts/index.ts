@@ -49,6 +49,9 @@ interface Queue {
   database: Database;
 }
 
+/** What follows a slice's name in that of the database with its own public file. */
+const KEPT_FILE = "/task.json";
+
 /** One task's values, which wait in IndexedDB until the Leader has them. An origin's tabs and workers share it. */
 export class Outbox {
   readonly #slices: Slices;
@@ -130,18 +133,31 @@ export class Outbox {
   #open(slice: string | undefined): Queue | undefined {
     if (slice === undefined) return undefined;
     if (!this.#queues.has(slice)) {
-      const core = this.#slices.open(slice);
-      const name = PREFIX + core.task;
-      this.#queues.set(slice, { core, name, database: new Database(name) });
+      const { core, name } = this.#add(slice, this.#slices.open(slice));
+      const keep = (kept: Uint8Array) => (kept.length ? undefined : core.file);
+      // A full disk must not keep the slice from being flushed. The next page tries again.
+      if (this.#slices.isSliced) new Database(name + KEPT_FILE).rewrite(keep).catch(() => {});
     }
     return this.#queues.get(slice);
   }
 
+  #add(key: string, core: Core): Queue {
+    const name = PREFIX + core.task;
+    const queue = { core, name, database: new Database(name) };
+    this.#queues.set(key, queue);
+    return queue;
+  }
+
   /** The queue of every slice that this origin has used, so that none is left behind when its labels change. */
   async #inUse(): Promise<Queue[]> {
-    for (const { name = "" } of this.#slices.isSliced ? await indexedDB.databases() : []) {
+    const names = this.#slices.isSliced ? (await indexedDB.databases()).map(({ name = "" }) => name) : [];
+    for (const name of names) {
       if (!name.startsWith(PREFIX) || this.#lookedUp.has(name)) continue;
-      this.#open(this.#slices.withId(name.slice(PREFIX.length)));
+      const listed = this.#open(this.#slices.withId(name.slice(PREFIX.length)));
+      if (!listed && names.includes(name + KEPT_FILE)) {
+        const core = this.#slices.unlisted(await new Database(name + KEPT_FILE).read());
+        if (core) this.#add(name, core);
+      }
       this.#lookedUp.add(name);
     }
     return [...this.#queues.values()];

@@ -224,10 +224,9 @@ impl Failure {
     }
 
     /// The outcome of an upload that failed like this. A proxy that has passed a request on can answer with any status,
-    /// as when its error page is missing, or it tries a second server, which limits its rate. Only a refusal of the size
-    /// comes before that.
+    /// as when its error page is missing, or it tries a second server, which limits its rate or a request's size.
     pub(crate) fn of_upload(self) -> Error {
-        let may_be_stored = !self.is_unsent && !self.is(StatusCode::PAYLOAD_TOO_LARGE);
+        let may_be_stored = !self.is_unsent;
         match self.into() {
             Error::Retry { cause, after } if may_be_stored => Error::Unknown { cause, after, report: None },
             error => error,

@@ -18,6 +18,7 @@ mod queue;
 mod sliced;
 #[cfg(not(target_family = "wasm"))]
 mod turn;
+mod unlisted;
 
 use dap::{Measurement, MeasurementError, ReportId, Task, Time};
 use transport::random;
@@ -25,6 +26,7 @@ use transport::random;
 pub use self::{
     flushing::flush,
     queue::{Item, Queue},
+    unlisted::{flush_unlisted, unlisted_slice},
 };
 #[cfg(not(target_family = "wasm"))]
 pub(crate) use self::{folder::Folder, on_disk::invalid};

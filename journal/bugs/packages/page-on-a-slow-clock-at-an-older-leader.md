@@ -22,3 +22,6 @@ beside a service worker's old reply, so `page-on-a-fast-clock-at-an-older-leader
 no value is dated too late. The cost is that values wait at a site whose own `Date` is over five minutes slow, and the flush says so. Under a service worker, a query that
 no cache has seen was weighed, but a worker may ignore queries, and a right clock would then wait for good. `page-on-a-fast-clock-at-an-older-leader --service-worker` is
 expected to fail.
+
+**Later: workers.** If the device's date is past the site's, a worker asks again 1.1 s later. A `Date` that has moved on by a little is live, and bounds the
+time on both sides. So `--service-worker` passes. One that stands still looks the same to a right clock and to a fast one, so `--cached` is expected to fail.

@@ -3,7 +3,7 @@
 //!
 //! The date is always the device's own. A Leader that gave it could put one device in a bucket of its own.
 
-use std::{collections::HashMap, ops::RangeInclusive};
+use std::{collections::HashMap, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 use dap::{HpkeConfig, ReportId, Time};
@@ -17,11 +17,14 @@ use super::rounded;
 use crate::{
     Client, Error,
     aggregator::REQUEST_TIMEOUT,
-    runtime::{may_have_service_worker, own_site},
+    runtime::{may_have_service_worker, own_site, sleep},
 };
 
 /// How far the device's clock may be from that of a Leader which answers no [`Probe`].
 const MAX_SKEW_SECS: u64 = 300;
+
+/// After this long, a fresh reply has a later `Date`.
+const DATE_TICK: Duration = Duration::from_millis(1100);
 
 /// A date against which nothing is known.
 #[derive(Clone, Copy)]
@@ -73,7 +76,7 @@ async fn ask(client: &Client) -> Result<Clearance, Error> {
         (rounded(task, earliest.minus(MAX_SKEW_SECS))..=latest.plus(MAX_SKEW_SECS)).contains(&date)
     };
     let time = match server_time(reply.headers()).map(RangeInclusive::into_inner) {
-        None => time_of_own_site().await.map(RangeInclusive::into_inner),
+        None => time_of_own_site(date).await,
         // Whether the date is good depends on what the cache has done to `Date`. Failing a fresh one, it is taken to follow RFC 9111.
         Some((dated, aged))
             if fits((dated, aged)) && ![dated, aged].into_iter().all(|end| fits((end, end))) =>
@@ -139,10 +142,22 @@ async fn ask_uncounted(client: &Client, date: Time, ids: &[ReportId]) -> Result<
 }
 
 /// A browser hides the Leader's `Date` from a page unless the Leader exposes it, but never that of the page's own site.
-/// If a service worker may have answered, with an old reply, that only shows how late it is at least.
-async fn time_of_own_site() -> Option<RangeInclusive<Time>> {
-    let (http, url) = own_site()?;
-    let reply = http.send(Request::head(url).body(Bytes::new()).ok()?, REQUEST_TIMEOUT).await;
-    let time = server_time(reply.ok()?.headers())?;
-    Some(if may_have_service_worker() { *time.start()..=Time(u64::MAX) } else { time })
+/// A service worker may answer with an old reply, which only shows how late it is at least. So if the device's `date` is later,
+/// a second reply must show that the site's moves.
+async fn time_of_own_site(date: Time) -> Option<(Time, Time)> {
+    let ask = || async {
+        let (http, url) = own_site()?;
+        let reply = http.send(Request::head(url).body(Bytes::new()).ok()?, REQUEST_TIMEOUT).await;
+        server_time(reply.ok()?.headers()).map(RangeInclusive::into_inner)
+    };
+    let (earliest, latest) = ask().await?;
+    if !may_have_service_worker() || date <= latest.plus(MAX_SKEW_SECS) {
+        return Some((earliest, latest));
+    }
+    sleep(DATE_TICK).await;
+    // A cached reply that has been replaced in between leaps, and may still be old.
+    let is_live = |&(later, _): &(Time, Time)| {
+        earliest < later && later <= earliest.plus(2 * REQUEST_TIMEOUT.as_secs())
+    };
+    ask().await.filter(is_live).or(Some((earliest, Time(u64::MAX))))
 }

@@ -4,7 +4,7 @@ use std::{io, path::Path};
 
 use dap::{Measurement, ReportId, Shape, Time};
 
-use super::{DEFAULT_MAX_BYTES, Flush, Item, flush, folder::Folder};
+use super::{DEFAULT_MAX_BYTES, Flush, Item, flush, flush_unlisted, folder::Folder};
 use crate::{
     Client, Error,
     metric::{Metric, Value},
@@ -13,8 +13,10 @@ use crate::{
 /// One task's outbox. Threads and processes may share its folder.
 pub struct Outbox {
     client: Client,
-    folder: Folder,
+    pub(super) folder: Folder,
     max_bytes: u64,
+    /// It is a slice's that the app's public file does not list.
+    pub(super) is_unlisted: bool,
 }
 
 impl Outbox {
@@ -22,7 +24,7 @@ impl Outbox {
     pub fn open(folder: impl AsRef<Path>, client: Client) -> io::Result<Self> {
         Shape::of_task(client.task()).map_err(invalid)?;
         let folder = Folder::create(&folder.as_ref().join(client.task().id.to_string()))?;
-        Ok(Self { client, folder, max_bytes: DEFAULT_MAX_BYTES })
+        Ok(Self { client, folder, max_bytes: DEFAULT_MAX_BYTES, is_unlisted: false })
     }
 
     /// The size at which recording fails with [`io::ErrorKind::QuotaExceeded`]. The default is 1 MB.
@@ -79,7 +81,10 @@ impl Outbox {
         settled: impl FnMut(ReportId, Result<(), Error>) -> io::Result<()>,
     ) -> io::Result<Flush> {
         let Some(_turn) = self.folder.take_turn()? else { return Ok(Flush::Busy) };
-        flush(&self.client, &self.folder, settled).await
+        match self.is_unlisted {
+            true => flush_unlisted(&self.client, &self.folder, settled).await,
+            false => flush(&self.client, &self.folder, settled).await,
+        }
     }
 }
 

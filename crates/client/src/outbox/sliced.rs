@@ -12,8 +12,12 @@ use dap::{ReportId, SliceName, TaskId};
 use super::{
     DEFAULT_MAX_BYTES, Flush, Outbox,
     on_disk::{invalid, never_failing},
+    unlisted_slice,
 };
 use crate::{Client, Error, PublicFile, Slice, metric::Value};
+
+/// The name of a slice's own public file, in its folder.
+const KEPT_FILE: &str = "task.json";
 
 type Connect = dyn Fn(&Slice<'_>) -> Result<Client, Error> + Send + Sync;
 
@@ -30,6 +34,7 @@ pub struct SlicedOutbox {
 #[derive(Default)]
 struct Opened {
     outboxes: BTreeMap<SliceName, Arc<Outbox>>,
+    unlisted: BTreeMap<TaskId, Arc<Outbox>>,
     /// The IDs that have been looked up in the file, which may be other tasks'.
     looked_up: BTreeSet<TaskId>,
 }
@@ -78,7 +83,7 @@ impl SlicedOutbox {
         self.choose(public_by)?.map(|outbox| outbox.record(value, by)).transpose()
     }
 
-    /// The outbox of every slice that any process has used in this folder.
+    /// The outbox of every slice that any process has used in this folder, even if the file does not list it.
     pub fn in_use(&self) -> io::Result<Vec<Arc<Outbox>>> {
         let entries = match fs::read_dir(&self.folder) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
@@ -86,11 +91,15 @@ impl SlicedOutbox {
         };
         for id in entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
             if !self.opened().looked_up.contains(&id) {
-                self.file.slice_with_id(id).map(|slice| self.of(&slice)).transpose()?;
+                match self.file.slice_with_id(id) {
+                    Some(slice) => _ = self.of(&slice)?,
+                    None => self.open_unlisted(id)?,
+                }
                 self.opened().looked_up.insert(id);
             }
         }
-        Ok(self.opened().outboxes.values().cloned().collect())
+        let opened = self.opened();
+        Ok(opened.outboxes.values().chain(opened.unlisted.values()).cloned().collect())
     }
 
     /// The IDs of the measurements that have no outcome yet, slice by slice.
@@ -124,9 +133,30 @@ impl SlicedOutbox {
         if let Some(outbox) = self.opened().outboxes.get(slice.name()) {
             return Ok(outbox.clone());
         }
-        let client = (self.connect)(slice).map_err(invalid)?;
-        let outbox = Outbox::open(&self.folder, client)?.with_max_bytes(self.max_bytes);
+        let (outbox, own_file) = (self.open_slice(slice)?, slice.to_json().into_bytes());
+        if self.file.is_sliced()
+            && outbox.folder.read_file(KEPT_FILE).ok().flatten().as_ref() != Some(&own_file)
+        {
+            // A full disk must not keep the slice from being flushed. The next start tries again.
+            _ = outbox.folder.write_file(KEPT_FILE, &own_file);
+        }
         Ok(self.opened().outboxes.entry(slice.name().clone()).or_insert(outbox.into()).clone())
+    }
+
+    fn open_unlisted(&self, id: TaskId) -> io::Result<()> {
+        let kept = fs::read(self.folder.join(id.to_string()).join(KEPT_FILE)).unwrap_or_default();
+        let file = unlisted_slice(&self.file, &kept);
+        if let Some(slice) = file.as_ref().and_then(|file| file.slice_with_id(id)) {
+            let mut outbox = self.open_slice(&slice)?;
+            outbox.is_unlisted = true;
+            self.opened().unlisted.insert(id, outbox.into());
+        }
+        Ok(())
+    }
+
+    fn open_slice(&self, slice: &Slice<'_>) -> io::Result<Outbox> {
+        let client = (self.connect)(slice).map_err(invalid)?;
+        Ok(Outbox::open(&self.folder, client)?.with_max_bytes(self.max_bytes))
     }
 
     fn opened(&self) -> std::sync::MutexGuard<'_, Opened> {

@@ -51,6 +51,9 @@ struct Period {
     failed: (u32, u64),
     /// The ID and the date under which its ping has left the device, if it has then returned from the queue.
     left_as: Option<(ReportId, Time)>,
+    /// That date has replaced another, so it is final.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_second_date: bool,
 }
 
 impl Period {
@@ -194,6 +197,7 @@ impl State {
                 values: Running::default(),
                 failed: (0, 0),
                 left_as: None,
+                has_second_date: false,
             });
             self.open.len() - 1
         });
@@ -245,7 +249,7 @@ impl State {
         let period = self.open.remove(0);
         let (id, time) = period.left_as.unzip();
         let id = id.unwrap_or_else(|| ReportId(transport::random::bytes()));
-        queue.dated_by_flush.extend(time.map(|_| id));
+        queue.dated_by_flush.extend(time.filter(|_| !period.has_second_date).map(|_| id));
         queue.items.push(Item { id, time, measurement: period.values.measurement(period.target.metrics) });
         self.queued = Some((id, period));
     }
@@ -315,7 +319,8 @@ impl State {
         } else if let Some((id, mut period)) = self.queued.take_if(|_| gives_way) {
             queue.items.clear();
             if let Some(date) = date {
-                period.left_as = Some((id, date));
+                (period.left_as, period.has_second_date) =
+                    (Some((id, date)), !queue.dated_by_flush.contains(&id));
                 self.spend_bucket(date, period.target.bucket_secs, false);
             } else {
                 for later in self.open.extract_if(.., |it| it.takes_values_of(period.target.task)) {

@@ -322,6 +322,25 @@ fn an_earlier_tasks_ping_that_has_left_soon_gives_way_and_keeps_its_id_date_and_
 }
 
 #[test]
+fn a_ping_that_gives_way_comes_back_with_its_one_chance_of_a_new_date_only_if_it_still_had_that() {
+    for has_chance in [false, true] {
+        let disk = TestDisk::default();
+        let (old, new) = (disk.app(1), disk.app(2));
+        disk.save(&old, START);
+        disk.save(&old, end_of(1));
+        let id = disk.queue().items[0].id;
+        disk.edit(|state, queue| {
+            queue.items[0].time = Some(end_of(0).plus(1));
+            queue.dated_by_flush.extend(has_chance.then_some(id));
+            (1..=3).for_each(|day| state.pass_over(queue, new.ping.own.as_ref(), "gone", end_of(day)));
+        });
+        assert_eq!(disk.tick(&new, end_of(3)), Some((2, 0)));
+        disk.save(&new, end_of(4));
+        assert_eq!((disk.queue().items[0].id, disk.queue().dated_by_flush.contains(&id)), (id, has_chance));
+    }
+}
+
+#[test]
 fn an_app_that_runs_early_each_day_sends_a_ping_each_day() {
     let disk = TestDisk::default();
     let sent = Vec::from_iter((0..20).map(|day| disk.tick(&disk.app(1), START.plus(day * DAY)).is_some()));

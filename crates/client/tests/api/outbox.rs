@@ -62,9 +62,7 @@ async fn a_report_is_dated_once_the_operators_answer_and_keeps_its_date_and_id_u
         dates.push(end_pause(folder, &server)[0].time);
     }
     let [None, None, Some(date), _] = dates[..] else { panic!("{dates:?}") };
-    while now() == date {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
+    next_second().await;
     let outbox = open(folder, &server, [live, live]);
     assert_eq!(flush(&outbox).await, (Flush::Done, vec![(id, true)]));
     assert_eq!(outbox.queued().unwrap(), []);
@@ -75,6 +73,28 @@ async fn a_report_is_dated_once_the_operators_answer_and_keeps_its_date_and_id_u
         keys.push(report.leader_share.config_id);
     }
     assert!(keys.len() == 5 && keys.is_sorted_by(|earlier, later| earlier < later), "{keys:?}");
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic = "it counts in a later bucket"]
+async fn a_value_counts_in_the_bucket_in_which_it_was_recorded() {
+    let (server, folder) = (StandIn::start(|_, _| reply(201, "")).await, tempfile::tempdir().unwrap());
+    let outbox = open(folder.path(), &server, [&server.url; 2]);
+    outbox.record_measurement(SLOW_PAGE, None).unwrap();
+    let recorded = next_second().await;
+    flush(&outbox).await;
+    let date = Report::decode_all(&task(&server), &server.bodies()[0]).unwrap()[0].metadata.time;
+    assert!(date <= recorded, "it counts in a later bucket");
+}
+
+/// Waits for the present second to end, and returns it.
+pub(super) async fn next_second() -> Time {
+    let second = now();
+    while now() == second {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    second
 }
 
 #[tokio::test]
@@ -115,9 +135,7 @@ async fn a_report_that_is_too_early_stays_with_its_date_unless_that_is_days_away
     assert_eq!(settled, []);
     assert!(matches!(flushed, Flush::Paused { cause: Some(_), .. }));
     let date = end_pause(folder.path(), &server)[0].time.unwrap();
-    while now() == date {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
+    next_second().await;
     let far = outbox.record_measurement(SLOW_PAGE, Some(date.plus(2 * 86_400))).unwrap();
     assert_eq!(flush(&outbox).await, (Flush::Done, vec![(id, true), (far, false)]));
     assert_eq!(Report::decode_all(&task(&server), &server.bodies()[1]).unwrap()[0].metadata.time, date);

@@ -10,7 +10,14 @@ use std::{
 
 use dap::{Measurement, PublicBy, SliceName, Task, Time};
 use serde_json::{Value, json};
-use splitsum_client::{Client, PublicFile, SliceList, SlicedOutbox, http::Http, task_from_json};
+use splitsum_client::{
+    Aggregator, Client, PublicFile, Slice, SliceList, SlicedOutbox, http::Http, task_from_json,
+};
+
+use crate::{
+    problem,
+    stand_in::{StandIn, reply},
+};
 
 /// A file with these countries, and the task of each slice. `FR` was added a day after the others.
 fn file_of(countries: &[&str]) -> (Value, BTreeMap<String, Task>) {
@@ -68,6 +75,30 @@ fn a_sliced_file_that_has_been_edited_is_refused() {
         let (mut json, _) = file_of(&["DE"]);
         *json.pointer_mut(place).unwrap() = value;
         assert!(read(&json).unwrap_err().contains("has been changed"), "{place}");
+    }
+}
+
+#[tokio::test]
+async fn a_slice_that_the_file_does_not_list_is_flushed_and_its_values_are_refused_if_the_leader_lacks_it_too()
+ {
+    let unknown = problem(dap::Draft::V18, dap::ProblemType::UnrecognizedTask);
+    for (answer, is_listed, outcome) in
+        [(reply(200, ""), false, Some(true)), (unknown.clone(), false, Some(false)), (unknown, true, None)]
+    {
+        let (server, folder) =
+            (StandIn::start(move |_, _| answer.clone()).await, tempfile::tempdir().unwrap());
+        let open = |countries| {
+            let operator = Aggregator::new(crate::http(), [&server.url]).unwrap();
+            let connect =
+                move |slice: &Slice<'_>| Client::via(slice.task(), operator.clone(), operator.clone());
+            SlicedOutbox::open(folder.path(), read(&file_of(countries).0).unwrap(), connect).unwrap()
+        };
+        let slice = open(&["DE", "US"]).choose(&[("country", "US")]).unwrap().unwrap();
+        let id = slice.record_measurement(Measurement::Count(true), Some(Time(7200))).unwrap();
+        let (later, mut seen) = (open(if is_listed { &["DE", "US"] } else { &["DE", "IT"] }), None);
+        assert_eq!(later.queued().unwrap(), [id]);
+        later.flush(|_, outcome| seen = Some(outcome.is_ok())).await.unwrap();
+        assert_eq!((seen, slice.queued().unwrap().len()), (outcome, usize::from(is_listed)));
     }
 }
 

@@ -6,13 +6,13 @@ use ::http::{Request, header::CONTENT_TYPE};
 use bytes::Bytes;
 use dap::{Draft, ProblemType, Report, ReportId, Task, Time};
 use splitsum_client::{
-    Outbox, now,
+    Outbox,
     outbox::{Flush, Item},
 };
 use transport::{probe::Uncounted, receipt::Receipt};
 
 use crate::{
-    outbox::{SLOW_PAGE, at_a_splitsum_leader, client_of_splitsum, end_pause, flush, task},
+    outbox::{SLOW_PAGE, at_a_splitsum_leader, client_of_splitsum, end_pause, flush, next_second, task},
     problem,
     stand_in::{Scripted, StandIn, reply},
 };
@@ -76,10 +76,7 @@ async fn a_leader_that_lies_gets_a_value_under_two_dates_at_most_and_under_one_i
     for _ in 0..3 {
         flush(&outbox).await;
         end_pause(folder.path(), &server);
-        let second = now();
-        while now() == second {
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
+        next_second().await;
     }
     assert_eq!(Vec::from_iter(sent(&server, &task(&server)).iter().map(|it| it.0)), [id, id]);
     assert_eq!(outbox.queued().unwrap(), []);

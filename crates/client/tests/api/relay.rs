@@ -68,6 +68,19 @@ async fn the_gateway_s_key_is_fetched_once_a_day_whatever_the_leader_says() {
     assert_eq!(Vec::from_iter(relay.bodies().iter().map(|body| body[0])), [0, 0, 0, 0, 1, 1, 1]);
 }
 
+/// A known issue.
+#[tokio::test]
+#[should_panic = "the Leader has seen this address"]
+async fn a_relayed_client_with_no_pinned_key_never_contacts_the_leader_itself() {
+    let keys = transport::oblivious::encode_keys(&crypto::hpke::PrivateKey::generate().config(1));
+    let operators = StandIn::start(move |_, _| reply(200, keys.clone())).await;
+    let relay = StandIn::start(|_, _| reply(502, "")).await;
+    let client = Client::new(operators.task(dap::Draft::V09), crate::http(), crate::http()).unwrap();
+    let client = client.with_patience(Duration::ZERO).through(Relay::new(crate::http(), &relay.url).unwrap());
+    _ = client.upload(&Measurement::Histogram(1)).await;
+    assert!(operators.bodies().is_empty(), "the Leader has seen this address");
+}
+
 /// The relay may have passed the report on. A new one for the same measurement would then count too.
 #[tokio::test]
 async fn a_relay_cannot_have_a_measurement_sent_again_in_a_new_report() {

@@ -185,16 +185,10 @@ async fn a_filter_s_page_neither_refuses_nor_accepts_a_report() {
 
 #[tokio::test]
 async fn a_proxy_s_page_does_not_show_that_a_report_was_not_stored() {
-    for (status, may_be_stored) in
-        [(302, true), (403, true), (404, true), (408, true), (413, false), (429, true)]
-    {
+    for status in [302, 403, 404, 408, 413, 429] {
         let server = StandIn::start(move |_, _| reply(status, "<h1>Sorry</h1>")).await;
         let outcome = client(&server, Draft::V18).with_patience(Duration::ZERO).upload(&SLOW_PAGE).await;
-        match outcome {
-            Err(Error::Unknown { .. }) if may_be_stored => {}
-            Err(Error::Retry { .. }) if !may_be_stored => {}
-            other => panic!("{status}: {other:?}"),
-        }
+        assert!(matches!(outcome, Err(Error::Unknown { .. })), "{status}: {outcome:?}");
     }
 }
 
