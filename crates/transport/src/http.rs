@@ -32,7 +32,7 @@ pub const UNFIT: &str = "the server's certificate cannot be accepted";
 pub const REFUSED: &str = "Connection refused";
 
 /// What it begins with if a forward proxy has answered 407.
-const PROXY_REFUSAL: &str = "the proxy refuses this user and password, or wants some";
+pub const PROXY_REFUSAL: &str = "the proxy refuses this user and password, or wants some";
 
 /// What it is if a [hurried](Http::hurried) request was given up.
 const SLOW: &str = "the handshake got no prompt answer";

@@ -11,7 +11,7 @@ use std::{
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -88,6 +88,7 @@ pub(super) async fn run(args: &Args) -> Result<()> {
         quantiles: args.quantiles.clone(),
         horizon: args.once.then(client::now),
         patience: args.patience(),
+        fatal: OnceLock::new(),
     });
     let (leaders, files, workers) = Default::default();
     let mut pipeline = Pipeline { args, http, store, shared, leaders, files, workers, under_way: 0 };
@@ -112,6 +113,9 @@ impl Pipeline<'_> {
                 // The folder may be missing for a moment, while it is replaced.
                 _ = self.scan(tasks).await.inspect_err(|error| say!("{error:#}"));
                 scanned = Instant::now();
+            }
+            if let Some(cause) = self.shared.fatal.get() {
+                anyhow::bail!("{cause}");
             }
             let began = Instant::now();
             self.store.commit()?;
@@ -186,12 +190,13 @@ impl Pipeline<'_> {
             }
         };
         let aggregator = Aggregator::new(self.http.clone(), [&task.leader_url])?;
-        let leader =
-            self.leaders.entry(task.leader_url.clone()).or_insert_with(|| Leader::new(aggregator).into());
+        // Each draft has a path of its own.
+        let host = String::from_iter(task.leader_url.split_inclusive('/').take(3));
+        let leader = self.leaders.entry(host).or_insert_with(|| Leader::new().into());
         let skip_to = self.args.skip_edge(&task)?;
         let follower = Follower::new(task, settings, position);
         let files = [path.into(), credential_of(path, self.args.credential.as_deref())];
-        let worker = Worker::new(self.shared.clone(), leader.clone(), follower, files);
+        let worker = Worker::new(self.shared.clone(), (leader.clone(), aggregator), follower, files);
         self.workers.insert(id, (path.into(), tokio::spawn(worker.run(skip_to))));
         Ok(id)
     }

@@ -2,7 +2,7 @@
 
 use std::{
     path::PathBuf,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
@@ -11,6 +11,7 @@ use anyhow::Result;
 use client::{
     Aggregator, Collector, Stage,
     follow::{Answer, Entry, Follower, Gap, Step},
+    http::PROXY_REFUSAL,
     metric::{Percent, Row},
 };
 use dap::{Bucket, ProblemType, SliceName, Task, Time};
@@ -43,11 +44,12 @@ pub(super) struct Shared {
     pub horizon: Option<Time>,
     /// How long such a run waits for a batch, or for a Leader.
     pub patience: Duration,
+    /// Why the whole run must end: a forward proxy has refused its password, and more tries could lock the account.
+    pub fatal: OnceLock<String>,
 }
 
-/// The Leader of some of the tasks.
+/// The Leader of some of the tasks, under any draft.
 pub(super) struct Leader {
-    aggregator: Aggregator,
     polls: Semaphore,
     long_polls: Semaphore,
     /// Since when every poll has failed.
@@ -55,9 +57,8 @@ pub(super) struct Leader {
 }
 
 impl Leader {
-    pub(super) fn new(aggregator: Aggregator) -> Self {
+    pub(super) fn new() -> Self {
         Self {
-            aggregator,
             polls: Semaphore::new(POLLS_AT_ONCE),
             long_polls: Semaphore::new(LONG_POLLS_AT_ONCE),
             failing_since: Mutex::default(),
@@ -72,6 +73,7 @@ impl Leader {
 pub(super) struct Worker {
     shared: Arc<Shared>,
     leader: Arc<Leader>,
+    aggregator: Aggregator,
     follower: Follower,
     seen: SeenResults,
     task_file: PathBuf,
@@ -90,7 +92,7 @@ pub(super) struct Worker {
 impl Worker {
     pub(super) fn new(
         shared: Arc<Shared>,
-        leader: Arc<Leader>,
+        (leader, aggregator): (Arc<Leader>, Aggregator),
         follower: Follower,
         [task_file, credential]: [PathBuf; 2],
     ) -> Box<Self> {
@@ -100,6 +102,7 @@ impl Worker {
             seen: SeenResults::of_others(&shared.folder, follower.task()),
             shared,
             leader,
+            aggregator,
             follower,
             task_file,
             credential,
@@ -292,6 +295,9 @@ impl Worker {
     async fn poll(&mut self) -> Result<Answer> {
         let leader = self.leader.clone();
         let _turn = leader.polls.acquire().await?;
+        if self.shared.fatal.get().is_some() {
+            return std::future::pending().await;
+        }
         // Thousands of polls that each time out would hold the run for hours.
         let is_down = leader.failing_since().is_some_and(|since| self.is_long(since, client::now()));
         anyhow::ensure!(self.shared.horizon.is_none() || !is_down, "its Leader is failing");
@@ -301,6 +307,11 @@ impl Worker {
             self.seen.guard(collector.task(), self.follower.job())?;
         }
         let outcome = Box::pin(collector.poll(self.follower.job())).await;
+        if let Err(client::Error::Input(cause)) = &outcome
+            && cause.contains(PROXY_REFUSAL)
+        {
+            _ = self.shared.fatal.set(cause.clone());
+        }
         let answer = Answer::of(outcome, self.follower.job());
         match (&answer, &mut *leader.failing_since()) {
             (Ok(Answer::Outage(_)), Some(_)) => {}
@@ -327,8 +338,7 @@ impl Worker {
         }
         let credential = files::read_json(&self.credential)?;
         let credential = admin::setup::check_collector(&self.task_file, credential)?;
-        let collector =
-            Collector::via(self.follower.task().clone(), self.leader.aggregator.clone(), credential)?;
+        let collector = Collector::via(self.follower.task().clone(), self.aggregator.clone(), credential)?;
         Ok(self.collector.insert((hash, collector)).1.clone())
     }
 }
