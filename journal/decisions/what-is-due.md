@@ -18,3 +18,6 @@ one with a mark has a withheld or a crossing batch among its own slices.
 
 **What it cannot know.** Reports that are dated before their slice was added are due only once a batch shows some. Numbered batches are taken
 to follow one another in time, so a late report in a withheld one marks the hours of its neighbours, and not its own.
+
+**Cost.** For 200,000 lines of a small ping, 100 MB in all, one run each of a development build on a busy machine took 1.4 s of CPU in place of 0.7 s.
+With `--compare` it took 3.1 s in place of 0.8 s, and 420 MB in place of 48 MB, since one stratum held 50,000 hours. Sixteen lines take 0.05 s.
