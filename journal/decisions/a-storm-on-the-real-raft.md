@@ -24,7 +24,7 @@ nothing is asserted about it, so a busy machine can weaken a run but not fail it
 
 ## What it finds
 
-Each run was six seeds of six rounds, at once, on a machine with two to five times more work than cores. A run takes under a minute, and about 19 ambushes in 20 find their moment.
+Each run was six seeds of six rounds, at once, on a machine with two to five times more work than cores. A run takes under a minute, and about nine ambushes in ten find their moment.
 
 | Undone | Seeds that failed |
 |---|---|

@@ -55,7 +55,7 @@ So excusing cuts outages to between a seventh and two fifths where nodes reboot,
 `excuse_after_secs = 0` keeps the old behaviour. Five copies without excuses would do little for pods, because each rebooted replica stays out for as long as any node is down.
 
 ## What still waits
-A reboot within 30 s of the first fault, a reboot of both others at once, and a group with a full disk beside the silent voter, which excuses nobody.
+A reboot within 30 s of the first fault, a reboot of both others at once, and a group whose full voter [lacks the end of the log](../bugs/replication/full-voter-prevents-an-excuse.md).
 
 The recall rests on "empty" meaning that a replica recovers before it takes part again, as recoveries already do. A disk that was unmounted for one start and then came back beside its mark broke that,
 for longer than was thought here. So [the mark is now voided](../bugs/replication/start-without-its-disk-keeps-the-marks.md).

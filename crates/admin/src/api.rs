@@ -346,6 +346,8 @@ pub struct Health {
     pub disk_healthy: bool,
     /// Its `mark_dir`, while that has no room for new marks.
     pub full_mark_dir: Option<String>,
+    /// How many milliseconds acknowledgements have lately waited for its witness, if that is over a second.
+    pub slow_witness_ms: Option<u64>,
     /// How much more its disk takes before uploads are refused.
     pub room_bytes: Option<u64>,
     /// Its replica of each group that it holds.

@@ -348,6 +348,12 @@ impl NodeStatus {
                     "{name}: its disk is full, failing or hung, or it cannot write its witness"
                 ));
             }
+            problems.extend(health.slow_witness_ms.map(|ms| {
+                format!(
+                    "{name}: while a node is out of service, acknowledgements wait {ms} ms for its witness: bring that \
+                     node back, or put this one's witness_dir on a faster disk"
+                )
+            }));
             problems.extend((!health.ready).then(|| format!("{name}: it is not ready")));
             problems.extend(health.replicas.iter().filter_map(|replica| {
                 let group = state::GroupId(replica.group.0);

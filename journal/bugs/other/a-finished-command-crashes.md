@@ -11,4 +11,7 @@ handles. So each was detached just as it ended. glibc keeps 40 MB of freed stack
 **Fix.** `shutdown_timeout` of 250 ms joins the threads, and detaches them only if one is still stuck by then, as on a hung disk.
 Forgetting the runtime would end the race wholly, but a node's tasks would then not be dropped.
 
-**Not shown.** The crash was not reproduced, so no test pins it. A node's two other pools still end with `shutdown_background`.
+**The same mistake** was in a node's runtime, its threads for bulk work and its disk's pools. All now end in `multiraft::stop_threads`. A node whose disk hangs takes up to
+a second longer to stop.
+
+**Test.** The crash was not reproduced. `a_pool_that_is_dropped_joins_its_idle_threads` pins its cause, and fails with `shutdown_background`.

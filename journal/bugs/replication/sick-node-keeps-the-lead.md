@@ -18,6 +18,7 @@ have reached leaders of 0.4.0 too, but would never have let a distant learner be
 
 **Cost.** An empty message on each beat to a partner that follows none of a node's groups. A node that is always more than 200 ms from
 both partners now leads nothing and is unready. With a third of its packets lost, a node was still ready at 3 of 38 checks.
+That was tried again with the later [rule of pairs](../../decisions/health-by-progress.md), on an idle cluster. The node was ready at none of 120 checks in a minute, whether it lost what it sent or both ways.
 
 **Starved nodes.** Under a load average of 700, fresh nodes did not become ready, and standing back was suspected. So a Leader's three nodes were
 paused at random, running 30 ms at a time, for 25 s in each of four mixes. No upload failed, and never were all three unready. The table gives the longest wait for one:

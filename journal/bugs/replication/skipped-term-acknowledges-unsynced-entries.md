@@ -11,4 +11,5 @@ append of an earlier term. So it released the answers to the appends that still 
 Either is enough. [The contract](../../decisions/keeping-openrafts-contracts.md) has the cost.
 
 **Tests.** `a_vote_for_nobody_releases_no_answer_to_an_append_that_is_not_synced` fails if the vote is not stored. [The storm](../../decisions/a-storm-on-the-real-raft.md)
-finds the loss with both fixes undone.
+finds the loss with both fixes undone. Another model's check of real processes saw 57 of 17,293 acknowledgements come before a majority's flush on release 0.8.0, and none of
+164,948 once every vote was stored.

@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -101,10 +102,50 @@ impl Pool {
     }
 }
 
+/// Shuts a runtime down, from any thread. Its threads are joined, since glibc can crash if one is detached just as it ends. But one
+/// that waits for a hung disk is left behind.
+pub fn stop_threads(runtime: Runtime) {
+    const PATIENCE: Duration = Duration::from_millis(250);
+    // A task may not wait for a runtime itself.
+    _ = std::thread::Builder::new().spawn(|| runtime.shutdown_timeout(PATIENCE)).map(JoinHandle::join);
+}
+
 impl Drop for Threads {
     fn drop(&mut self) {
         if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
+            stop_threads(runtime);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    /// Is slow to end its thread, and then says so.
+    struct Parting(mpsc::Sender<()>);
+
+    impl Drop for Parting {
+        fn drop(&mut self) {
+            std::thread::sleep(Duration::from_millis(100));
+            _ = self.0.send(());
+        }
+    }
+
+    /// A thread that gets no core in time is taken to hang, so a busy machine may need several tries.
+    #[tokio::test]
+    async fn a_pool_that_is_dropped_joins_its_idle_threads() {
+        thread_local!(static PARTING: RefCell<Option<Parting>> = const { RefCell::new(None) });
+        for _ in 0..10 {
+            let (pool, (sender, ended)) = (Pool::new("test", 1, 0).unwrap(), mpsc::channel());
+            pool.run(|| Ok(PARTING.replace(Some(Parting(sender))).is_none())).await.unwrap();
+            drop(pool);
+            if ended.try_recv().is_ok() {
+                return;
+            }
+        }
+        panic!("the thread was detached as it ended");
     }
 }

@@ -74,6 +74,8 @@ struct History {
     changes: Vec<Change>,
     /// The number of changes after which every sync fails, if any.
     fails_from: Option<usize>,
+    /// The files whose cached pages differ from the device's.
+    stale: Vec<Inode>,
 }
 
 impl Recorder {
@@ -92,6 +94,22 @@ impl Recorder {
     /// Has every sync fail from `moment` on, or none.
     pub(crate) fn fail_from(&self, moment: Option<usize>) {
         self.history.lock().fails_from = moment;
+    }
+
+    /// Does what Linux does with buffered writes whose sync has failed: they can still be read, but never reach the device.
+    pub(crate) fn strand_unsynced_writes(&self) {
+        let History { changes, stale, .. } = &mut *self.history.lock();
+        let mut synced = Vec::new();
+        for change in changes.iter_mut().rev() {
+            match change {
+                Change::Sync(inode) => synced.push(*inode),
+                Change::Write { file, bytes, .. } if !synced.contains(file) => {
+                    bytes.fill(0);
+                    stale.push(*file);
+                }
+                _ => {}
+            }
+        }
     }
 
     /// Fills the empty folder `to` with what a crash at `moment` leaves of the root.
@@ -233,6 +251,17 @@ impl Storage for Recorder {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         self.note(&File::open(dir)?, Change::Sync)
+    }
+
+    fn drop_cached(&self, file: &File) -> io::Result<()> {
+        let history = self.history.lock();
+        let inode = history.by_number[&file.metadata()?.ino()].0;
+        if !history.stale.contains(&inode) {
+            return Ok(());
+        }
+        let mut inodes = Vec::from_iter(history.initial.iter().map(|(contents, _)| contents.clone()));
+        history.changes.iter().for_each(|change| change.apply(&mut inodes));
+        Kernel.write(file, 0, &mut [IoSlice::new(inodes[inode].bytes())])
     }
 }
 

@@ -39,6 +39,10 @@ pub(crate) trait Storage: Send + Sync {
     fn sync(&self, file: &File) -> io::Result<()>;
     /// Makes a folder's names durable.
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+    /// Has the next reads of a file come from the device, except for what waits to be written.
+    fn drop_cached(&self, file: &File) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?)
+    }
 }
 
 /// A write that fails has lost no stored file, so its error must not pass for that of a sector which cannot be read.

@@ -158,9 +158,14 @@ impl Reconciler<'_> {
             let heard = group.follower(member).map_or(absence::Heard::Lately, |one| one.heard);
             heard.given(health.lock().outage(member.node), timing.tick)
         };
-        // One whose heartbeat hangs was fit when it last answered.
+        // A full voter counts if no entry that it might refuse lies before this change. It takes those that bring the absent one
+        // back, or else makes way. One whose heartbeat hangs was fit when it last answered.
+        let last = self.replica.log.position().last;
+        let is_only_full = |one: &Follower| {
+            one.alive && one.matched >= last && one.room.is_some_and(|room| room.is_only_full)
+        };
         let is_fit = |id: &ReplicaId| {
-            group.follower(*id).map_or(disk.healthy(), |one| one.fit_acks > 0)
+            group.follower(*id).map_or(disk.works(), |one| one.fit_acks > 0 || is_only_full(one))
                 && matches!(heard_of(*id), absence::Heard::Lately)
         };
         let head_start = EXCUSE_EARLY_TICKS * timing.tick;

@@ -5,6 +5,7 @@
 //! unnoticed. A whole group needs none of this, since each of its voters would notice the [rollback](crate::rollback).
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -69,6 +70,9 @@ impl Replica {
         }
         self.vouch_for(Some(committed))?;
         self.log.note_committed(Some(committed));
-        self.log.witness(committed).await.map_err(|_| Refusal::Unavailable)
+        let began = Instant::now();
+        let witnessed = self.log.witness(committed).await;
+        self.applier.resources.disk.witness.note_wait(began.elapsed());
+        witnessed.map_err(|_| Refusal::Unavailable)
     }
 }

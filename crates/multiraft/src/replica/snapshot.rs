@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
+use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, SnapshotResponse};
 
 use super::applier::{Raft, Resources, Snapshot};
@@ -128,6 +129,7 @@ pub(crate) async fn receive(
     let next = match step {
         SnapshotStep::Begin(manifest) => {
             let is_inherited = blobs.first().is_some_and(|blob| files::decode(blob).unwrap_or(false));
+            make_way(replica, &manifest);
             background.run(move || Incoming::new(&disk, transfer, manifest, is_inherited)).await
         }
         SnapshotStep::State => {
@@ -173,6 +175,20 @@ pub(crate) async fn receive(
     };
     *slot = Some(next.map_err(failed)?);
     Ok(reply(Ok(())))
+}
+
+/// Gives the replica up if only its own files keep a snapshot off a full disk. Nothing else would ever free them, and the snapshot
+/// covers them all. Like damaged ones, they stay until a leader with a quorum orders the replica rebuilt.
+fn make_way(replica: &Replica, snapshot: &Manifest) {
+    let Resources { disk, log, latch, .. } = &replica.applier.resources;
+    let (needed, own) = (snapshot.file_bytes(), log.size_bytes() + replica.applier.file_bytes());
+    let is_in_the_way =
+        check_fits(disk, needed).is_err() && check_fits(disk, needed.saturating_sub(own)).is_ok();
+    if is_in_the_way && disk.space.is_full() && log.position().last.index() < Some(snapshot.last.index) {
+        latch.report(&files::damage(
+            "its old log leaves no room for the leader's snapshot, so it is to be rebuilt",
+        ));
+    }
 }
 
 /// Has Raft cut off the entries that cannot come before a snapshot's `last`, as it would for the leader's next append.

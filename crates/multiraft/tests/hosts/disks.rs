@@ -541,24 +541,72 @@ fn a_snapshot_is_borrowed_from_a_full_node_that_has_deleted_the_entries() {
     (2..=3).for_each(|node| rig.await_state(node, "deleted during"));
 }
 
-/// A known issue: a group excuses nobody while it has a full voter, which might be unable to take that one back.
 #[test]
 #[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
-#[should_panic = "the group waits"]
+fn a_follower_whose_old_log_leaves_no_room_for_a_snapshot_is_rebuilt() {
+    let (mut rig, small) = rig_with_a_small_disk(Timing { excuse_after: None, ..crate::compaction::eager() });
+    rig.propose(1, "hold");
+    (0..30).for_each(|_| _ = rig.try_propose(1, "bulk", vec![1; 1 << 20], TIMEOUT));
+    rig.await_state(1, &rig.read(2));
+    rig.stop(1);
+    rig.read(2);
+    rig.propose(2, "attach");
+    let index = rig.propose(2, "release");
+    until("the others have deleted the backlog", || {
+        (2..=3).all(|node| rig.host(node).log_start(GROUP) > index)
+    });
+    // That leaves room for small entries, and not for the snapshot's file.
+    fill_but_for(&small, 3);
+    rig.start(1);
+    rig.await_leader(1);
+    assert_eq!(rig.read_stale(1).unwrap(), rig.read(2));
+}
+
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
 fn a_voter_can_reboot_beside_a_full_one_while_the_third_is_down() {
     let (mut rig, small) =
         rig_with_a_small_disk(Timing { excuse_after: Some(Duration::from_secs(1)), ..timing() });
     rig.stop(1);
-    let ballast = fs::File::options().write(true).open(fill(&small)).unwrap();
-    ballast.set_len(ballast.metadata().unwrap().len() - (12 << 20)).unwrap();
+    fill_but_for(&small, 12);
     rig.start(1);
     rig.kill(3);
-    let began = std::time::Instant::now();
-    while began.elapsed() < Duration::from_secs(3) {
-        rig.read(2);
-    }
+    until("node 3 is excused", || {
+        (1..=2).all(|node| rig.status(node).is_some_and(|it| it.excused == [NodeId(3)]))
+    });
     rig.kill(2);
     rig.clear_marks(2);
     rig.start(2);
-    rig.try_read(2, 4 * A_WHILE).expect("the group waits");
+    rig.read(2);
+    rig.start(3);
+    until("node 3 is taken back", || {
+        (1..=3).all(|node| rig.status(node).is_some_and(|it| it.excused.is_empty()))
+    });
+    rig.propose(2, "since");
+    rig.await_state(3, "since");
+}
+
+/// The leader could never commit that voter's absence, and would go on shunning it.
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn no_voter_is_excused_beside_a_full_one_that_refuses_the_end_of_the_log() {
+    let (mut rig, small) =
+        rig_with_a_small_disk(Timing { excuse_after: Some(Duration::from_secs(1)), ..timing() });
+    rig.stop(1);
+    fill_but_for(&small, 5);
+    rig.start(1);
+    // No snapshot can take the place of this entry.
+    rig.read(2);
+    rig.try_propose(2, "hold", vec![1], TIMEOUT).unwrap();
+    let (leader, follower) = if rig.leads(2) { (2, 3) } else { (3, 2) };
+    rig.kill(follower);
+    std::thread::sleep(2 * A_WHILE);
+    rig.start(follower);
+    rig.read(leader);
+    rig.propose(leader, "since");
+}
+
+fn fill_but_for(small: &tempfile::TempDir, megabytes: u64) {
+    let ballast = fs::File::options().write(true).open(fill(small)).unwrap();
+    ballast.set_len(ballast.metadata().unwrap().len() - (megabytes << 20)).unwrap();
 }

@@ -179,6 +179,7 @@ impl Session<'_> {
             in_balancer: self.endpoint.probe.may_be_in_balancer(),
             disk_healthy: self.endpoint.host.healthy(),
             full_mark_dir: self.endpoint.host.full_mark_dir().map(|dir| dir.display().to_string()),
+            slow_witness_ms: self.endpoint.host.slow_witness().map(|wait| wait.as_millis() as u64),
             room_bytes: Some(self.endpoint.host.room_bytes()),
             replicas: self.endpoint.host.replicas(),
             alarms: call.tasks.map_or_else(|| self.node.alarms(), |filter| self.alarms_about(&filter)),

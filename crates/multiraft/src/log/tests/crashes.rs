@@ -246,6 +246,24 @@ fn no_crash_at_any_moment_of_more_runs_loses_anything() {
 }
 
 #[test]
+fn an_entry_whose_sync_has_failed_is_not_taken_back_from_the_page_cache() {
+    let mut node = Node::new(USUAL_SECTORS, 4);
+    let append = |node: &mut Node| {
+        let entries = node.next_entries(0, 1, &[10]);
+        node.stores[0].append(&entries)
+    };
+    append(&mut node).unwrap();
+    node.recorder.fail_from(Some(0));
+    append(&mut node).unwrap_err();
+    node.recorder.strand_unsynced_writes();
+    node.recorder.fail_from(None);
+    node.reopen().unwrap();
+    append(&mut node).unwrap();
+    let after = node.after_crash(node.recorder.moment(), Crash::LoseAll, &mut rand::rng()).unwrap();
+    assert_eq!(after.held().unwrap(), node.held().unwrap());
+}
+
+#[test]
 fn a_log_goes_on_when_it_is_moved_to_a_disk_with_other_sectors() {
     let mut node = Node::new(USUAL_SECTORS, 4);
     let mut held = vec![Held::default(); GROUPS];

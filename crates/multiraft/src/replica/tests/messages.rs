@@ -8,7 +8,7 @@ use super::gate::{Gates, Syncs};
 use super::replica_of;
 use super::rig::*;
 use crate::message::{Append, RaftMessage, Refusal, SnapshotStep, decode_reply};
-use crate::raft::{LogEntry, LogId, ReplicaId, Types, Vote, log_id};
+use crate::raft::{LogEntry, LogId, ReplicaId, TERM_LEAP, Types, Vote, log_id};
 use crate::recovery::borrowing;
 use crate::replica::compaction;
 
@@ -208,6 +208,19 @@ fn a_snapshot_replaces_a_shorter_log_that_ends_in_a_later_term() {
         pair.rig.on(3, |_| async move { replica.receive(message, blobs, || false).await }).unwrap();
     }
     assert!(receiver.log.has_synced(last) && receiver.applier.applied() == Some(last));
+}
+
+/// A known issue: a term also counts how often its group was forced.
+#[test]
+#[should_panic = "the group counts as forced"]
+fn a_million_terms_do_not_pass_for_the_last_resort() {
+    let pair = Pair::new();
+    let term = TERM_LEAP - 1 - pair.base;
+    assert!([2, 3].iter().all(|&node| pair.takes(node, term, &[term], None)));
+    pair.rig.cut(&[]);
+    until("they elect a leader", || pair.rig.leads(2) || pair.rig.leads(3));
+    let times = pair.rig.on(2, |host| async move { host.times_forced(GROUP, TIMEOUT).await }).unwrap();
+    assert_eq!(times, 0, "the group counts as forced");
 }
 
 #[test]
