@@ -147,6 +147,21 @@ fn a_follower_witnesses_no_commit_that_it_lacks_though_its_log_ends_in_a_later_t
     assert!(pair.takes(3, 2, &[2, 2, 2], None) && !pair.has_halted());
 }
 
+/// The other history's commit would take the place of its own, by which it tells the two apart.
+#[test]
+fn nor_one_in_the_place_of_an_entry_that_it_has_purged() {
+    let pair = Pair::new();
+    assert!(pair.takes(3, 1, &[1, 1], Some(pair.entry(1, 2))) && pair.takes(3, 2, &[1, 1], None));
+    let log = replica_of(&pair.rig, 3).unwrap().log.clone();
+    until("it applies them", || {
+        replica_of(&pair.rig, 3).unwrap().applier.applied() == Some(pair.entry(1, 2))
+    });
+    pair.rig.runtime.block_on(log.purge(pair.entry(1, 2))).unwrap();
+    assert_eq!(pair.witnesses(pair.entry(1, 1), 2), Ok(()));
+    assert!(pair.witnesses(pair.entry(2, 1), 2).is_err());
+    assert!(!pair.takes(3, 2, &[2], None) && pair.has_halted());
+}
+
 #[test]
 fn nor_one_that_a_leader_whom_it_would_still_follow_may_lack() {
     let pair = Pair::new();
