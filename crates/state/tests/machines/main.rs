@@ -11,6 +11,7 @@ mod guards;
 mod late;
 mod many_tasks;
 mod moving;
+mod numbering;
 mod open_sums;
 mod pings;
 mod race;

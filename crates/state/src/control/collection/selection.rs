@@ -287,6 +287,9 @@ impl Collection {
         };
         let role = metadata.identity.role;
         let (slack, least) = match role {
+            Role::Helper if metadata.is_era_undated() && metadata.format.has(Capability::Format9) => {
+                return None;
+            }
             Role::Helper => (HELPER_SLACK, u32::from(metadata.era()).checked_mul(NUMBERS_AN_ERA)?),
             _ if metadata.is_era_undated() => return None,
             _ => (1, 0),
@@ -310,6 +313,24 @@ impl Collection {
         {
             let selection = self.selections.entry(task).or_default();
             selection.skipped = selection.skipped.max(last_number_at(time));
+        }
+    }
+
+    /// Goes past the numbers that a Helper may have forgotten by `time`, from format 9 on. Its shards may still have their sums, and
+    /// a task can outgrow its era's numbers. The time makes two rollbacks to one copy differ.
+    pub(in crate::control) fn skip_helpers_numbers(
+        &mut self,
+        metadata: &ClusterMetadata,
+        task: TaskKey,
+        time: Time,
+    ) {
+        if metadata.identity.role == Role::Helper
+            && metadata.format.has(Capability::Format9)
+            && let Some(Selection { batches, skipped, .. }) = self.selections.get_mut(&task)
+            && let Some(last) = batches.keys().next_back()
+        {
+            let skip = NUMBERS_AN_ERA / 2 + (time.0 % u64::from(NUMBERS_AN_ERA / 4)) as u32;
+            *skipped = BatchNumber(last.0 + skip).max(*skipped);
         }
     }
 

@@ -10,6 +10,7 @@ impl Founded {
     /// batches, and filled one further. If reports are dropped, `first_open` is the bucket after theirs.
     pub(super) fn go_back(&mut self, task: TaskKey, until: Time, first_open: Option<Bucket>) {
         self.collection.skip_numbers(&self.metadata, task, until);
+        self.collection.skip_helpers_numbers(&self.metadata, task, until);
         self.collection.doubt_filling(&self.metadata, task);
         first_open.into_iter().for_each(|edge| self.lose_before(task, edge));
     }
