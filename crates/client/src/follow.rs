@@ -329,6 +329,12 @@ impl Follower {
                 return Some(Step::Reshaped("holds a bucket that is lost: asking for fewer".into()));
             }
             Obstacle::Lost { .. } => (end, Gap::Lost),
+            Obstacle::Moved { at } => {
+                self.end_at(self.edge(at).filter(|&edge| start < edge && edge < end)?);
+                return Some(Step::Reshaped(
+                    "crosses a move to another Leader: asking up to its edge".into(),
+                ));
+            }
             // The reports that it has left may be too few.
             Obstacle::Short if self.lost.map(Interval::of) == Some(query) => (end, Gap::Lost),
             Obstacle::Short if self.limit == Some(end) => (end, Gap::Short),

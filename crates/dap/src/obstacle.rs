@@ -33,6 +33,11 @@ pub enum Obstacle {
         /// The next number that can have a result.
         batch: u32,
     },
+    /// The task has moved to another Leader within the interval.
+    Moved {
+        /// The edge from which the buckets are that Leader's.
+        at: Time,
+    },
     /// The interval is below the minimum, and can take no more reports.
     Short,
     /// The same, and the task has ended, so that no later bucket can make up for it or give a batch.

@@ -7,6 +7,9 @@ and `status` showed nothing.
 
 **Cause.** `ResumeTask` skipped the batch numbers up to the first edge. Skipped numbers never come back, and none may be ahead of the clock.
 
-**Fix.** None yet.
+**Fix.** From format 9 on, numbers are skipped only as a batch is to begin, and at most five minutes ahead. Lowering them instead would
+be wrong: a follower that had been sent to the higher number would pass over every batch below it. So numbers that were skipped at
+format 8 stay skipped.
 
-**Test.** `tests/cases/moves/sooner-move-stalls-a-sized-task`.
+**Test.** `tests/cases/moves/sooner-move-stalls-a-sized-task`, and
+`a_leader_that_comes_back_sooner_than_planned_numbers_its_batches_from_the_sooner_edge`.

@@ -7,6 +7,7 @@ called lost, and its collector got `batchInvalid`.
 
 **Cause.** The task kept its lost buckets as numbers of the old precision.
 
-**Fix.** None yet.
+**Fix.** From format 9 on, a repair converts them, and rounds outward.
 
-**Test.** `tests/cases/restore/repair-misdates-lost-buckets`.
+**Test.** `tests/cases/restore/repair-misdates-lost-buckets`, and
+`a_repair_of_the_time_precision_keeps_the_times_that_are_lost`.

@@ -1,10 +1,10 @@
 //! The Helper's half of the [status exchange](crate::wire::status).
 
-use dap::{Problem, Time};
+use dap::Problem;
 use state::{
     Capability, GroupId, TaskKey,
     control::{
-        AgreeToEnd, ClusterMetadata, DeclareSoftware, EndTask, FixTask, Generation, Handshake,
+        AgreeToEnd, AnsweredEnd, ClusterMetadata, DeclareSoftware, EndTask, FixTask, Generation, Handshake,
         HearGeneration, HearOfPast, HearOutgoingRestore, Software, Testimony, TokenHash,
     },
 };
@@ -27,18 +27,16 @@ use crate::{
 #[derive(Debug, PartialEq)]
 struct Consequences {
     freezes: bool,
-    ends_at: Option<Time>,
     /// What control is to [hear](HearGeneration), if anything.
     generation: Option<Option<Generation>>,
 }
 
 impl Consequences {
     /// A Leader that holds the task otherwise sends no report, so it must not bar a repair.
-    fn of(ask: &StatusAsk, handshake: Handshake, awaits_end: bool, is_same_task: bool) -> Self {
+    fn of(ask: &StatusAsk, handshake: Handshake, is_same_task: bool) -> Self {
         let is_current = handshake.successor.is_none_or(|it| it.id == ask.leader);
         Self {
             freezes: ask.freezes && is_same_task,
-            ends_at: ask.no_reports_from.filter(|_| awaits_end && is_current),
             generation: match ask.generation {
                 _ if !is_current => None,
                 Some(heard) => handshake.restores.is_news(heard).then_some(Some(heard)),
@@ -137,11 +135,12 @@ pub(super) async fn heed(
     }
     let is_same_task = is_same_task(&record.settings, ask);
     let owners = cache.metadata.owners(task);
-    if owners.sender(Some(ask.leader), token).is_none_or(|it| owners.spans(it).is_empty()) {
+    let Some(sender) = owners.sender(Some(ask.leader), token).filter(|&it| !owners.spans(it).is_empty())
+    else {
         return Ok(false);
-    }
-    let Consequences { freezes, ends_at, generation } =
-        Consequences::of(ask, record.handshake, record.awaits_end(), is_same_task);
+    };
+    let end = ask.no_reports_from.and_then(|time| cache.metadata.end_by_answer(task, sender, time));
+    let Consequences { freezes, generation } = Consequences::of(ask, record.handshake, is_same_task);
     let generation = match restores::awaited_successor(core, &record.handshake) {
         Some(successor) if successor != ask.leader && !ask.is_new => {
             ask.generation.filter(|&heard| record.handshake.restores.is_news(heard)).map(Some)
@@ -163,8 +162,14 @@ pub(super) async fn heed(
         let declare = DeclareSoftware { partner: record.partner, software: Software::Splitsum };
         _ = core.propose_idempotent(GroupId::CONTROL, &declare).await?;
     }
-    if let Some(at) = ends_at {
-        core.propose_idempotent(GroupId::CONTROL, &AgreeToEnd(EndTask { task, at })).await?;
+    match end {
+        Some(AnsweredEnd::Agreed(at)) => {
+            core.propose_idempotent(GroupId::CONTROL, &AgreeToEnd(EndTask { task, at })).await?
+        }
+        Some(AnsweredEnd::NoLaterThan(at)) => {
+            _ = core.propose_idempotent(GroupId::CONTROL, &EndTask { task, at }).await?
+        }
+        None => {}
     }
     if let Some(generation) = generation {
         core.propose_idempotent(GroupId::CONTROL, &HearGeneration { task, generation, lost_before: None })
@@ -183,11 +188,12 @@ pub(super) async fn heed(
         core.propose_idempotent(GroupId::CONTROL, &HearOfPast { task, is_new, forgotten_by_helper: None })
             .await?;
     }
-    Ok(ends_at.is_some() || proves_new)
+    Ok(end.is_some() || proves_new)
 }
 
 #[cfg(test)]
 mod tests {
+    use dap::Time;
     use state::control::{LeaderId, Successor};
 
     use super::*;
@@ -215,17 +221,7 @@ mod tests {
     #[test]
     fn a_leader_with_other_parameters_changes_nothing() {
         let consequences =
-            Consequences::of(&StatusAsk { is_new: true, ..ask(2, 200) }, led_by(1, 100), false, false);
-        assert_eq!(consequences, Consequences { freezes: false, ends_at: None, generation: None });
-    }
-
-    #[test]
-    fn a_task_ends_only_if_the_helper_has_asked_and_its_present_leader_has_answered() {
-        let ended = |leader| StatusAsk { no_reports_from: Some(Time(900)), ..ask(leader, 100) };
-        let asked = Handshake { asked_end: Some(Time(500)), ..led_by(1, 100) };
-        assert_eq!(Consequences::of(&ask(1, 100), asked, true, true).ends_at, None);
-        assert_eq!(Consequences::of(&ended(1), led_by(1, 100), false, true).ends_at, None);
-        assert_eq!(Consequences::of(&ended(2), asked, true, true).ends_at, None);
-        assert_eq!(Consequences::of(&ended(1), asked, true, true).ends_at, Some(Time(900)));
+            Consequences::of(&StatusAsk { is_new: true, ..ask(2, 200) }, led_by(1, 100), false);
+        assert_eq!(consequences, Consequences { freezes: false, generation: None });
     }
 }

@@ -141,6 +141,15 @@ fn a_lost_bucket_that_the_leader_names_is_reached_in_one_step() {
 }
 
 #[test]
+fn a_request_ends_at_a_move_only_if_that_lies_within_it() {
+    for (edge, end) in [(14, 14), (10, 30), (9, 30), (31, 30)] {
+        let mut follower = asking(10, 30);
+        follower.hear(told(Obstacle::Moved { at: Time(edge * HOUR) }), NOW);
+        assert_eq!(follower.query(), Interval { start: Bucket(10), end: Bucket(end) });
+    }
+}
+
+#[test]
 fn a_lost_bucket_is_recorded_as_lost_even_if_it_is_short_too() {
     let lost = |hour| told(Obstacle::Lost { first: Some(Time(hour * HOUR)) });
     let mut follower = asking(10, 13);

@@ -2,7 +2,7 @@
 
 use dap::{Bucket, Interval, Role, Time};
 use splitsum_state::{
-    Format, Stamped,
+    Format, Stamped, TaskKey,
     aggregates::{CloseInPart, ReadSums},
     control::*,
     shard::{Accounts, Commit, Expiry, JobKey, Part, Shard},
@@ -385,4 +385,129 @@ fn an_outgoing_leaders_restore_resets_its_own_buckets_once() {
     control.run(&NoteSuccessor(TASK, None));
     control.run(&hear(Some(late)));
     assert_eq!(resets(&control), [2, 1]);
+}
+
+/// Acts as the Helper does on a Leader's answer to its request for an end. Returns the end, and whether that is agreed.
+fn answer_end(control: &mut Control, leader: LeaderId, time: Time) -> (Option<Time>, bool) {
+    let known = metadata(control);
+    match known.end_by_answer(TASK, known.owners(TASK).sender(Some(leader), None).unwrap(), time) {
+        Some(AnsweredEnd::Agreed(at)) => control.run(&AgreeToEnd(EndTask { task: TASK, at })),
+        Some(AnsweredEnd::NoLaterThan(at)) => control.run(&EndTask { task: TASK, at }).unwrap(),
+        None => {}
+    }
+    let record = &metadata(control).tasks[&TASK];
+    (record.ends_at, record.handshake.is_end_agreed)
+}
+
+/// A Helper whose task moves from the first Leader to the second in hour 5.
+fn planned() -> Control {
+    let (mut control, _) = claimed();
+    let token = hand_over(&mut control, 2, 5, true).unwrap();
+    claim(&mut control, SECOND, token);
+    control
+}
+
+#[test]
+fn a_task_ends_only_if_the_helper_has_asked_and_each_leader_of_the_later_buckets_has_answered() {
+    let control = &mut planned();
+    assert_eq!(answer_end(control, SECOND, hour(6)), (None, false));
+    control.run(&AskForEnd(EndTask { task: TASK, at: NOW })).unwrap();
+    assert_eq!(answer_end(&mut control.clone(), SECOND, hour(6)), (Some(hour(6)), true));
+    assert_eq!(answer_end(control, FIRST, hour(3)), (None, false));
+    for _ in 0..2 {
+        assert_eq!(answer_end(control, SECOND, hour(2)), (Some(hour(5)), false));
+    }
+    assert_eq!(answer_end(&mut control.clone(), SECOND, hour(6)), (Some(hour(5)), true));
+    assert_eq!(answer_end(control, FIRST, hour(3)), (Some(hour(3)), true));
+}
+
+/// Repairs the task, and returns its new key.
+fn repair(control: &mut Control, change: impl FnOnce(&mut TaskSettings)) -> Result<TaskKey, Declined> {
+    let mut settings = metadata(control).tasks.values().last().unwrap().settings.clone();
+    change(&mut settings);
+    control.run(&RepairTask(settings))?;
+    Ok(*metadata(control).tasks.keys().last().unwrap())
+}
+
+/// A Helper with a second task, which is still open to repair. Returns its key too.
+fn unused() -> (Control, TaskKey) {
+    let mut control = control(Role::Helper, 1);
+    raise(&mut control, Format::LATEST);
+    let mut settings = metadata(&control).tasks[&TASK].settings.clone();
+    (settings.task.id, settings.task.name) = (dap::TaskId([2; 32]), "unused".into());
+    (settings.task.draft, settings.tokens) = (dap::Draft::V09, vec![TokenHash([1; 32])]);
+    let task = control.run(&AddTask(settings)).unwrap();
+    (control, task)
+}
+
+#[test]
+fn a_repair_keeps_a_hand_over_and_puts_its_edge_between_the_new_buckets() {
+    let (mut control, task) = unused();
+    let token = TokenHash([2; 32]);
+    control.run(&HandOver { task, token, at: hour(5), drops_reports: true, now: NOW }).unwrap();
+    let task = repair(&mut control, |it| it.task.time_precision_secs *= 2).unwrap();
+    let metadata = metadata(&control);
+    let owners = metadata.owners(task);
+    assert_eq!(owners.claimable(SECOND, Some(token)), Some(1));
+    assert_eq!(owners.spans(1), [hour(6)..NEVER]);
+}
+
+#[test]
+fn a_repair_opens_only_the_buckets_that_had_grown_too_old() {
+    let is_open = |control: &Control, task, time| {
+        let TaskRecord { closed, settings, .. } = &metadata(control).tasks[&task];
+        closed.is_open(settings.task.bucket_of(time))
+    };
+    let (mut control, _) = unused();
+    let task = repair(&mut control, |it| it.expire_after_secs *= 3).unwrap();
+    assert!(is_open(&control, task, NOW.minus(2 * EXPIRE_AFTER_SECS)));
+    let settings = metadata(&control).tasks[&task].settings.clone();
+    control.run(&StartTask { settings, at: hour(1), may_expire: true, now: NOW }).unwrap();
+    let task = repair(&mut control, |it| it.task.time_precision_secs *= 2).unwrap();
+    assert_eq!([1, 2].map(|it| is_open(&control, task, hour(it))), [false, true]);
+}
+
+#[test]
+fn a_repair_of_the_time_precision_keeps_the_times_that_are_lost() {
+    let (mut control, task) = unused();
+    control.run(&HearOfLoss(task, BUCKET));
+    let task = repair(&mut control, |it| it.task.time_precision_secs = 60).unwrap();
+    let TaskRecord { closed, handshake, .. } = &metadata(&control).tasks[&task];
+    let edge = Bucket(BUCKET.0 * 60);
+    assert_eq!(handshake.restores.lost.map(|it| it.end), Some(edge));
+    assert_eq!([Bucket(edge.0 - 1), edge].map(|it| closed.is_open(it)), [false, true]);
+}
+
+#[test]
+fn a_helper_that_has_recalled_a_release_makes_no_repair_that_would_forget_it() {
+    let (mut control, task) = unused();
+    control.run(&BeginEra(1));
+    control.run(&DateEra { era: 1, now: NOW, cluster: [0; 8] });
+    let release = Release(finish(&aggregation(1), b"").result.request);
+    control.run(&RecallReleases(task, vec![release]));
+    assert!(repair(&mut control, |it| it.expire_after_secs *= 2).unwrap_err().0.contains("released"));
+}
+
+#[test]
+fn a_leader_that_comes_back_sooner_than_planned_numbers_its_batches_from_the_sooner_edge() {
+    let mut control = control(Role::Leader, 1);
+    raise(&mut control, Format::LATEST);
+    let known = metadata(&control);
+    let mut settings = known.settings_of(&known.tasks[&TASK]);
+    (settings.task.id, settings.task.name) = (dap::TaskId([2; 32]), "sized".into());
+    settings.task.options.batch_size = Some(1);
+    let put = |how| PutTask { settings: settings.clone(), software: Software::Splitsum, how };
+    let task = control.run(&put(Put::Add)).unwrap();
+    let lane = lane_id(&control, 0);
+    let take = |control: &mut Control, now| {
+        let (job, new_batch) = (dap::JobId([1; 16]), dap::BatchId([1; 32]));
+        control.run(&TakePlaces { task, job, lane, count: 1, first: BUCKET, new_batch, now })
+    };
+    control.run(&NoteEarliestStart(task, Some(hour(100))));
+    control.run(&ResumeTask { task, old_start: None, at: hour(100) });
+    assert_eq!(take(&mut control, NOW), None);
+    control.run(&NoteEarliestStart(task, Some(hour(2))));
+    control.run(&put(Put::Start { at: hour(2), may_expire: false, now: NOW })).unwrap();
+    assert_eq!(take(&mut control, hour(2)), None);
+    assert!(take(&mut control, hour(2).plus(1)).is_some());
 }

@@ -99,6 +99,20 @@ async fn first_lost(
     Ok(lost.iter().find(|it| it.overlaps(&interval)).map(|it| it.start.max(interval.start)))
 }
 
+/// The obstacle of an interval that the Helper has refused for this `cause`, if the task has left this Leader within it.
+pub(super) fn of_departure(
+    core: &Core,
+    task: &KnownTask,
+    interval: Interval,
+    cause: BatchError,
+) -> Option<Obstacle> {
+    let at = core.cache()?.metadata.departure(task.key)?.at;
+    let edge = task.dap().bucket_of(at);
+    let is_within = interval.start < edge && edge < interval.end;
+    (is_within && matches!(cause, BatchError::Mismatch | BatchError::Overlap))
+        .then_some(Obstacle::Moved { at })
+}
+
 /// The obstacle of an interval whose first bucket can be in no batch. Nor can any other before the edge from which the task was first
 /// handed to this Leader, so a follower goes straight there.
 pub(super) fn first_bucket_expired(core: &Core, task: &KnownTask, interval: Interval) -> Obstacle {

@@ -59,6 +59,14 @@ impl Refusal {
                 obstacle: Some(obstacle.into()),
                 ..batch_problem(draft, error)
             },
+            RequestError::Obstructed(error, obstacle @ dap::Obstacle::Moved { at }) => Problem {
+                detail: format!(
+                    "the task has moved to another Leader at the time {}: collect each side of that edge on its own",
+                    at.0
+                ),
+                obstacle: Some(obstacle.into()),
+                ..batch_problem(draft, error)
+            },
             RequestError::Obstructed(error, obstacle) => {
                 Problem { obstacle: Some(obstacle.into()), ..batch_problem(draft, error) }
             }

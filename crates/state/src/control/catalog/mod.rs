@@ -1,6 +1,7 @@
 //! What the cluster counts and with whom: tasks, partners, agreements and moves between Leaders.
 
 mod added;
+pub(super) mod afresh;
 mod agreements;
 mod deletion;
 mod groups;

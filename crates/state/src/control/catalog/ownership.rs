@@ -18,7 +18,10 @@ use std::{borrow::Cow, collections::BTreeMap, ops::Range};
 use dap::{Role, Time};
 use serde::{Deserialize, Serialize};
 
-use super::start::{edge_after, round_up};
+use super::{
+    afresh::rekey,
+    start::{edge_after, edge_from, round_up},
+};
 use crate::control::{
     Bearer, ClusterMetadata, Declined, Founded, LeaderId, PartnerKey, Phase, Successor, TaskRecord,
     TokenHash, cluster::tokens::MAX_TOKENS,
@@ -113,6 +116,15 @@ pub enum HandOverWait {
     Backup,
 }
 
+/// See [`ClusterMetadata::end_by_answer`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AnsweredEnd {
+    /// No Leader has a report from this time on.
+    Agreed(Time),
+    /// The same, but the Leader that has the buckets before it has yet to answer.
+    NoLaterThan(Time),
+}
+
 /// Gives a task's buckets from an edge on to a new token. It replaces a hand-over that still awaits an answer, and can be repeated.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct HandOver {
@@ -197,6 +209,16 @@ impl Ownerships {
 }
 
 impl ClusterMetadata {
+    /// What becomes of a task if its Leader at the `place` has no report from `time` on. That says nothing of another Leader's
+    /// buckets, so the end comes forward only as far as those. The Leaders repeat their answers until it is agreed.
+    pub fn end_by_answer(&self, task: TaskKey, place: usize, time: Time) -> Option<AnsweredEnd> {
+        let end = self.tasks.get(&task).filter(|it| it.awaits_end())?.ends_at.unwrap_or(NEVER);
+        match self.owners(task).end_of_others(place, time..end) {
+            None => Some(AnsweredEnd::Agreed(time)),
+            Some(edge) => (edge < end).then_some(AnsweredEnd::NoLaterThan(edge)),
+        }
+    }
+
     /// Whether more than one Leader may have had a task that this Helper holds.
     pub fn has_moved(&self, task: TaskKey) -> bool {
         self.ownerships.moved.contains_key(&task) || self.successor(task).is_some()
@@ -417,16 +439,21 @@ impl Owners<'_> {
         last.awaited == [leader] && before.leader == Some(leader) && before.from < at && at < last.from
     }
 
-    /// Whether some of these `times` belong to another Leader than the time `own` does. A first Leader of which nothing is known
+    /// The end of the last of these `times` that belong to another Leader than the `owner`. A first Leader of which nothing is known
     /// is passed over unless a hand-over ended its time, since format 7 took any Leader's start for a move.
+    pub fn end_of_others(&self, owner: usize, times: Range<Time>) -> Option<Time> {
+        let has_led = |place| self.id(place).is_some() || self.list[1].is_handed_over;
+        let last = self.stretches().into_iter().rfind(|(place, span)| {
+            let overlaps = span.start.max(times.start) < span.end.min(times.end);
+            overlaps && !self.is_same_leader(*place, owner) && has_led(*place)
+        });
+        last.map(|(_, span)| span.end.min(times.end))
+    }
+
+    /// Whether some of these `times` belong to another Leader than the time `own` does.
     pub fn is_shared(&self, times: Range<Time>, own: Time) -> bool {
-        let stretches = self.stretches();
-        let Some(&(owner, _)) = stretches.iter().find(|(_, span)| span.contains(&own)) else { return false };
-        stretches.iter().any(|(place, span)| {
-            let overlaps = span.start < times.end && times.start < span.end;
-            let has_led = || self.id(*place).is_some() || self.list[1].is_handed_over;
-            overlaps && !self.is_same_leader(*place, owner) && has_led()
-        })
+        let owner = self.stretches().into_iter().find(|(_, span)| span.contains(&own));
+        owner.is_some_and(|(owner, _)| self.end_of_others(owner, times).is_some())
     }
 
     /// How restores tell the Leader at `place` from the others. A later ownership that nobody has claimed goes by its edge.
@@ -570,6 +597,18 @@ impl Founded {
             (last.from, last.awaited) = (at, Vec::new());
             self.store_hand_over(task, list);
         }
+    }
+
+    /// Follows a Helper's task to its new key. Its time precision may have changed, and no bucket may have two Leaders.
+    pub(super) fn rekey_ownerships(&mut self, old_key: TaskKey, task: TaskKey) {
+        rekey(&mut self.metadata.ownerships.displaced, old_key, task);
+        let Some(mut list) = self.metadata.ownerships.moved.remove(&old_key) else { return };
+        let edge = |time| edge_from(&self.metadata.tasks[&task].settings.task, time);
+        for ownership in &mut list {
+            ownership.from = edge(ownership.from);
+            ownership.regained = ownership.regained.take().map(|it| edge(it.start)..edge(it.end));
+        }
+        self.store_ownerships(task, list);
     }
 
     /// Stores a `list` whose last ownership has changed, so that a backup must hold it.

@@ -274,12 +274,16 @@ fn has_begun(record: &TaskRecord, now: Time) -> bool {
 
 /// The start that `time` stands for, unless that is too far ahead.
 pub(super) fn round_up(task: &Task, time: Time, now: Time) -> Result<Time, Declined> {
-    let is_edge = task.start_of(task.bucket_of(time)) == time;
-    let edge = if is_edge { time } else { edge_after(task, time) };
+    let edge = edge_from(task, time);
     if edge > edge_after(task, now).plus(MAX_DAYS_AHEAD * 86_400) {
         return Err(Declined(format!("starts_at: it is more than {MAX_DAYS_AHEAD} days ahead")));
     }
     Ok(edge)
+}
+
+/// The first edge between buckets that is no earlier than `time`.
+pub(super) fn edge_from(task: &Task, time: Time) -> Time {
+    if task.start_of(task.bucket_of(time)) == time { time } else { edge_after(task, time) }
 }
 
 /// The first edge between buckets that is later than `time`.

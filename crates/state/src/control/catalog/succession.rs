@@ -170,7 +170,10 @@ impl Founded {
         if self.metadata.tasks.get(&task).is_some_and(|it| it.starts_at == old_start) && old_start < Some(at)
         {
             self.change_task(task).starts_at = Some(at);
-            self.collection.skip_numbers(&self.metadata, task, at);
+            // The move may yet be brought forward, so from format 9 on the first batch does this.
+            if !self.metadata.format.has(Capability::Format9) {
+                self.collection.skip_numbers(&self.metadata, task, at);
+            }
         }
     }
 }

@@ -442,6 +442,13 @@ impl Founded {
         let link = settings.helper.take();
         let keeps_aggregates = old.settings.has_same_aggregates(&settings, self.metadata.format)
             && (role == Role::Leader || old.settings.has_same_ages(&settings));
+        // A Helper that has gone back knows of such a batch only from its Leader.
+        Declined::unless(
+            keeps_aggregates
+                || old.closed.end_of_collected().is_none()
+                || !self.metadata.format.has(Capability::Format9),
+            "it has released a batch, so it can no longer change",
+        )?;
         let new_key = (!keeps_aggregates).then(|| self.new_task_key(Some(old.partner))).transpose()?;
         let record = TaskRecord { settings, standing, ..old.clone() };
         self.metadata.partner_of_mut(key).expect("each task has a partner").link = link;
@@ -450,28 +457,6 @@ impl Founded {
             Some(new_key) => self.start_afresh(key, new_key, record),
         }
         Ok(())
-    }
-
-    /// Moves a Helper's task to a new key, so that nothing that its shards hold under the old one is used again.
-    fn start_afresh(&mut self, old_key: TaskKey, key: TaskKey, mut record: TaskRecord) {
-        // A replica that loads a checkpoint of format 5 numbers the partner by the new key, so all must.
-        if !self.metadata.format.has(Capability::Partners) {
-            let partner = self.metadata.partners.remove(&record.partner).expect("each task has a partner");
-            record.partner = PartnerKey::made_for(key);
-            self.metadata.partners.insert(record.partner, partner);
-        }
-        if self.metadata.has_settled(old_key) && self.metadata.format.has(Capability::ExactBackups) {
-            self.metadata.settled_anew.insert(key);
-        }
-        let mut closed = Closed::default();
-        closed.expire_before(record.settings.expired_before(self.metadata.watermark.unwrap_or_default()));
-        let tasks = &mut self.change_metadata().tasks;
-        tasks.remove(&old_key);
-        tasks.insert(key, TaskRecord { closed, ..record });
-        self.move_tokens(old_key, Some(key));
-        if let Some(order) = self.catalog.last_pause_orders.remove(&old_key) {
-            self.catalog.last_pause_orders.insert(key, order);
-        }
     }
 
     pub(in crate::control) fn advance(&mut self, Advance { now }: Advance) {

@@ -357,10 +357,20 @@ impl Collection {
     }
 
     /// The task's start, if it may have had batches before. Until it has a report, it can still be shown to be new.
-    fn taken_over_at(&self, metadata: &ClusterMetadata, task: TaskKey) -> Option<Time> {
+    ///
+    /// A start that is far ahead of `now` may be brought forward, and skipped numbers never come back. So an earlier time stands for it.
+    fn taken_over_at(&self, metadata: &ClusterMetadata, task: TaskKey, now: Time) -> Option<Time> {
         let record = metadata.tasks.get(&task)?;
-        let may_have_moved = record.imported_at.is_some() || metadata.needs_start(&record.settings.task);
-        record.starts_at.filter(|_| may_have_moved || record.handshake.restores.past.forgotten.is_some())
+        let may_have_moved = record.imported_at.is_some()
+            || metadata.needs_start(&record.settings.task)
+            || record.handshake.restores.past.forgotten.is_some();
+        if !metadata.format.has(Capability::Format9) {
+            return record.starts_at.filter(|_| may_have_moved);
+        }
+        let is_handed_over = metadata.earliest_start(task).is_some()
+            || metadata.tenure(task).is_some_and(|it| it.edge > Time(0));
+        let start = record.starts_at.filter(|_| may_have_moved || is_handed_over)?;
+        Some(start.min(now.plus(TaskSettings::MAX_LEAD_SECS)))
     }
 
     fn find_successor(&self, FindSuccessor(task, query): FindSuccessor) -> Option<BatchNumber> {
@@ -405,7 +415,7 @@ impl Collection {
         }
 
         if batch == BatchNumber(0) {
-            if let Some(start) = self.taken_over_at(metadata, task) {
+            if let Some(start) = self.taken_over_at(metadata, task, now) {
                 self.skip_numbers(metadata, task, start);
             }
             if self.next_number(metadata, task)? > last_number_at(now) {

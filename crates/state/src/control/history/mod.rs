@@ -45,6 +45,10 @@ impl History {
         self.incomplete.lost.remove(&task);
     }
 
+    pub(super) fn rekey_task(&mut self, old: TaskKey, new: TaskKey) {
+        super::catalog::afresh::rekey(&mut self.generations, old, new);
+    }
+
     pub(super) fn forget_partner(&mut self, partner: PartnerKey) {
         self.timelines.partners.remove(&partner);
         self.incomplete.partners_times.remove(&partner);
