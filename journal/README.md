@@ -34,6 +34,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 | [backup-and-restore](decisions/backup-and-restore.md) | A backup holds control alone, since any copy of IDs and sums is stale. | In force. |
 | [clock-steps](decisions/clock-steps.md) | A step of all of an operator's clocks must not seal an hour early. | In force. |
 | [incomplete-results](decisions/incomplete-results.md) | One flag marks every result that may lack acknowledged reports. | In force. |
+| [keeping-openrafts-contracts](decisions/keeping-openrafts-contracts.md) | Every vote is stored, success waits for a sync, and a group halts only on proof. | In force. |
+| [signed-epochs](decisions/signed-epochs.md) | A partner's word about old disks counts for other partners only with proof. | In force. |
 
 ## Protocol
 
@@ -56,6 +58,10 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 |---|---|---|
 | [upload-tickets](decisions/upload-tickets.md) | An upload is told whether it is a retry. | In force. |
 | [recorder](decisions/recorder.md) | The library keeps an app's running values, so that a kill counts no period twice. | In force. |
+| [recorder-saves](decisions/recorder-saves.md) | A save is one new record, which needs no read and no lock. | In force. |
+| [one-new-date](decisions/one-new-date.md) | A report that the Leader calls uncounted gets one new date, under its own ID. | In force. |
+| [what-is-due](decisions/what-is-due.md) | `results` judges each figure against a table of what is due. | In force. |
+| [comparing-by-stratum](decisions/comparing-by-stratum.md) | Branches are compared within each batch's time and slice, and then combined. | In force. |
 
 ## Speed
 
@@ -76,5 +82,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 |---|---|---|
 | [aggregator-layers](decisions/aggregator-layers.md) | The two roles stand on shared layers, which know neither. | In force. Continued by [parts and layers](decisions/parts-and-layers.md). |
 | [admin-envelope](decisions/admin-envelope.md) | One envelope keeps a late admin call from undoing a newer one. | In force. |
+| [one-word-one-owner](decisions/one-word-one-owner.md) | One resolver turns a word into one partner's tasks, or refuses. | In force. |
+| [planning-apply](decisions/planning-apply.md) | `task apply` is a pure plan, made by version. | In force. |
+| [a-storm-on-the-real-raft](decisions/a-storm-on-the-real-raft.md) | A seeded storm holds syncs and drops queued writes under the real Raft layer. | In force. |
 | [simulator](decisions/simulator.md) | The state machines run under seeded faults, with a model in place of Raft. | In force. |
 | [outside-check](decisions/outside-check.md) | An audit shares no code with the product. | In force. |
