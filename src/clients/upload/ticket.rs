@@ -6,6 +6,7 @@
 use std::{
     fs::{self, File, Permissions, TryLockError},
     io::{self, ErrorKind, Write},
+    ops::Deref,
     os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     time::{Duration, Instant},
@@ -34,7 +35,7 @@ const LOCK_POLL: Duration = Duration::from_millis(50);
 /// The ticket of the upload that this process runs.
 pub(super) struct Ticket {
     pub path: PathBuf,
-    file: File,
+    file: Locked,
     pub state: State,
     /// Whether the user has named it. Then it is never deleted.
     pub is_named: bool,
@@ -74,6 +75,7 @@ impl Ticket {
             path.display()
         );
         wait_for_lock(&file, path, patience).await?;
+        let file = Locked(file);
         ensure!(file.metadata()?.nlink() > 0, ended());
         let Some(saved) = read(&file, path)? else {
             // `touch` makes a file that anyone can read. Not every file system has permissions.
@@ -111,10 +113,10 @@ impl Ticket {
         let file = made.and_then(|()| options().create_new(true).open(&path));
         let file = file.with_context(|| format!("cannot write {}: give another --state", path.display()))?;
         file.lock()?;
-        Self::fill(&path, file, asked, false).inspect_err(|_| _ = fs::remove_file(&path))
+        Self::fill(&path, Locked(file), asked, false).inspect_err(|_| _ = fs::remove_file(&path))
     }
 
-    fn fill(path: &Path, file: File, state: State, is_named: bool) -> Result<Self> {
+    fn fill(path: &Path, file: Locked, state: State, is_named: bool) -> Result<Self> {
         // A full disk may have left half a line, and two of those would look like damage.
         file.set_len(0)?;
         let ticket = Self { path: path.into(), file, state, is_named, is_resumed: false };
@@ -133,7 +135,7 @@ impl Ticket {
             let mut folders = path.ancestors().skip(1).take(folders);
             folders.try_for_each(|folder| match File::open(folder) {
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => {
-                    Ok(rustix::fs::syncfs(&self.file)?)
+                    Ok(rustix::fs::syncfs(&*self.file)?)
                 }
                 folder => folder?.sync_all(),
             })
@@ -149,7 +151,7 @@ impl Ticket {
     /// The state starts a line of its own, whatever a crash has left of the last.
     fn append(&self) -> Result<()> {
         let line = format!("\n{}\n", serde_json::to_string(&self.state)?);
-        (&self.file).write_all(line.as_bytes()).with_context(|| self.cannot_write())
+        (&*self.file).write_all(line.as_bytes()).with_context(|| self.cannot_write())
     }
 
     fn cannot_write(&self) -> String {
@@ -186,10 +188,21 @@ impl Ticket {
     }
 }
 
-impl Drop for Ticket {
+/// A file whose lock this process has.
+struct Locked(File);
+
+impl Deref for Locked {
+    type Target = File;
+
+    fn deref(&self) -> &File {
+        &self.0
+    }
+}
+
+impl Drop for Locked {
     /// Closing is not enough while a child process that is starting has a copy of the descriptor.
     fn drop(&mut self) {
-        _ = self.file.unlock();
+        _ = self.0.unlock();
     }
 }
 
@@ -311,7 +324,7 @@ mod tests {
     async fn a_whole_line_that_is_not_understood_brings_no_earlier_state_back() {
         let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
         let first = open(&path).await.unwrap();
-        (&first.file).write_all(b"\n{\"origin\":\"of a later release\"}\n").unwrap();
+        (&*first.file).write_all(b"\n{\"origin\":\"of a later release\"}\n").unwrap();
         drop(first);
         assert!(open(&path).await.err().unwrap().to_string().contains("is damaged"));
     }
