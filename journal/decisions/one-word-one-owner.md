@@ -41,16 +41,16 @@ what a quiet machine needs.
 | `key rotate-collector --collector-key` | 7 s | 10 s |
 | `task end --after` | 15 s | 32 s |
 | `task end` | 9 s | 16 s |
-| `task delete` | 43 s | Failed, as told above |
+| `task delete` | 43 s | Failed as told above, and then 92 s at a load of 200 |
 
-Release 0.8.0 and this design took turns twice, at a load of 240 to 290:
+Release 0.8.0 and this design took turns three times, at a load of 230 to 290:
 
 | Command | 0.8.0 | Now |
 |---|--:|--:|
-| `task pause` of 200 slices | 30.4 and 9.6 s | 0.5 and 0.2 s |
-| `task delete` of them | 62 and 46 s | 0.8 and 0.8 s |
-| `task propose` of 100 tasks | 120 and 39 s | 15 and 10 s |
-| `task accept` of them | 26 and 25 s | 16 and 6 s |
+| `task pause` of 200 slices | 30, 10 and 12 s | 0.5, 0.2 and 1.0 s |
+| `task delete` of them | 62, 46 and 42 s | 0.8, 0.8 and 1.2 s |
+| `task propose` of 100 tasks | 120, 39 and 36 s | 15, 10 and 42 s |
+| `task accept` of them | 26, 25 and 29 s | 16, 6 and 14 s |
 
 A launch of large pings is slow because each slice carries its whole meaning, so that a call holds four. Sharing that among a version's slices
 would end this, and needs a new message between the operators.
