@@ -220,9 +220,10 @@ async fn a_follower_s_record_has_each_batch_once_whatever_becomes_of_it_and_its_
     assert_eq!(clusters.recorded_counts(), [1, 2]);
 }
 
-/// Stops `--each` at the second of 36 buckets, which is empty. Returns how many it has closed, once a second run has printed them all.
-async fn closed_by_a_stopped_each(settings: &str, expected: usize) -> usize {
-    let clusters = Clusters::start(&serving(&(TASK.replace("2000", "40") + settings))).await;
+/// It is stopped at the second of 36 buckets, which is empty.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_each_has_closed_only_what_it_printed_and_its_next_run_prints_them_all() {
+    let clusters = Clusters::start(&serving(&TASK.replace("2000", "40"))).await;
     let (task, first) = clusters.task("t");
     let at = |number: u64| task.start_of(dap::Bucket(first.0 + number)).0;
     let upload = async |number| {
@@ -242,9 +243,9 @@ async fn closed_by_a_stopped_each(settings: &str, expected: usize) -> usize {
     let mut said = BufReader::new(child.stderr.as_mut().unwrap()).lines();
     let waits = async { while !said.next_line().await.unwrap().unwrap().contains("minimum number") {} };
     timeout(PATIENCE, waits).await.expect("it waits at the empty bucket");
-    eventually("what it has asked for is collected", async || collected().await >= expected).await;
+    eventually("what it has asked for is collected", async || collected().await >= 1).await;
     terminate(child).await;
-    let closed = collected().await;
+    assert_eq!(collected().await, 1);
     assert_eq!(clusters.requests().await, 0);
 
     upload(1).await;
@@ -255,16 +256,4 @@ async fn closed_by_a_stopped_each(settings: &str, expected: usize) -> usize {
         batch["totals"].as_array().unwrap().iter().position(|total| total == 1).unwrap()
     };
     assert_eq!(Vec::from_iter(lines.lines().map(counted)), Vec::from_iter(0..36));
-    closed
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_stopped_each_has_closed_one_window_and_its_next_run_prints_that() {
-    // The first bucket, and a window of 32 in which two are empty.
-    assert_eq!(closed_by_a_stopped_each("", 31).await, 31);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_stopped_each_has_closed_only_what_it_printed_if_results_are_deleted_in_time() {
-    assert_eq!(closed_by_a_stopped_each("keep_results = '1d'\n", 1).await, 1);
 }
