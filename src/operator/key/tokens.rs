@@ -122,6 +122,9 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
                 let others =
                     if only { Vec::new() } else { sharers(&meant, others, key.token_sha256, everywhere)? };
                 rotate_tasks(&admin, &meant, &others, key.token_sha256, overlap).await?;
+                if everywhere {
+                    rotate_latecomers(&admin, &meant, &key, file, overlap).await?;
+                }
             } else if let Some(file) = &credential {
                 rotate_credential(&admin, &meant, file, overlap).await?;
             }
@@ -210,9 +213,30 @@ fn sharers(
         "other tasks have this collector, and a node of 0.8.0 does not say which take the old token: give --only, and run \
          this for each"
     );
-    let old =
-        BTreeSet::from_iter(meant.tasks.iter().flat_map(|it| &it.token_ids).filter(|&&id| id != new.id()));
-    others.retain(|other| other.token_ids.iter().any(|id| old.contains(id)));
+    let old = replaced(meant, new);
+    let takes_old = |other: &api::TaskInfo| other.token_ids.iter().any(|id| old.contains(id));
+    if everywhere && old.is_empty() {
+        others.retain(|other| other.token_ids != [new.id()]);
+        ensure!(
+            others.is_empty(),
+            "nothing has changed: {} takes only the new token already, so it does not show which one to replace. Another \
+             token still works for {}. To replace that, name such a task",
+            meant.word,
+            listed(&others)
+        );
+    }
+    others.retain(takes_old);
+    // An overlap ends only by a rotation, which would take such a task from its own collector.
+    let has_own = |other: &mut api::TaskInfo| {
+        other.token_ids.last().is_some_and(|id| *id != new.id() && !old.contains(id))
+    };
+    let apart = Vec::from_iter(others.extract_if(.., has_own));
+    ensure!(
+        apart.is_empty(),
+        "nothing has changed, since the old token may still work for {}, beside a newer one of its own. To end that, first \
+         run this for such a task, with its own public file, --only and --overlap 0s. To leave it, give --only here",
+        listed(&apart)
+    );
     ensure!(
         everywhere || others.is_empty(),
         "nothing has changed, since the old token also works for {}. To replace it there too, as after a leak, add \
@@ -220,6 +244,32 @@ fn sharers(
         listed(&others)
     );
     Ok(others)
+}
+
+/// The IDs of the tokens that the `new` one replaces.
+fn replaced(meant: &Meant<'_>, new: TokenHash) -> BTreeSet<u32> {
+    meant.tasks.iter().flat_map(|it| &it.token_ids).copied().filter(|&id| id != new.id()).collect()
+}
+
+/// Ends a rotation that is meant for every task. Those that were launched during it may have got the old token.
+async fn rotate_latecomers(
+    admin: &Admin,
+    meant: &Meant<'_>,
+    key: &CollectorKey,
+    file: &Path,
+    overlap: Duration,
+) -> Result<()> {
+    let (token, mut others) = (key.token_sha256, others_with_key(admin, meant, key, file).await?);
+    let old = replaced(meant, token);
+    others.retain(|other| other.token_ids.last() != Some(&token.id()));
+    let late = others.extract_if(.., |other| other.token_ids.last().is_some_and(|id| old.contains(id)));
+    let late = Vec::from_iter(late.map(|it| it.task.id));
+    let call = |task| rotation(overlap, Some(task), token);
+    admin.call_each(&late, call).await?.into_iter().collect::<Result<()>>()?;
+    if !others.is_empty() {
+        print::say!("another token of this collector stays in force for {}", listed(&others));
+    }
+    Ok(())
 }
 
 /// The first of some tasks, and how many more there are.

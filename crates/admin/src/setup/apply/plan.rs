@@ -35,6 +35,8 @@ pub(super) struct Order<'a> {
     pub launch: Launch,
     /// Whether its whole version has ended.
     is_over: bool,
+    /// Whether it has ended and left the file. The Helper may have deleted it then, and no edit could mend that refusal.
+    is_optional: bool,
 }
 
 /// One step of a run. A run that follows a cut one plans what is left.
@@ -276,7 +278,8 @@ impl<'a> Draft<'a> {
             .keeping
             .extend(held.filter(|task| keeps_otherwise(spec, task)).map(|task| task.name.clone()));
         self.report.ending.extend(held.filter(|task| ends_sooner(spec, task)).map(|task| task.name.clone()));
-        self.orders.push(Order { spec, launch: self.parties.launch(spec, held), is_over });
+        let is_optional = held.is_some_and(|task| task.has_ended && task.name != spec.name);
+        self.orders.push(Order { spec, launch: self.parties.launch(spec, held), is_over, is_optional });
     }
 
     /// What would change, given the operators' verdict on each order, and the steps that change it. There are none if any task is
@@ -291,6 +294,10 @@ impl<'a> Draft<'a> {
         let [mut fitting, mut waiting, mut last] = [(); 3].map(|()| Vec::new());
         for (order, verdict) in orders.into_iter().zip(&judged.verdicts) {
             let (name, needs_room) = (order.launch.task.name.clone(), judged.needs_room(verdict));
+            if order.is_optional && matches!(verdict, Verdict::Refused(_)) {
+                report.keeping.retain(|other| *other != name);
+                continue;
+            }
             report.max_report_age_secs.insert(name.clone(), order.launch.max_report_age_secs);
             wanted += usize::from(needs_room);
             let refusal = match verdict {
