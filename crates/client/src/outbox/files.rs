@@ -1,12 +1,10 @@
-//! A device's files, which may have bad blocks, and which a run as root may share with their user.
+//! A device's files, which a run as root may share with their user.
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Read, Seek, SeekFrom},
+    io::{self, ErrorKind},
     path::Path,
 };
-
-use super::queue::BLOCK_BYTES;
 
 /// Makes a folder durably, with any above it, for its owner alone.
 pub(super) fn create_folder(path: &Path) -> io::Result<()> {
@@ -54,30 +52,3 @@ fn give_away(made: &File, path: &Path) {
 
 #[cfg(not(unix))]
 fn give_away(_: &File, _: &Path) {}
-
-/// Reads a file, with zeros for each block that the disk has lost. A file system that has checksums loses any that is damaged.
-pub(super) fn read(path: &Path) -> io::Result<Vec<u8>> {
-    match fs::read(path) {
-        Err(error) if is_damage(&error) => read_by_blocks(File::open(path)?),
-        read => read,
-    }
-}
-
-fn read_by_blocks(mut file: impl Read + Seek) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; file.seek(SeekFrom::End(0))? as usize];
-    for (place, block) in bytes.chunks_mut(BLOCK_BYTES).enumerate() {
-        let start = SeekFrom::Start((place * BLOCK_BYTES) as u64);
-        let mut read = || file.seek(start).and_then(|_| file.read_exact(block));
-        match read().or_else(|_| read()) {
-            Err(error) if is_damage(&error) => block.fill(0),
-            read => read?,
-        }
-    }
-    Ok(bytes)
-}
-
-fn is_damage(error: &io::Error) -> bool {
-    /// `EIO`, and Windows' `ERROR_CRC`.
-    const CODE: i32 = if cfg!(windows) { 23 } else { 5 };
-    error.raw_os_error() == Some(CODE)
-}

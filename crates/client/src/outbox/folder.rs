@@ -137,7 +137,7 @@ impl Folder {
     }
 
     pub(crate) fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        match files::read(&self.path.join(name)) {
+        match fs::read(self.path.join(name)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             read => read.map(Some),
         }
