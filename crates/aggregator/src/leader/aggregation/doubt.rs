@@ -5,7 +5,11 @@
 
 use std::time::Duration;
 
-use dap::{collect::ShareRequest, selected::Selector};
+use dap::{
+    ProblemType::{BatchInvalid, BatchOverlap},
+    collect::ShareRequest,
+    selected::Selector,
+};
 use futures::future::try_join_all;
 use state::{
     GroupId, TaskKey,
@@ -75,10 +79,14 @@ async fn is_same_at_helper(
     let named = NamedRequest { request, selector: Some(Selector { id, key: vec![0] }) };
     match helper.inquire_anywhere(task, &Inquiry::Compare(named.encode(task.dap()).into()), TIMEOUT).await {
         Ok(Comparison { is_same, .. }) => Ok(is_same),
-        Err(PeerError::Unavailable { .. }) => Err(TransientError::Busy(
+        // Its batch has expired or is lost. Waiting would hold up every later report.
+        Err(PeerError::Expired(_)) => Ok(false),
+        Err(PeerError::Refused(it)) if it.status == 410 || it.is(BatchInvalid) || it.is(BatchOverlap) => {
+            Ok(false)
+        }
+        // Any other refusal, as of the token or by a proxy, says nothing of the batch.
+        Err(PeerError::Unavailable { .. } | PeerError::Refused(_)) => Err(TransientError::Busy(
             "the Helper has yet to compare a batch that a rollback has put in doubt",
         )),
-        // Its batch has expired or is lost. Waiting would hold up every later report.
-        Err(PeerError::Refused(_) | PeerError::Expired(_)) => Ok(false),
     }
 }

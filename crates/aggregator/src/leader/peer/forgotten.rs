@@ -48,8 +48,9 @@ pub(super) async fn record(
         Err(PeerError::Unavailable { .. }) => return Err(TransientError::Busy("the Helper does not answer")),
         _ => return Ok(()),
     }
-    // A mark deletes nothing, but it ends no selected batch and no waiting report.
-    if !has_deleted && (has_ended || known.dap().is_leader_selected()) {
+    // A mark deletes nothing, so the Helper's newest disks may still come back. But it ends no selected batch and no waiting report.
+    let waits = has_ended && ledgers.iter().flatten().any(|(_, counts)| counts.pending > 0);
+    if !has_deleted && (waits || known.dap().is_leader_selected()) {
         return core.propose_idempotent(GroupId::CONTROL, &HearOfLoss(task, end)).await;
     }
     let start = known.settings.expired_before(cache.metadata.watermark.unwrap_or_default()).min(end);
