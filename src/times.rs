@@ -17,6 +17,21 @@ pub(crate) fn parse(text: &str) -> anyhow::Result<Time> {
     parse_at(text, client::now())
 }
 
+/// A time, and whether the same words give a later one at the next run, as `3h ago` does.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment {
+    pub time: Time,
+    pub is_relative: bool,
+}
+
+impl Moment {
+    pub(crate) fn parse(text: &str) -> anyhow::Result<Self> {
+        let now = client::now();
+        let time = parse_at(text, now)?;
+        Ok(Self { time, is_relative: parse_at(text, now.plus(1))? != time })
+    }
+}
+
 fn parse_at(text: &str, now: Time) -> anyhow::Result<Time> {
     let text = text.trim();
     if text.eq_ignore_ascii_case("now") {

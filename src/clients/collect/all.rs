@@ -209,8 +209,8 @@ impl Pipeline<'_> {
             return Ok(Bucket(1));
         }
         let back = self.args.last.map(|span| client::now().minus(span.as_secs()));
-        if let Some(time) = self.args.from.or(self.args.at).or(self.shared.journal.first_start(task.id, back))
-        {
+        let given = self.args.from.or(self.args.at).map(|it| it.time);
+        if let Some(time) = given.or(self.shared.journal.first_start(task.id, back)) {
             return Ok(task.bucket_of(time));
         }
         let added_at = leader.added_at.context(
