@@ -1,14 +1,28 @@
 //! The dimensions of one name's tasks, and which figure a slice or a group belongs to.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use client::metric::Group;
 use dap::SliceName;
 
-use crate::{Error, Labels, Question, list, refuse, saved::Saved};
+use crate::{
+    Error, Labels, Question,
+    coverage::hull,
+    list, refuse,
+    saved::{Origin, Saved},
+};
 
 /// What the dimension of the task's versions is called. It has the second name if a task has the first in its `by`.
 const VERSION: [&str; 2] = ["version", "task_version"];
+
+/// The label of `public_by` that takes the reports of all that a version does not list.
+const OTHER: &str = "other";
+
+/// When each label of one dimension is listed in one version, by its lower case. That is not known of a deleted one.
+type Lives = BTreeMap<String, Option<Range<u64>>>;
 
 pub(crate) struct Dimensions<'a> {
     task: &'a Saved<'a>,
@@ -17,6 +31,10 @@ pub(crate) struct Dimensions<'a> {
     labels: BTreeMap<&'a str, BTreeMap<String, String>>,
     /// For each file, its dimensions of `public_by`.
     public: Vec<BTreeSet<&'a str>>,
+    /// For each of those dimensions, the labels that are part of [`OTHER`] in one version while they are not in another.
+    unsteady: BTreeMap<&'a str, BTreeSet<String>>,
+    /// The versions and dimensions that have that label.
+    with_other: BTreeSet<(u32, &'a str)>,
 }
 
 impl<'a> Dimensions<'a> {
@@ -34,7 +52,19 @@ impl<'a> Dimensions<'a> {
             slice.labels.iter().for_each(|(name, label)| note(name, label));
             public[file].extend(slice.labels.keys().map(String::as_str));
         }
-        Self { task, version, labels, public }
+        let lives = lives(task);
+        let mut unsteady = BTreeMap::<_, BTreeSet<_>>::new();
+        for (&(_, name), own) in &lives {
+            let all = || lives.iter().filter(|(it, _)| it.1 == name).map(|(_, lives)| lives);
+            let differs = |(label, life): &(&String, &Option<_>)| {
+                life.is_none() || all().any(|it| it.get(*label) != Some(life))
+            };
+            unsteady
+                .entry(name)
+                .or_default()
+                .extend(own.iter().filter(differs).map(|(label, _)| label.clone()));
+        }
+        Self { task, version, labels, public, unsteady, with_other: lives.into_keys().collect() }
     }
 
     /// The one spelling that figures have of a label.
@@ -79,8 +109,52 @@ impl<'a> Dimensions<'a> {
         let labels =
             slice.labels.iter().map(|(name, label)| (&**name, label)).chain([(self.version, &version)]);
         let shared = labels.filter(|(name, _)| is_shared(name));
-        shared.map(|(name, label)| (name.into(), label.to_ascii_lowercase())).collect()
+        shared.map(|(name, label)| (name.into(), self.shared_label(slice, name, label))).collect()
     }
+
+    /// The label under which a slice is compared. Between versions, [`OTHER`] must stand for the same installs in each. So it takes in
+    /// the labels that they do not list alike, or has no match if the question keeps those out of it.
+    fn shared_label(&self, slice: &SliceName, name: &str, label: &str) -> String {
+        let (question, label) = (&self.task.question, label.to_ascii_lowercase());
+        let has_other = question.compares(self.version) && self.with_other.contains(&(slice.version, name));
+        let Some(unsteady) = self.unsteady.get(name).filter(|it| has_other && !it.is_empty()) else {
+            return label;
+        };
+        match question.keeps_apart(name) || question.only.contains_key(name) {
+            true if label == OTHER => format!("{OTHER},version={}", slice.version),
+            false if unsteady.contains(&label) => OTHER.into(),
+            _ => label,
+        }
+    }
+}
+
+/// The lives for each version and dimension that has [`OTHER`]. One that lasts as long as its version has no bounds.
+fn lives<'a>(task: &'a Saved<'_>) -> BTreeMap<(u32, &'a str), Lives> {
+    let mut all = BTreeMap::<_, Lives>::new();
+    for (name, (origin, _)) in &task.slices {
+        let life = match origin {
+            Origin::Listed(_, slice) => {
+                let traits = slice.traits();
+                Some(traits.added_at.map_or(0, |it| it.0)..traits.ends_at.map_or(u64::MAX, |it| it.0))
+            }
+            Origin::Unlisted(..) => None,
+            Origin::Ungiven => continue,
+        };
+        for (dimension, label) in &name.labels {
+            let lives = all.entry((name.version, &**dimension)).or_default();
+            let known = lives.entry(label.to_ascii_lowercase()).or_default();
+            *known = hull(known.take().into_iter().chain(life.clone()));
+        }
+    }
+    all.retain(|_, lives| lives.contains_key(OTHER));
+    for lives in all.values_mut() {
+        let whole = hull(lives.values().flatten().cloned()).unwrap_or_default();
+        for life in lives.values_mut().flatten() {
+            life.start = if life.start == whole.start { 0 } else { life.start };
+            life.end = if life.end == whole.end { u64::MAX } else { life.end };
+        }
+    }
+    all
 }
 
 /// Refuses a dimension that any file lacks, and a label that all lack.

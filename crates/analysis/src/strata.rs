@@ -4,12 +4,22 @@
 //! Mantel and Haenszel do. Both branches then have the same mixture of strata, and a stratum that one lacks counts for neither. A
 //! weight takes no noise from the totals that it multiplies, so it adds no bias.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
-use crate::{Error, sample::Sample};
+use crate::{
+    Error,
+    coverage::{common, hull},
+    sample::Sample,
+};
 
-/// One branch's samples of one slice, by the start and the end of their reports.
-pub(crate) type Pieces = BTreeMap<(u64, u64), Sample>;
+/// One branch's part of one slice.
+#[derive(Default)]
+pub(crate) struct Pieces {
+    /// By the start and the end of their reports.
+    pub samples: BTreeMap<(u64, u64), Sample>,
+    /// Whether its task has a `batch_size`, so that its batches end anywhere within a bucket.
+    pub is_numbered: bool,
+}
 
 /// A branch and its baseline.
 type Pair = [Sample; 2];
@@ -23,36 +33,57 @@ pub(crate) struct Comparison {
 }
 
 impl Comparison {
-    /// Adds one slice.
+    /// Adds one slice, a run of overlapping pieces at a time.
     pub(crate) fn add(&mut self, branches: [&Pieces; 2]) -> Result<(), Error> {
-        let mut others = Vec::new();
-        for (side, pieces) in branches.into_iter().enumerate() {
-            for (time, sample) in pieces {
-                match branches[1 - side].get(time) {
-                    Some(baseline) if side == 0 => add(&mut self.matched, weighed([sample, baseline]))?,
-                    Some(_) => {}
-                    None => others.push((*time, side, sample)),
-                }
+        let mut all = Vec::from_iter(branches.iter().flat_map(|it| it.samples.keys().copied()));
+        all.sort_unstable();
+        all.dedup();
+        let mut all = all.into_iter().peekable();
+        while let Some(first @ (start, mut end)) = all.next() {
+            let mut run = vec![first];
+            while let Some(time) = all.next_if(|it| it.0 < end) {
+                end = end.max(time.1);
+                run.push(time);
             }
-        }
-        others.sort_by_key(|&(time, side, _)| (time, side));
-        let mut others = others.into_iter().peekable();
-        while let Some(&((_, mut until), ..)) = others.peek() {
-            let mut run: [Option<((u64, u64), Sample)>; 2] = [None, None];
-            while let Some(((start, end), side, sample)) = others.next_if(|it| it.0.0 < until) {
-                until = until.max(end);
-                match &mut run[side] {
-                    Some((time, sum)) => (time.1, ()) = (time.1.max(end), sum.add(sample.clone())?),
-                    empty => *empty = Some(((start, end), sample.clone())),
-                }
-            }
-            if let [Some((time, own)), Some((other_time, baseline))] = &run
-                && time == other_time
-            {
-                add(&mut self.joined, weighed([own, baseline]))?;
-            }
+            self.add_run(branches, &run, start..end)?;
         }
         Ok(())
+    }
+
+    fn add_run(
+        &mut self,
+        branches: [&Pieces; 2],
+        run: &[(u64, u64)],
+        _whole: Range<u64>,
+    ) -> Result<(), Error> {
+        let is_numbered = branches.iter().any(|it| it.is_numbered);
+        let mut others = [Vec::new(), Vec::new()];
+        for time @ &(start, end) in run {
+            match branches.map(|it| it.samples.get(time)) {
+                // Otherwise a piece that overlaps these has more of the same stratum's reports, as another slice of `other` may.
+                [Some(own), Some(baseline)] if run.len() == 1 || is_numbered => {
+                    add(&mut self.matched, weighed([own, baseline]))?
+                }
+                pair => others
+                    .iter_mut()
+                    .zip(pair)
+                    .for_each(|(all, it)| all.extend(it.map(|it| (start..end, it)))),
+            }
+        }
+        let times = others.each_ref().map(|all| hull(all.iter().map(|it| it.0.clone())));
+        let [Some(own), Some(baseline)] = times else { return Ok(()) };
+        let Some(shared) = Some(own).filter(|own| *own == baseline) else { return Ok(()) };
+        let mut sums: [Option<Sample>; 2] = [None, None];
+        for (sum, all) in sums.iter_mut().zip(others) {
+            for (_, sample) in all.into_iter().filter(|it| common(&it.0, &shared).is_some()) {
+                match sum {
+                    Some(sum) => sum.add(sample.clone())?,
+                    None => *sum = Some(sample.clone()),
+                }
+            }
+        }
+        let [Some(own), Some(baseline)] = &sums else { return Ok(()) };
+        add(&mut self.joined, weighed([own, baseline]))
     }
 
     /// The two samples to compare, and whether they have joined strata. Those are left out unless they are the greater part.

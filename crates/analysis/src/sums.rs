@@ -90,7 +90,9 @@ pub(crate) fn add_up(
                 let key = Key { metric, labels: own, period };
                 if task.question.compare.is_some() {
                     let pieces = branches.entry(key.clone()).or_default();
-                    add_at(pieces, (*start, *end), sample.clone()).map_err(|cause| key.unlike(&cause))?;
+                    pieces.is_numbered |= task.versions[*version].file.parameters().is_leader_selected();
+                    add_at(&mut pieces.samples, (*start, *end), sample.clone())
+                        .map_err(|cause| key.unlike(&cause))?;
                 }
                 let (time, comparison) = (*start..*end, Comparison::default());
                 match sums.get_mut(&key) {

@@ -106,3 +106,41 @@ fn a_time_inside_a_bucket_stands_for_its_end() {
     let periods = Vec::from_iter(answer.as_ref().unwrap().figures.iter().map(|it| it.period.unwrap()));
     assert_eq!((periods, marks(answer)), (vec![HOUR, 2 * HOUR], vec![WHOLE; 2]));
 }
+
+/// Two versions of a rate, each with these countries.
+fn versions(countries: [&[(&str, Range<u64>)]; 2]) -> ([PublicFile; 2], Vec<Task>) {
+    let (old, tasks) = publish(&rate(), countries[0]);
+    let (new, more) = publish(&task("crashed::version=2", json!({ "rate": true }), None), countries[1]);
+    ([old, new], [tasks, more].concat())
+}
+
+#[test]
+fn a_label_that_one_version_sends_to_other_is_compared_as_part_of_that() {
+    let [germany, france, other] = ["DE", "FR", "other"].map(|label| (label, 0..NEVER));
+    let wide = [germany.clone(), other.clone(), france];
+    for narrow in [vec![], vec![("FR", 5..NEVER)], vec![("FR", 0..1)]] {
+        let (files, tasks) = versions([&wide, &[vec![germany.clone(), other.clone()], narrow].concat()]);
+        let ask = |more: &[_], question| {
+            let mut lines = batches(&tasks, &[&[(0, 1..2, 2), (1, 1..2, 2), (3, 1..2, 2)], more].concat());
+            lines.push(line(&tasks[4], 1..2, 200, &[32]));
+            let question = against("version", "1", Question { start: Some(HOUR), ..question });
+            ask_files(&files, &lines, &question).unwrap().figures.pop().unwrap()
+        };
+        let (whole, joined) = ([(2, 1..2, 30)], [(2, 1..3, 30)]);
+        assert_eq!(ask(&whole, Question::default()).change, Some(0.0));
+        assert_eq!(ask(&joined, Question::default()).change, Some(0.0));
+        assert_eq!(ask(&whole, Question { by: vec!["country".into()], ..Question::default() }).change, None);
+        let only =
+            |label: &str| Question { only: [("country".into(), label.into())].into(), ..Question::default() };
+        assert_eq!([ask(&whole, only("other")).change, ask(&whole, only("DE")).change], [None, Some(0.0)]);
+    }
+}
+
+#[test]
+fn labels_that_no_version_sends_to_other_are_compared_only_with_themselves() {
+    let (files, tasks) =
+        versions([&[("DE", 0..NEVER), ("IS", 0..NEVER)], &[("DE", 0..NEVER), ("FR", 0..NEVER)]]);
+    let lines = batches(&tasks, &[(0, 0..1, 2), (1, 0..1, 2), (2, 0..1, 2), (3, 0..1, 30)]);
+    let answer = ask_files(&files, &lines, &against("version", "1", Question::default())).unwrap();
+    assert_eq!(answer.figures[1].change, Some(0.0));
+}
