@@ -6,6 +6,8 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
+use rangemap::RangeSet;
+
 use crate::{
     Error,
     coverage::{common, hull},
@@ -17,6 +19,8 @@ use crate::{
 pub(crate) struct Pieces {
     /// By the start and the end of their reports.
     pub samples: BTreeMap<(u64, u64), Sample>,
+    /// The seconds of its batches, with their empty buckets.
+    pub collected: RangeSet<u64>,
     /// Whether its task has a `batch_size`, so that its batches end anywhere within a bucket.
     pub is_numbered: bool,
 }
@@ -28,7 +32,7 @@ type Pair = [Sample; 2];
 pub(crate) struct Comparison {
     /// The strata for which both have batches of the very same time.
     matched: Option<Pair>,
-    /// Those for which several batches together have the same time. The branches' shares may have changed within such a one.
+    /// Those for which both have the same stretch of time, in unlike batches. The branches' shares may have changed within such a one.
     joined: Option<Pair>,
 }
 
@@ -54,7 +58,7 @@ impl Comparison {
         &mut self,
         branches: [&Pieces; 2],
         run: &[(u64, u64)],
-        _whole: Range<u64>,
+        whole: Range<u64>,
     ) -> Result<(), Error> {
         let is_numbered = branches.iter().any(|it| it.is_numbered);
         let mut others = [Vec::new(), Vec::new()];
@@ -72,7 +76,10 @@ impl Comparison {
         }
         let times = others.each_ref().map(|all| hull(all.iter().map(|it| it.0.clone())));
         let [Some(own), Some(baseline)] = times else { return Ok(()) };
-        let Some(shared) = Some(own).filter(|own| *own == baseline) else { return Ok(()) };
+        // Numbered batches never end together. Any others must hold all that each branch had in the run, if only by having none.
+        let is_whole = is_numbered || branches.iter().all(|it| it.collected.gaps(&whole).next().is_none());
+        let Some(shared) = common(&own, &baseline).filter(|_| is_whole) else { return Ok(()) };
+        let shared = if is_numbered { shared } else { whole };
         let mut sums: [Option<Sample>; 2] = [None, None];
         for (sum, all) in sums.iter_mut().zip(others) {
             for (_, sample) in all.into_iter().filter(|it| common(&it.0, &shared).is_some()) {

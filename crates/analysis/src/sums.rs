@@ -90,6 +90,7 @@ pub(crate) fn add_up(
                 let key = Key { metric, labels: own, period };
                 if task.question.compare.is_some() {
                     let pieces = branches.entry(key.clone()).or_default();
+                    pieces.collected.extend(batches.iter().map(|it| it.time.clone()));
                     pieces.is_numbered |= task.versions[*version].file.parameters().is_leader_selected();
                     add_at(&mut pieces.samples, (*start, *end), sample.clone())
                         .map_err(|cause| key.unlike(&cause))?;

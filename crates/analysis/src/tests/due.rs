@@ -144,3 +144,37 @@ fn labels_that_no_version_sends_to_other_are_compared_only_with_themselves() {
     let answer = ask_files(&files, &lines, &against("version", "1", Question::default())).unwrap();
     assert_eq!(answer.figures[1].change, Some(0.0));
 }
+
+/// The change of the second country in percent, and its marks.
+fn second_country(file: PublicFile, lines: &[String]) -> (Option<f64>, (bool, u64)) {
+    let it =
+        ask_files(&[file], lines, &against("country", "DE", Question::default())).unwrap().figures.remove(1);
+    (it.change.map(|it| (100.0 * it).round()), (it.incomplete, it.missing_slices))
+}
+
+#[test]
+fn a_day_that_begins_with_a_quiet_hour_is_compared() {
+    let (file, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("US", 0..NEVER)]);
+    let quiet = Batch { count: 100, span: hours(1..24), totals: vec![50], incomplete: false };
+    let lines =
+        [line(&tasks[0], 0..24, 100, &[10]), Row::new(&tasks[1], hours(0..24), Ok(&quiet), &[]).line()];
+    assert_eq!(second_country(file, &lines), (Some(400.0), LACKS_ONE));
+}
+
+/// Batches of 100 reports from number 1 on, with their hours and how many say yes.
+fn numbered(task: &Task, all: &[(Range<u64>, i128)]) -> Vec<String> {
+    Vec::from_iter((1..).zip(all).map(|(number, (span, yes))| {
+        let batch = Batch { count: 100, span: hours(span.clone()), totals: vec![*yes], incomplete: false };
+        Row::new(task, Interval::of(Bucket(number)), Ok(&batch), &[]).line()
+    }))
+}
+
+#[test]
+fn numbered_batches_are_compared_as_far_as_the_slower_branch_has_come() {
+    let mut task = rate();
+    task.options.batch_size = Some(100);
+    let (file, tasks) = publish(&task, &[("DE", 0..NEVER), ("US", 0..NEVER)]);
+    let mut lines = numbered(&tasks[0], &[(0..2, 10), (1..3, 10), (2..4, 10), (3..5, 90)]);
+    lines.extend(numbered(&tasks[1], &[(0..3, 50)]));
+    assert_eq!(second_country(file, &lines), (Some(400.0), LACKS_ONE));
+}
