@@ -179,14 +179,17 @@ pub(crate) fn add_to(
         named("left out, since their IDs are other tasks': batches of", namesakes),
         counted(unmarked, "batches were saved by release 0.7.0 or earlier, which marked none as incomplete"),
         named("only the edges that their versions share were used of", coarsened),
-        counted(partial, "comparisons leave out batches for whose time and slice the other label has none"),
+        counted(
+            partial,
+            "comparisons leave out batches of several buckets, or for whose time and slice the other label has none",
+        ),
         counted(
             uncompared,
             "comparisons cannot be made, since the two labels have no batches of the same time and slice",
         ),
         counted(
             joined,
-            "comparisons are mostly of joined batches, and are wrong if the labels' shares changed within those",
+            "comparisons are mostly of batches of several buckets, and are wrong if the labels' shares changed within those",
         ),
     ];
     answer.notes.extend(marked.into_iter().chain(table.notes()).chain(others.into_iter().flatten()));

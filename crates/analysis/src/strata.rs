@@ -21,6 +21,8 @@ pub(crate) struct Pieces {
     pub samples: BTreeMap<(u64, u64), Sample>,
     /// The seconds of its batches, with their empty buckets.
     pub collected: RangeSet<u64>,
+    /// The length of its task's buckets.
+    pub bucket_secs: u64,
     /// Whether its task has a `batch_size`, so that its batches end anywhere within a bucket.
     pub is_numbered: bool,
 }
@@ -30,9 +32,9 @@ type Pair = [Sample; 2];
 
 #[derive(Default)]
 pub(crate) struct Comparison {
-    /// The strata for which both have batches of the very same time.
+    /// The strata for which both have batches of one and the same bucket.
     matched: Option<Pair>,
-    /// Those for which both have the same stretch of time, in unlike batches. The branches' shares may have changed within such a one.
+    /// Those for which both have the same stretch of several buckets. The branches' shares may have changed within such a one.
     joined: Option<Pair>,
 }
 
@@ -61,11 +63,14 @@ impl Comparison {
         whole: Range<u64>,
     ) -> Result<(), Error> {
         let is_numbered = branches.iter().any(|it| it.is_numbered);
+        let bucket_secs = branches[0].bucket_secs.max(branches[1].bucket_secs);
         let mut others = [Vec::new(), Vec::new()];
         for time @ &(start, end) in run {
             match branches.map(|it| it.samples.get(time)) {
                 // Otherwise a piece that overlaps these has more of the same stratum's reports, as another slice of `other` may.
-                [Some(own), Some(baseline)] if run.len() == 1 || is_numbered => {
+                [Some(own), Some(baseline)]
+                    if end - start <= bucket_secs && (run.len() == 1 || is_numbered) =>
+                {
                     add(&mut self.matched, weighed([own, baseline]))?
                 }
                 pair => others

@@ -91,7 +91,9 @@ pub(crate) fn add_up(
                 if task.question.compare.is_some() {
                     let pieces = branches.entry(key.clone()).or_default();
                     pieces.collected.extend(batches.iter().map(|it| it.time.clone()));
-                    pieces.is_numbered |= task.versions[*version].file.parameters().is_leader_selected();
+                    let parameters = task.versions[*version].file.parameters();
+                    pieces.is_numbered |= parameters.is_leader_selected();
+                    pieces.bucket_secs = pieces.bucket_secs.max(parameters.time_precision_secs);
                     add_at(&mut pieces.samples, (*start, *end), sample.clone())
                         .map_err(|cause| key.unlike(&cause))?;
                 }

@@ -178,3 +178,10 @@ fn numbered_batches_are_compared_as_far_as_the_slower_branch_has_come() {
     lines.extend(numbered(&tasks[1], &[(0..3, 50)]));
     assert_eq!(second_country(file, &lines), (Some(400.0), LACKS_ONE));
 }
+
+#[test]
+fn whole_days_are_compared_with_a_mark_since_the_shares_may_have_changed_within_them() {
+    let (file, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("US", 0..NEVER)]);
+    let lines = batches(&tasks, &[(0, 0..24, 20), (1, 0..24, 10)]);
+    assert_eq!(second_country(file, &lines), (Some(-50.0), LACKS_ONE));
+}
