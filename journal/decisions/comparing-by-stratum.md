@@ -16,6 +16,9 @@ A stratum is one slice of one version, at one time. Hidden groups are none, sinc
 
 A small branch's batches are joined, and the other's are not. Within such a stretch the shares may have changed, which nothing can show. Leaving
 all such stretches out would leave a small holdback with no comparison. So they are used only if they are the greater part, and the figure is then marked.
+At first, two batches with the same first and last report passed for a match. That dropped a day with one quiet hour, and gave -63% unmarked for a rollout
+within an aligned span. Now only single buckets match. The cost is that every comparison of aligned batches is marked, and that a task with a hidden `by`
+leaves its few batches of several buckets out of `change`.
 Labels with no time in common, such as two versions that never overlapped, get no change.
 
 ## The same installs

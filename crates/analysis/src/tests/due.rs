@@ -185,3 +185,28 @@ fn whole_days_are_compared_with_a_mark_since_the_shares_may_have_changed_within_
     let lines = batches(&tasks, &[(0, 0..24, 20), (1, 0..24, 10)]);
     assert_eq!(second_country(file, &lines), (Some(-50.0), LACKS_ONE));
 }
+
+#[test]
+#[should_panic(expected = "it lacks reports, and has no mark")]
+fn an_hour_is_marked_while_a_later_numbered_batch_may_have_more_of_it() {
+    let mut task = rate();
+    task.options.batch_size = Some(100);
+    let lines = numbered(&task, &[(4..5, 1), (5..6, 1), (6..7, 1), (4..5, 1)]);
+    let first = |lines| ask(&[&task], lines, &hourly()).unwrap().figures.remove(0);
+    let (early, last) = (first(&lines[..3]), first(&lines));
+    assert!(
+        early.reports == last.reports || early.incomplete || early.missing_slices > 0,
+        "it lacks reports, and has no mark"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the mark has gone")]
+fn an_hour_that_lacks_a_slice_stays_marked_after_that_is_deleted() {
+    let (file, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("IS", 0..2)]);
+    let (pruned, _) = publish(&rate(), &[("DE", 0..NEVER)]);
+    let lines = batches(&tasks, &[(0, 0..1, 1), (0, 1..2, 1), (1, 0..1, 1)]);
+    let [before, after] = [file, pruned].map(|file| marks(ask_files(&[file], &lines, &hourly())));
+    assert_eq!(before, [WHOLE, LACKS_ONE]);
+    assert_eq!(after, before, "the mark has gone");
+}
