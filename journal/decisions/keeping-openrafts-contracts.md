@@ -24,6 +24,8 @@ of 15, in the measurement `failover_after_each_kind_of_fault`. One binary ran al
 So on a fast disk it is lost in the noise. The first runs had the most load, and were without the write. A candidate used to get half a second to take up the skipped term, and then fell
 back on its timers. It now also waits for as long as that vote is being stored.
 
+On a slow disk it shows. In `elections-on-slow-disks`, where each sync takes a second, every group had a leader after 11 and 18 s on release 0.8.0, and after 21 and 20 s now. Each pair ran at once.
+
 ## The other departures
 
 | What the crate does | What the library demands, or does | Verdict |
