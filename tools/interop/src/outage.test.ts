@@ -21,8 +21,14 @@ const metrics = () =>
     local.leader.nodes.map(async (node) => (await fetch(new URL("/metrics", node.metrics_url))).text()),
   );
 
+/** The highest rate of uploads that is drawn. It is read off the axis, which grows when a backlog is summed. */
 const peak = (page: Page) =>
-  page.locator("#rates path.stored.whole").evaluate((path: SVGPathElement) => path.getBBox().y);
+  page.locator("#rates svg").evaluate((chart) => {
+    const [zero, first] = [...chart.querySelectorAll("line")].map((line) => line.y1.baseVal.value);
+    const label = chart.querySelectorAll("text")[1]?.textContent?.replace("K", "e3");
+    const top = chart.querySelector<SVGPathElement>("path.stored.whole")?.getBBox().y;
+    return (Number(label) * (Number(zero) - Number(top))) / (Number(zero) - Number(first));
+  });
 
 test("tasks are searched and paused ones shown, and a refresh keeps the focus and the choice", async () => {
   await shows(page, "#found", /^1,000 tasks found/);
@@ -105,7 +111,7 @@ test("a rebooted node leaves a gap in the charts, and lowers nothing that was dr
   await signIn(second.page, token);
   await shows(second.page, "#updated", /From leader-2/);
   const before = await peak(page);
-  assert(before > 0 && before < 100, "the chart shows the uploads");
+  assert(before > 10, "the chart shows the uploads");
 
   const node = local.leader.nodes[1];
   assert(node);
@@ -116,7 +122,8 @@ test("a rebooted node leaves a gap in the charts, and lowers nothing that was dr
   splitsum("local", "up", "--dir", localDir);
   await shows(second.page, "#verdict", /Healthy|Needs attention/);
   await refreshed();
-  assert.equal(await peak(page), before);
+  const after = await peak(page);
+  assert(Math.abs(after - before) < 0.01, `the peak went from ${before} to ${after}`);
 
   const fresh = await open(local.leader);
   await signIn(fresh.page, token);
