@@ -10,14 +10,16 @@ use aggregator::{
     },
 };
 use bytes::Bytes;
-use dap::{Draft, Interval, Media};
+use dap::{Draft, Interval, Media, Vdaf};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use state::{
+    NodeId, Several,
     control::{Agreement, ChangePartner, DeleteTasks, PartnerChange},
     lane::{CreateJob, ReadBacklog},
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Duration, Instant, sleep};
 
 use crate::{
     harness::*,
@@ -38,8 +40,8 @@ fn bundled(story: impl AsyncFnOnce(&Arc<Sim>, &[Arc<TaskInfo>])) {
 
 /// Puts two reports of each task into one lane, and so into one bundle.
 async fn fill_one_lane(sim: &Sim, tasks: &[Arc<TaskInfo>], time: dap::Time) {
-    let upload = async |task| sim.upload(state::NodeId(1), &sim.reports(task, time, 2)).await;
-    let outcomes = futures::future::join_all(tasks.iter().map(upload)).await.concat();
+    let upload = async |task| sim.upload(NodeId(1), &sim.reports(task, time, 2)).await;
+    let outcomes = join_all(tasks.iter().map(upload)).await.concat();
     assert!(outcomes.iter().all(|&it| it == Upload::Stored));
 }
 
@@ -56,12 +58,17 @@ fn has_trouble(sim: &Sim, trouble: Trouble) -> bool {
     sim.leader.nodes().iter().flat_map(|node| node.alarms()).any(|alarm| alarm.trouble == trouble)
 }
 
-/// The Helper's answers to a request that a partner with this `token` has made.
-pub async fn answers<T: DeserializeOwned>(sim: &Sim, agreed: &Agreement, token: &str, body: Vec<u8>) -> T {
+/// A request of a partner with this `token`.
+fn request(agreed: &Agreement, token: &str, body: Bytes) -> http::Request<Bytes> {
     let request = http::Request::post(format!("/{}{}", agreement::RESOURCE, hex::encode(agreed.id.0)))
         .header("authorization", format!("Bearer {token}"))
         .header("content-type", Media::JobRequest.name(Draft::V18));
-    let reply = sim.helper.serve(sim.helper.any_id(), request.body(body.clone().into()).unwrap()).await;
+    request.body(body).unwrap()
+}
+
+/// The Helper's answers to such a request.
+pub async fn answers<T: DeserializeOwned>(sim: &Sim, agreed: &Agreement, token: &str, body: Vec<u8>) -> T {
+    let reply = sim.helper.serve(sim.helper.any_id(), request(agreed, token, body.clone().into())).await;
     agreement::answers_in(agreed, &body, reply.unwrap().body()).unwrap()
 }
 
@@ -95,6 +102,43 @@ fn a_helper_judges_no_job_of_another_partner_s_task_or_with_a_wrong_fingerprint(
         sim.wire.heal();
         assert_counts(sim, tasks, 2).await;
     });
+}
+
+/// Has one node of the Helper answer, all at once, the bundles that so many reports of 18 KB for each task make. `check` gets how
+/// long that took, and how many entries of the one shard.
+fn answering(reports: usize, check: impl FnOnce(Duration, usize)) {
+    scenario(Setup { shards: [3, 1], ..Setup::new([]) }, async |sim| {
+        const WIDE: Vdaf = Vdaf::Histogram { length: 1000, chunk_length: 32 };
+        let specs = [TaskSpec { vdaf: &WIDE, ..TaskSpec::new(Draft::V18) }; USED];
+        let tasks = sim.launch_among(&specs, TASKS).await;
+        let own = sim.helper.metadata().partner_named("p").unwrap().1.agreement.clone().unwrap();
+        let caught = Arc::new(Mutex::new(Vec::<(Bytes, usize)>::new()));
+        let catch = caught.clone();
+        sim.wire.script(move |sent| {
+            catch.lock().push((sent.request.body().clone(), sent.reports.len()));
+            Act::Lose
+        });
+        let uploads = Vec::from_iter(tasks.iter().map(|it| sim.reports(it, sim.past(it).0, reports)));
+        join_all(uploads.iter().map(|reports| sim.upload(NodeId(1), reports))).await;
+        let sent = || caught.lock().iter().map(|(_, count)| count).sum::<usize>();
+        until("every report is in a bundle", async || sent() == USED * reports).await;
+        let (began, before, bundles) =
+            (Instant::now(), sim.helper.entries::<Several>(), caught.lock().clone());
+        let answer = |(body, _): (Bytes, _)| sim.helper.serve(NodeId(1), request(&own, "p-token", body));
+        assert!(
+            join_all(bundles.into_iter().map(answer)).await.iter().flatten().all(|it| it.status() == 200)
+        );
+        check(began.elapsed(), sim.helper.entries::<Several>() - before);
+        sim.wire.heal();
+        assert_counts(sim, &tasks, reports as u64).await;
+    });
+}
+
+#[test]
+fn bundles_wait_for_the_helper_s_three_rounds_only_while_they_hold_little_memory() {
+    let period = Duration::from_millis(250);
+    answering(10, |took, entries| assert!(took > period && entries == 3, "{took:?}, {entries}"));
+    answering(26, |took, entries| assert!(took < period && entries <= 4, "{took:?}, {entries}"));
 }
 
 #[test]
