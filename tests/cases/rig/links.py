@@ -1,7 +1,7 @@
 """TCP relays in front of the ports on which a cluster's nodes call each other, so that single links can be cut or slowed."""
 
 from rig.wire import *
-import queue
+import queue, struct
 
 
 class Relay:
@@ -73,8 +73,14 @@ def carry(source, sink, delay):
 
 
 def inode_of(port, peer_port):
-    rows = (line.split() for line in pathlib.Path("/proc/net/tcp").read_text().splitlines()[1:])
-    return next((row[9] for row in rows if (row[1][-4:], row[2][-4:]) == (f"{port:04X}", f"{peer_port:04X}")), None)
+    """Asks the kernel for this one socket on loopback, as sock_diag(7) says. The table of all of them can take seconds to read."""
+    sock_diag, by_family, is_request, any_state, no_cookie = 4, 20, 1, -1, -1
+    ends = struct.pack("!HH", port, peer_port) + socket.inet_aton("127.0.0.1").ljust(16, b"\0") * 2
+    query = struct.pack("=BBxxi36sIq", socket.AF_INET, socket.IPPROTO_TCP, any_state, ends, 0, no_cookie)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_RAW, sock_diag) as kernel:
+        kernel.send(struct.pack("=IHH8x", 16 + len(query), by_family, is_request) + query)
+        kind, inode = struct.unpack_from("=4xH78xI", kernel.recv(4096))
+    return inode if kind == by_family else None
 
 
 def owns(pid, inode):
