@@ -52,8 +52,9 @@ pub(crate) struct Sum {
     pub comparison: Comparison,
 }
 
-/// Batches whose bare totals can be added: those of one file and time that go into the same figures.
-type Alike<'a> = BTreeMap<(usize, Labels, (u64, u64)), Vec<&'a Kept>>;
+/// What batches share whose bare totals can be added: their file, the labels of their figures, and their reports' time.
+type Likeness = (usize, Labels, (u64, u64));
+type Alike<'a> = BTreeMap<Likeness, Vec<&'a Kept>>;
 
 /// The batches that count, by their period and stratum.
 pub(crate) fn counted<'a>(
@@ -80,9 +81,11 @@ pub(crate) fn add_up(
     strata: &BTreeMap<(u64, Labels), Alike<'_>>,
 ) -> Result<BTreeMap<Key, Sum>, Error> {
     let mut sums = BTreeMap::<_, Sum>::new();
-    for (&(period, _), stratum) in strata {
+    for (period, stretch) in
+        strata.iter().flat_map(|(&(period, _), it)| stretches(it).map(move |it| (period, it)))
+    {
         let mut branches = BTreeMap::<_, Pieces>::new();
-        for ((version, labels, (start, end)), batches) in stratum {
+        for ((version, labels, (start, end)), batches) in stretch {
             let (count, is_marked) =
                 (batches.len() as u64, batches.iter().any(|it| it.incomplete == Some(true)));
             for ((metric, mut own), sample) in samples(task, dimensions, *version, batches)? {
@@ -117,6 +120,23 @@ pub(crate) fn add_up(
         }
     }
     Ok(sums)
+}
+
+/// Parts a stratum at each time that no batch crosses. No comparison crosses one, so only one part's samples are in memory at once.
+fn stretches<'s, 'a>(stratum: &'s Alike<'a>) -> impl Iterator<Item = Vec<(&'s Likeness, &'s Vec<&'a Kept>)>> {
+    let time = |batches: &[&Kept]| hull(batches.iter().map(|it| it.time.clone())).unwrap_or_default();
+    let mut all = Vec::from_iter(stratum.iter().map(|it| (time(it.1), it)));
+    all.sort_by_key(|it| it.0.start);
+    let mut all = all.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let (Range { mut end, .. }, first) = all.next()?;
+        let mut stretch = vec![first];
+        while let Some((time, next)) = all.next_if(|it| it.0.start < end) {
+            end = end.max(time.end);
+            stretch.push(next);
+        }
+        Some(stretch)
+    })
 }
 
 /// The sum of `batches`, for each metric and for its labels that are kept apart.
