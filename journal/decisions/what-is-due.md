@@ -11,13 +11,13 @@ one with a mark has a withheld or a crossing batch among its own slices.
 |---|---|---|
 | Where do totals wait until all copies are read? | Reading the files twice fails for a pipe. Whole numbers of 16 bytes take a fifth of the files' size. | As varints, and only those in the span. |
 | Who tells a slice's end? | A line from the follower also covers `task end`. But the Leader proves an end only 20 s later and does not date it, and `collect --json` and Python have no follower. | The public file, from `task apply`. Without it, later figures are marked, which is the safe side. |
-| What of a slice that the file has lost? | Keeping it there would have collectors ask for a deleted task. | Its ID proves its parameters. It is due only as far as its lines go. |
+| What of a slice that the file has lost? | Keeping it there would have collectors ask for a deleted task. | Its ID proves its parameters. The file keeps only its start and end. Making it due as far as its lines go took marks off short figures. |
 | Is a period marked whose batch reaches into the next? | The first proposal marked only the later one. A test then showed 50% for a true 25%, unmarked. | Both are. |
 | Is time after the last batch marked? | It may have had no reports. Nothing can show that, since a Leader does not tell an empty bucket from a short one. | Yes, if the question asks about it. So is a day that is still running. |
 | Which way is a time inside a bucket rounded? | Down would add a bucket that 0.8.0 left out. Refusing would break `--from "7d ago"`. | Up. |
 
-**What it cannot know.** Reports that are dated before their slice was added are due only once a batch shows some. Numbered batches are taken
-to follow one another in time, so a late report in a withheld one marks the hours of its neighbours, and not its own.
+**What it cannot know.** Reports that are dated before their slice was added are due only once a batch shows some. Nothing shows what time the next numbered batch has, so
+that [marks all time that has not expired](../bugs/results/backlog-of-a-sized-task-goes-unmarked.md).
 
 **Cost.** For 200,000 lines of a small ping, 100 MB in all, one run each of a development build on a busy machine took 1.4 s of CPU in place of 0.7 s.
 With `--compare` it took 3.1 s in place of 0.8 s, and 420 MB in place of 48 MB, since one stratum held 50,000 hours. Sixteen lines take 0.05 s.

@@ -74,7 +74,7 @@ impl Coverage {
         hull(self.batches().map(|it| it.place.clone()).chain(self.skipped.clone()))
     }
 
-    /// The times of the [places](Self::places) that have no batch. Those of a numbered batch lie among its neighbours'.
+    /// The times of the [places](Self::places) that have no batch. A numbered batch was filled between its neighbours.
     pub(crate) fn holes(&self, is_numbered: bool) -> Vec<Range<u64>> {
         let time = |hole: Range<u64>| {
             let before = hole.start.checked_sub(1).and_then(|place| self.batches.get(&place));

@@ -133,10 +133,7 @@ fn lives<'a>(task: &'a Saved<'_>) -> BTreeMap<(u32, &'a str), Lives> {
     let mut all = BTreeMap::<_, Lives>::new();
     for (name, (origin, _)) in &task.slices {
         let life = match origin {
-            Origin::Listed(_, slice) => {
-                let traits = slice.traits();
-                Some(traits.added_at.map_or(0, |it| it.0)..traits.ends_at.map_or(u64::MAX, |it| it.0))
-            }
+            Origin::Listed(..) => hull(task.lives(name)),
             Origin::Unlisted(..) => None,
             Origin::Ungiven => continue,
         };

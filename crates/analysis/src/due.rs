@@ -9,7 +9,8 @@ use std::{
     ops::Range,
 };
 
-use client::Slice;
+use dap::SliceName;
+use rangemap::RangeSet;
 
 use crate::{
     Labels,
@@ -30,6 +31,8 @@ enum Lack {
     Unsaved,
     /// Others have, and this one has no batch.
     Behind,
+    /// A numbered batch that is not saved may have reports of this time, although its neighbours have none.
+    Unordered,
     /// Its batch has reports of other periods too.
     Crossing,
     /// Its batch is left out for want of its file.
@@ -62,7 +65,7 @@ impl Table {
         for (name, (origin, coverage)) in &task.slices {
             let Some(labels) = dimensions.of_slice(name) else { continue };
             let mut marks = BTreeSet::new();
-            for (lack, time) in calendar.lacks(origin, coverage) {
+            for (lack, time) in calendar.lacks(name, origin, coverage) {
                 lacks.entry(lack).or_default().push((time.start, name.to_string()));
                 let first = task.question.period_at(time.start).expect("a lack is in the span").start;
                 marks.extend(periods.range(first..time.end).map(|&period| (period, lack <= Lack::Unsaved)));
@@ -121,6 +124,7 @@ impl Table {
                 Lack::Hole => format!("INCOMPLETE: batches were skipped or are not among the files (gaps: {count}; {first})"),
                 Lack::Unsaved => format!("INCOMPLETE: some of the time is before the first saved batch or after the last ({first})"),
                 Lack::Behind => format!("these slices or versions have no batch of their own for some of the time: {names}"),
+                Lack::Unordered => format!("numbered batches are not filled in the order of time, so later or missing ones may have reports of any time that had not expired ({first})"),
                 Lack::Crossing => format!("{count} of the batches cross an edge of the span or of a period, and count whole where they begin ({first})"),
                 Lack::Ungiven => format!("left out, since no given file has their version: batches of {names}"),
             }
@@ -139,13 +143,12 @@ struct Calendar<'a> {
 
 impl<'a> Calendar<'a> {
     fn of(task: &'a Saved<'a>) -> Self {
-        let given = || task.slices.values().filter(|(origin, _)| origin.version().is_some());
-        let reported = hull(given().flat_map(|(_, coverage)| coverage.batches().map(Kept::reports)));
+        let given = || task.slices.iter().filter_map(|(name, it)| Some((name, it.0.version()?, &it.1)));
+        let reported = hull(given().flat_map(|(.., coverage)| coverage.batches().map(Kept::reports)));
         let mut calendar = Self { task, reported: reported.unwrap_or_default(), beginnings: BTreeMap::new() };
-        for (origin, coverage) in given() {
-            let Origin::Listed(version, slice) = origin else { continue };
-            let added = calendar.added(*version, slice);
-            let given_up = coverage.first_given_up.filter(|_| calendar.numbered(*version).is_none());
+        for (name, version, coverage) in given() {
+            let added = task.lives(name).map(|life| calendar.added(version, &life)).min().unwrap_or(0);
+            let given_up = coverage.first_given_up.filter(|_| calendar.numbered(version).is_none());
             let beginning = calendar.beginnings.entry(added).or_insert(added);
             *beginning =
                 coverage.batches().map(|it| it.reports().start).chain(given_up).fold(*beginning, u64::min);
@@ -162,9 +165,20 @@ impl<'a> Calendar<'a> {
         self.task.versions[version].file.parameters().is_leader_selected().then(|| self.bucket_secs(version))
     }
 
-    /// The start of the bucket in which a slice was added, or 0 if its file does not say.
-    fn added(&self, version: usize, slice: &Slice<'_>) -> u64 {
-        slice.traits().added_at.map_or(0, |at| at.0 - at.0 % self.bucket_secs(version))
+    /// The start of the bucket in which a slice was added.
+    fn added(&self, version: usize, life: &Range<u64>) -> u64 {
+        life.start - life.start % self.bucket_secs(version)
+    }
+
+    /// The times for which a slice is due, with any that its batches have `reported` before or after.
+    fn due(&self, name: &SliceName, version: usize, reported: &Range<u64>) -> RangeSet<u64> {
+        let lives = self.task.lives(name).map(|life| {
+            let added = self.added(version, &life);
+            self.beginnings.get(&added).copied().unwrap_or(added)..life.end
+        });
+        let mut lives = Vec::from_iter(lives);
+        lives.last_mut().into_iter().for_each(|last| last.end = last.end.max(reported.end));
+        lives.into_iter().filter(|it| !it.is_empty()).collect()
     }
 
     /// The time that is asked about. Numbered batches have no edges, so the last bucket of the last never counts as awaited.
@@ -177,7 +191,7 @@ impl<'a> Calendar<'a> {
     }
 
     /// The times in the span for which a slice is due, and has no batch of its own.
-    fn lacks(&self, origin: &Origin<'_>, coverage: &Coverage) -> Vec<(Lack, Range<u64>)> {
+    fn lacks(&self, name: &SliceName, origin: &Origin<'_>, coverage: &Coverage) -> Vec<(Lack, Range<u64>)> {
         let (question, reports) = (&self.task.question, || coverage.batches().map(Kept::reports));
         let within =
             |limit: &Range<u64>, (lack, time): (Lack, Range<u64>)| Some((lack, common(&time, limit)?));
@@ -185,25 +199,26 @@ impl<'a> Calendar<'a> {
             return reports().filter_map(|time| within(&question.span(), (Lack::Ungiven, time))).collect();
         };
         let (numbered, reported) = (self.numbered(version), hull(reports()).unwrap_or_default());
-        let life = match origin {
-            Origin::Listed(_, slice) => {
-                let end = slice.traits().ends_at.map_or(u64::MAX, |end| end.0);
-                self.beginnings[&self.added(version, slice)]..end.max(reported.end)
-            }
-            // Only its lines tell when it existed.
-            _ => coverage
-                .places()
-                .filter(|_| numbered.is_none())
-                .map_or(reported.clone(), |it| reported.start..it.end),
-        };
         let (asked, Range { start, end }) = (self.asked(numbered), self.reported.clone());
         let stretches =
             [(Lack::Unsaved, 0..start), (Lack::Behind, start..end), (Lack::Unsaved, end..u64::MAX)];
-        let edges = coverage.edges(numbered).into_iter().filter_map(|edge| common(&edge, &asked));
+        let (edges, holes) = (coverage.edges(numbered), coverage.holes(numbered.is_some()));
+        // A report may wait for any number of batches, until it expires. A question with no end is about the saved ones.
+        let longest_wait =
+            self.task.versions[version].file.traits().shortest_expiry_secs().unwrap_or(u64::MAX);
+        let unsaved = edges.iter().chain(&holes).filter(|it| numbered.is_some() && !it.is_empty());
+        let unsaved = unsaved.filter(|it| it.end < u64::MAX || question.end.or(question.every).is_some());
+        let unordered = unsaved.map(|it| {
+            (Lack::Unordered, it.start.saturating_sub(longest_wait)..it.end.saturating_add(longest_wait))
+        });
+        let unordered = Vec::from_iter(unordered.filter_map(|lack| within(&asked, lack)));
+        let edges = edges.into_iter().filter_map(|edge| common(&edge, &asked));
         let edges = edges.flat_map(|edge| stretches.clone().map(|stretch| within(&edge, stretch))).flatten();
-        let holes = coverage.holes(numbered.is_some()).into_iter().map(|time| (Lack::Hole, time));
+        let holes = holes.into_iter().map(|time| (Lack::Hole, time));
         let crossing = reports().filter(|time| question.divides(time)).map(|time| (Lack::Crossing, time));
-        let lacks = holes.chain(edges).chain(crossing);
-        lacks.filter_map(|lack| within(&question.span(), within(&life, lack)?)).collect()
+        let lacks = holes.chain(edges).chain(unordered).chain(crossing);
+        let due = self.due(name, version, &reported);
+        let lacks = lacks.flat_map(|lack| due.iter().filter_map(move |life| within(life, lack.clone())));
+        lacks.filter_map(|lack| within(&question.span(), lack)).collect()
     }
 }

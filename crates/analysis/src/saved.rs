@@ -3,10 +3,11 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     hash::{BuildHasher, RandomState},
+    ops::Range,
 };
 
 use client::{
-    Batch, Bucket, Interval, PublicFile, Slice, Task,
+    Batch, Bucket, Interval, LeaderTraits, PublicFile, Slice, Task,
     metric::{Group, Metric, Row},
 };
 use dap::{SliceName, TaskId};
@@ -57,6 +58,8 @@ pub(crate) struct Saved<'a> {
     /// The oldest first.
     pub versions: Vec<Version<'a>>,
     pub slices: BTreeMap<SliceName, (Origin<'a>, Coverage)>,
+    /// The seconds in which the slices existed that the files call deleted.
+    deleted: BTreeMap<SliceName, Range<u64>>,
     /// The other tasks that have the name of one of these, and lines among theirs.
     pub namesakes: BTreeSet<(String, TaskId)>,
     hasher: RandomState,
@@ -85,12 +88,20 @@ impl<'a> Saved<'a> {
                 return refuse(format!("two files are of {:?}", name.whole()));
             }
         }
+        let mut deleted = BTreeMap::new();
+        for (version, file) in files.iter().enumerate() {
+            for (name, life) in file.deleted() {
+                slices.entry(name.clone()).or_insert((Origin::Unlisted(version, None), Coverage::default()));
+                deleted.insert(name, life.start.0..life.end.0);
+            }
+        }
         let longest_bucket = files.iter().map(|file| file.parameters().time_precision_secs).fold(1, u64::max);
         Ok(Self {
             name,
             question: question.in_buckets_of(longest_bucket),
             versions: files.into_iter().map(Version::of).collect::<Result<_, _>>()?,
             slices,
+            deleted,
             namesakes: BTreeSet::new(),
             hasher: RandomState::new(),
         })
@@ -133,6 +144,19 @@ impl<'a> Saved<'a> {
             ));
         }
         Ok(())
+    }
+
+    /// The seconds in which a slice may have existed. One of which its file says nothing may have lasted as long as any.
+    pub(crate) fn lives(&self, name: &SliceName) -> impl Iterator<Item = Range<u64>> + use<> {
+        let deleted = self.deleted.get(name).cloned();
+        let traits = match &self.slices[name].0 {
+            Origin::Listed(_, slice) => Some(slice.traits()),
+            Origin::Unlisted(version, _) if deleted.is_none() => Some(self.versions[*version].file.traits()),
+            _ => None,
+        };
+        let life =
+            |it: LeaderTraits| it.added_at.map_or(0, |at| at.0)..it.ends_at.map_or(u64::MAX, |at| at.0);
+        deleted.into_iter().chain(traits.map(life))
     }
 
     /// Whether `id` is that of the slice `name`, as far as the files can tell.

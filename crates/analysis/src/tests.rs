@@ -13,6 +13,8 @@ use serde_json::{Value, json};
 use super::*;
 
 const HOUR: u64 = 3600;
+/// How long a published task's reports can wait.
+const EXPIRY_HOURS: u64 = 3;
 
 /// The task `name`, which may name a version and a slice.
 fn task(name: &str, meaning: Value, epsilon: Option<f64>) -> Task {
@@ -50,6 +52,15 @@ fn file_of(task: &Task) -> PublicFile {
 /// The public file of a version that is sliced by country, or not at all if its one slice has no label. Each slice comes with the hours
 /// from when it was added to when it ends. The tasks are those of the slices.
 fn publish(task: &Task, slices: &[(&str, Range<u64>)]) -> (PublicFile, Vec<Task>) {
+    publish_after(None, task, slices)
+}
+
+/// The same, where the file may replace an `earlier` one in the hour 1000.
+fn publish_after(
+    earlier: Option<&PublicFile>,
+    task: &Task,
+    slices: &[(&str, Range<u64>)],
+) -> (PublicFile, Vec<Task>) {
     let whole = SliceName::of(&task.name);
     let (mut added, mut ends, mut tasks) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
     for (label, life) in slices {
@@ -67,10 +78,12 @@ fn publish(task: &Task, slices: &[(&str, Range<u64>)]) -> (PublicFile, Vec<Task>
         let shared = Task { name: whole.name, ..task.clone() };
         let public_by = PublicBy([("country".into(), slices.iter().map(|it| it.0.into()).collect())].into());
         let list = SliceList::new((&shared, whole.version, &public_by), added_at, &added);
+        let list = earlier.iter().fold(list, |list, earlier| list.after(earlier, Time(1000 * HOUR)));
         members
             .extend([json!(shared), json!(list)].into_iter().flat_map(|it| it.as_object().unwrap().clone()));
     }
     members.insert("added_at".into(), json!(added_at));
+    members.insert("expire_after_secs".into(), json!(EXPIRY_HOURS * HOUR));
     let read = |members: &_| PublicFile::from_json(&serde_json::to_vec(members).unwrap()).unwrap();
     members.extend(read(&members).members_for_ends(&ends).unwrap_or_default());
     (read(&members), tasks)

@@ -3,7 +3,7 @@
 //! A sliced file has the parameters once, and a salt in place of each slice's ID. An ID takes a millisecond to derive, so only
 //! those of the slices in use are.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use dap::{Opaque, PublicBy, SliceName, Task, TaskId, Time};
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,9 @@ pub struct SliceList {
     /// The end of each slice that has one, unless that is the file's `ends_at`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     ending_earlier: BTreeMap<String, Time>,
+    /// When each slice that has been deleted was added, and when it had ended. Its saved batches outlive it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    deleted: BTreeMap<String, (Time, Time)>,
     /// It guards against accidents. Other parameters would give IDs that no operator has, and every report would be refused.
     checksum: u32,
 }
@@ -47,6 +50,18 @@ impl SliceList {
             list.added_later.extend(added_at.filter(is_later).map(|at| (name.key(), at)));
         }
         Self { checksum: list.checksum_with(task), ..list }
+    }
+
+    /// Remembers the slices that the `earlier` copy of its file has had, and that are gone by `now`.
+    pub fn after(mut self, earlier: &PublicFile, now: Time) -> Self {
+        self.deleted = earlier.list.as_ref().map(|list| list.deleted.clone()).unwrap_or_default();
+        for slice in earlier.slices().filter(|it| !self.slices.contains_key(&it.name.key())) {
+            let LeaderTraits { added_at, ends_at, .. } = slice.traits();
+            let (start, end) = (added_at.unwrap_or_default(), ends_at.unwrap_or(now));
+            let life = self.deleted.entry(slice.name.key()).or_insert((start, end));
+            *life = (life.0.min(start), life.1.max(end));
+        }
+        self
     }
 
     fn checksum_with(&self, task: &Task) -> u32 {
@@ -85,7 +100,10 @@ impl PublicFile {
         }
         let list: SliceList = from_task_file(json)?;
         members.retain(|key, _| {
-            !matches!(&**key, "version" | "public_by" | "added_later" | "ending_earlier" | "checksum")
+            !matches!(
+                &**key,
+                "version" | "public_by" | "added_later" | "ending_earlier" | "deleted" | "checksum"
+            )
         });
         members.insert("id".into(), TaskId([0; 32]).to_string().into());
         let task: Task = from_task_file(Value::from(members.clone()).to_string().as_bytes())?;
@@ -140,6 +158,17 @@ impl PublicFile {
         let whole = self.list.is_none().then(|| Slice { file: self, name: self.name(), salt: None });
         let listed = self.list.iter().flat_map(|list| &list.slices);
         listed.filter_map(|(key, salt)| self.slice(key, salt)).chain(whole)
+    }
+
+    /// The slices that have been deleted, each from when it was added until it ended. One may have been added again since.
+    pub fn deleted(&self) -> impl Iterator<Item = (SliceName, Range<Time>)> {
+        let all = self.list.iter().flat_map(|list| &list.deleted);
+        all.filter_map(|(key, &(start, end))| Some((self.name().with_key(key)?, start..end)))
+    }
+
+    /// What it says of the Leader, and of when the first slice was added and the last ends.
+    pub fn traits(&self) -> LeaderTraits {
+        self.traits
     }
 
     /// The slice that has this ID. Only one with the same salt has its ID derived.

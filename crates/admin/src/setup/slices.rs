@@ -155,6 +155,7 @@ impl<'a> Sliced<'a> {
         let public =
             Public::new(spec, &self.parameters, collector, Role::Leader, added_at, self.had_collect_early);
         let list = SliceList::new((&self.parameters, spec.version, &spec.public_by), added_at, &slices);
+        let list = self.earlier.iter().fold(list, |list, earlier| list.after(earlier, client::now()));
         let file = public.with_slices(list, spec.max_report_age_secs(None))?;
         let text = serde_json::to_string_pretty(&file)? + "\n";
         files::write_one_of_many(&self.file, text.as_bytes(), Access::Public)

@@ -69,7 +69,7 @@ fn a_version_is_due_from_its_launch_to_its_end_even_if_it_has_no_batch_or_no_fil
 #[test]
 fn a_label_that_has_ended_is_due_no_longer_and_its_batches_count_after_it_is_deleted() {
     let (file, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("IS", 0..1)]);
-    let (pruned, _) = publish(&rate(), &[("DE", 0..NEVER)]);
+    let (pruned, _) = publish_after(Some(&file), &rate(), &[("DE", 0..NEVER)]);
     let mut lines = batches(&tasks, &[(0, 0..1, 1), (0, 1..2, 1), (1, 0..1, 50)]);
     let other = Task { min_batch_size: 2, ..tasks[1].clone() };
     lines.push(line(&Task { id: other.salted_id([7; TaskId::SALT_BYTES]), ..other }, 1..2, 100, &[9]));
@@ -187,7 +187,6 @@ fn whole_days_are_compared_with_a_mark_since_the_shares_may_have_changed_within_
 }
 
 #[test]
-#[should_panic(expected = "it lacks reports, and has no mark")]
 fn an_hour_is_marked_while_a_later_numbered_batch_may_have_more_of_it() {
     let mut task = rate();
     task.options.batch_size = Some(100);
@@ -201,12 +200,29 @@ fn an_hour_is_marked_while_a_later_numbered_batch_may_have_more_of_it() {
 }
 
 #[test]
-#[should_panic(expected = "the mark has gone")]
+fn a_numbered_tasks_hour_loses_that_mark_once_any_other_report_of_it_would_have_expired() {
+    let mut task = rate();
+    task.options.batch_size = Some(100);
+    let (file, tasks) = publish(&task, &[("", 0..NEVER)]);
+    let lines = numbered(&tasks[0], &[(0..1, 1), (1..2, 1), (EXPIRY_HOURS + 1..EXPIRY_HOURS + 2, 1)]);
+    let ask = |question| marks(ask_files(std::slice::from_ref(&file), &lines, &question));
+    assert_eq!(ask(hourly()), [WHOLE, LACKS_ONE, LACKS_ONE]);
+    assert_eq!(ask(Question::default()), [WHOLE]);
+}
+
+#[test]
 fn an_hour_that_lacks_a_slice_stays_marked_after_that_is_deleted() {
+    let germany = [("DE", 0..NEVER)];
     let (file, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("IS", 0..2)]);
-    let (pruned, _) = publish(&rate(), &[("DE", 0..NEVER)]);
-    let lines = batches(&tasks, &[(0, 0..1, 1), (0, 1..2, 1), (1, 0..1, 1)]);
-    let [before, after] = [file, pruned].map(|file| marks(ask_files(&[file], &lines, &hourly())));
-    assert_eq!(before, [WHOLE, LACKS_ONE]);
-    assert_eq!(after, before, "the mark has gone");
+    let (pruned, _) = publish_after(Some(&file), &rate(), &germany);
+    let (applied_again, _) = publish_after(Some(&pruned), &rate(), &germany);
+    let (added_again, _) = publish_after(Some(&pruned), &rate(), &[("DE", 0..NEVER), ("IS", 3..NEVER)]);
+    let lines = batches(&tasks, &[(0, 0..1, 1), (0, 1..2, 1), (0, 2..3, 1), (1, 0..1, 1)]);
+    let ask = |file: &PublicFile, lines| marks(ask_files(std::slice::from_ref(file), lines, &hourly()));
+    for file in [&file, &pruned, &applied_again, &added_again] {
+        assert_eq!(ask(file, &lines), [WHOLE, LACKS_ONE, WHOLE]);
+        assert_eq!(ask(file, &lines[..3]), [LACKS_ONE, LACKS_ONE, WHOLE]);
+    }
+    // This one does not say when it ended.
+    assert_eq!(ask(&publish(&rate(), &germany).0, &lines), [WHOLE, LACKS_ONE, LACKS_ONE]);
 }

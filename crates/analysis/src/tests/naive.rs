@@ -31,15 +31,17 @@ impl Collected {
 
 /// Batches that have all of a slice's reports. Unless they `may_cross`, none has reports of two hours.
 fn collect(task: &Task, life: Range<u64>, may_cross: bool, rng: &mut StdRng) -> Vec<Collected> {
-    // Only a later batch shows that a numbered one was the last of its hour.
-    let end = life.end.min(HOURS.end) + u64::from(task.is_leader_selected());
+    // A report can wait for a numbered batch, so only a much later one shows that its hour has no more.
+    let waits = if task.is_leader_selected() { EXPIRY_HOURS } else { 0 };
+    let end = life.end.min(HOURS.end) + waits + u64::from(task.is_leader_selected());
     let (mut all, mut reports, mut start) = (Vec::new(), Vec::new(), life.start);
     let SliceName { version, mut labels, .. } = SliceName::of(&task.name);
     labels.insert("version".into(), version.to_string());
     let mut close = |reports: &mut Vec<Report>, hours: Range<u64>| {
         let mut totals = vec![0; 4];
         reports.iter().for_each(|it| totals[2 * it.arm + usize::from(it.yes)] += 1);
-        let reports = std::mem::take(reports);
+        let mut reports = std::mem::take(reports);
+        reports.sort_by_key(|it| it.hour);
         let mut it =
             Collected { labels: labels.clone(), hours, reports, line: String::new(), is_withheld: false };
         let batch = Batch {
@@ -56,7 +58,9 @@ fn collect(task: &Task, life: Range<u64>, may_cross: bool, rng: &mut StdRng) -> 
     for hour in life.start..end {
         let is_last = hour + 1 == end;
         for left in (0..rng.random_range(u64::from(is_last)..4)).rev() {
-            reports.push(Report { hour, arm: rng.random_range(..2usize), yes: rng.random() });
+            let may_wait = may_cross && !is_last && rng.random_bool(0.2);
+            let date = life.start.max(hour - if may_wait { rng.random_range(0..waits.max(1)) } else { 0 });
+            reports.push(Report { hour: date, arm: rng.random_range(..2usize), yes: rng.random() });
             if task.is_leader_selected() && left > 0 && rng.random_bool(0.3) {
                 close(&mut reports, hour..hour + 1);
             }
@@ -84,7 +88,10 @@ fn world(rng: &mut StdRng) -> (Vec<PublicFile>, Vec<Collected>) {
             )
         }));
         let (file, tasks) = publish(&task, &slices);
-        files.push(file);
+        let is_kept = |it: &(&str, Range<u64>)| it.0 != "IS" || it.1.end == u64::MAX;
+        files.push(
+            publish_after(Some(&file), &task, &Vec::from_iter(slices.iter().cloned().filter(is_kept))).0,
+        );
         for (task, (_, life)) in tasks.iter().zip(slices) {
             batches.extend(collect(task, life, may_cross, rng));
         }
