@@ -14,11 +14,11 @@ mod shelf;
 mod state;
 #[cfg(test)]
 pub(crate) mod tests;
+mod watching;
 
 use std::{
     pin::pin,
     sync::{Arc, Mutex, MutexGuard},
-    time::Duration,
 };
 
 use dap::{Meaning, PingMetric, ReportId, Shape, Time};
@@ -36,17 +36,14 @@ use self::{
     sending::OnePing,
     shelf::Listing,
     state::{Next, State, Target},
+    watching::unless_switched,
 };
 pub use self::{running::Verb, saving::Merge, shelf::Shelf};
 use crate::{
     Client, Error, PublicFile,
     metric::{Value, ValueError, place_of},
     outbox::{Flush, Queue, Store, flush},
-    runtime::sleep,
 };
-
-/// How often an upload looks whether another process has turned the recorder off.
-const SWITCH_CHECK: Duration = Duration::from_secs(1);
 
 /// How a tick has ended. In each case the values are saved.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -201,12 +198,15 @@ impl Core {
         // The app's headers are for its present Leader alone.
         let client = connect(own.unwrap_or(target).file.as_bytes())
             .map(|client| client.with_headers_only_at(&self.ping.leader_url));
+        let is_switched = || async { Ok(current(store, shelf).await?.1.opt_outs() != state.opt_outs()) };
         let flushed = match client {
             Ok(client) => tokio::select! {
                 biased;
                 () = turned_off => return Ok(Tick::Disabled),
-                switched = switched(store, shelf, state.opt_outs()) => return switched.map(|()| Tick::Disabled),
-                flushed = flush(&client, &ping, settled) => flushed?,
+                flushed = unless_switched(is_switched, flush(&client, &ping, settled)) => match flushed? {
+                    Some(flushed) => flushed?,
+                    None => return Ok(Tick::Disabled),
+                },
             },
             Err(cause) => Flush::Paused { until: crate::now(), cause: Some(cause) },
         };
@@ -265,20 +265,6 @@ async fn current<S: Store>(
     let (listing, queue) = (Listing::of(shelf)?, store.load().await?);
     let state = State::with_opt_outs(&queue, &listing);
     Ok((queue, state))
-}
-
-/// Returns once any process has turned the recorder off, which has had this many `opt_outs`.
-async fn switched<S: Store>(
-    store: &S,
-    shelf: &impl Shelf<Error = S::Error>,
-    opt_outs: u64,
-) -> Result<(), S::Error> {
-    loop {
-        sleep(SWITCH_CHECK).await;
-        if current(store, shelf).await?.1.opt_outs() != opt_outs {
-            return Ok(());
-        }
-    }
 }
 
 fn micros() -> u64 {

@@ -1,10 +1,15 @@
-# A suspended app uploads its ping after an opt-out
-**Found by** a model that tested the Recorder. It is open.
+# A suspended app uploaded its ping after an opt-out
+**Found by** a model that tested the Recorder.
 
-**How it showed.** An app was stopped while its request waited for `100 Continue`, and another process opted out. When it was resumed, the ping left and counted.
+**How it showed.** An app was stopped while its request waited for `100 Continue`, or between two tries, and another process opted out. When it was resumed, the ping left and counted.
 
-**Cause.** The switch is watched beside the upload, and no send waits for a fresh look at it.
+**Cause.** The switch was watched beside the upload, and no send waited for a fresh look at it.
 
-**Fix.** None was tried. The body should leave only after a look that began since the process last stood still.
+**Fix.** The upload takes a step only within a second of the start of a look. That span doubles whenever a look outlasts it, so that a slow store still sends.
 
-**Test.** The case of this name is expected to fail.
+**What no fix can reach.** The look and the write to the socket are two steps, and a process can be stopped between them. A ping that it has already handed to
+its connection, its kernel or its browser then leaves. Only a lock could join the two, and a suspended app would then keep the user from opting out.
+
+**Cost.** One more read of the store for each upload, which also stands still during each look.
+
+**Tests.** `an_upload_takes_no_step_after_a_suspension_in_which_it_was_turned_off`, and the case of this name.

@@ -1,0 +1,77 @@
+//! An upload goes on only while a recent look has shown that no other process has turned the recorder off.
+
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
+
+use crate::runtime::{Instant, timeout};
+
+/// How long a look serves, from when it began.
+const SWITCH_CHECK: Duration = Duration::from_secs(1);
+
+/// Runs `upload`, or drops it once `is_switched` says so. After a suspension it takes no step until that has been asked again.
+pub(super) async fn unless_switched<T, E, Look: Future<Output = Result<bool, E>>>(
+    is_switched: impl Fn() -> Look,
+    upload: impl Future<Output = T>,
+) -> Result<Option<T>, E> {
+    let (mut upload, mut lifetime) = (pin!(upload), SWITCH_CHECK);
+    loop {
+        let began = Instant::now();
+        if is_switched().await? {
+            return Ok(None);
+        }
+        let Some(left) = lifetime.checked_sub(began.elapsed()).filter(|left| !left.is_zero()) else {
+            // A store that is always this slow must not keep the ping from leaving.
+            lifetime *= 2;
+            continue;
+        };
+        // The clock is read at each step, since a resumed process may hear of its socket before its timer.
+        let step = |context: &mut std::task::Context<'_>| match began.elapsed() < lifetime {
+            true => upload.as_mut().poll(context).map(Some),
+            false => Poll::Ready(None),
+        };
+        if let Ok(Some(done)) = timeout(left, poll_fn(step)).await {
+            return Ok(Some(done));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use tokio::time::{advance, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_takes_no_step_after_a_suspension_in_which_it_was_turned_off() {
+        // It is suspended during a look, or after one.
+        for millis in [5, 15] {
+            let is_off = Cell::new(false);
+            let look = || async {
+                let seen = is_off.get();
+                sleep(Duration::from_millis(10)).await;
+                Ok::<_, ()>(seen)
+            };
+            let upload = async {
+                assert!(!is_off.get(), "it has begun");
+                sleep(SWITCH_CHECK / 2).await;
+                assert!(!is_off.get(), "it has gone on");
+            };
+            let mut watched = pin!(unless_switched(look, upload));
+            timeout(Duration::from_millis(millis), &mut watched).await.unwrap_err();
+            is_off.set(true);
+            advance(10 * SWITCH_CHECK).await;
+            assert_eq!(watched.await, Ok(None));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_ends_although_each_look_is_slow() {
+        let look = || async {
+            sleep(5 * SWITCH_CHECK).await;
+            Ok::<_, ()>(false)
+        };
+        let upload = async { sleep(20 * SWITCH_CHECK).await };
+        assert_eq!(timeout(100 * SWITCH_CHECK, unless_switched(look, upload)).await, Ok(Ok(Some(()))));
+    }
+}
