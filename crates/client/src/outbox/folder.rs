@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind, Read, Seek, SeekFrom, Write},
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -10,19 +10,25 @@ use std::{
 use tokio::task::spawn_blocking;
 use transport::random;
 
-use super::{Item, Queue, Store, files, lock::Lock, turn::Turn};
+use super::{Item, Queue, Store, files, lock::Lock, queue::BLOCK_BYTES, turn::Turn};
 
 /// The reserve grows by this much at a time, so that few calls of `record` write to it.
 const RESERVE_STEP: u64 = 16 << 10;
-/// How often a busy lock is tried, by a caller whose wait has an end.
+/// How often a busy lock is tried.
 const LOCK_RETRY: Duration = Duration::from_millis(1);
+/// How long an outbox waits for it. Each holder has it for two syncs, unless it is suspended, but many may take turns on a slow disk.
+const LOCK_PATIENCE: Duration = Duration::from_secs(30);
+/// How often a caller that waits can heed its signals.
+const SIGNAL_CHECK: Duration = Duration::from_millis(50);
 
 /// One task's folder.
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
     path: PathBuf,
-    /// How long a change waits for the lock, unless that has no end.
-    patience: Option<Duration>,
+    /// How long a change waits for the lock.
+    patience: Duration,
+    /// Whether a queue that was read in part shows that it lacks nothing.
+    is_whole: fn(&Queue) -> bool,
     /// The reserve serves a queue of this length, however short it is now.
     least_bytes: u64,
 }
@@ -31,11 +37,15 @@ impl Folder {
     pub(crate) fn create(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         files::create_folder(&path)?;
-        Ok(Self { path, patience: None, least_bytes: 0 })
+        Ok(Self { path, patience: LOCK_PATIENCE, is_whole: |_| false, least_bytes: 0 })
     }
 
     pub(crate) fn with_patience(self, patience: Duration) -> Self {
-        Self { patience: Some(patience), ..self }
+        Self { patience, ..self }
+    }
+
+    pub(crate) fn with_proof(self, is_whole: fn(&Queue) -> bool) -> Self {
+        Self { is_whole, ..self }
     }
 
     pub(crate) fn with_room_for(self, least_bytes: u64) -> Self {
@@ -91,17 +101,34 @@ impl Folder {
         if file.metadata()?.len() > wanted { file.set_len(wanted) } else { Ok(()) }
     }
 
+    /// A bad sector looks just like an error that passes. So either is an error, unless the rest of the file has all that it held.
     pub(crate) fn read(&self) -> io::Result<Queue> {
-        Ok(self.read_file("queue")?.map_or_else(Queue::default, |bytes| {
+        let decode = |bytes: Vec<u8>| {
             let mut queue = Queue::decode(&bytes);
             queue.was_stored = true;
             queue
-        }))
+        };
+        match self.read_file("queue") {
+            Ok(bytes) => Ok(bytes.map_or_else(Queue::default, decode)),
+            Err(error) => self.readable_blocks().ok().map(decode).filter(self.is_whole).ok_or(error),
+        }
+    }
+
+    /// The queue's bytes, with zeros for the blocks that cannot be read.
+    fn readable_blocks(&self) -> io::Result<Vec<u8>> {
+        let mut file = File::open(self.path.join("queue"))?;
+        let mut bytes = vec![0; file.metadata()?.len() as usize];
+        for (start, block) in (0..).step_by(BLOCK_BYTES).zip(bytes.chunks_mut(BLOCK_BYTES)) {
+            if file.seek(SeekFrom::Start(start)).and_then(|_| file.read_exact(block)).is_err() {
+                block.fill(0);
+            }
+        }
+        Ok(bytes)
     }
 
     /// Changes the queue atomically and durably.
     fn rewrite<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
-        let _lock = self.patience.map_or_else(|| self.lock(|| Ok(())), |wait| self.lock_within(wait))?;
+        let _lock = self.lock_within(self.patience)?;
         let mut queue = self.read()?;
         let result = change(&mut queue);
         self.replace(&queue)?;
@@ -163,9 +190,12 @@ impl Folder {
     }
 
     fn lock(&self, mut on_signal: impl FnMut() -> io::Result<()>) -> io::Result<Lock> {
+        let began = Instant::now();
         loop {
-            match self.or_afresh(|| Lock::take(&self.path.join("queue.lock"), File::lock)) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => on_signal()?,
+            match self.lock_within(SIGNAL_CHECK) {
+                Err(busy) if busy.kind() == ErrorKind::WouldBlock && began.elapsed() < self.patience => {
+                    on_signal()?
+                }
                 locked => return locked,
             }
         }
@@ -237,6 +267,18 @@ mod tests {
             let pieces = std::collections::HashSet::<&[u8]>::from_iter(reserve.chunks(16));
             assert_eq!(pieces.len() as u64 * 16, 5 * RESERVE_STEP);
         }
+    }
+
+    #[test]
+    fn a_record_and_a_flush_fail_and_change_nothing_while_another_keeps_the_lock() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::create(dir.path()).unwrap().with_patience(3 * SIGNAL_CHECK);
+        let item = Item { id: ReportId([1; 16]), time: None, measurement: Measurement::Sum(1) };
+        folder.append(&item, 1000, || Ok(())).unwrap();
+        let _held = folder.lock_within(Duration::ZERO).unwrap();
+        assert_eq!(folder.append(&item, 1000, || Ok(())).unwrap_err().kind(), ErrorKind::WouldBlock);
+        assert_eq!(folder.rewrite(|queue| queue.items.clear()).unwrap_err().kind(), ErrorKind::WouldBlock);
+        assert_eq!(folder.read().unwrap().items(), [item]);
     }
 
     #[test]

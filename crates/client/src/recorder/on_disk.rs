@@ -8,7 +8,7 @@ use tokio::task::spawn_blocking;
 use super::{
     Core, Ping, Shelf, Tick, Verb,
     locking::{Disk, LOCK_WAIT, is_busy},
-    state::Target,
+    state::{State, Target},
 };
 use crate::{
     Client, Error, PerProcess, PublicFile,
@@ -58,6 +58,7 @@ impl Recorder {
         }
         let folder = Folder::create(&folder.as_ref().join(core.store_name()))?.with_patience(LOCK_WAIT);
         let folder = folder.with_room_for(core.ping.own.as_ref().map_or(0, Target::most_bytes_stored));
+        let folder = folder.with_proof(State::is_whole);
         core.look_at(&folder)?;
         let ping = core.ping.clone();
         Ok(Self { ping, core: PerProcess::new(core.into()), folder, connect: Box::new(connect) })

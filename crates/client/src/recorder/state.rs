@@ -113,6 +113,13 @@ impl State {
         }
     }
 
+    /// Whether `queue` has a sound copy of the state, and the ping that this names. Losing the rest only ends a pause, or fixes a date.
+    #[cfg(not(target_family = "wasm"))]
+    pub(super) fn is_whole(queue: &Queue) -> bool {
+        let state = Self::of(queue);
+        !state.is_new && state.queued_id().is_none_or(|id| queue.items.iter().any(|item| item.id == id))
+    }
+
     /// The state as it will be once the opt-outs on the shelf are merged.
     pub(super) fn with_opt_outs(queue: &Queue, listing: &Listing) -> Self {
         let mut state = Self::of(queue);

@@ -10,6 +10,7 @@ mod stand_in;
 use std::{
     cell::{Cell, RefCell},
     collections::HashSet,
+    time::Duration,
 };
 
 use dap::{Mean, Measurement, Reading, TaskId};
@@ -380,4 +381,22 @@ fn the_stores_of_release_0_8_0_open_with_all_their_values_and_their_opt_out() {
         assert_eq!(Vec::from_iter(sent.take(2)), pings, "{name}");
         assert_eq!((disk.state().losses, core.is_enabled()), (0, !pings.is_empty()));
     }
+}
+
+#[test]
+fn a_store_that_was_read_in_part_serves_only_if_it_lacks_nothing() {
+    let disk = TestDisk::default();
+    let core = disk.app(1);
+    let serves = || {
+        [0..4096, 4096..8192, 0..8192].map(|unread| {
+            let mut bytes = disk.queue().encode();
+            bytes.iter_mut().take(unread.end).skip(unread.start).for_each(|byte| *byte = 0);
+            State::is_whole(&Queue::decode(&bytes))
+        })
+    };
+    add(&core, 7);
+    disk.save(&core, START);
+    assert_eq!(serves(), [true, true, false]);
+    disk.save(&core, end_of(1));
+    assert_eq!((disk.queue().items.len(), serves()), (1, [true, false, false]));
 }
