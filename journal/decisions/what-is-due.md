@@ -21,3 +21,4 @@ that [marks all time that has not expired](../bugs/results/backlog-of-a-sized-ta
 
 **Cost.** For 200,000 lines of a small ping, 100 MB in all, one run each of a development build on a busy machine took 1.4 s of CPU in place of 0.7 s.
 With `--compare` it took 3.1 s in place of 0.8 s, and 420 MB in place of 48 MB, since one stratum held 50,000 hours. Sixteen lines take 0.05 s.
+Comparing one stretch of time at once then took 200,000 lines of a histogram from 3.3 s and 498 MB to 2.7 s and 269 MB, where 0.8.0 takes 1.0 s and 46 MB (three runs each).

@@ -88,10 +88,9 @@ fn world(rng: &mut StdRng) -> (Vec<PublicFile>, Vec<Collected>) {
             )
         }));
         let (file, tasks) = publish(&task, &slices);
-        let is_kept = |it: &(&str, Range<u64>)| it.0 != "IS" || it.1.end == u64::MAX;
-        files.push(
-            publish_after(Some(&file), &task, &Vec::from_iter(slices.iter().cloned().filter(is_kept))).0,
-        );
+        let mut kept = slices.clone();
+        kept.retain(|(label, life)| *label != "IS" || life.end == u64::MAX);
+        files.push(publish_after(Some(&file), &task, &kept).0);
         for (task, (_, life)) in tasks.iter().zip(slices) {
             batches.extend(collect(task, life, may_cross, rng));
         }
