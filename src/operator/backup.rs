@@ -63,6 +63,13 @@ pub(crate) async fn run(Args { operator, command, file, to, allow_early }: Args)
                 early.extend(Meant::find(&admin, word, Effect::Lasts).await?.ids);
             }
             let summary = backup::write(&admin, &file, &PublicKey::read(&to)?, &early).await?;
+            if let Some(kept) = &summary.kept {
+                print::say!(
+                    "the earlier file is kept as {}, since a backup from below format 9 does not say whose it is. Delete it if it \
+                     is this cluster's",
+                    kept.display()
+                );
+            }
             operator.outgrow_founder(&admin).await;
             operator.report(&summary, |summary| format!("Wrote {}, {}", file.display(), describe(summary)))
         }
@@ -89,7 +96,7 @@ pub(crate) async fn run(Args { operator, command, file, to, allow_early }: Args)
     }
 }
 
-pub(crate) fn describe(Summary { role, url, made_at, tasks, keys, results }: &Summary) -> String {
+pub(crate) fn describe(Summary { role, url, made_at, tasks, keys, results, .. }: &Summary) -> String {
     format!(
         "the backup of the {role} at {url} from {} (tasks: {tasks}, keys: {keys}, results: {results}).",
         print::time(*made_at)

@@ -2,6 +2,11 @@
 //!
 //! Every command that takes such a word resolves it here, and then names tasks only by their IDs. A name may pass to another
 //! task while a call is on its way.
+//!
+//! A launch may also come between that list and the call. So a command that changes tasks looks again, until it finds no more.
+//! A slice that is launched after that takes its end, pause and token from the others.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use admin::{
     Admin,
@@ -9,8 +14,9 @@ use admin::{
     setup::task_name,
 };
 use anyhow::{Result, bail, ensure};
-use dap::{Role, TaskId, Time};
+use dap::{Role, SliceName, Task, TaskId, Time};
 use serde::Serialize;
+use state::{Capability, Format};
 
 /// What a command does to its tasks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +38,8 @@ pub(super) struct Meant<'a> {
     /// The same tasks, without their meanings. There is none if the word is an ID that the cluster does not list, such as a
     /// withdrawn task's.
     pub tasks: Vec<TaskInfo>,
+    effect: Effect,
+    format: Format,
     role: Role,
     time: Option<Time>,
 }
@@ -48,7 +56,7 @@ pub(super) struct Whose<T> {
 impl<'a> Meant<'a> {
     pub(super) async fn find(admin: &'a Admin, word: &'a str, effect: Effect) -> Result<Self> {
         let filter = TaskFilter::word(word).brief();
-        let api::Cluster { mut tasks, role, time, fresh, .. } = match effect {
+        let api::Cluster { mut tasks, format, role, time, fresh, .. } = match effect {
             Effect::Reads => admin.describe_even_in_an_outage(filter).await?,
             _ => admin.describe(filter).await?,
         };
@@ -68,7 +76,20 @@ impl<'a> Meant<'a> {
             let others = admin.describe(TaskFilter::first(TaskFilter::USUAL_LIMIT).brief()).await?.tasks;
             bail!(task_name::unknown(word, others.iter().map(|it| &*it.task.name)));
         }
-        Ok(Self { admin, word, ids, tasks, role, time })
+        Ok(Self { admin, word, ids, tasks, effect, format, role, time })
+    }
+
+    /// Other `tasks`, which the same command reaches.
+    pub(super) fn others(&self, tasks: Vec<TaskInfo>) -> Self {
+        Self { ids: tasks.iter().map(|it| it.task.id).collect(), tasks, ..*self }
+    }
+
+    /// The tasks that pass a `filter` now, but for these.
+    pub(super) async fn beside(&self, filter: TaskFilter) -> Result<Vec<TaskInfo>> {
+        let (mut tasks, own) =
+            (self.admin.describe(filter.brief()).await?.tasks, BTreeSet::from_iter(&self.ids));
+        tasks.retain(|it| !own.contains(&it.task.id));
+        Ok(tasks)
     }
 
     /// The same for a command that only one of the operators has.
@@ -98,8 +119,8 @@ impl<'a> Meant<'a> {
     pub(super) fn one_of_each_version(&self) -> Vec<TaskId> {
         let mut tasks = Vec::from_iter(&self.tasks);
         tasks.sort_by_key(|it| it.ends_at.is_none_or(|end| Some(end) > self.time));
-        let versions = tasks.iter().map(|it| (dap::SliceName::of(&it.task.name).version, it.task.id));
-        let latest = Vec::from_iter(std::collections::BTreeMap::from_iter(versions).into_values().rev());
+        let versions = tasks.iter().map(|it| (SliceName::of(&it.task.name).version, it.task.id));
+        let latest = Vec::from_iter(BTreeMap::from_iter(versions).into_values().rev());
         if latest.is_empty() { self.ids.clone() } else { latest }
     }
 
@@ -120,13 +141,76 @@ impl<'a> Meant<'a> {
 
     /// Makes a call for each, and gives the replies in order. One that is refused stops no other.
     pub(super) async fn each<C: Call>(&self, call: impl Fn(String) -> C) -> Result<Vec<C::Reply>> {
-        let outcomes = self.admin.call_each(&self.ids, call).await?;
+        let others = if self.effect == Effect::Reads { "" } else { "it is done for the others, but " };
+        self.unless_refused(self.admin.call_each(&self.ids, call).await?, others)
+    }
+
+    /// Fails if any of several would be refused. Only a node that can run format 9 answers such a `question`.
+    pub(super) async fn judge<C: Call>(&self, question: impl Fn(String) -> C) -> Result<()> {
+        if self.ids.len() > 1 && self.format.has(Capability::Format9) {
+            self.unless_refused(
+                self.admin.call_each(&self.ids, question).await?,
+                "nothing has changed, since ",
+            )?;
+        }
+        Ok(())
+    }
+
+    fn unless_refused<R>(&self, outcomes: Vec<Result<R>>, preface: &str) -> Result<Vec<R>> {
         let failures = Vec::from_iter(self.tasks.iter().zip(&outcomes).filter(|(_, it)| it.is_err()));
         if let ([(info, Err(error)), ..], 2..) = (&failures[..], outcomes.len()) {
             let (name, all) = (&info.task.name, outcomes.len());
-            bail!("it failed for {} of {all} tasks, such as {name}: {error:#}", failures.len());
+            let preface = if failures.len() < all { preface } else { "" };
+            bail!("{preface}it is refused for {} of {all} tasks, such as {name}: {error:#}", failures.len());
         }
         outcomes.into_iter().collect()
+    }
+
+    /// Makes a call that changes each, and each that is launched meanwhile.
+    pub(super) async fn change<C: Call>(&mut self, call: impl Fn(String) -> C) -> Result<()> {
+        self.change_by(async |some| some.each(&call).await.map(drop)).await
+    }
+
+    /// The same for any way to `act` on some tasks.
+    pub(super) async fn change_by(&mut self, act: impl AsyncFn(&Self) -> Result<()>) -> Result<()> {
+        act(self).await?;
+        let (word, effect) = (self.word, self.effect);
+        let Some(known) = self.tasks.first().map(|it| (it.task.clone(), it.partner.clone())) else {
+            return Ok(());
+        };
+        if effect == Effect::Lasts && !SliceName::of(&known.0.name).is_slice() {
+            return Ok(());
+        }
+        let is_kin = |TaskInfo { task, partner, .. }: &TaskInfo| {
+            let both = [(&known.0, known.1.as_deref()), (task, partner.as_deref())];
+            // What cannot be undone reaches no other version, and no other task that has taken the name.
+            let is_sibling = || {
+                task_name::check_one_version(word, both.iter().map(|it| &*it.0.name)).is_ok()
+                    && *task == Task { id: task.id, name: task.name.clone(), ..known.0.clone() }
+            };
+            task_name::select(word, both, |it| *it).is_ok_and(|meant| meant.len() == both.len())
+                && (effect != Effect::Lasts || is_sibling())
+        };
+        let kin = async |tasks: Vec<_>| Ok(tasks.into_iter().filter(is_kin).collect());
+        self.catch_up(TaskFilter::word(word), kin, act).await
+    }
+
+    /// Has `act` take the further tasks that `pick` finds among those of a `filter`, until there is none. They join these.
+    pub(super) async fn catch_up(
+        &mut self,
+        filter: TaskFilter,
+        pick: impl AsyncFn(Vec<TaskInfo>) -> Result<Vec<TaskInfo>>,
+        act: impl AsyncFn(&Self) -> Result<()>,
+    ) -> Result<()> {
+        loop {
+            let late = self.others(pick(self.beside(filter.clone()).await?).await?);
+            if late.ids.is_empty() {
+                return Ok(());
+            }
+            act(&late).await?;
+            self.ids.extend(late.ids);
+            self.tasks.extend(late.tasks);
+        }
     }
 
     /// The rows that [`Self::each`] has given for each task, one after another.

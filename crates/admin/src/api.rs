@@ -94,7 +94,9 @@ calls! {
     "link-task": LinkTask => ();
     "pause-task": PauseTask => ();
     "withdraw-task": WithdrawTask => ();
+    "judge-withdrawal": JudgeWithdrawal => ();
     "delete-task": DeleteTask => ();
+    "judge-deletion": JudgeDeletion => ();
     "keep-results": KeepResults => ();
     "end-task": EndTask => ();
     "recover-tasks": RecoverTasks => Vec<String>;
@@ -562,6 +564,17 @@ pub struct WithdrawTask {
     pub task: String,
     /// Do so even if reports are waiting. They are rejected.
     pub drop_reports: bool,
+}
+
+/// Fails if that withdrawal would, and changes nothing.
+#[derive(Serialize, Deserialize)]
+pub struct JudgeWithdrawal(pub WithdrawTask);
+
+/// Fails if a [`DeleteTask`] that drops no reports would, and changes nothing.
+#[derive(Serialize, Deserialize)]
+pub struct JudgeDeletion {
+    /// The task's name or ID.
+    pub task: String,
 }
 
 /// Deletes a task with its secrets, reports and results. Its ID is never taken again.

@@ -6,7 +6,8 @@
 
 **Cause.** The other tasks were listed once, before the rotation's turn. The second look covered only the task that was named.
 
-**Fix.** With `--everywhere` it looks again at all of the collector's tasks, once the agreement gives new ones the new token.
-**Still open** with `--credential`.
+**Fix.** A rotation looks again at all of the collector's tasks until none has the old token, by the loop that
+[all commands share](../tasks/command-misses-slices-launched-meanwhile.md). The first fix looked once, and not with `--credential`. If the
+operator gave neither `--everywhere` nor `--only`, the command fails and names the task that has just got the old token.
 
-**Test.** None yet. The tester's script needs a launch of several calls, which is too heavy for a case.
+**Test.** `command-misses-slices-launched-meanwhile`.

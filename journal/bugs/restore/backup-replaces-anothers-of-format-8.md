@@ -6,6 +6,9 @@
 
 **Cause.** `Writer::create` allows it for a backup from below format 9.
 
-**Open.** No fix has been tried.
+**Fix.** Such a file is first copied to `FILE.earlier-N`, and the command says so. Only the private key shows whose it is, and the layout that
+0.8.0 reads has no room for a name. A refusal would stop every cluster's daily backup at its upgrade.
 
-**Test.** None yet.
+**Cost.** One file to delete after the upgrade, and one more for each backup that a new command makes of a cluster below format 9.
+
+**Test.** `a_backup_that_does_not_say_whose_it_is_is_never_lost`.

@@ -8,8 +8,10 @@ entry had `ends_after`, its first launch's slices were deleted, and the file was
 **Cause.** The plan orders dropped slices too, and any refusal was fatal. And a version's lifetime is counted from the oldest slice that
 is still held, while later slices have inherited the end.
 
-**Fix.** A slice that has ended and left the file is skipped if it is refused, and so keeps its retention.
+**Fix.** The Leader gives an ended task its new retention even if the Helper refuses it, which that does only for a task that it lacks. The
+first fix skipped such a slice, whose results then stayed for ever.
 
-**Open.** The second stays. Without the first launch's time, such a file looks like one whose `ends_after` was raised, which must be refused.
+Without the first launch's time, an unchanged file looks like one whose `ends_after` was raised. So the Leader says which slices follow a deleted
+one, and a run that finds only those leaves the end alone, and reports it. Storing that time would have changed the layout of every task's record.
 
-**Test.** `deleted-slice-blocks-the-file`. It passes with `helper`, and is expected to fail with `end`.
+**Test.** `deleted-slice-blocks-the-file`, with `helper` and with `end`.

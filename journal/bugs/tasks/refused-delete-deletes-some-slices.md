@@ -7,6 +7,9 @@
 
 **Cause.** `Meant::each` has no trial, so each slice is judged as it is deleted.
 
-**Open.** No fix has been tried.
+**Fix.** `task delete` and `task withdraw` first ask about every slice, with a call that runs the same checks and changes nothing. A node of
+0.8.0 lacks that call, so it is made from format 9 on. If a command is still refused for only some slices, it says that the others are done.
 
-**Test.** `refused-delete-deletes-some-slices`, which is expected to fail.
+**Cost.** One more read of each slice's ledger, unless a deletion has `--drop-reports`.
+
+**Test.** `refused-delete-deletes-some-slices`.

@@ -117,16 +117,9 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             let admin = operator.admin()?;
             let meant = Meant::find(&admin, &task, Effect::Changes).await?.at(Role::Leader)?;
             if let Some(file) = &collector_key {
-                let key = CollectorKey::read(file)?;
-                let others = others_with_key(&admin, &meant, &key, file).await?;
-                let others =
-                    if only { Vec::new() } else { sharers(&meant, others, key.token_sha256, everywhere)? };
-                rotate_tasks(&admin, &meant, &others, key.token_sha256, overlap).await?;
-                if everywhere {
-                    rotate_latecomers(&admin, &meant, &key, file, overlap).await?;
-                }
+                rotate_by_key(meant, file, (everywhere || only).then_some(everywhere), overlap).await?;
             } else if let Some(file) = &credential {
-                rotate_credential(&admin, &meant, file, overlap).await?;
+                rotate_credential(&admin, meant, file, overlap).await?;
             }
             (collector_key.or(credential).context("give --collector-key or --credential")?, overlap)
         }
@@ -180,13 +173,8 @@ pub(crate) async fn write_peer_token(
     outcome.map_err(|error| error.downcast::<Declined>().map_or_else(|error| error, anyhow::Error::msg))
 }
 
-/// Refuses a collector's `key` that is not that of each task that is `meant`, and gives the other tasks that have it.
-async fn others_with_key(
-    admin: &Admin,
-    meant: &Meant<'_>,
-    key: &CollectorKey,
-    file: &Path,
-) -> Result<Vec<api::TaskInfo>> {
+/// Refuses a collector's `key` that is not that of each task that is `meant`, and gives the filter for all tasks that have it.
+fn with_key(meant: &Meant<'_>, key: &CollectorKey, file: &Path) -> Result<api::TaskFilter> {
     ensure!(!meant.tasks.is_empty(), "no task has the name or ID {:?}", meant.word);
     ensure!(
         meant.tasks.iter().all(|task| task.collector.as_ref() == Some(&key.hpke_config)),
@@ -194,10 +182,7 @@ async fn others_with_key(
          file with --same-key-as",
         file.display()
     );
-    let filter = api::TaskFilter { collector: Some(key.hpke_config.clone()), ..Default::default() };
-    let (mut others, own) = (admin.describe(filter.brief()).await?.tasks, BTreeSet::from_iter(&meant.ids));
-    others.retain(|other| !own.contains(&other.task.id));
-    Ok(others)
+    Ok(api::TaskFilter { collector: Some(key.hpke_config.clone()), ..Default::default() })
 }
 
 /// Those of the `others` that take a token which the `new` one replaces. Only the operator knows whether that token has leaked, or
@@ -251,23 +236,38 @@ fn replaced(meant: &Meant<'_>, new: TokenHash) -> BTreeSet<u32> {
     meant.tasks.iter().flat_map(|it| &it.token_ids).copied().filter(|&id| id != new.id()).collect()
 }
 
-/// Ends a rotation that is meant for every task. Those that were launched during it may have got the old token.
-async fn rotate_latecomers(
-    admin: &Admin,
-    meant: &Meant<'_>,
-    key: &CollectorKey,
+/// Puts the token of a collector's public `file` in force. The operator may have said whether to do so `everywhere`.
+async fn rotate_by_key(
+    mut meant: Meant<'_>,
     file: &Path,
+    everywhere: Option<bool>,
     overlap: Duration,
 ) -> Result<()> {
-    let (token, mut others) = (key.token_sha256, others_with_key(admin, meant, key, file).await?);
-    let old = replaced(meant, token);
-    others.retain(|other| other.token_ids.last() != Some(&token.id()));
-    let late = others.extract_if(.., |other| other.token_ids.last().is_some_and(|id| old.contains(id)));
-    let late = Vec::from_iter(late.map(|it| it.task.id));
-    let call = |task| rotation(overlap, Some(task), token);
-    admin.call_each(&late, call).await?.into_iter().collect::<Result<()>>()?;
-    if !others.is_empty() {
-        print::say!("another token of this collector stays in force for {}", listed(&others));
+    let key = CollectorKey::read(file)?;
+    let (filter, token) = (with_key(&meant, &key, file)?, key.token_sha256);
+    if everywhere == Some(false) {
+        return meant.change(|task| rotation(overlap, Some(task), token)).await;
+    }
+    let (old, everywhere) = (replaced(&meant, token), everywhere.is_some());
+    let others = sharers(&meant, meant.beside(filter.clone()).await?, token, everywhere)?;
+    let word = meant.word;
+    let with_old_token = async |mut tasks: Vec<api::TaskInfo>| {
+        tasks.retain(|it| it.token_ids.last().is_some_and(|id| old.contains(id)));
+        ensure!(
+            everywhere || tasks.is_empty(),
+            "the token is replaced for {word}, but a launch has meanwhile given the old one to {}. To replace it there too, \
+             name such a task",
+            listed(&tasks)
+        );
+        Ok(tasks)
+    };
+    rotate_tasks(&mut meant, others, filter.clone(), with_old_token, token, overlap).await?;
+    if everywhere {
+        let mut apart = meant.beside(filter).await?;
+        apart.retain(|it| it.token_ids.last() != Some(&token.id()));
+        if !apart.is_empty() {
+            print::say!("another token of this collector stays in force for {}", listed(&apart));
+        }
     }
     Ok(())
 }
@@ -278,58 +278,64 @@ fn listed(tasks: &[api::TaskInfo]) -> String {
     if tasks.len() > 1 { format!("{first} and {} more tasks", tasks.len() - 1) } else { first.into() }
 }
 
-/// The `others` come first, since a run that follows a cut one finds them by the token of the tasks that are `meant`.
+/// The `others` come first, since a run that follows a cut one finds them by the token of the tasks that are `meant`. Last come
+/// those of the `filter` that were launched meanwhile, and are `with_old_token`.
 async fn rotate_tasks(
-    admin: &Admin,
-    meant: &Meant<'_>,
-    others: &[api::TaskInfo],
+    meant: &mut Meant<'_>,
+    others: Vec<api::TaskInfo>,
+    filter: api::TaskFilter,
+    with_old_token: impl AsyncFn(Vec<api::TaskInfo>) -> Result<Vec<api::TaskInfo>>,
     token: TokenHash,
     overlap: Duration,
 ) -> Result<()> {
-    let (ids, call) =
-        (Vec::from_iter(others.iter().map(|it| it.task.id)), |task| rotation(overlap, Some(task), token));
-    admin.call_each(&ids, call).await?.into_iter().collect::<Result<()>>()?;
-    meant.each(call).await?;
-    // A slice that was launched meanwhile may have got the old token. An agreement gives later ones the new.
-    let now = Meant::find(admin, meant.word, Effect::Changes).await?.tasks;
-    let late = now.iter().filter(|it| {
-        it.token_ids.last().is_some_and(|&id| id != token.id()) && !meant.ids.contains(&it.task.id)
-    });
-    admin
-        .call_each(&Vec::from_iter(late.map(|it| it.task.id)), call)
-        .await?
-        .into_iter()
-        .collect::<Result<()>>()?;
-    if !others.is_empty() {
-        print::say!("the same credential served {}, so its token was replaced there too", listed(others));
+    let rotate =
+        async |some: &Meant<'_>| some.each(|task| rotation(overlap, Some(task), token)).await.map(drop);
+    let mut others = meant.others(others);
+    rotate(&others).await?;
+    meant.change_by(rotate).await?;
+    others.catch_up(filter, with_old_token, rotate).await?;
+    if !others.tasks.is_empty() {
+        print::say!(
+            "the same credential served {}, so its token was replaced there too",
+            listed(&others.tasks)
+        );
     }
     Ok(())
 }
 
 /// Gives a collector's credential a new token, for the tasks that are `meant` and every other that still relies on its present one.
-async fn rotate_credential(admin: &Admin, meant: &Meant<'_>, file: &Path, overlap: Duration) -> Result<()> {
+async fn rotate_credential(
+    admin: &Admin,
+    mut meant: Meant<'_>,
+    file: &Path,
+    overlap: Duration,
+) -> Result<()> {
     let key_in = |file: &Path| anyhow::Ok(CollectorKey::of(&files::read_json::<CollectorCredential>(file)?));
     let staging = Staging::lock(file, Some(meant.ids[0])).await?;
     let key = key_in(file)?;
-    let mut others = others_with_key(admin, meant, &key, file).await?;
+    let filter = with_key(&meant, &key, file)?;
+    let others = meant.beside(filter.clone()).await?;
     // Each rotation that was cut short may have moved some of them to its own token, and a restore may have put them back
     // on an earlier one. So the hashes of those are kept.
     let trail = staging.file.with_added_extension("earlier");
+    let mut earlier: Vec<CollectorKey> = if trail.exists() { files::read_json(&trail)? } else { Vec::new() };
+    earlier.extend(key_in(&staging.file).into_iter().chain([key.clone()]));
     if !others.is_empty() {
-        let mut earlier: Vec<CollectorKey> =
-            if trail.exists() { files::read_json(&trail)? } else { Vec::new() };
-        earlier.extend(key_in(&staging.file).into_iter().chain([key.clone()]));
         files::write_json(&trail, &earlier, Access::Private)?;
+    }
+    let with_old_token = async |mut tasks: Vec<api::TaskInfo>| {
         let mut sharing = BTreeSet::new();
-        for CollectorKey { token_sha256: token, .. } in earlier {
-            let found = admin.call(&api::FindToken { token }).await;
+        for key in &earlier {
+            let found = admin.call(&api::FindToken { token: key.token_sha256 }).await;
             sharing.extend(found.context("cannot tell which other tasks use this credential")?);
         }
-        others.retain(|other| sharing.contains(&other.task.id));
-    }
+        tasks.retain(|it| sharing.contains(&it.task.id));
+        Ok(tasks)
+    };
+    let others = with_old_token(others).await?;
     let contents = |token: &Secret| credential_with_token(&files::read_json(file)?, token);
     let activate = async |staged: &Path| {
-        rotate_tasks(admin, meant, &others, key_in(staged)?.token_sha256, overlap).await
+        rotate_tasks(&mut meant, others, filter, with_old_token, key_in(staged)?.token_sha256, overlap).await
     };
     staging.replace(contents, activate).await?;
     let public = file.with_extension("pub.json");

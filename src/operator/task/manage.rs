@@ -219,7 +219,7 @@ async fn change<C: api::Call>(
     effect: Effect,
     call: impl Fn(String) -> C,
 ) -> Result<()> {
-    Meant::find(&operator.admin()?, word, effect).await?.each(call).await?;
+    Meant::find(&operator.admin()?, word, effect).await?.change(call).await?;
     show(operator, word).await
 }
 
@@ -260,12 +260,12 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             change(operator, &task, Effect::Lasts, |task| api::StartTask { task, at, may_expire }).await
         }
         Command::End { named: Named { task }, after, drop_reports } => {
-            let (meant, after_secs) =
-                (Meant::find(&admin, &task, Effect::Lasts).await?, after.unwrap_or_default().as_secs());
-            match meant.retirement().filter(|_| after_secs == 0) {
-                Some(call) => admin.call(&call).await?,
-                None => _ = meant.each(|task| api::EndTask { task, after_secs, drop_reports }).await?,
-            }
+            let after_secs = after.unwrap_or_default().as_secs();
+            let end = async |some: &Meant<'_>| match some.retirement().filter(|_| after_secs == 0) {
+                Some(call) => admin.call(&call).await,
+                None => some.each(|task| api::EndTask { task, after_secs, drop_reports }).await.map(drop),
+            };
+            Meant::find(&admin, &task, Effect::Lasts).await?.change_by(end).await?;
             show(operator, &task).await
         }
         Command::Pause(Named { task }) => {
@@ -275,15 +275,20 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             change(operator, &task, Effect::Changes, |task| api::PauseTask { task, paused: false }).await
         }
         Command::Withdraw { named: Named { task }, drop_reports } => {
-            let meant = Meant::find(&admin, &task, Effect::Lasts).await?;
-            meant.each(|task| api::WithdrawTask { task, drop_reports }).await?;
+            let mut meant = Meant::find(&admin, &task, Effect::Lasts).await?;
+            let withdrawal = |task| api::WithdrawTask { task, drop_reports };
+            meant.judge(|task| api::JudgeWithdrawal(withdrawal(task))).await?;
+            meant.change(withdrawal).await?;
             operator.report(&super::filter::oldest(&admin).await?, |_| {
                 format!("{} been withdrawn.", meant.subject())
             })
         }
         Command::Delete { named: Named { task }, drop_reports } => {
-            let meant = Meant::find(&admin, &task, Effect::Lasts).await?;
-            meant.each(|task| api::DeleteTask { task, drop_reports }).await?;
+            let mut meant = Meant::find(&admin, &task, Effect::Lasts).await?;
+            if !drop_reports {
+                meant.judge(|task| api::JudgeDeletion { task }).await?;
+            }
+            meant.change(|task| api::DeleteTask { task, drop_reports }).await?;
             let deleted = meant.single().map_or(task.clone(), |id| id.to_string());
             operator.report(&serde_json::json!({ "deleted": deleted }), |_| {
                 format!("{} been deleted.", meant.subject())
@@ -297,8 +302,8 @@ pub(super) async fn run(operator: &Operator, command: Command) -> Result<()> {
             requests(operator, &Meant::find(&admin, &task, Effect::Reads).await?).await
         }
         Command::Cancel { named: Named { task }, at, all: _ } => {
-            let meant = Meant::find(&admin, &task, Effect::Changes).await?;
-            meant.each(|task| api::CancelRequests { task, at }).await?;
+            let mut meant = Meant::find(&admin, &task, Effect::Changes).await?;
+            meant.change(|task| api::CancelRequests { task, at }).await?;
             requests(operator, &meant).await
         }
         Command::Refetch { named: Named { task }, at, batch, undo } => {

@@ -137,6 +137,9 @@ pub struct PartnerTask {
     pub collector: String,
     /// The time from its launch to the end that this cluster has given it.
     pub lifetime_secs: Option<u64>,
+    /// Whether an earlier slice of its version has been deleted.
+    #[serde(default)]
+    pub follows_deleted: bool,
     /// Whether it is known to count towards the Helper's limit on running tasks.
     pub takes_room: bool,
     /// Whether it is meant to run, and the Helper has yet to confirm it.
@@ -144,8 +147,27 @@ pub struct PartnerTask {
 }
 
 impl PartnerTask {
-    /// The task with this key, at the time `now`.
-    pub fn of(metadata: &ClusterMetadata, key: TaskKey, now: Time) -> Self {
+    /// The tasks with these keys, at the time `now`.
+    pub fn list(metadata: &ClusterMetadata, keys: impl Iterator<Item = TaskKey>, now: Time) -> Vec<Self> {
+        let version = |partner, name: &str| {
+            Some(dap::SliceName::of(name)).filter(|it| it.is_slice()).map(|it| (partner, it.whole()))
+        };
+        let mut first_deleted = std::collections::BTreeMap::new();
+        for (&key, deleted) in metadata.deleted.iter() {
+            if let Some(version) = version(deleted.label.partner, &deleted.label.name) {
+                first_deleted.entry(version).or_insert(key);
+            }
+        }
+        let describe = |key| {
+            let record = &metadata.tasks[&key];
+            let first =
+                version(record.owner(), &record.settings.task.name).and_then(|it| first_deleted.get(&it));
+            Self::of(metadata, key, first.is_some_and(|&first| first < key), now)
+        };
+        keys.map(describe).collect()
+    }
+
+    fn of(metadata: &ClusterMetadata, key: TaskKey, follows_deleted: bool, now: Time) -> Self {
         let record = &metadata.tasks[&key];
         Self {
             number: key.0,
@@ -160,6 +182,7 @@ impl PartnerTask {
             starts_at: record.starts_at.max(record.standing.helper_starts_at).filter(|&start| start > now),
             collector: crate::setup::collector_fingerprint(&record.settings.collector),
             lifetime_secs: record.ends_at.map(|end| end.minus(record.handshake.restores.past.added_at.0).0),
+            follows_deleted,
             is_unconfirmed: record.handshake.awaits_helper && !record.has_ended(now),
             takes_room: !record.handshake.awaits_helper
                 && record.helper_ends_at.is_none()

@@ -134,30 +134,34 @@ pub(super) struct Writer {
     file: Replacement,
     context: AeadCtxS<AesGcm256, HkdfSha256, Kem>,
     path: PathBuf,
+    /// Whether the file at that path is a backup that does not say whose it is.
+    keeps_old: bool,
 }
 
 impl Writer {
-    /// It replaces only a backup of the `cluster` with this ID. One that names no cluster must be for the same key.
+    /// It replaces only a backup of the `cluster` with this ID. One that names no cluster must be for the same key, and is kept.
     pub(super) fn create(path: &Path, key: &PublicKey, cluster: Option<&str>) -> Result<Self> {
         refuse_dash(path)?;
         ensure!(path.is_file() || !path.exists(), "{} is not a file", path.display());
         let (path, line) =
             (files::behind_links(path)?, cluster.map_or(MAGIC.into(), |id| format!("{NAMING_MAGIC}{id}\n")));
+        let mut keeps_old = false;
         if path.exists() {
             let mut old = Source::open(&path)?;
             let first = old.first_line()?;
-            let is_own = first == MAGIC.as_bytes() && old.up_to(8)? == key.fingerprint()
-                || first != MAGIC.as_bytes() && first == line.as_bytes();
+            keeps_old = first == MAGIC.as_bytes();
+            let may_be_own =
+                if keeps_old { old.up_to(8)? == key.fingerprint() } else { first == line.as_bytes() };
             ensure!(
                 first.is_empty() || first.starts_with(ANY_MAGIC),
                 "{} exists already, and is no backup",
                 path.display()
             );
             ensure!(
-                first.is_empty() || is_own,
+                first.is_empty() || may_be_own,
                 "{} is {}: check --profile, and then name another file or move that one away",
                 path.display(),
-                if first == MAGIC.as_bytes() {
+                if keeps_old {
                     "a backup for another key, so it may be another cluster's"
                 } else {
                     "another cluster's backup"
@@ -166,7 +170,7 @@ impl Writer {
         }
         let (encapsulated, context) = hpke::setup_sender(&OpModeS::Base, &key.0, line.as_bytes())
             .map_err(|error| anyhow!("cannot encrypt to that key: {error}"))?;
-        let mut writer = Self { file: Replacement::begin(&path, Access::Private)?, context, path };
+        let mut writer = Self { file: Replacement::begin(&path, Access::Private)?, context, path, keeps_old };
         writer
             .write(&[line.as_bytes(), &key.fingerprint(), &Serializable::to_bytes(&encapsulated)].concat())?;
         Ok(writer)
@@ -176,9 +180,18 @@ impl Writer {
         self.seal(Some(record))
     }
 
-    pub(super) fn finish(mut self) -> Result<()> {
+    /// Returns where the earlier file is now, if that has been kept.
+    pub(super) fn finish(mut self) -> Result<Option<PathBuf>> {
         self.seal(None)?;
-        self.file.finish(File::sync_all)
+        let mut names = (1..).map(|number| self.path.with_added_extension(format!("earlier-{number}")));
+        let kept = self.keeps_old.then(|| names.find(|it| !it.exists())).flatten();
+        if let Some(kept) = &kept {
+            let copy = Replacement::begin(kept, Access::Private)?;
+            io::copy(&mut Source::open(&self.path)?.file, &mut copy.file())
+                .with_context(|| cannot_write(kept))?;
+            copy.finish(File::sync_all)?;
+        }
+        self.file.finish(File::sync_all).map(|()| kept)
     }
 
     fn seal(&mut self, message: Option<&Record>) -> Result<()> {
@@ -360,6 +373,18 @@ mod tests {
         );
         let first = include_bytes!("../../../../tests/fixtures/backup-layout-1");
         assert_eq!([1, 2].map(|seed| is_replaced(first, seed, Some("one"))), [true, false]);
+    }
+
+    #[test]
+    fn a_backup_that_does_not_say_whose_it_is_is_never_lost() {
+        let (dir, first) =
+            (tempfile::tempdir().unwrap(), include_bytes!("../../../../tests/fixtures/backup-layout-1"));
+        let path = dir.path().join("backup");
+        std::fs::write(&path, first).unwrap();
+        let write = |cluster| Writer::create(&path, &key(1).1, cluster).unwrap().finish().unwrap();
+        let kept = |number| Some(dir.path().join(format!("backup.earlier-{number}")));
+        assert_eq!([None, Some("one"), Some("one")].map(write), [kept(1), kept(2), None]);
+        assert_eq!(std::fs::read(kept(1).unwrap()).unwrap(), first);
     }
 
     #[test]

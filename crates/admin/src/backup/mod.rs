@@ -2,7 +2,7 @@
 
 mod file;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use base64::{Engine, prelude::BASE64_STANDARD};
@@ -126,6 +126,9 @@ pub struct Summary {
     pub keys: usize,
     /// That of its results.
     pub results: usize,
+    /// Where the file that it has replaced is kept, if that did not say whose backup it was.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub kept: Option<PathBuf>,
 }
 
 impl Summary {
@@ -137,6 +140,7 @@ impl Summary {
             tasks: metadata.tasks.len(),
             keys: metadata.keys.len(),
             results,
+            kept: None,
         }
     }
 }
@@ -172,7 +176,7 @@ pub async fn write(admin: &Admin, path: &Path, key: &PublicKey, allow_early: &[T
             file.add(&Record::Results(page))?;
         }
     }
-    file.finish()?;
+    summary.kept = file.finish()?;
     let end = admin.call(&End { written: Some(coverage) }).await;
     end.context("the backup is written, but the cluster has not heard of that").map(|()| summary)
 }

@@ -14,21 +14,13 @@ impl Session<'_> {
         if call.task.parse().is_ok_and(|id| self.cache.metadata.deleted.with_id(&id).is_some()) {
             return Ok(());
         }
-        let (task, record) = self.task(&call.task)?;
+        let (task, _) = self.task(&call.task)?;
         if !self.node.can(Capability::Archives) {
             return Err(aggregator::TransientError::NotRaised(Format::V6).into());
         }
         let (is_leader, at) = (self.cache.role() == Role::Leader, self.node.time_bounds()?.earliest.0);
         if !call.drop_reports {
-            Declined::unless(
-                is_leader,
-                "any reports that wait at the Leader would be lost, and a Helper cannot see them: give --drop-reports",
-            )?;
-            Declined::unless(
-                record.closed.has_ended() || record.first_end().is_some_and(|end| end <= at),
-                "it still takes reports: run `task end` and collect what is left, or give --drop-reports",
-            )?;
-            self.check_is_collected(task).await?;
+            self.judge_deletion(api::JudgeDeletion { task: call.task }).await?;
         }
         if is_leader {
             // Until every lane has heard of the end, a node that is behind can still store an upload.
@@ -39,6 +31,20 @@ impl Session<'_> {
             self.check_is_collected(task).await?;
         }
         self.propose_as_admin(&DeleteTasks(vec![task])).await
+    }
+
+    pub(super) async fn judge_deletion(&self, call: api::JudgeDeletion) -> Outcome<()> {
+        self.require_fresh()?;
+        let ((task, record), now) = (self.task(&call.task)?, self.node.time_bounds()?.earliest.0);
+        Declined::unless(
+            self.cache.role() == Role::Leader,
+            "any reports that wait at the Leader would be lost, and a Helper cannot see them: give --drop-reports",
+        )?;
+        Declined::unless(
+            record.closed.has_ended() || record.first_end().is_some_and(|end| end <= now),
+            "it still takes reports: run `task end` and collect what is left, or give --drop-reports",
+        )?;
+        self.check_is_collected(task).await
     }
 
     async fn check_is_collected(&self, task: TaskKey) -> Outcome<()> {

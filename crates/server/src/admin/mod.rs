@@ -233,6 +233,8 @@ impl AdminEndpoint {
             api::JudgeTasks::NAME => {
                 answer(body, |api::JudgeTasks(call)| session.launch_tasks(call, true)).await
             }
+            api::JudgeDeletion::NAME => answer_each(body, |call| session.judge_deletion(call)).await,
+            api::JudgeWithdrawal::NAME => answer_each(body, |call| session.judge_withdrawal(call)).await,
             api::ReadUsage::NAME => answer(body, |call| session.usage(call)).await,
             api::ListReleases::NAME => answer(body, |call| session.releases(call)).await,
             api::ReadAudit::NAME => answer(body, |call| session.audit(call)).await,

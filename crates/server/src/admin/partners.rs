@@ -231,8 +231,7 @@ impl Session<'_> {
             all.filter(|(key, it)| key.0 > call.after && it.standing.phase != Phase::Withdrawn),
         );
         later.sort_unstable_by_key(|(key, _)| key.0);
-        let page = later.into_iter().take(PAGE);
-        Ok(page.map(|(key, _)| api::PartnerTask::of(&self.cache.metadata, key, now)).collect())
+        Ok(api::PartnerTask::list(&self.cache.metadata, later.iter().take(PAGE).map(|(key, _)| *key), now))
     }
 
     pub(super) async fn launch_tasks(

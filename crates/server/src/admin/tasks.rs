@@ -156,14 +156,26 @@ impl Session<'_> {
         Ok(self.propose_as_admin(&pause).await??)
     }
 
-    pub(super) async fn withdraw_task(&self, call: api::WithdrawTask) -> Outcome<()> {
+    pub(super) async fn judge_withdrawal(
+        &self,
+        api::JudgeWithdrawal(call): api::JudgeWithdrawal,
+    ) -> Outcome<()> {
+        self.require_fresh()?;
+        self.withdrawable(&call).await.map(drop)
+    }
+
+    async fn withdrawable(&self, call: &api::WithdrawTask) -> Outcome<TaskKey> {
         let (task, record) = self.task(&call.task)?;
         control::Declined::unless(
             self.cache.role() == Role::Helper || !record.partner.has_agreement(),
             "the task is under an agreement, and its Helper would keep it and its name: `task delete --drop-reports` frees \
              the name at both operators",
         )?;
-        self.check_withdrawal(task, call.drop_reports).await?;
+        self.check_withdrawal(task, call.drop_reports).await.map(|()| task)
+    }
+
+    pub(super) async fn withdraw_task(&self, call: api::WithdrawTask) -> Outcome<()> {
+        let task = self.withdrawable(&call).await?;
         if !call.drop_reports {
             let ended = self.end_if_empty(task).await;
             _ = tokio::time::timeout(LANES_PATIENCE, self.hold_uploads(task, None)).await;

@@ -35,7 +35,7 @@ pub(super) struct Order<'a> {
     pub launch: Launch,
     /// Whether its whole version has ended.
     is_over: bool,
-    /// Whether it has ended and left the file. The Helper may have deleted it then, and no edit could mend that refusal.
+    /// Whether it has ended and left the file. A Leader of 0.8.0 refuses that if the Helper has deleted it, and no edit could help.
     is_optional: bool,
 }
 
@@ -121,8 +121,12 @@ impl<'a> Version<'a> {
         !self.held.is_empty() && self.running().next().is_none()
     }
 
-    /// The time from its first launch to the last end that the Leader has given it, if that has ended all of it.
+    /// The time from its first launch to the last end that the Leader has given it, if that has ended all of it. Nobody knows
+    /// that once its first slice is deleted, so a run then only reports when it ends.
     fn lifetime_secs(&self) -> Option<u64> {
+        if self.held.iter().all(|task| task.follows_deleted) {
+            return None;
+        }
         let first = self.held.iter().filter_map(|task| task.added_at).min();
         let lifetime = |task: &PartnerTask| {
             Some(task.lifetime_secs? + task.added_at.zip(first).map_or(0, |(own, first)| own.0 - first.0))

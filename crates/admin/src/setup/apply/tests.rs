@@ -167,7 +167,7 @@ impl Pair {
 
     fn held(&self) -> Vec<api::PartnerTask> {
         let metadata = self.leader.metadata();
-        metadata.tasks.keys().map(|&key| api::PartnerTask::of(&metadata, key, self.now)).collect()
+        api::PartnerTask::list(&metadata, metadata.tasks.keys().copied(), self.now)
     }
 
     fn serve(&self, name: &str, call: Value) -> Result<Value> {

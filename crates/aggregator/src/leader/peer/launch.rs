@@ -134,8 +134,13 @@ impl Launcher {
             let (id, held) = (launch.task.id, metadata.tasks.with_id(&launch.task.id));
             let was_moved =
                 held.is_some_and(|(_, it)| it.settings.verify_key.expose() != verify_key.expose());
+            let keeps_otherwise_after_end = held.zip(core.now()).is_some_and(|((_, it), now)| {
+                it.has_ended(now) && it.keep_results_secs != launch.keep_results_secs
+            });
             verdicts[place] = match admitted.next() {
                 None => break,
+                // A Helper refuses only a task that it lacks, as one that it has deleted. The results here still get their retention.
+                Some(Err(_)) if keeps_otherwise_after_end => Verdict::Known(id),
                 // The Helper's words go to a terminal.
                 Some(Err(cause)) => Verdict::Refused(cause.replace(char::is_control, " ")),
                 Some(Ok(Some(other))) if other != id => Verdict::Refused(HAS_ANOTHER_ID.into()),

@@ -10,7 +10,7 @@ use serde_with::As;
 
 use crate::control::{
     AgreementId, ClusterMetadata, Declined, EndTask, EndTaskNow, Founded, KeepResults, Limits, PartnerKey,
-    Policy, Slices, TaskRecord, TaskSettings,
+    Policy, Slices, TaskSettings, TokenHash,
 };
 use crate::{Capability, TaskKey, format::StoredLayout, message::requests};
 
@@ -301,28 +301,48 @@ impl Room {
     }
 }
 
-/// What a Leader's new slice takes over from the others of its version, so that a new label is no way round an end or a pause.
-#[derive(Clone, Copy, Default)]
+/// What a Leader's new task takes over from the others of its name. So a new label is no way round an end or a pause, and neither a
+/// label nor a version gets the token that was meant for another task.
+#[derive(Clone, Default)]
 struct Heritage {
-    /// The last of their ends, if each has one.
+    /// The last of the ends of its version's slices, if each has one.
     end: Option<Time>,
-    /// Whether all are paused, but for those that have been retired.
+    /// Whether all of those are paused, but for those that have been retired.
     is_paused: bool,
+    /// The collector's key and newest token of each running slice of its version, or else of the other versions, the latest last.
+    tokens: Vec<(HpkeConfig, TokenHash)>,
 }
 
 impl Heritage {
-    fn of(metadata: &ClusterMetadata, partner: PartnerKey, slice: &SliceName) -> Self {
-        let is_sibling = |record: &&TaskRecord| {
-            let name = &record.settings.task.name;
-            name.starts_with(&slice.name)
-                && Some(SliceName::of(name))
-                    .is_some_and(|it| it.is_slice() && (&it.name, it.version) == (&slice.name, slice.version))
-        };
-        let siblings =
-            Vec::from_iter(metadata.tasks.of_partner(partner).map(|(_, it)| it).filter(is_sibling));
-        let ends: Option<Vec<_>> = siblings.iter().map(|it| it.first_end()).collect();
-        let pauses = siblings.iter().filter(|it| !it.closed.has_ended()).map(|it| it.standing.is_paused);
-        Self { end: ends.into_iter().flatten().max(), is_paused: pauses.min().unwrap_or(false) }
+    fn of(metadata: &ClusterMetadata, partner: PartnerKey, name: &SliceName) -> Self {
+        let mut kin = Vec::from_iter(metadata.tasks.kin_of(partner, name));
+        kin.sort_by_key(|(key, ..)| *key);
+        let is_sibling =
+            |other: &SliceName| name.is_slice() && other.is_slice() && other.version == name.version;
+        let siblings = kin.iter().filter(|(.., other)| is_sibling(other)).map(|(_, record, _)| record);
+        let ends: Option<Vec<_>> = siblings.clone().map(|it| it.first_end()).collect();
+        let pauses = siblings.filter(|it| !it.closed.has_ended()).map(|it| it.standing.is_paused);
+        let (end, is_paused) = (ends.into_iter().flatten().max(), pauses.min().unwrap_or(false));
+
+        kin.retain(|(_, record, _)| !record.has_ended(metadata.watermark.unwrap_or_default()));
+        if kin.iter().any(|(.., other)| is_sibling(other)) {
+            kin.retain(|(.., other)| is_sibling(other));
+        }
+        let settings = kin.iter().map(|(_, record, _)| &record.settings);
+        let mut tokens =
+            Vec::from_iter(settings.filter_map(|it| Some((it.collector.clone(), *it.tokens.last()?))));
+        tokens.dedup();
+        Self { end, is_paused, tokens }
+    }
+
+    /// The tokens for a new task of this `collector`. Those that are `agreed` follow the latest rotation of any task, so they serve
+    /// only if one of the others has them too, or none has any.
+    fn tokens_for(&self, collector: &HpkeConfig, agreed: Vec<TokenHash>) -> Vec<TokenHash> {
+        let own = Vec::from_iter(self.tokens.iter().filter(|(key, _)| key == collector).map(|it| it.1));
+        match own.last() {
+            Some(&latest) if !agreed.iter().any(|it| own.contains(it)) => vec![latest],
+            _ => agreed,
+        }
     }
 }
 
@@ -349,8 +369,8 @@ impl Founded {
         verify_key: Secret,
         now: Option<Time>,
         room: &mut Room,
-        // By the name and version that the slices share.
-        heritages: &mut BTreeMap<String, Heritage>,
+        // By the name and version, and whether that has slices.
+        heritages: &mut BTreeMap<(String, bool), Heritage>,
     ) -> Result<(), Declined> {
         let role = self.metadata.identity.role;
         let now = || {
@@ -369,8 +389,16 @@ impl Founded {
                 let next_edge = || Ok(launch.task.start_of(launch.task.bucket_of(now()?).next()));
                 let start = self.metadata.needs_start(&launch.task).then(next_edge).transpose()?;
                 let (partner, agreement) = self.metadata.agreement(id).expect("the launch was just judged");
+                let name = SliceName::of(&launch.task.name);
+                let inherits = role == Role::Leader && self.metadata.format.has(Capability::Format9);
+                let heritage =
+                    heritages.entry((name.whole(), name.is_slice())).or_insert_with(|| match inherits {
+                        true => Heritage::of(&self.metadata, partner, &name),
+                        false => Heritage::default(),
+                    });
                 let collectors = agreement.collectors.iter().filter(|it| it.key == launch.collector);
-                let tokens = collectors.filter_map(|it| it.token).collect();
+                let tokens =
+                    heritage.tokens_for(&launch.collector, collectors.filter_map(|it| it.token).collect());
                 let (settings, mut left) = (TaskSettings { tokens, ..launch.settings(verify_key) }, *room);
                 left.take()?;
                 // The refusal of any other command would name the task, which may be another partner's.
@@ -378,16 +406,6 @@ impl Founded {
                     self.metadata.tasks.key_of(&launch.task.id).is_none(),
                     "another task has its ID",
                 )?;
-                let name = SliceName::of(&launch.task.name);
-                let heritage = match name.is_slice()
-                    && role == Role::Leader
-                    && self.metadata.format.has(Capability::Format9)
-                {
-                    true => *heritages
-                        .entry(name.whole())
-                        .or_insert_with(|| Heritage::of(&self.metadata, partner, &name)),
-                    false => Heritage::default(),
-                };
                 let (key, _) = self.find_or_insert_task_of(Some(partner), settings, false)?;
                 *room = left;
                 let record = self.change_task(key);

@@ -102,6 +102,18 @@ impl Tasks {
         keys.map(|&(_, key)| (key, &self[&key]))
     }
 
+    /// A partner's tasks that have the name of this one, whatever their versions and labels, with their own names' parts.
+    pub(super) fn kin_of<'a>(
+        &'a self,
+        partner: PartnerKey,
+        name: &'a SliceName,
+    ) -> impl Iterator<Item = (TaskKey, &'a TaskRecord, SliceName)> {
+        let later = self.indexes().by_name.range((Arc::from(&*name.name), TaskKey(0))..);
+        let alike = later.take_while(|(other, _)| other.starts_with(&name.name));
+        let parts = alike.map(|(other, key)| (*key, &self[key], SliceName::of(other)));
+        parts.filter(move |(_, record, other)| record.partner == partner && other.name == name.name)
+    }
+
     /// A partner's slices that have the name and version of this one. Each counts until it is deleted, since it keeps its sums.
     pub fn slices_like(&self, partner: PartnerKey, name: &SliceName) -> Slices {
         self.indexes().slices.get(&(partner, name.whole())).copied().unwrap_or_default()
