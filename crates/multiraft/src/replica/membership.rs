@@ -195,8 +195,12 @@ impl Reconciler<'_> {
         let mut ready = group.followers.iter().filter(is_ready).filter(|_| self.recent.is_some());
         let stands_back = |one: &Follower| self.context.health.lock().stands_back(one.id.node);
         let is_sick = self.context.health.lock().is_sick();
+        // A full disk still drains a backlog, and no leader could take more unless the others have room without this one. A
+        // handover would gain nothing, and on slow disks a full voter may win the election that follows, again and again.
+        let disk = &self.context.disk;
         let must_go = is_sick
-            || !self.context.disk.healthy()
+            || !disk.works()
+            || (!disk.healthy() && self.replica.can_be_spared(self.context, &group.followers))
             || !self.replica.is_trusted()
             || !group.voters.contains(&self.replica.id);
         let transferee = if must_go {
@@ -204,7 +208,7 @@ impl Reconciler<'_> {
         } else {
             let preferred =
                 ready.find(|one| Some(&one.id.node) == group.wanted.first() && one.fit_acks >= STABLE_ACKS);
-            let is_slow = || self.context.disk.syncs_slower_than(SLOW_SYNC_TICKS * self.context.timing.tick);
+            let is_slow = || disk.syncs_slower_than(SLOW_SYNC_TICKS * self.context.timing.tick);
             preferred.filter(|one| !stands_back(one) && !is_slow() && !self.is_catching_up(one.id.node))
         };
         transferee.map(|transferee| transferee.id)

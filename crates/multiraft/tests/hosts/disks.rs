@@ -606,6 +606,27 @@ fn no_voter_is_excused_beside_a_full_one_that_refuses_the_end_of_the_log() {
     rig.propose(leader, "since");
 }
 
+/// A busy machine may cause an election, so it is enough that one try sees none.
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn a_full_leader_keeps_a_group_that_cannot_commit_without_it() {
+    let (mut rig, small) = rig_with_a_small_disk(timing());
+    rig.kill(3);
+    let ballast = small.path().join("ballast");
+    until("node 1 leads on a full disk", || {
+        rig.await_leader(1);
+        rig.propose(1, "before");
+        let space = rustix::fs::statvfs(small.path()).unwrap();
+        fs::write(&ballast, vec![1; (space.f_bavail * space.f_frsize) as usize - (12 << 20)]).unwrap();
+        until("the disk is full", || !rig.host(1).healthy());
+        std::thread::sleep(A_WHILE);
+        let has_kept_it = rig.leads(1);
+        fs::remove_file(&ballast).unwrap();
+        until("the disk has room", || rig.host(1).healthy());
+        has_kept_it
+    });
+}
+
 fn fill_but_for(small: &tempfile::TempDir, megabytes: u64) {
     let ballast = fs::File::options().write(true).open(fill(small)).unwrap();
     ballast.set_len(ballast.metadata().unwrap().len() - (megabytes << 20)).unwrap();
