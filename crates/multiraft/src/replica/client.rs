@@ -1,5 +1,6 @@
 //! Sends one group's Raft messages to one of its other replicas.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -52,9 +53,13 @@ pub(crate) struct Network {
     pub rolled_back: CancellationToken,
     /// Raft has been asked to purge the entries before this index.
     pub purging: watch::Receiver<u64>,
+    pub refused: Refused,
     pub standby: Arc<Standby>,
     pub trust: Arc<Mutex<Trust>>,
 }
+
+/// For each follower that has refused entries, the index of the first in its last refusal.
+pub(crate) type Refused = Arc<Mutex<BTreeMap<ReplicaId, u64>>>;
 
 /// The sender of messages to one replica.
 pub(crate) struct Client {
@@ -135,10 +140,19 @@ impl Client {
             let next = AppendError::HigherVote(Vote::new(term + 1, ReplicaId::NOBODY));
             return std::future::ready(Ok(Err(next))).boxed();
         }
+        let first = request.entries.first().map(|entry| (self.target, entry.log_id.index));
         let (append, blobs) = Append::split(request);
         let sent =
             self.send::<StreamAppendResult<Types>>(self.class, RaftMessage::Append(append), blobs).await;
-        async { Ok(sent?.await?.map_err(Into::into)) }.boxed()
+        let refused = self.network.refused.clone();
+        async move {
+            let reply = sent?.await;
+            if matches!(reply, Err(Refusal::Unavailable)) {
+                refused.lock().extend(first);
+            }
+            Ok(reply?.map_err(Into::into))
+        }
+        .boxed()
     }
 }
 

@@ -627,6 +627,29 @@ fn a_full_leader_keeps_a_group_that_cannot_commit_without_it() {
     });
 }
 
+/// Its leader would keep the log for a follower that is only slow, and for longer than this test waits.
+#[test]
+#[ignore = "fills the filesystem that SPLITSUM_SMALL_DISK names, which must be of 64 MB; run it alone"]
+fn a_learner_that_waits_for_room_gets_a_snapshot_once_the_backlog_has_drained() {
+    let (mut rig, small) = rig_with_a_small_disk(Timing { checkpoint_interval: TIMEOUT / 10, ..timing() });
+    rig.directory.source = None;
+    rig.publish();
+    rig.propose(1, "hold");
+    rig.kill_and_fail_over(1, 2);
+    fs::remove_dir_all(rig.group_dir(1)).unwrap();
+    (0..8).for_each(|_| _ = rig.try_propose(2, "bulk", vec![1; 1 << 20], TIMEOUT).unwrap());
+    fill_but_for(&small, 28);
+    rig.cut(&[(1, 2), (1, 3)]);
+    rig.start(1);
+    rig.host(1).keep_reserve(1 << 30, |_, _| None);
+    rig.cut(&[]);
+    until("the learner has some of the backlog", || rig.status(1).is_some_and(|it| it.log_bytes > 1 << 20));
+    rig.propose(2, "release");
+    rig.propose(2, "checkpoint");
+    rig.await_voters(&[1, 2, 3]);
+    rig.await_state(1, &rig.read(2));
+}
+
 fn fill_but_for(small: &tempfile::TempDir, megabytes: u64) {
     let ballast = fs::File::options().write(true).open(fill(small)).unwrap();
     ballast.set_len(ballast.metadata().unwrap().len() - (megabytes << 20)).unwrap();
