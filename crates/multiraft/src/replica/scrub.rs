@@ -6,6 +6,7 @@
 //! A query that fails prompts a scrub too. Its error alone does not stop the replica, since the query may be to blame.
 
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 
 use openraft::LogIdOptionExt;
 
@@ -30,6 +31,7 @@ pub(crate) async fn run(replica: &Replica, has_failed: bool) -> io::Result<()> {
         read_checkpoints(replica).await?;
         let rest_until = began + (1 + REST_RATIO) * began.elapsed();
         read_log(replica).await?;
+        replica.is_suspect.store(false, SeqCst);
         tokio::time::sleep_until(rest_until).await;
         wait_ticks = rand::random_range(INTERVAL_TICKS / 2..INTERVAL_TICKS);
     }

@@ -18,7 +18,7 @@ pub struct Diaries;
 /// `hold` makes it need the log from that entry on, `release` ends that, and `attach` gives its checkpoints a file.
 /// `publish` is irrevocable, and `share` is shared outside. After `bloat` it needs a checkpoint.
 ///
-/// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up.
+/// A file in a replica's folder changes how its checkpoints are verified: `slow` holds that up, and `bad-read` fails it once.
 /// `huge` holds up its digests, and is given the heads of the last one that was begun.
 /// `stalled` holds up the writing of its checkpoints.
 /// `opening-secs` in the data directory says how long it takes to open.
@@ -37,10 +37,20 @@ fn attachment() -> Vec<u8> {
     (0..FILE_BYTES).map(|at| (at % 251) as u8).collect()
 }
 
+impl Diary {
+    fn load(state: &[u8], files: &Path) -> io::Result<Self> {
+        let diary: Self = postcard::from_bytes(state).unwrap();
+        if diary.attached && fs::read(files.join("attachment"))? != attachment() {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        Ok(diary)
+    }
+}
+
 impl Machines for Diaries {
     fn open(
         &self,
-        group: GroupId,
+        _: GroupId,
         work_dir: &Path,
         from: Option<(&[u8], &Path)>,
     ) -> io::Result<Box<dyn Machine>> {
@@ -51,21 +61,19 @@ impl Machines for Diaries {
         }
         let huge = work_dir.with_file_name("huge");
         let Some((state, files)) = from else { return Ok(Box::new(Diary { huge, ..Diary::default() })) };
-        self.verify(group, state, files)?;
-        Ok(Box::new(Diary { huge, ..postcard::from_bytes(state).unwrap() }))
+        Ok(Box::new(Diary { huge, ..Diary::load(state, files)? }))
     }
 
     fn verify(&self, _: GroupId, state: &[u8], files: &Path) -> io::Result<()> {
-        let diary: Diary = postcard::from_bytes(state).unwrap();
-        let is_set = |switch: &str| files.join("../../..").join(switch).exists();
-        while is_set("slow") {
-            fs::write(files.join("../../../verifying"), "")?;
+        let switch = |name: &str| files.join("../../..").join(name);
+        if fs::remove_file(switch("bad-read")).is_ok() {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        while switch("slow").exists() {
+            fs::write(switch("verifying"), "")?;
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
-        if diary.attached && fs::read(files.join("attachment"))? != attachment() {
-            return Err(io::ErrorKind::InvalidData.into());
-        }
-        Ok(())
+        Diary::load(state, files).map(drop)
     }
 
     fn is_shared_outside(&self, _: GroupId, entry: &Entry) -> bool {

@@ -37,6 +37,23 @@ fn a_replica_with_a_file_that_cannot_be_read_is_rebuilt() {
     assert_ne!(identity_of(&rig, 3), identity);
 }
 
+/// An operator who took it for sound might stop another node, and leave the group with one copy.
+#[test]
+fn a_replica_that_a_read_has_stopped_is_not_shown_in_service_until_it_has_read_all_its_files() {
+    let mut rig = Rig::grown(3, timing());
+    rig.await_checkpoint(3, rig.propose(1, "checkpoint"));
+    rig.stop(3);
+    let [bad_read, slow, verifying] = ["bad-read", "slow", "verifying"].map(|it| rig.group_dir(3).join(it));
+    [&bad_read, &slow].into_iter().for_each(|switch| fs::write(switch, "").unwrap());
+    rig.start(3);
+    until("it reads its files again", || verifying.exists());
+    rig.propose(1, "meanwhile");
+    rig.await_state(3, "checkpoint meanwhile");
+    assert!(rig.status(3).unwrap().recovering);
+    fs::remove_file(slow).unwrap();
+    rig.await_voters(&[1, 2, 3]);
+}
+
 #[test]
 fn a_node_starts_and_catches_up_although_its_own_file_or_its_shared_log_cannot_be_read() {
     for name in ["node", "shared/salt"] {
