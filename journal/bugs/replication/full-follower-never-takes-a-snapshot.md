@@ -14,4 +14,5 @@ node says "empty", and the files stay until a leader with a quorum orders a new 
 leader. It could only delete its log before it has the snapshot, while the lender's disk, which cannot be written, holds the only other copy. So it waits for the operator to make room on either disk. This is by reading.
 
 **Test.** `a_follower_whose_old_log_leaves_no_room_for_a_snapshot_is_rebuilt`. In one run of the tester's script, the node was ready again with no log left, and a collection did without another node. The script
-still failed, since it also demands a cluster without alarms: with 270 MB of its 400 free, that disk counted as down to its reserve. That was not looked into.
+still failed, since it also demands a cluster without alarms: with 270 MB of its 400 free, that disk counted as down to its reserve. The alarm was right. That reserve is 80 MB and eight times the lanes' checkpoints, each
+of which holds anything up to 16 MB of sums that have yet to cool. So it was 225 MB in one run, and can be more than the whole disk. Three more runs passed, as did the other tester's script, whose node had 673 MB free 2 s after the backlog had drained.
