@@ -16,4 +16,4 @@ So it does not matter whether the error would have passed.
 **What is left.** A queued ping, a save beside the store and an outbox's values are stored once. If their block fails, every call gives the disk's error, since going on
 would erase values that the next read may bring back.
 
-**Tests.** The case of this name, and `a_store_that_was_read_in_part_serves_only_if_it_lacks_nothing`.
+**Tests.** The case of this name, and `a_store_that_was_read_in_part_serves_only_if_it_lacks_nothing`. The case is expected to fail with `--outbox`.
