@@ -23,4 +23,4 @@ later by themselves, where they used to last until the operator had dealt with e
 **Costs.** A testimony always has its 32 epochs, about 400 bytes. A partner of 0.8.0 records each step, even among many partners.
 
 **What has no proof:** a beat from before the raise to format 9, one from the minute after a recovery, and a count of lanes. After a
-recovery all results are marked anyway. Otherwise the partner's own tasks stop, and `task recover` marks the others.
+recovery all results are marked anyway, and a partner's [first word after the raise](../bugs/recovery/rollback-at-an-upgrade-is-not-marked.md) needs none.

@@ -6,7 +6,11 @@ back with all of them, and the collector got 410. 0.8.0 gave the total.
 
 **Cause.** The Leader expired the buckets of every ended task that the Helper lacked. Only a restore is final, and a `recover` is not.
 
-**Fix, in part.** Counted buckets are now only marked, which deletes nothing. A task with a `batch_size`, or an ended one whose reports still wait, is
-expired as before, since a mark would leave its collector hanging. What is left to try: expire those only once the Helper's timeline shows a restore.
+**Fix.** Those buckets are only marked, which deletes nothing, and from format 9 the mark also answers for a selected batch. The first fix left those to
+expire, since their collector would have hung. The Leader now expires buckets only if the Helper's timeline shows a restore that came after the task was added,
+and after its last counted bucket began. Otherwise the Helper may have had the task since, and lost it by a `recover`.
 
-**Test.** The case of this name. With `--sized` it is expected to fail.
+**Cost.** After a `recover`, an ended task's waiting reports wait until they expire or the task is deleted, and so does a collector of the selected batch that
+they would fill. Below format 9, so does a collector of any selected batch. Both are as in 0.8.0.
+
+**Tests.** The case of this name, also with `--sized`, and the simulator's `a_helpers_newest_disks_lose_nothing_by_a_recovery`.

@@ -538,6 +538,16 @@ fn one_clock_that_is_weeks_ahead_dates_the_discovery_of_old_disks_at_most_a_day_
 /// Has the Leader remember an epoch that the Helper's disks lack. Returns when the Helper is shown that.
 pub async fn expose_old_copy(sim: &Sim, partner: state::control::PartnerKey) -> Time {
     let helper = &sim.helper;
+    let testimony = testimony_of_another_history(helper, partner);
+    sim.leader.order(&HearTestimony { partner, testimony, now: helper.time() }).await;
+    until("it is shown", async || helper.metadata().partners[&partner].showed_restore_at).await
+}
+
+/// What the Helper would say if it had begun an epoch that it lacks.
+pub fn testimony_of_another_history(
+    helper: &Cluster,
+    partner: state::control::PartnerKey,
+) -> state::control::Testimony {
     let (_, snapshot) =
         helper.group(GroupId::CONTROL, |it| it.ask(&state::control::ReadSnapshot { now: Time(0) })).unwrap();
     let mut original: state::control::Control = state::load(&snapshot).unwrap();
@@ -545,7 +555,5 @@ pub async fn expose_old_copy(sim: &Sim, partner: state::control::PartnerKey) -> 
     original.apply(1, &BeginEpoch { cluster, id: [9; 8] }.encode()).unwrap();
     let (timeline, _) =
         ReadTimeline::decode_reply(&original.query(&ReadTimeline(partner).encode()).unwrap()).unwrap();
-    let testimony = Recollection::default().testimony(&timeline);
-    sim.leader.order(&HearTestimony { partner, testimony, now: helper.time() }).await;
-    until("it is shown", async || helper.metadata().partners[&partner].showed_restore_at).await
+    Recollection::default().testimony(&timeline)
 }

@@ -12,14 +12,16 @@ use aggregator::AlarmKind;
 use dap::{Bucket, Draft, Interval, JobId, Obstacle, ProblemType};
 use state::{
     GroupId, GroupKind,
-    control::{AcceptRestore, RetireTasks},
+    control::{AcceptRestore, HearTestimony, Recollection, RetireTasks, Timeline},
 };
 use tokio::time::sleep;
 
 use crate::{
     harness::*,
     recovering::{lengths, put_back, recover},
-    restoring::{BUCKET_SECS, counted, expose_old_copy, long_buckets, next_bucket},
+    restoring::{
+        BUCKET_SECS, counted, expose_old_copy, long_buckets, next_bucket, testimony_of_another_history,
+    },
     selected::of_five,
 };
 
@@ -31,6 +33,10 @@ enum Cause {
     RecoverSums,
     OldDisks,
     OldDisksAndDropReports,
+    /// The operator chooses nothing, and puts the newest disks back after most of an hour.
+    RecoverAllUndone,
+    /// The same.
+    OldDisksUndone,
 }
 
 /// What had become of the task.
@@ -182,10 +188,32 @@ async fn tell(sim: &Arc<Sim>, spec: TaskSpec, cause: Cause, at_leader: bool, lif
     sleep(secs(90)).await;
 
     kept.retain(|&(id, _)| cause != Cause::RecoverSums || id != GroupId::CONTROL);
+    let newest = Vec::from_iter(kept.iter().map(|&(id, _)| (id, cluster.group(id, |it| it.set_aside()))));
     match (cause, backup) {
         (_, Some(backup)) => sim.restore(cluster, &backup, Some(cluster.destroy())).await,
-        (Cause::RecoverAll | Cause::RecoverSums, _) => recover(cluster, &kept).await,
+        (Cause::RecoverAll | Cause::RecoverAllUndone | Cause::RecoverSums, _) => {
+            recover(cluster, &kept).await
+        }
         _ => put_back(cluster, &kept).await,
+    }
+    if matches!(cause, Cause::RecoverAllUndone | Cause::OldDisksUndone) {
+        sleep(secs(40 * 60)).await;
+        cluster.destroy();
+        newest.into_iter().for_each(|(id, put_back)| cluster.group(id, |it| put_back(it, &cluster.env)));
+        cluster.heal();
+        sleep(secs(60)).await;
+        // The partner remembers a recovery, which the newest disks lack.
+        let is_marked = cause == Cause::RecoverAllUndone;
+        if is_marked {
+            recover_tasks(cluster, false).await;
+        }
+        assert!(!cluster.has_alarm(AlarmKind::ClusterRestored));
+        if !has_ended {
+            story.count(2).await;
+        }
+        assert!(!story.follow().await || is_marked, "a result is marked or lost");
+        let unfilled = if has_ended && story.task.dap.is_leader_selected() { 3 } else { 0 };
+        return assert_eq!(story.collected + unfilled, story.acknowledged.values().sum::<u64>());
     }
     recover_tasks(cluster, cause == Cause::OldDisksAndDropReports).await;
     match life {
@@ -280,6 +308,10 @@ crosses! {
     a_helpers_old_disks_hide_no_loss_and_spoil_nothing_later: OldDisks, false;
     dropping_the_reports_of_a_leaders_old_disks_spoils_nothing_later: OldDisksAndDropReports, true;
     dropping_the_reports_of_a_helpers_old_disks_spoils_nothing_later: OldDisksAndDropReports, false;
+    a_leaders_newest_disks_lose_nothing_by_a_recovery: RecoverAllUndone, true;
+    a_helpers_newest_disks_lose_nothing_by_a_recovery: RecoverAllUndone, false;
+    a_leaders_newest_disks_lose_nothing_by_old_ones: OldDisksUndone, true;
+    a_helpers_newest_disks_lose_nothing_by_old_ones: OldDisksUndone, false;
 }
 
 #[test]
@@ -398,6 +430,31 @@ fn an_old_copy_that_was_exposed_before_the_raise_marks_no_later_bucket() {
         counted(sim, task, time, 3).await;
         assert!(!sim.collect(task, later).await.unwrap().incomplete);
     });
+}
+
+#[test]
+fn only_a_partners_first_word_after_the_raise_marks_other_results_without_proof() {
+    for is_first in [true, false] {
+        let spec = TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V18) };
+        scenario(Setup { format: state::Format::V8, ..Setup::new([spec, spec]) }, async |sim| {
+            let (helper, task) = (&sim.helper, &sim.task(0));
+            let (time, batch) = sim.past(task);
+            counted(sim, task, time, 3).await;
+            sleep(secs(30)).await;
+            let partner = helper.metadata().tasks[&sim.task(1).key].partner;
+            let (mut memory, lost) = (Recollection::default(), testimony_of_another_history(helper, partner));
+            memory.hear(&Timeline::default(), None, &lost);
+
+            *sim.wire.link_fails.lock() = is_first.then_some("refused");
+            helper.raise_format().await;
+            sleep(secs(30)).await;
+            let testimony = memory.testimony(&Timeline::default());
+            helper.order(&HearTestimony { partner, testimony, now: helper.time() }).await;
+            assert!(helper.metadata().exposing_partners().eq([partner]));
+            *sim.wire.link_fails.lock() = None;
+            assert_eq!(sim.collect(task, batch).await.unwrap().incomplete, is_first);
+        });
+    }
 }
 
 /// A known issue: the Leader does not hear of the recovery.

@@ -2,13 +2,15 @@
 //!
 //! It no longer has its shares of what had counted, so those buckets are lost, and collectors must be told. A task that still runs may
 //! be launched again, and the Helper then says itself what is lost. One that has ended never is, so its waiting reports are lost too.
+//!
+//! Those buckets are only marked, which deletes nothing, since the Helper's newest disks may come back. None do after a restore.
 
-use dap::{Interval, ProblemType};
+use dap::{Interval, ProblemType, Time};
 use futures::future::try_join_all;
 use state::{
     GroupId, TaskKey,
     aggregates::ReadLedger,
-    control::{HearOfLoss, HearOfPast},
+    control::{HearOfLoss, HearOfPast, TaskSettings},
 };
 
 use super::{
@@ -19,11 +21,13 @@ use super::{
 };
 use crate::error::TransientError;
 
-/// Tells control what is lost of a task which the Helper has said, under its MAC, that it lacks or `has_deleted`.
+/// Tells control what is lost of a task which the Helper has said, under its MAC, that it lacks or `has_deleted`. It was last
+/// `restored_at` that time.
 pub(super) async fn record(
     client: &HelperClient,
     task: TaskKey,
     has_deleted: bool,
+    restored_at: Option<Time>,
 ) -> Result<(), TransientError> {
     let core = &client.core;
     let (cache, now) = core.metadata_and_time()?;
@@ -37,7 +41,7 @@ pub(super) async fn record(
     let lost = ledgers.iter().flatten().filter(|(bucket, counts)| {
         (counts.aggregated > 0 || has_ended && counts.pending > 0) && !known.closed.is_final(*bucket)
     });
-    let Some(end) = lost.map(|(bucket, _)| bucket.dated().next()).max() else { return Ok(()) };
+    let Some(end) = lost.clone().map(|(bucket, _)| bucket.dated().next()).max() else { return Ok(()) };
     // It says the same of a task that it has under another agreement, but then refuses the token instead.
     match (Prober { client, task: &known, now, timeout: TIMEOUT, is_patient: true })
         .exchange(News::None)
@@ -48,9 +52,16 @@ pub(super) async fn record(
         Err(PeerError::Unavailable { .. }) => return Err(TransientError::Busy("the Helper does not answer")),
         _ => return Ok(()),
     }
-    // A mark deletes nothing, so the Helper's newest disks may still come back. But it ends no selected batch and no waiting report.
+    // If the Helper has had the task since its restore, something else has lost it. A task is dated by the watermark, which lags.
+    let counted = lost
+        .filter(|(_, counts)| counts.aggregated > 0)
+        .map(|(bucket, _)| known.dap().start_of(bucket.dated()));
+    let held_at =
+        counted.fold(known.handshake.restores.past.added_at.plus(TaskSettings::MAX_LEAD_SECS), Ord::max);
+    let is_final = !has_deleted && Some(held_at) < restored_at;
+    // A mark ends no waiting report, and before format 9 no selected batch.
     let waits = has_ended && ledgers.iter().flatten().any(|(_, counts)| counts.pending > 0);
-    if !has_deleted && (waits || known.dap().is_leader_selected()) {
+    if is_final && (waits || known.dap().is_leader_selected()) {
         return core.propose_idempotent(GroupId::CONTROL, &HearOfLoss(task, end)).await;
     }
     let start = known.settings.expired_before(cache.metadata.watermark.unwrap_or_default()).min(end);

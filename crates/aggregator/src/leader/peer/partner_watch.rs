@@ -9,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
 use state::{
     GroupId, TaskKey,
-    control::{ClusterMetadata, ConfirmTasks, NoteHelperKeys, PartnerKey, RetireTasks, TaskRecord},
+    control::{
+        ClusterMetadata, ConfirmTasks, NoteHelperKeys, PartnerKey, RetireTasks, TaskRecord, Testimony,
+    },
 };
 use tokio::time::Instant;
 
@@ -183,6 +185,7 @@ impl PartnerWatcher {
         }
         let time = changes.tasks.iter().flatten().find_map(|(_, status)| status.time);
         let is_in_doubt = hearing.doubts(changes.testimony.as_ref());
+        let restored_at = changes.testimony.as_ref().and_then(Testimony::restored_at);
         hearing.end(core, changes.testimony, time).await?;
 
         let (new, is_blocked) = keys::revise(&known_keys, &changes.keys, core.time_bounds()?.now);
@@ -225,7 +228,8 @@ impl PartnerWatcher {
             findings.iter().filter(|(_, record, it)| it.is_none() && !record.handshake.awaits_helper);
         let postponed = async |&(key, record, _): &(TaskKey, &TaskRecord, _)| {
             let is_deleted = changes.deleted.contains(&record.settings.task.id);
-            (is_in_doubt || forgotten::record(&self.client, key, is_deleted).await.is_err()).then_some(key)
+            (is_in_doubt || forgotten::record(&self.client, key, is_deleted, restored_at).await.is_err())
+                .then_some(key)
         };
         let postponed = join_all(Vec::from_iter(lacked.map(postponed))).await;
         let postponed = BTreeSet::from_iter(postponed.into_iter().flatten());

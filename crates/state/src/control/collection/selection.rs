@@ -580,7 +580,7 @@ impl Collection {
         within.filter(|(number, _)| self.release(metadata, task, number.interval()).is_some()).count() as u64
     }
 
-    /// Why `interval` can get no result, if it is a selected batch that has ended.
+    /// Why `interval` can get no result, if it is a selected batch that has ended, or that the Helper has forgotten for now.
     pub(super) fn end_of_selected(
         &self,
         metadata: &ClusterMetadata,
@@ -588,7 +588,13 @@ impl Collection {
         interval: Interval,
     ) -> Option<BatchError> {
         let batch = self.selected(task, interval.start.batch()?)?;
-        let record = metadata.tasks.get(&task).filter(|record| batch.has_ended(record))?;
+        let is_forgotten = |record: &TaskRecord| {
+            let lost = record.handshake.restores.past.forgotten_by_helper.zip(batch.oldest);
+            metadata.format.has(Capability::Format9)
+                && lost.is_some_and(|(lost, oldest)| lost.contains(oldest))
+        };
+        let record =
+            metadata.tasks.get(&task).filter(|record| batch.has_ended(record) || is_forgotten(record))?;
         let is_lost = batch.oldest.is_none_or(|oldest| record.has_lost(oldest, metadata.identity.role));
         Some(if is_lost { BatchError::Forgotten } else { BatchError::Expired })
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 
 use crate::control::{ClusterMetadata, Founded, TaskRecord, TaskSettings};
-use crate::{TaskKey, format::StoredLayout, message::requests};
+use crate::{Capability, TaskKey, format::StoredLayout, message::requests};
 
 requests! {
     V6 Command HearOfPast => ();
@@ -100,6 +100,9 @@ impl Founded {
         self.change_handshake(heard.task, |it| it.restores.past = it.restores.past.after(&heard));
         if let Some(lost) = heard.forgotten_by_helper {
             self.collection.dissolve_where(heard.task, |interval| lost.contains(interval.start));
+            if self.metadata.format.has(Capability::Format9) {
+                self.collection.dissolve_selected(&self.metadata, heard.task);
+            }
         }
     }
 }

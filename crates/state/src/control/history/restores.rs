@@ -135,8 +135,17 @@ impl Founded {
     }
 
     /// Enters format 9. Until now any partner's word has marked every result, so it still marks those that it may have shortened.
+    /// These disks may be old copies already, so the same goes for each partner's next word.
     pub(in crate::control) fn begin_signing(&mut self) {
         self.sign_next(None, Some(0));
+        let known = &mut self.history.timelines.partners;
+        // One with an agreement is first heard once it has a task, which a copy may lack.
+        for (&key, _) in
+            self.metadata.partners.iter().filter(|(key, it)| key.has_agreement() && it.is_splitsum())
+        {
+            known.entry(key).or_default();
+        }
+        known.values_mut().for_each(|it| it.set_awaited(true));
         let shown_at = self.metadata.partners.values().filter_map(|it| it.showed_restore_at).max();
         shown_at.into_iter().for_each(|time| self.date_copy(time));
     }
@@ -169,17 +178,17 @@ impl Founded {
             own.recall_eras(&self.history.early_epochs);
         }
         let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&self.history.early_epochs);
+        let needs_no_proof = recollection.is_awaited();
         recollection.hear(&own, early, &testimony);
         if recollection.shows_loss() && known.is_none() {
             self.change_metadata().partners.get_mut(&partner).expect("it was just found").showed_restore_at =
                 Some(now);
             self.await_time_of(partner);
-            if self.metadata.format.has(Capability::Format9)
-                && let Some(copies) =
-                    recollection.proves_loss(&own, &self.history.early_epochs, self.signer())
-            {
-                self.sign_next(None, Some(copies));
+            let copies = recollection.proves_loss(&own, &self.history.early_epochs, self.signer());
+            if self.metadata.format.has(Capability::Format9) && (copies.is_some() || needs_no_proof) {
+                self.sign_next(None, copies);
                 self.notice_copy(now);
+                self.history.timelines.partners.values_mut().for_each(|it| it.set_awaited(false));
             }
         }
         self.history.timelines.partners.insert(partner, recollection);

@@ -98,10 +98,20 @@ pub struct EarlyEpochs(BTreeMap<u64, Epoch>);
 pub struct Recollection {
     /// The latest beat of each of the partner's clusters.
     theirs: Vec<Beat>,
-    /// A beat of this cluster that the partner remembers, and this cluster does not.
-    lost: Option<Beat>,
+    verdict: Verdict,
     /// The last such beat that the operator has given up, or the last early one that was found to be sound.
     given_up: Option<Beat>,
+}
+
+/// What a partner has shown of this cluster. Before format 9 it was an `Option`, which has the bytes of the first two variants.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Verdict {
+    #[default]
+    Sound,
+    /// It remembers this beat, and this cluster does not.
+    Lost(Beat),
+    /// It has not been heard since epochs were first signed, so it can have no proof of a loss from before then.
+    Awaited,
 }
 
 /// What each operator tells the other.
@@ -277,9 +287,14 @@ impl Testimony {
 }
 
 impl Recollection {
-    /// What the cluster that has this timeline tells the partner.
-    pub fn testimony(&self, timeline: &Timeline) -> Testimony {
-        Testimony { timeline: timeline.clone(), remembers: self.theirs.clone(), given_up: self.given_up }
+    /// What the cluster that has this timeline tells the partner. One that the partner has exposed gives no beat to remember, since
+    /// its newest disks would lack that.
+    pub fn testimony(&self, own: &Timeline) -> Testimony {
+        let timeline = match self.shows_loss() {
+            true => Timeline { cluster: own.cluster, era: own.era, ..Timeline::default() },
+            false => own.clone(),
+        };
+        Testimony { timeline, remembers: self.theirs.clone(), given_up: self.given_up }
     }
 
     /// Takes in what the partner has said. There are no `early` epochs before format 7.
@@ -293,10 +308,10 @@ impl Recollection {
         let open = heard.remembers.iter().filter(|&beat| is_lost(beat));
         let lost =
             open.take_while(|beat| early.is_none() || !is_given_up(beat)).find(|beat| !is_given_up(beat));
-        self.lost = lost.copied().or(self.lost);
+        self.verdict = lost.copied().or(self.lost()).map_or(Verdict::Sound, Verdict::Lost);
         if early.is_some() {
             let is_free =
-                self.lost.is_none() && self.given_up.is_none_or(|beat| !heard.remembers.contains(&beat));
+                !self.shows_loss() && self.given_up.is_none_or(|beat| !heard.remembers.contains(&beat));
             let sound = heard.remembers.iter().find(|&beat| is_free && own.has_dropped(beat));
             self.given_up = sound.copied().or(self.given_up);
             if self.theirs.first() == heard.given_up.as_ref() {
@@ -333,12 +348,27 @@ impl Recollection {
 
     /// Whether the partner has shown that this cluster has lost part of its past.
     pub fn shows_loss(&self) -> bool {
-        self.lost.is_some()
+        self.lost().is_some()
+    }
+
+    fn lost(&self) -> Option<Beat> {
+        if let Verdict::Lost(beat) = self.verdict { Some(beat) } else { None }
+    }
+
+    /// Whether the partner's next word [needs no proof](Verdict::Awaited).
+    pub(super) fn is_awaited(&self) -> bool {
+        self.verdict == Verdict::Awaited
+    }
+
+    pub(super) fn set_awaited(&mut self, is_awaited: bool) {
+        if !self.shows_loss() {
+            self.verdict = if is_awaited { Verdict::Awaited } else { Verdict::Sound };
+        }
     }
 
     /// The new count of proven copies, if the lost beat is one that this cluster has signed since the last.
     pub(super) fn proves_loss(&self, own: &Timeline, early: &EarlyEpochs, signer: Signer) -> Option<u8> {
-        let lost = self.lost?;
+        let lost = self.lost()?;
         // Nothing but the ID is signed.
         let beat = Beat { epoch: Epoch { beats: 0, ..lost.epoch }, ..lost };
         let is_signed = Signer { era: beat.era, ..signer }.sign(beat.place, beat.epoch.id) == beat.epoch.id;
@@ -348,7 +378,7 @@ impl Recollection {
     }
 
     pub(super) fn give_up_loss(&mut self) {
-        self.given_up = self.lost.take();
+        (self.given_up, self.verdict) = (self.lost(), Verdict::Sound);
     }
 }
 
@@ -497,7 +527,11 @@ mod tests {
         }
 
         fn proof_by(&self, beat: Beat) -> Option<u8> {
-            Recollection { lost: Some(beat), ..Default::default() }.proves_loss(&self.0, &self.2, signer())
+            Recollection { verdict: Verdict::Lost(beat), ..Default::default() }.proves_loss(
+                &self.0,
+                &self.2,
+                signer(),
+            )
         }
     }
 
@@ -511,7 +545,7 @@ mod tests {
             original.tells(&mut partner);
             copy.runs(2, steps);
             assert!(copy.asks(&mut partner) && partner.1.doubts(&copy.1.testimony(&copy.0)));
-            let lost = copy.1.lost.unwrap();
+            let lost = copy.1.lost().unwrap();
             assert_eq!(copy.proof_by(lost), Some(1));
             assert!(copy.2.0.len() <= 3 && copy.0.epochs(&copy.2) == 103, "{:?}", copy.2);
             copy.0.sign_next(None, Some(1), signer(), &mut copy.2);
@@ -519,6 +553,20 @@ mod tests {
             copy.1.give_up_loss();
             assert!(!copy.asks(&mut partner) && !partner.1.doubts(&copy.1.testimony(&copy.0)));
         }
+    }
+
+    #[test]
+    fn the_newest_disks_are_sound_however_long_an_exposed_copy_has_run() {
+        let (mut copy, mut partner) = (Side::new(1), Side::new(2));
+        copy.runs(1, 100);
+        let mut newest = copy.clone();
+        newest.runs(2, 1);
+        assert!(!newest.asks(&mut partner));
+        for run in 3..10 {
+            copy.runs(run, EPOCHS_KEPT / 2);
+            assert!(copy.asks(&mut partner) && partner.1.doubts(&copy.1.testimony(&copy.0)));
+        }
+        assert!(!newest.asks(&mut partner));
     }
 
     #[test]
