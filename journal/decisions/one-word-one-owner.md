@@ -54,3 +54,6 @@ Release 0.8.0 and this design took turns three times, at a load of 230 to 290:
 
 A launch of large pings is slow because each slice carries its whole meaning, so that a call holds four. Sharing that among a version's slices
 would end this, and needs a new message between the operators.
+
+**Tried and dropped:** `task delete` ends each slice again, which sends it to every node. Without that, 200 ended slices of 1,000 counters took 5.3,
+6.5 and 5.2 s, against 6.1, 7.1 and 6.0 s, in turns at a load of about 130. Unchanged commands varied by more than that in the same runs.
