@@ -1,5 +1,7 @@
 # Asking senders to wait
 
+This design was [replaced](a-pace-without-guesses.md), since some senders fell behind.
+
 **The problem.** Replication and its plumbing were the largest cost of a report, and most of that is paid for each entry. Uploads
 gathered for 8.3 ms at most. HTTP/2, and any proxy that reuses its newest connection, got 4 ms, since its connections never rest.
 Each bulk request had an entry to itself. The aims were 0.45, 0.55 and 0.65 of 0.5.0's CPU for the three loads below, and **all three are missed**.

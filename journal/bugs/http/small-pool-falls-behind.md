@@ -1,6 +1,6 @@
 # A small pool fell behind an idle node
 
-Found by a model tester, on release 0.6.0. It is fixed for HTTP/1.1, unless a far larger pool sends to the same node.
+Found by a model tester, on release 0.6.0. 0.8.0 fixed it for HTTP/1.1, unless a far larger pool sent to the same node. It is now [fixed for all](#the-second-fix).
 
 **How it showed.** A proxy with a small HTTP/1.1 pool fell 15 s behind as its rate rose, while the nodes were nearly idle.
 
@@ -9,7 +9,7 @@ after uneven delays is never seen pressed. Its late returns pass a probe, which 
 And its delay counts as rest. So a starved pool got periods of 33 ms. A second, smaller cause shows in the model: a pool that barely
 suffices loses to the probes themselves. An earlier reading had cleared them.
 
-## The options
+## The options for 0.8.0
 | Rule | Verdict |
 |---|---|
 | No period over 8.3 ms | It ends the collapse: a p99 of 71 ms in a prototype. But it gives back all that longer periods gained, for every sender: a relay at 3,000 a second cost 0.35 of what it did under that cap. The tests of 30 entries a second would have to go. |
@@ -40,12 +40,12 @@ small until a burst or a stall has made it use more. These are one run each, at 
 | The Leader's cores, 0.7.0 | 0.25 | 0.23 | 0.11 |
 | Now | 0.32 | 0.30 | 0.18 |
 
-## What is open
-The node reads no address, so it counts all pools together, and a large one hides a small one whose turns are uneven. Under HTTP/2 nothing can be counted.
-Only the cap would mend both.
+## The second fix
+The node read no address, so it counted all pools together, and a large one hid a small one whose turns were uneven. Under HTTP/2 nothing could be counted.
+So [the cap was taken after all](../../decisions/a-pace-without-guesses.md), and the guesses were deleted. A proxy that reuses its newest connection now costs what any other does.
 
-**Tests.** `a_pool_that_barely_suffices_keeps_up_with_random_arrivals` and `a_pool_whose_turns_are_uneven_keeps_up`. The open cases are
-`a_pool_whose_turns_are_uneven_keeps_up_beside_a_large_one` and `a_sender_with_few_streams_and_uneven_turns_keeps_up`, which are expected to fail.
+**Tests.** `a_sender_that_could_keep_up_with_replies_of_20_ms_does_so_whoever_else_sends`, `a_pool_of_any_size_gets_120_entries_a_second_and_browsers_50`, and
+`a_pool_whose_turns_are_uneven_keeps_up_alone_and_beside_others`, which was expected to fail until then.
 
 **The model hid that price at first.** It told the cadence of every connection that a sender may open. Counted as a node counts them, a proxy that
-reuses its newest gets 240 entries a second where 30 were asserted, so those arms of three tests are now expected failures.
+reuses its newest gets 240 entries a second where 30 were asserted, so 0.8.0 had those arms of three tests as expected failures.
