@@ -57,6 +57,24 @@ turns a refusal into a loss. By reading, the whole needs all of these:
 Clients keep a key for a day, so those that do not fetch it again when refused would gain little. It changes stored state, the messages between operators and
 the check of each upload, and a slip in it shows a measurement. It is the way to end this bug, and the rest of it has not been built.
 
+## Tried: hold batches while the clocks may be days ahead
+
+This aims at the leak alone. Two holds were built, on the branch `rollbacks-fast-clock-trials`, and a Helper with a backup was run in the simulator. Its clocks went two
+days ahead, it was asked for a batch, and it was restored on right clocks. "Leaks" means that the batch was released, and that the restore left its dates open.
+
+| The clocks | Today | Stop the tasks for the operator after a leap of a day | Release nothing dated 12 hours beyond the watermark |
+|---|---|---|---|
+| One step, for 15 minutes | Leaks | Holds | Holds |
+| One step, for 5 hours | Leaks | Holds | Leaks |
+| Three steps of 16 hours, 3 hours apart | Leaks | Leaks | Leaks |
+| Right, after an outage of two days | Releases when first asked, at 15 minutes | Still holds after 5 hours | Releases after 230 minutes |
+
+Neither was kept. Each holds the batch of the existing test and leaves the leak, and each makes an ordinary outage cost hours, or an operator.
+
+**No rule at the lost cluster can end it,** since a start on clocks that are days ahead is the same as a start after days. **Nor can one at the restored cluster,**
+unless it refuses the backup's keys for good. A released report whose date has come looks just like a new one from a client that has pinned its key. So the
+rule on keys ends the leak only by shutting such clients out, and beside a Leader that cannot be told, by rejecting their acknowledged reports. Ending the task does as much, and loses none unseen.
+
 ## The uncollected batches
 
 The backup is the same whether or not the lost cluster released one, and a second release could show a measurement.
