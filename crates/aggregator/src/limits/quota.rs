@@ -23,6 +23,8 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(250);
 const KEEPERS_TRIED: usize = 2;
 /// For how long a partner can save its quota up. A Leader that backs off for less than this loses none of it.
 const BURST_SECS: f64 = 30.0;
+/// The share of what an overdrawn bucket earns that jobs may spend before the debt is made up.
+const SPARE_SHARE: f64 = 0.5;
 
 /// The detail of a suspended partner's 503. A Leader's alarms go by these very words.
 pub(crate) const SUSPENDED: &str = "the Helper's operator has suspended this partner";
@@ -90,24 +92,32 @@ impl Quotas {
 
     fn charge(&self, (partner, rate, reports): (PartnerKey, NonZeroU32, usize)) -> bool {
         let now = Instant::now();
-        self.0.lock().entry(partner).or_insert(Bucket { balance: 0.0, at: now }).charge(now, rate, reports)
+        self.0.lock().entry(partner).or_insert(Bucket::new(now)).charge(now, rate, reports)
     }
 }
 
-/// A job cannot be taken in part, so it may overdraw the bucket. None follows until that is made up.
+/// A job cannot be taken in part, so it may overdraw the bucket. Until that is made up, only jobs follow that fit into
+/// what is `spare`. So small jobs pass a backlog of large ones, which still get half of the rate, and the debt never grows.
 struct Bucket {
     balance: f64,
+    spare: f64,
     at: Instant,
 }
 
 impl Bucket {
+    fn new(now: Instant) -> Self {
+        Self { balance: 0.0, spare: 0.0, at: now }
+    }
+
     fn charge(&mut self, now: Instant, rate: NonZeroU32, reports: usize) -> bool {
         let rate = f64::from(rate.get());
         let earned = rate * (now - std::mem::replace(&mut self.at, now)).as_secs_f64();
         self.balance = (self.balance + earned).min(rate * BURST_SECS);
-        let is_admitted = self.balance >= 0.0;
+        self.spare = if self.balance < 0.0 { self.spare + SPARE_SHARE * earned } else { 0.0 };
+        let reports = reports as f64;
+        let is_admitted = self.balance >= 0.0 || reports <= self.spare;
         if is_admitted {
-            self.balance -= reports as f64;
+            (self.balance, self.spare) = (self.balance - reports, (self.spare - reports).max(0.0));
         }
         is_admitted
     }
@@ -121,10 +131,23 @@ mod tests {
     fn jobs_of_any_size_get_the_rate_and_no_more_than_the_burst_beyond_it() {
         let (start, rate) = (Instant::now(), NonZeroU32::new(10).unwrap());
         for (size, idle_secs, expected) in [(1, 0, 10_000), (1, 9999, 10_300), (5000, 0, 10_000)] {
-            let mut bucket = Bucket { balance: 0.0, at: start };
+            let mut bucket = Bucket::new(start);
             let at = |tick: u64| start + Duration::from_secs(idle_secs) + Duration::from_millis(10 * tick);
             let admitted = size * (0..100_000).filter(|&tick| bucket.charge(at(tick), rate, size)).count();
             assert_eq!(admitted, expected);
         }
+    }
+
+    #[test]
+    fn small_and_large_jobs_that_both_want_all_of_the_rate_share_it() {
+        let (start, rate) = (Instant::now(), NonZeroU32::new(10).unwrap());
+        let (mut bucket, mut admitted) = (Bucket::new(start), [0; 2]);
+        for secs in 0..1000 {
+            for (sum, size) in admitted.iter_mut().zip([1000, 20]) {
+                *sum += size * usize::from(bucket.charge(start + Duration::from_secs(secs), rate, size));
+            }
+            assert!(admitted.iter().sum::<usize>() <= 10 * secs as usize + 1000);
+        }
+        assert!(admitted[0] >= 5000 && admitted[1] >= 4500, "{admitted:?}");
     }
 }

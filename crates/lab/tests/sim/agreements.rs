@@ -522,19 +522,22 @@ fn tasks_without_an_agreement_are_one_partner_that_has_all_the_memory_until_anot
     }
 }
 
-/// Its test jobs pass meanwhile, as they would if the Helper refused the report itself.
+/// Its test jobs pass meanwhile, as they would if the Helper refused the report itself. A Helper of 0.8.0 defers even the smallest job.
 #[test]
 fn a_lone_report_that_a_quota_defers_for_minutes_is_not_taken_for_a_bad_one() {
     scenario(Setup::new([]), async |sim| {
-        let task = &bulk_task(sim, "a", Limits { max_rate: 1.try_into().ok(), ..LIMITS }).await;
+        let task = &bulk_task(sim, "a", LIMITS).await;
         let (time, batch) = sim.past(task);
         sim.store(task, time, 500).await;
+        sim.drain(task).await;
+        _ = sim.wire.always(Act::over_quota);
         for _ in 0..10 {
             sleep(secs(20)).await;
             sim.store(task, time, 1).await;
         }
         sleep(secs(200)).await;
-        assert!(sim.counts(&sim.leader, task).await.pending >= 5);
+        assert_eq!(sim.counts(&sim.leader, task).await.pending, 10);
+        sim.wire.heal();
         assert_eq!(sim.collect(task, batch).await.unwrap().count, 510);
     });
 }

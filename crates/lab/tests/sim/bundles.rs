@@ -175,6 +175,54 @@ fn a_quota_counts_each_report_of_a_bundle_and_rejects_none() {
     });
 }
 
+/// Has a backlog that takes five minutes at the Helper's quota, and then two reports for five other tasks, which must count within
+/// ten seconds.
+fn quiet_tasks_pass_at_a_quota(empty_bundles: Option<fn() -> Act>) {
+    bundled(async |sim, tasks| {
+        let (busy, quiet, time) = (&tasks[0], &tasks[1..6], sim.past(&tasks[0]).0);
+        fill(sim, &tasks[..6], time).await;
+        assert_counts(sim, &tasks[..6], 2).await;
+        change(&sim.helper, PartnerChange::MaxRate(NonZeroU32::new(20))).await;
+        for node in sim.leader.ids().into_iter().cycle().take(6) {
+            sim.upload(node, &sim.reports(busy, time, 1000)).await;
+            sleep(secs(2)).await;
+        }
+        *sim.wire.empty_bundles.lock() = empty_bundles;
+        fill(sim, quiet, time).await;
+        sleep(secs(10)).await;
+        for task in quiet {
+            assert_eq!(sim.counts(&sim.leader, task).await.aggregated, 4);
+        }
+        assert!(sim.counts(&sim.leader, busy).await.pending > 0 && has_trouble(sim, Trouble::Quota));
+        assert_counts(sim, &tasks[..1], 6002).await;
+        until("the alarm ends", async || !sim.leader.has_alarm(AlarmKind::HelperUnavailable)).await;
+    });
+}
+
+#[test]
+fn quiet_tasks_pass_a_backlog_that_uses_up_the_quota() {
+    quiet_tasks_pass_at_a_quota(None);
+}
+
+/// A Helper of 0.8.0 does that while the quota is overdrawn.
+#[test]
+fn they_do_so_at_a_helper_that_defers_even_empty_bundles() {
+    quiet_tasks_pass_at_a_quota(Some(Act::over_quota));
+}
+
+#[test]
+fn bundles_wait_as_long_for_a_slow_helper_as_single_jobs_do() {
+    for delay in [|| Act::Delay(secs(12)), || Act::Delay(secs(75))] {
+        bundled(async |sim, tasks| {
+            *sim.wire.empty_bundles.lock() = Some(delay);
+            _ = sim.wire.always(delay);
+            sleep(secs(5)).await;
+            fill(sim, tasks, sim.past(&tasks[0]).0).await;
+            assert_counts(sim, tasks, 2).await;
+        });
+    }
+}
+
 #[test]
 fn a_bundle_that_a_lost_helper_had_counted_counts_once_at_the_restored_one() {
     bundled(async |sim, tasks| {

@@ -220,8 +220,8 @@ fn one_tasks_lasting_outage_hides_no_other_cause_at_the_same_helper() {
         sim.store(&limited, time, 500).await;
         sleep(secs(10)).await;
         let lane_leader = sim.leader.leader_of(sim.leader.lanes()[0]);
-        for task in [&failing, &limited] {
-            sim.upload(lane_leader, &sim.reports(task, time, 3)).await;
+        for (task, count) in [(&failing, 3), (&limited, 300)] {
+            sim.upload(lane_leader, &sim.reports(task, time, count)).await;
         }
         until("one node shows both causes", async || {
             sim.leader.nodes().iter().any(|node| {

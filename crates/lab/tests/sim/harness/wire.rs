@@ -95,6 +95,13 @@ pub enum Act {
     Rewrite(Box<dyn FnOnce(Bytes) -> Bytes + Send>),
 }
 
+impl Act {
+    /// What a Helper does with a job that its quota defers.
+    pub fn over_quota() -> Self {
+        Self::Refuse(Problem::plain(503, "this partner has used up its quota of reports for now"))
+    }
+}
+
 type Script = Box<dyn FnMut(&Sent) -> Act + Send>;
 type Reply = Result<Response<Bytes>, Error>;
 
@@ -108,6 +115,8 @@ pub struct Wire {
     script: Mutex<Option<Script>>,
     /// Whether the script gets test jobs and inquiries too. Otherwise they pass.
     scripts_tests: AtomicBool,
+    /// What becomes of each bundle that has no jobs. No script gets those.
+    pub empty_bundles: Mutex<Option<fn() -> Act>>,
     /// The Helper knows nothing of splitsum's own headers, and so takes a test job for a real one.
     pub is_foreign: AtomicBool,
     /// The Helper calls every job that holds one of these invalid. That depends on the bytes alone, so never heals.
@@ -164,6 +173,7 @@ impl Wire {
             history,
             script,
             scripts_tests,
+            empty_bundles: Default::default(),
             is_foreign,
             poison,
             status_of_keys,
@@ -438,6 +448,8 @@ impl Wire {
             self.history.leader_sent(from, [now, self.helper.time()], request.body(body).unwrap())
         };
         let bundle = agreed.as_ref().and_then(|it| agreement::bundle_in(it, &body));
+        let of_empty =
+            self.empty_bundles.lock().filter(|_| bundle.as_ref().is_some_and(|it| it.jobs.is_empty()));
         let jobs = Vec::from_iter(bundle.into_iter().flat_map(|it| it.jobs).map(alone));
         let share_alone = |ShareAsk { task, request, .. }| {
             let request = Request::post(format!("/tasks/{task}/aggregate_shares")).body(request);
@@ -446,7 +458,7 @@ impl Wire {
         let asks = agreed.as_ref().and_then(|it| agreement::share_asks_in(it, &body));
         let asks = Vec::from_iter(asks.into_iter().flatten().map(share_alone));
         let act = jobs.first().or(asks.first()).zip(self.script.lock().as_mut()).map_or(
-            Act::Pass,
+            of_empty.map_or(Act::Pass, |act| act()),
             |(first, script)| {
                 let reports = jobs.iter().flat_map(|job| job.reports.clone()).collect();
                 script(&Sent { task: first.task.clone(), reports, request: request.clone() })

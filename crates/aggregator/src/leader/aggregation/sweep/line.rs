@@ -1,7 +1,8 @@
 //! One lane's way to one partner for bundles.
 //!
 //! A line is *open* once the Helper has answered, and is asked with an empty bundle if it has not done so lately. No job is made
-//! while it is not, so the reports of an outage stay in their queues.
+//! while it is not, so the reports of an outage stay in their queues. A Helper that defers a bundle for its quota has answered:
+//! bundles then wait for their turns as single jobs do.
 
 use std::{
     fmt::Display,
@@ -36,6 +37,8 @@ use crate::{
 
 /// The time that a quick Helper has to answer a bundle.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(10);
+/// That time doubles whenever it runs out. An empty bundle's does so this often, so that it may wait as long as a single job.
+const MOST_DOUBLINGS: u32 = 3;
 /// For how long the outcome of a request shows whether the line is open.
 const KNOWN_FOR: Duration = Duration::from_secs(2);
 /// An alarm is raised once every request has failed for this long.
@@ -62,6 +65,8 @@ struct Heard {
     /// When the last request ended.
     at: Option<Instant>,
     failing_since: Option<Instant>,
+    /// How often the timeout must be doubled to be longer than any that has run out since the last answer.
+    doublings: u32,
     is_asking: bool,
     /// The Helper's time in its last answer, and when that came.
     time: Option<(Time, Instant)>,
@@ -99,11 +104,17 @@ impl Line {
         if !is_known && !std::mem::replace(&mut heard.is_asking, true) {
             let line = self.clone();
             calls.spawn(async move {
-                _ = line.send(Vec::new(), 0).await;
+                line.ask().await;
                 line.heard.lock().is_asking = false;
             });
         }
         if heard.failing_since.is_some() { Some(false) } else { is_known.then_some(true) }
+    }
+
+    /// Whether the Helper answers an empty bundle.
+    pub(super) async fn ask(&self) -> bool {
+        let doublings = self.heard.lock().doublings.min(MOST_DOUBLINGS);
+        self.send(Vec::new(), doublings).await.is_ok()
     }
 
     /// The latest timestamp that the Helper would not call too early.
@@ -132,18 +143,18 @@ impl Line {
         });
         let (mut heard, now) = (self.heard.lock(), Instant::now());
         heard.at = Some(now);
-        match &outcome {
-            Ok(answers) => {
-                heard.time = answers.time.map(|time| (time, now));
-                heard.patience.note_answer(now, now - began);
-                if heard.failing_since.take().is_some() {
-                    self.clear_alarm(&self.name);
-                }
-            }
-            Err(error) if now - *heard.failing_since.get_or_insert(now) >= ALARM_AFTER => {
+        if let Ok(answers) = &outcome {
+            (heard.time, heard.doublings) = (answers.time.map(|time| (time, now)), 0);
+            heard.patience.note_answer(now, now - began);
+        } else if now - began >= timeout {
+            heard.doublings = heard.doublings.max(failures + 1);
+        }
+        match outcome.as_ref().err().filter(|error| error.trouble() != Trouble::Quota) {
+            None if heard.failing_since.take().is_some() => self.clear_alarm(&self.name),
+            Some(error) if now - *heard.failing_since.get_or_insert(now) >= ALARM_AFTER => {
                 self.raise_alarm(&self.name, error.trouble(), format_args!("takes no jobs: {error}"));
             }
-            Err(_) => {}
+            _ => {}
         }
         outcome.map(|answers| answers.jobs)
     }

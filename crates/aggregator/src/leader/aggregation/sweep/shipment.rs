@@ -20,6 +20,7 @@ use super::{
     packing::{Load, Parcel, may_bundle},
 };
 use crate::{
+    Trouble,
     core::metadata::{KnownTask, MetadataCache},
     error::TransientError,
     leader::{
@@ -44,6 +45,11 @@ use crate::{
 
 /// The wait before a bundle is sent again doubles from the first to the second.
 const RESEND_AFTER: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(3)];
+/// Jobs that are over the Helper's quota wait a second for each this many of their bytes. So the smallest are usually the first to
+/// find it refilled, and asking again takes little of the link.
+const OVER_QUOTA_BYTES_A_SECOND: usize = 32 << 10;
+/// The shortest and the longest such wait, in seconds. The Helper saves its quota up for longer.
+const OVER_QUOTA_SECS: [usize; 2] = [1, 10];
 /// Jobs go on by themselves once they have failed this often, if they are so few that the fault may be their own.
 const MOST_FAILURES: u32 = 5;
 /// That is this many, or half of their load.
@@ -196,10 +202,11 @@ impl Shipment {
     /// from being made.
     async fn deliver(&self, mut jobs: Vec<Sendable>) {
         let few = FEW_JOBS.max(jobs.len() / 2);
-        for failures in 0.. {
+        let mut failures = 0;
+        loop {
             // A proxy may answer a large body with any status, or not at all.
             let most_bytes = self.line.request_bytes.load(Relaxed) >> (failures / 2).min(MOST_FAILURES);
-            let (mut unsent, mut is_answered) = (std::mem::take(&mut jobs), true);
+            let (mut unsent, mut error) = (std::mem::take(&mut jobs), None);
             while !unsent.is_empty() {
                 let most_bytes =
                     self.line.window.most_bytes().map_or(most_bytes, |it| most_bytes.min(it as usize));
@@ -214,30 +221,49 @@ impl Shipment {
                 let Some(cache) = self.sweeper.context.core.cache() else { return };
                 some.retain(|job| job.is_current(&cache));
                 drop(cache);
-                if !some.is_empty() && !self.send(some, failures, &mut jobs).await {
+                if !some.is_empty()
+                    && let Err(cause) = self.send(some, failures, &mut jobs).await
+                {
                     jobs.append(&mut unsent);
-                    is_answered = false;
+                    error = Some(cause);
                 }
             }
-            let is_lasting = failures >= LASTING_FAILURES;
+            if let Some(error) = error.take_if(|error| error.trouble() == Trouble::Quota) {
+                self.raise_alarm(&jobs, Trouble::Quota, &format!("takes no jobs: {error}"));
+                let bytes: usize = jobs.iter().map(|job| job.prepared.request.len()).sum();
+                let secs = (bytes / OVER_QUOTA_BYTES_A_SECOND).clamp(OVER_QUOTA_SECS[0], OVER_QUOTA_SECS[1]);
+                sleep(Duration::from_secs(secs as u64)).await;
+                continue;
+            }
+            let (is_lasting, is_answered) = (failures >= LASTING_FAILURES, error.is_none());
             // If only an empty bundle gets through, a job by itself may too.
-            let is_barred = is_lasting && !is_answered && self.line.send(Vec::new(), 0).await.is_ok();
+            let is_barred = is_lasting && !is_answered && self.line.ask().await;
             if jobs.is_empty() || is_barred || failures >= MOST_FAILURES && jobs.len() <= few {
                 return self.sweeper.attend(jobs.iter().map(|job| job.task.key));
             } else if is_lasting && is_answered {
-                let source = self.alarm.get_or_init(|| jobs[0].attempt.id.to_string());
-                self.line.raise_alarm(
-                    source,
-                    Default::default(),
+                self.raise_alarm(
+                    &jobs,
+                    Trouble::default(),
                     "puts off most jobs: its own `status` may say why",
                 );
             }
             sleep((RESEND_AFTER[0] * (1 << failures.min(MOST_FAILURES))).min(RESEND_AFTER[1])).await;
+            failures += 1;
         }
     }
 
-    /// Sends one bundle, and adds the jobs that must go `again`. Returns whether the Helper answered.
-    async fn send(&self, jobs: Vec<Sendable>, failures: u32, again: &mut Vec<Sendable>) -> bool {
+    /// Raises an alarm about these `jobs`, which lasts as long as the shipment.
+    fn raise_alarm(&self, jobs: &[Sendable], trouble: Trouble, what: &str) {
+        self.line.raise_alarm(self.alarm.get_or_init(|| jobs[0].attempt.id.to_string()), trouble, what);
+    }
+
+    /// Sends one bundle, and adds the jobs that must go `again`. Fails unless the Helper answers.
+    async fn send(
+        &self,
+        jobs: Vec<Sendable>,
+        failures: u32,
+        again: &mut Vec<Sendable>,
+    ) -> Result<(), PeerError> {
         let answers = match self.line.send(jobs.iter().map(|job| job.bundled()).collect(), failures).await {
             Ok(answers) => answers,
             Err(error) => {
@@ -251,7 +277,7 @@ impl Shipment {
                     }
                     _ => again.extend(jobs),
                 }
-                return false;
+                return Err(error);
             }
         };
         let (keys, mut finishing) = (OnceCell::new(), Vec::new());
@@ -269,7 +295,7 @@ impl Shipment {
             }
         }
         self.sweeper.attend(join_all(finishing).await.into_iter().flatten());
-        true
+        Ok(())
     }
 }
 
