@@ -5,8 +5,9 @@ use crate::{
     aggregates::{Close, CloseInPart},
     control::{NumberBatch, TakePlaces, TakeTimelyPlaces},
     lane::{
-        CreateJob, CreateJobWithSizes, CutJob, FinishJob, GateJob, HoldUploads, Move, NoteInvalid,
-        NoteRefusal, Resend, SiftJob, SplitJob, SplitJobUnlessRevised, Store, WaiveProof, WriteOff, v1,
+        CreateJob, CreateJobWithSizes, CutJob, FinishJob, GateJob, HoldUploads, Move, MoveMembers,
+        NoteInvalid, NoteRefusal, Resend, SiftJob, SplitJob, SplitJobUnlessRevised, Store, WaiveProof,
+        WriteOff, v1,
     },
     refusals::CountRefusals,
     shard::{BareClaims, Claims, Commit, CommitWithSizes},
@@ -58,7 +59,7 @@ impl Purpose {
             Some(Self::Intake)
         } else if is_any(&job_steps) {
             Some(Self::Job)
-        } else if is_any(&[Move::is, v1::Move::is]) {
+        } else if is_any(&[Move::is, MoveMembers::is, v1::Move::is]) {
             Some(Self::Relocation)
         } else if Close::is(command) {
             let only_tells_the_time = Close::decode(command).is_ok_and(|close| close.tasks.is_empty());

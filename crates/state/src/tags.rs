@@ -216,6 +216,7 @@ pub(crate) enum Tag {
     GateJob = 218,
     HoldUploads = 219,
     CreateJobWithSizes = 220,
+    MoveMembers = 221,
     ReadRenewals = 223,
     ListEndedBatches = 224,
     CommitWithSizes = 225,

@@ -7,7 +7,11 @@ use bytes::Bytes;
 use dap::Draft;
 use futures::FutureExt;
 use http_body_util::StreamBody;
-use state::{NodeId, control::Limits, lane::Move};
+use state::{
+    NodeId,
+    control::Limits,
+    lane::{Move, MoveMembers},
+};
 use tokio::time::sleep;
 
 use crate::harness::*;
@@ -132,6 +136,31 @@ fn copies_at_once(has_spent_reserve: bool, moves: u64) {
         until("the log shrinks", async || sim.leader.group(lane, |it| it.pinned_bytes()) <= backlog).await;
         sim.wire.heal();
         assert_eq!(sim.collect(&stuck, batch).await.unwrap().count, 21);
+        sim.finish().await;
+    });
+}
+
+#[test]
+fn the_halves_of_a_job_are_each_copied_without_the_other_s_reports() {
+    let mut setup = Setup::new([]);
+    setup.settings.job_kb = 0;
+    scenario(setup, async |sim| {
+        let (stuck, other) = (task_of(sim, "a", LIMITS).await, task_of(sim, "b", LIMITS).await);
+        let (key, (time, batch), lane) = (stuck.key, sim.past(&stuck), sim.leader.lanes()[0]);
+        sim.wire.script(move |sent| match sent.reports.len() {
+            _ if sent.task.key != key => Act::Pass,
+            8 => Act::Refuse(dap::Problem::new(Draft::V18, dap::ProblemType::InvalidMessage, "no")),
+            _ => Act::Unreachable,
+        });
+        let (node, reports) = (sim.leader.leader_of(lane), sim.reports(&stuck, time, 8));
+        sim.upload(node, &reports).await;
+        sleep(secs(60)).await;
+        sim.upload(node, &sim.reports(&other, time, 100)).await;
+        let backlog = 8 * reports[0].bytes.len();
+        until("the log shrinks", async || sim.leader.group(lane, |it| it.pinned_bytes()) == backlog).await;
+        assert_eq!(sim.leader.committed::<MoveMembers>().iter().filter(|(_, is_done)| *is_done).count(), 2);
+        sim.wire.heal();
+        assert_eq!(sim.collect(&stuck, batch).await.unwrap().count, 8);
         sim.finish().await;
     });
 }

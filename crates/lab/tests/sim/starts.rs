@@ -10,7 +10,7 @@ use state::{
         AddTask, EndTask, FixTask, ImportKey, ImportTask, PauseTask, ReadMetadata, RepairTask, Start,
         StartTask, TaskSettings,
     },
-    lane::FinishJob,
+    lane::{FinishJob, Move, MoveMembers},
     shard::Commit,
 };
 use tokio::time::sleep;
@@ -93,6 +93,37 @@ fn a_job_that_spans_the_helpers_start_counts_its_later_reports_and_keeps_the_oth
 
             lift(sim, &task).await;
             assert_eq!(sim.collect(&task, batch(early)).await.unwrap().count, 5);
+            sim.finish().await;
+        });
+    }
+}
+
+#[test]
+fn held_reports_among_many_that_have_counted_are_not_copied_again_and_again() {
+    for (draft, format) in DRAFTS.into_iter().flat_map(|it| [(it, Format::LATEST), (it, Format::PREVIOUS)]) {
+        let mut setup = Setup { format, ..Setup::new([]) };
+        // The log then has no slack but for the backlog's own multiple.
+        setup.settings.job_kb = 0;
+        scenario(setup, async |sim| {
+            let task = propose(sim, draft).await;
+            let (newest, lane) = (sim.past(&task).0, sim.leader.lanes()[0]);
+            let [early, late] = [3, 1].map(|back| newest.minus(back * task.dap.time_precision_secs));
+            let (node, held) = (sim.leader.leader_of(lane), sim.reports(&task, early, 3));
+            sim.upload(node, &sim.reports(&task, newest, 1)).await;
+            for report in held.chunks(1) {
+                sim.upload(node, &[&sim.reports(&task, late, 20), report].concat()).await;
+            }
+            start_at(&sim.helper, &task.settings, early.plus(1), false).await;
+            sim.heal();
+            sleep(secs(120)).await;
+            assert_eq!(sim.counts(&sim.leader, &task).await.pending, 3);
+            let moves = sim.leader.entries::<Move>() + sim.leader.entries::<MoveMembers>();
+            assert!(moves <= 6, "{moves} moves");
+            if format == Format::LATEST {
+                assert!(sim.leader.group(lane, |it| it.pinned_bytes()) <= 4 * 3 * held[0].bytes.len());
+            }
+            lift(sim, &task).await;
+            assert_eq!(sim.collect(&task, Interval::of(task.dap.bucket_of(early))).await.unwrap().count, 3);
             sim.finish().await;
         });
     }

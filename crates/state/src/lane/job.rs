@@ -65,10 +65,14 @@ impl Job {
         self.stretches.iter().map(|stretch| stretch.run.bytes).sum()
     }
 
-    /// Its own part of those bytes. The halves of a job share its stretches.
-    pub(super) fn own_bytes(&self) -> u64 {
-        let all: u64 = self.stretches.iter().map(|stretch| u64::from(stretch.run.count)).sum();
-        self.bytes() * self.positions.len() as u64 / all
+    /// How many reports its stretches have. A half or a successor keeps all of its parent's.
+    pub(super) fn kept(&self) -> u64 {
+        self.stretches.iter().map(|stretch| u64::from(stretch.run.count)).sum()
+    }
+
+    /// Whether it keeps other reports than its members, and may be [replaced](super::MoveMembers) since no send of it has left.
+    pub fn may_shed(&self) -> bool {
+        self.count() < self.kept() && self.sends_in_doubt == 0 && !self.may_hide_a_send()
     }
 
     /// The first entry that it needs.

@@ -5,7 +5,7 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Move, QueueKey, Store, Stretch, v1};
+use super::{Move, MoveMembers, QueueKey, Store, Stretch, v1};
 use crate::{Request, TaskKey, format::damaged, message::Message};
 
 /// Reports of one task and bucket, one after another, as their clients encoded them.
@@ -61,6 +61,7 @@ impl Contents {
                 origins.zip(message.decode::<Store>()?.sections).collect()
             }
             Move::TAG => message.decode::<Move>()?.sections,
+            MoveMembers::TAG => message.decode::<MoveMembers>()?.sections,
             v1::Move::TAG => message.decode::<v1::Move>()?.sections,
             _ => Vec::new(),
         };

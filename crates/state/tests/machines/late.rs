@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use dap::{Bucket, Interval, JobId, Reason, Role, Time};
 use splitsum_state::{
-    BucketState, Machine, Request, Switch, TaskKey,
+    BucketState, Format, Machine, Request, Step, Switch, TaskKey,
     aggregates::{Counts, ReadLedger, ReadSums},
     control::{Advance, Control, CreateCollectionJob, PendingCollections, Seal},
     lane::*,
@@ -332,6 +332,37 @@ fn reports_that_were_too_early_stay_pending_in_a_successor_job() {
     assert_eq!((logged.counts(1).pending, logged.lane.oldest_needed()), (1, Some(0)));
     assert!(logged.lane.run(&accepting(SUCCESSOR, &[0, 1])));
     assert_eq!((logged.counts(1).aggregated, logged.lane.oldest_needed()), (1, None));
+}
+
+#[test]
+fn only_an_unsent_job_sheds_other_reports_and_no_earlier_attempt_can_then_end_it() {
+    const RENAMED: JobId = JobId([3; 16]);
+    let mut logged = Logged::switched();
+    raise(&mut logged.control, Format::LATEST);
+    logged.lane.apply(0, &Switch.encode_for(Format::LATEST)).unwrap();
+    logged.store(&[3, 2, 1, 0]);
+    let job = logged.fix_all(Vec::new());
+    let retry = Some(Retry { id: SUCCESSOR, positions: vec![0, 3], at: NOW });
+    assert!(logged.lane.run(&FinishJob { retry, ..accepting(JOB, &[3, 2]) }));
+    let stored = logged.sections(&job.stretches);
+    let shed = |logged: &mut Logged, positions: &[usize]| {
+        let own = positions.iter().map(|&at| &stored[at]);
+        let sections =
+            own.clone().map(|it| (it.origin, Section { queue: it.key, count: 1, bytes: 1 })).collect();
+        let body = Vec::from_iter(own.map(|it| it.reports[0]));
+        logged.append(&MoveMembers { id: SUCCESSOR, renamed: RENAMED, sections }, body)
+    };
+    assert!(logged.lane.run(&Resend(SUCCESSOR)));
+    assert!(!shed(&mut logged, &[0, 3]) && logged.lane.ask(&ReadBacklog).bytes == 4);
+    logged.lane.run(&NoteRefusal { id: SUCCESSOR, may_have_acted: false });
+    logged.lane.run(&GateJob { id: SUCCESSOR, encoding: 2 });
+    assert!(!shed(&mut logged, &[0, 1, 3]), "the job has been cut since it was read");
+    assert!(logged.lane.ask(&ReadBacklog).bytes == 2 && shed(&mut logged, &[0, 3]));
+    assert!(!logged.lane.run(&Resend(SUCCESSOR)) && !logged.lane.run(&accepting(SUCCESSOR, &[0, 1])));
+    let moved = logged.lane.ask(&ReadJob(RENAMED)).unwrap();
+    assert_eq!((Vec::from_iter(moved.members()), moved.retry_at), (vec![0, 1], Some(NOW)));
+    assert_eq!(logged.reports(&moved.stretches), [0, 1]);
+    assert!(logged.lane.run(&accepting(RENAMED, &[0, 1])));
 }
 
 #[test]

@@ -2,14 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
 use dap::{Bucket, JobId, Time};
 use futures::future::try_join_all;
 use state::{
     Capability, Command, GroupId, Several, Stamped, TaskKey,
     lane::{
-        CreateJob, CreateJobWithSizes, FinishJob, Job, Move, NoteRefusal, ReadJob, ReadOldestMany,
-        ReadPending, ReadWork, Source, TaskWork, Waiting, WaiveProof, WriteOff,
+        CreateJob, CreateJobWithSizes, FinishJob, Job, NoteRefusal, ReadJob, ReadOldestMany, ReadPending,
+        ReadWork, Source, TaskWork, Waiting, WaiveProof, WriteOff,
     },
     usage::Sizes,
 };
@@ -138,15 +137,5 @@ impl LaneClient {
         outcome: &Stamped<FinishJob>,
     ) -> Result<bool, TransientError> {
         self.proposals.propose(lane, outcome).await
-    }
-
-    /// Copies pending reports to the end of the log. Returns whether the lane took the copy.
-    pub(super) async fn move_reports(
-        &self,
-        lane: GroupId,
-        command: Move,
-        body: Bytes,
-    ) -> Result<bool, TransientError> {
-        self.core.propose_with(lane, &command, body).await
     }
 }
