@@ -6,7 +6,7 @@
 //!
 //! - If the cancellation did, no send of the job claims or counts anything.
 //! - If a send did, the cancellation has the job's key. It then commits a *tombstone*, which is an empty job with that ID
-//!   and another body, and the home shard's log settles the rest. A job that loses there never counts a report, so
+//!   and another body, and the home shard's log settles the rest. A job that loses there, to any other body, never counts a report, so
 //!   any of its claims may be [released](super::release).
 //!
 //! No collection deletes a gate, since the job may have other buckets. Its first word lasts until all of them have
@@ -133,9 +133,7 @@ impl Gate<'_> {
         }
         match self.core.read(home, &ReadDecided(job)).await? {
             None => return Ok(Outcome::Begun),
-            Some(Decided::OtherBody)
-                if self.core.read(home, &ReadDecided(tombstone_of(job))).await?
-                    == Some(Decided::Rejected(Vec::new())) => {}
+            Some(Decided::OtherBody) => {}
             // The Leader would put reports in a later job while this one may still own their IDs.
             Some(Decided::Rejected(rejected)) if owners[RELEASED].is_none() && may_release(&rejected) => {
                 return Ok(Outcome::Begun);
@@ -145,7 +143,12 @@ impl Gate<'_> {
         if let Ask::Cancel(reports) = ask {
             release(self.core, self.claims, self.task, job, reports).await?;
         }
-        Ok(Outcome::Cancelled { holds_ids: true })
+        Ok(match self.core.read(home, &ReadDecided(tombstone_of(job))).await? {
+            Some(Decided::Rejected(rejected)) if rejected.is_empty() => {
+                Outcome::Cancelled { holds_ids: true }
+            }
+            _ => Outcome::Decided(Decided::OtherBody),
+        })
     }
 }
 

@@ -54,6 +54,8 @@ pub(super) enum Wait {
     NoProof(Objection),
     /// It is refused, though the Helper has a job with its ID.
     Arrived,
+    /// It is said to conflict with an earlier request, though a test job passes.
+    Conflict,
 }
 
 /// What is said to be wrong with a job's body.
@@ -99,6 +101,10 @@ fn advice(why: Wait) -> &'static str {
         }
         Wait::Arrived => {
             "it is refused, but the Helper already has a job with its ID. Mend the proxy before the Helper"
+        }
+        Wait::Conflict => {
+            "it is said to conflict with an earlier request, which may have counted. Mend the proxy before the Helper or, if \
+             the Helper has never counted the job, run `task settle`"
         }
     }
 }

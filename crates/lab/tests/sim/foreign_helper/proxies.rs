@@ -303,6 +303,76 @@ fn such_a_helper_has_a_job_split_that_never_arrived_and_one_made_anew_that_is_st
     }
 }
 
+fn refuse_four(sent: &Sent) -> Act {
+    if sent.reports.len() == 4 { Act::Refuse(invalid_message()) } else { Act::Pass }
+}
+
+#[test]
+fn a_job_that_is_stuck_behind_its_fence_counts_once_the_helper_proves_to_be_splitsum() {
+    for has_claimed_ids in [false, true] {
+        with_unique_job_ids(async |sim, task| {
+            let ((time, batch), helper) = (sim.past(task), sim.helper.clone());
+            let (split, mut commit) = (sim.leader.hold::<SplitJob>(Leg::Request, None), None);
+            sim.wire.script(move |sent| {
+                if !has_claimed_ids || commit.is_some() {
+                    return refuse_four(sent);
+                }
+                commit = Some(helper.hold_next::<Commit>(Leg::Request));
+                Act::Pass
+            });
+            sim.upload(NodeId(1), &sim.reports(task, time, 4)).await;
+            split.caught().await;
+            sim.wire.is_foreign.store(false, Relaxed);
+            let partner = sim.leader.metadata().tasks[&task.key].partner;
+            sim.leader.order(&DeclareSoftware { partner, software: Software::Splitsum }).await.unwrap();
+            sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+            drop(split);
+            sim.heal();
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 4);
+        });
+    }
+}
+
+#[test]
+fn a_job_stays_as_it_is_if_another_request_than_its_fence_has_counted_under_its_id() {
+    scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
+        let (task, caught) = (sim.task(0), Arc::new(parking_lot::Mutex::new(None)));
+        let catch = caught.clone();
+        sim.wire.script(move |sent| {
+            *catch.lock() = Some(sent.request.clone());
+            Act::Lose
+        });
+        sim.upload(NodeId(1), &sim.reports(&task, sim.past(&task).0, 4)).await;
+        let job = until("the job is sent", async || caught.lock().clone()).await;
+        let mut other = job.map(|body| [&body[..body.len() - 1], &[!body[body.len() - 1]]].concat().into());
+        other.headers_mut().remove("content-digest");
+        other.headers_mut().insert("content-type", Media::JobRequest.name(Draft::V09).parse().unwrap());
+        assert!(sim.helper.serve(NodeId(1), other).await.unwrap().status().is_success());
+        sim.wire.is_unrecorded.store(true, Relaxed);
+        sleep(secs(300)).await;
+        assert!(sim.leader.has_alarm(AlarmKind::JobRefused));
+        assert_eq!(sim.counts(&sim.leader, &task).await.pending, 4);
+    });
+}
+
+#[test]
+fn a_job_that_was_cancelled_before_the_helper_was_hidden_can_be_settled() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18)]), async |sim| {
+        let (task, split) = (sim.task(0), sim.leader.hold::<SplitJob>(Leg::Request, None));
+        let (time, batch) = sim.past(&task);
+        sim.wire.script(refuse_four);
+        sim.upload(NodeId(1), &sim.reports(&task, time, 4)).await;
+        split.caught().await;
+        sim.make_helper_foreign().await;
+        sim.leader.ids().into_iter().for_each(|id| sim.leader.restart(id));
+        sim.wire.heal();
+        sleep(secs(120)).await;
+        assert_eq!(sim.counts(&sim.leader, &task).await.pending, 4);
+        sim.settle_as_advised(&task).await;
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 4);
+    });
+}
+
 #[test]
 fn a_proxy_that_passes_only_well_formed_dap_stops_no_task() {
     each_draft(async |sim, task| {

@@ -1,7 +1,9 @@
 //! Asks a Helper that [vouches](crate::wire::vouching) what has become of a job, and has it cancel one.
 
 use dap::{JobNaming, Reason};
+use state::{lane::Job, shard::Decided};
 
+use super::fence;
 use crate::{
     core::metadata::KnownTask,
     leader::{
@@ -21,6 +23,7 @@ const CANCELLED_REPORT_BYTES: usize = 16 + 10;
 pub(super) struct Inquirer<'a> {
     pub attempt: &'a Attempt,
     pub task: &'a KnownTask,
+    pub job: &'a Job,
     pub prepared: &'a PreparedJob,
 }
 
@@ -37,14 +40,35 @@ impl Inquirer<'_> {
         attempt.context.helper.inquire_anywhere(task, &Inquiry::Job(job, ask), attempt.timeout()).await
     }
 
+    /// The same for this job. One that has found another request under its ID can never count, and is as good as cancelled if that is
+    /// its [`fence`]. Any other may have counted some of its reports, so that the sums would differ.
+    ///
+    /// A selected job must risk that, since `recover` may have lost its places or its cut. The Helper then rejects in any later job the
+    /// reports that the first request has counted.
+    async fn ask_about(&self, name: JobName, ask: Ask) -> Result<Outcome, PeerError> {
+        let outcome = self.ask(name, ask).await?;
+        let is_shut_out = outcome == Outcome::Decided(Decided::OtherBody)
+            && (self.task.dap().is_leader_selected()
+                || self.has_id(fence::name(self.attempt.id, self.task, self.job)).await?);
+        Ok(if is_shut_out { Outcome::Cancelled { holds_ids: true } } else { outcome })
+    }
+
+    /// Whether this is the request that has taken its ID, given that one has.
+    async fn has_id(&self, name: JobName) -> Result<bool, PeerError> {
+        Ok(matches!(
+            self.ask(name, Ask::Outcome).await?,
+            Outcome::Begun | Outcome::Decided(Decided::Rejected(_))
+        ))
+    }
+
     pub(super) async fn outcome(&self) -> Result<Outcome, PeerError> {
-        self.ask(self.name(), Ask::Outcome).await
+        self.ask_about(self.name(), Ask::Outcome).await
     }
 
     /// Cancels the job, unless it has verdicts. It then frees the job's IDs, in requests of about `bytes`.
     pub(super) async fn cancel(&self, bytes: usize) -> Result<Outcome, PeerError> {
         let name = self.name();
-        let outcome = self.ask(name, Ask::Cancel(Vec::new())).await?;
+        let outcome = self.ask_about(name, Ask::Cancel(Vec::new())).await?;
         if outcome == (Outcome::Cancelled { holds_ids: true }) {
             let reports = Vec::from_iter(self.prepared.sent_reports());
             for some in reports.chunks(bytes.div_ceil(CANCELLED_REPORT_BYTES).max(1)) {

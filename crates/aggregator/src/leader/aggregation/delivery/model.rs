@@ -246,7 +246,8 @@ fn a_fence_is_no_proof_at_a_helper_that_takes_any_body_for_an_id() {
 }
 
 #[test]
-fn a_job_whose_id_has_another_body_is_remade_only_after_a_recovery_and_if_a_test_passes() {
+fn a_job_whose_id_has_another_body_is_remade_only_after_a_recovery_or_at_an_operators_word_and_if_a_test_passes()
+ {
     for facts in all_facts().filter(|it| it.helper == Helper::Other { has_job_ids: true }) {
         for (may_have_changed, passed) in [(false, true), (true, false), (true, true)] {
             let mut delivery = JobDelivery::new(Facts { may_have_changed, ..facts });
@@ -256,7 +257,10 @@ fn a_job_whose_id_has_another_body_is_remade_only_after_a_recovery_and_if_a_test
                 Action::Test => delivery.on(Event::Tested { passed }),
                 action => action,
             };
-            assert_eq!(action == Action::Change(Change::Remake), may_have_changed && passed);
+            assert_eq!(
+                action == Action::Change(Change::Remake),
+                (may_have_changed || facts.is_waived) && passed
+            );
         }
     }
 }

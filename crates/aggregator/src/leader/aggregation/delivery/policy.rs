@@ -6,7 +6,7 @@
 //!
 //! | Helper | Proof |
 //! |---|---|
-//! | splitsum | It [vouches](crate::wire::vouching) that it has cancelled the job, or has another request under a selected job's ID. |
+//! | splitsum | It [vouches](crate::wire::vouching) that it has cancelled the job, or has its fence or, for a selected job, any other request under its ID. |
 //! | Other software, DAP-09 | It has taken a [fence](super::fence) under the job's ID, and refuses another body there. |
 //! | Other software, DAP-18 | There is none, since a job is named by its body. |
 //!
@@ -45,8 +45,8 @@ pub(super) struct Facts {
     pub is_alone: bool,
     /// An operator has said that the Helper's answer is to be taken at its word.
     pub is_waived: bool,
-    /// It names a selected batch, and the cluster has gone back in time since its reports came, or it is waived. So an earlier
-    /// send may have had another body.
+    /// It names a selected batch, and the cluster has gone back in time since its reports came. So an earlier send
+    /// may have had another body.
     pub may_have_changed: bool,
     /// How many earlier attempts have failed.
     pub failures: u32,
@@ -165,8 +165,10 @@ enum State {
     /// With no objection, the job has had no answer.
     Testing(Option<Objection>),
     Comparing(Objection),
-    /// The job and its fence have both met another body. A test job shows whether every request does.
-    TestingConflict,
+    /// The job has met another request under its name, and has no proof. A test job shows whether every request does.
+    TestingConflict {
+        may_change: bool,
+    },
     Splitsum(Inquiring),
     Other(Fencing),
     Over,
@@ -211,10 +213,15 @@ impl JobDelivery {
                 self.replied(Reply::Objects(Objection::TooLarge))
             }
             (State::Sending(_), Event::Sent(reply)) => self.replied(reply),
-            (State::Testing(_) | State::TestingConflict, Event::Tested { passed: false }) => {
+            (State::Testing(_) | State::TestingConflict { .. }, Event::Tested { passed: false }) => {
                 wait(Wait::Outage)
             }
-            (State::TestingConflict, Event::Tested { passed: true }) => self.change(None),
+            (State::TestingConflict { may_change: true }, Event::Tested { passed: true }) => {
+                self.change(None)
+            }
+            (State::TestingConflict { may_change: false }, Event::Tested { passed: true }) => {
+                wait(Wait::Conflict)
+            }
             (State::Testing(None), Event::Tested { passed: true }) => wait(Wait::FailsAlone),
             (State::Testing(Some(objection)), Event::Tested { passed: true }) => {
                 Continue((State::Comparing(objection), Action::Compare))
@@ -306,7 +313,7 @@ impl JobDelivery {
             }
             (Fencing::PuttingUp(Some(_)), FenceReply::Conflict) => wait(Wait::Arrived),
             (Fencing::PuttingUp(None), FenceReply::Conflict) if self.facts.may_have_changed => {
-                Continue((State::TestingConflict, Action::Test))
+                Continue((State::TestingConflict { may_change: true }, Action::Test))
             }
             // DAP-09 lets the Helper choose the status.
             (Fencing::Checking(objection), FenceReply::Conflict | FenceReply::Refused) => {
@@ -322,7 +329,7 @@ impl JobDelivery {
         match objection {
             Some(_) if self.facts.is_waived => self.change(objection),
             Some(objection) => wait(Wait::NoProof(objection)),
-            None => wait(Wait::Outage),
+            None => Continue((State::TestingConflict { may_change: self.facts.is_waived }, Action::Test)),
         }
     }
 
