@@ -2,9 +2,10 @@
 //! and encrypting the total, with any noise, to the collector.
 
 use dap::{Interval, Role, Shape, Task, collect::ShareRequest, selected::Selector};
+use futures::future::try_join_all;
 use state::{
-    GroupId, TaskKey,
-    aggregates::{Gone, ReadSums, Sums},
+    Capability, GroupId, TaskKey,
+    aggregates::{Gone, ReadSomeSums, ReadSums, Sums},
     control::ReadSelector,
 };
 pub(crate) use transport::interval_name;
@@ -85,9 +86,25 @@ pub(crate) async fn read_sums(
     task: TaskKey,
     interval: Interval,
 ) -> Result<Result<Sums, Gone>, TransientError> {
+    let from = |start| ReadSums { task, interval: Interval { start, ..interval } };
+    let parts: Vec<_> = if core.can(Capability::Format9) {
+        let read_on = async |(&group, mut page): (&GroupId, Result<_, TransientError>)| {
+            let mut part = Sums::default();
+            loop {
+                let Ok((sums, next)) = page? else { return Ok(Err(Gone)) };
+                part.add(&sums);
+                let Some(next) = next else { return Ok::<_, TransientError>(Ok(part)) };
+                page = core.read_each(&[group], &ReadSomeSums(from(next))).await?.remove(0);
+            }
+        };
+        let first_pages = core.read_each(groups, &ReadSomeSums(from(interval.start))).await?;
+        try_join_all(Vec::from_iter(groups.iter().zip(first_pages).map(read_on))).await?
+    } else {
+        core.read_each(groups, &from(interval.start)).await?.into_iter().collect::<Result<_, _>>()?
+    };
     let mut total = Sums::default();
-    for part in core.read_each(groups, &ReadSums { task, interval }).await? {
-        let Ok(part) = part? else { return Ok(Err(Gone)) };
+    for part in parts {
+        let Ok(part) = part else { return Ok(Err(Gone)) };
         total.add(&part);
     }
     Ok(Ok(total))

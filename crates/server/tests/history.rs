@@ -476,6 +476,28 @@ fn long_sums_leave_memory_and_late_reports_neither_change_them_nor_pile_up_on_di
 }
 
 #[test]
+fn one_message_reads_only_a_few_megabytes_of_cold_sums_and_the_pages_add_up() {
+    let mut shard = ColdShard::new(Format::V9);
+    shard.add((0..40).chain(0..10));
+    shard.pair.checkpoint().unwrap();
+    let from = |start| ReadSums { task: TASK, interval: Interval { start, end: batch(40).start } };
+    let (mut total, mut next, mut pages) = (Sums::default(), Some(batch(0).start), 0);
+    while let Some(start) = next {
+        let page;
+        (page, next) = shard.pair.ask(&ReadSomeSums(from(start))).unwrap();
+        total.add(&page);
+        pages += 1;
+    }
+    let whole = shard.pair.ask(&from(batch(0).start)).unwrap();
+    assert!(pages >= 8, "{pages} pages");
+    assert_eq!((total.aggregation.count, total.span, total.may_change), (50, whole.span, whole.may_change));
+    assert!(total.aggregation.expose_share() == whole.aggregation.expose_share());
+
+    let bundle = state::Queries(vec![ReadSomeSums(from(batch(0).start)).encode().into(); 3]);
+    assert_eq!(shard.pair.ask(&bundle).len(), 1);
+}
+
+#[test]
 fn a_cold_sum_that_cannot_be_read_gives_no_total() {
     let mut shard = ColdShard::new(Format::V8);
     shard.add(0..20);

@@ -2,7 +2,7 @@
 //!
 //! A request is the format version that introduced it, its number in `tags.rs`, and its fields in `postcard`.
 
-use std::io;
+use std::{cell::Cell, io};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -86,26 +86,45 @@ requests! {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Commands(pub Vec<Bytes>);
 
-/// Encoded queries for any group. If the answers are large, only the first few are given, and the rest must be asked again.
+/// Encoded queries for any group. If the answers are large or take much reading, only the first few are given, and the rest must be asked again.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Queries(pub Vec<Bytes>);
 
 impl Queries {
-    /// No further query is answered once the answers come to this.
-    const ENOUGH_BYTES: usize = 4 << 20;
-
     /// The encoded reply, given how to `answer` one query.
-    pub fn answer(self, answer: impl Fn(&[u8]) -> io::Result<Vec<u8>>) -> io::Result<Vec<u8>> {
-        let (mut replies, mut bytes) = (Vec::new(), 0);
+    pub(crate) fn answer(
+        self,
+        effort: &Effort,
+        answer: impl Fn(&[u8]) -> io::Result<Vec<u8>>,
+    ) -> io::Result<Vec<u8>> {
+        let mut replies = Vec::new();
         for query in self.0 {
             let reply = Bytes::from(answer(&query)?);
-            bytes += reply.len();
+            effort.add(reply.len());
             replies.push(reply);
-            if bytes >= Self::ENOUGH_BYTES {
+            if effort.is_enough() {
                 break;
             }
         }
         Ok(append(&replies, Vec::new()))
+    }
+}
+
+/// The bytes that a group has read from its disk, or put in answers, for one message. It does nothing else meanwhile, and its
+/// caller waits only for seconds.
+#[derive(Default)]
+pub(crate) struct Effort(Cell<usize>);
+
+impl Effort {
+    const ENOUGH_BYTES: usize = 4 << 20;
+
+    pub(crate) fn add(&self, bytes: usize) {
+        self.0.set(self.0.get() + bytes);
+    }
+
+    /// Whether the rest should be left to another message.
+    pub(crate) fn is_enough(&self) -> bool {
+        self.0.get() >= Self::ENOUGH_BYTES
     }
 }
 

@@ -10,6 +10,7 @@ pub(crate) enum Tag {
     ReadSums = 3,
     ReadLedger = 4,
     Several = 5,
+    ReadSomeSums = 6,
     Store = 10,
     CreateJobV1 = 11,
     FinishJobV1 = 12,

@@ -8,7 +8,7 @@ use dap::{Bucket, Draft, Interval, JobId, ProblemType, Time};
 use futures::future::join_all;
 use state::{
     BucketState, GroupId,
-    aggregates::{ReadFills, ReadSums},
+    aggregates::{ReadFills, ReadSomeSums, ReadSums},
     control::{
         CancelRequests, CreateCollectionJob, EndTask, PendingCollections, ReadBatch, ReadPendingCollections,
     },
@@ -352,7 +352,8 @@ fn three_hundred_waiting_jobs_cost_no_more_reads_than_one() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
         let (task, leader) = (sim.task(0), &sim.leader);
         let first = sim.past(&task).1.start.0;
-        let reads = || leader.sent::<ReadFills>() + leader.sent::<ReadSums>() + leader.sent::<ReadBatch>();
+        let reads =
+            || leader.sent::<ReadFills>() + leader.sent::<ReadSomeSums>() + leader.sent::<ReadBatch>();
         let mut costs = Vec::new();
         for jobs in [0..1, 1..300] {
             join_all(jobs.map(|back| ask(sim, &task, Interval::of(Bucket(first - back))))).await;

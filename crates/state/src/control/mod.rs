@@ -65,7 +65,7 @@ use serde_with::As;
 use crate::{
     Format, GroupId, Machine, NodeId, Request, Step, TaskKey,
     format::{Stored, StoredLayout, damaged, unsupported},
-    message::{Message, requests},
+    message::{Effort, Message, requests},
 };
 
 pub use self::{
@@ -303,7 +303,9 @@ impl Machine for Control {
         let state = self.0.as_ref();
         match message.tag {
             ReadMetadata::TAG => message.answer(|query| state.and_then(|state| state.metadata.read(query))),
-            crate::Queries::TAG => message.decode::<crate::Queries>()?.answer(|query| self.query(query)),
+            crate::Queries::TAG => {
+                message.decode::<crate::Queries>()?.answer(&Effort::default(), |query| self.query(query))
+            }
             ReadChanges::TAG => message.answer(|query| state.and_then(|state| state.metadata.changes(query))),
             IsIncomplete::TAG => {
                 message.answer(|query| state.map_or(Err(UnknownRecovery), |state| state.is_incomplete(query)))
