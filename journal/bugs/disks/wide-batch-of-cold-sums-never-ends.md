@@ -13,4 +13,5 @@ says that it cannot change stays as it is, and a Helper compares the count and c
 
 **Not done.** A query whose caller has gone still runs. It is now one page.
 
-**Tests.** `one_message_reads_only_a_few_megabytes_of_cold_sums_and_the_pages_add_up`, and the case `wide-batch-of-cold-sums-never-ends`.
+**Tests.** `one_message_reads_only_a_few_megabytes_of_cold_sums_and_the_pages_add_up` and `a_batch_with_many_cold_sums_is_read_in_pages_and_is_exact`. They take the place of the
+tester's script, which times a slowed disk. It gave the exact result in four of four runs, after 14 to 34 s.

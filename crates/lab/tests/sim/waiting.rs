@@ -347,6 +347,24 @@ fn a_collection_reads_no_ledger() {
     });
 }
 
+/// The Helper's one shard has 19 MB of sums, most of which have cooled.
+#[test]
+fn a_batch_with_many_cold_sums_is_read_in_pages_and_is_exact() {
+    const LONG: dap::Vdaf = dap::Vdaf::Histogram { length: 20_000, chunk_length: 141 };
+    const BUCKETS: u64 = 60;
+    let spec = TaskSpec { vdaf: &LONG, precision_secs: 3600, ..TaskSpec::new(Draft::V18) };
+    scenario(Setup::new([spec]), async |sim| {
+        let task = sim.task(0);
+        let (time, last) = sim.past(&task);
+        for back in 0..BUCKETS {
+            sim.store(&task, time.minus(back * task.dap.time_precision_secs), 1).await;
+        }
+        let batch = Interval { start: Bucket(last.end.0 - BUCKETS), ..last };
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, BUCKETS);
+        assert!(sim.helper.sent::<ReadSomeSums>() >= 4);
+    });
+}
+
 #[test]
 fn three_hundred_waiting_jobs_cost_no_more_reads_than_one() {
     scenario(Setup::new([TaskSpec::new(Draft::V09)]), async |sim| {
